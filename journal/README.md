@@ -38,6 +38,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Shadows](shadows.md) | Must a large overwrite be written twice? |
 | [Stalls on a disk](disk-stalls.md) | When a guest waits for over 100 ms, is it the store or the device? |
 | [Snapshots](snapshots.md) | How do snapshots, clones and migration avoid new ways to lose a write? |
+| [Backups through pipes](backup-streams.md) | How does a diff know its base without reading it, and who undoes a killed restore? |
 | [Sealed layers](sealed-layers.md) | How is a snapshot kept from the hypervisor that wrote it? |
 | **Serving guests** | |
 | [The transport](transport.md) | How do processes talk, and on which threads? |

@@ -1,4 +1,4 @@
-//! Refuses `-` wherever a command takes a path. Other programs read it as standard input or output, so a script that
+//! Refuses `-` wherever a command takes only a path. Other programs read it as standard input or output, so a script that
 //! gives it would otherwise make or read a file of that name.
 
 use std::any::TypeId;
@@ -24,10 +24,7 @@ mod tests {
     #[test]
     fn no_command_takes_a_dash_for_a_path() {
         for line in [
-            "disk export vm@night -",
-            "disk export vm@night - --since monday",
-            "disk import - vm",
-            "disk apply - vm",
+            "disk import image vm --socket -",
             "credential issue node n1 -",
             "credential show -",
             "maintenance roll --exec true --progress -",

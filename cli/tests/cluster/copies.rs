@@ -17,9 +17,9 @@ use crate::nbd::{reconfigure, small_cluster};
 use crate::rig::{self, PADDOCK, Rig, WAIT_TIMEOUT, succeed, until};
 
 /// What one request of a copy carries.
-const PIECE_BYTES: usize = paddock_diff::MAX_RECORD_BYTES as usize;
+const PIECE_BYTES: usize = nbd::BULK_REQUEST_BYTES as usize;
 /// A copy of this takes two requests.
-const IMAGE_BYTES: usize = PIECE_BYTES + (4 << 20);
+const IMAGE_BYTES: usize = PIECE_BYTES + PIECE_BYTES / 4;
 
 /// An image in which every byte is `byte`.
 fn image(rig: &Rig, byte: u8) -> PathBuf {
@@ -91,13 +91,14 @@ fn import_command(rig: &Rig) -> Command {
 }
 
 /// Makes the disk `copy` with the snapshot `monday`. Returns the command that applies the diff to `tuesday`,
-/// in which every byte changes from `old` to 2.
-fn prepare_diff(rig: &Rig, old: u8) -> String {
+/// in which every byte changes from `old` to 2, and the disk grows to `size`.
+fn prepare_diff(rig: &Rig, old: u8, size: usize) -> String {
     for disk in ["vm", "copy"] {
         rig.run(&format!("disk import {} {disk}", image(rig, old).display()));
         rig.run(&format!("disk snapshot {disk} monday"));
     }
-    rig.client("vm").write(0, &vec![2; IMAGE_BYTES]).unwrap();
+    rig.run(&format!("disk grow vm {size}"));
+    rig.client("vm").write(0, &vec![2; size]).unwrap();
     rig.run("disk snapshot vm tuesday");
     let diff = rig.dir().join("diff");
     rig.run(&format!("disk export vm@tuesday {} --since monday", diff.display()));
@@ -142,20 +143,20 @@ fn an_import_writes_nothing_to_a_disk_that_took_its_name_before_it_opened() {
 }
 
 #[test]
-fn the_disk_of_a_killed_import_is_shown_as_unfinished_and_serves_nobody() {
+fn the_disk_of_an_import_serves_nobody_and_goes_if_the_import_is_killed() {
     let rig = small_cluster(2);
     let mut import = begin_import(&rig, import_command(&rig));
     assert_refused(&rig, "g1", "vm", "unfinished");
-    import.kill().unwrap();
-    import.wait().unwrap();
-    unthrottle(&rig, "vm");
-    until("the disk is released", || !info(&rig, "vm").in_use);
-
     assert!(rig.run("disk list").contains("UNFINISHED"));
     assert_refused(&rig, "g2", "vm", "paddock disk remove vm");
     assert!(!rig.attempt("disk snapshot vm half").status.success());
     assert!(!rig.attempt(&format!("disk export vm {}", rig.dir().join("half").display())).status.success());
-    rig.run("disk remove vm --yes");
+
+    import.kill().unwrap();
+    import.wait().unwrap();
+    _ = rig.attempt("disk limit vm");
+
+    until("the disk is removed", || rig.json::<Vec<Disk>>("disk list").is_empty());
 }
 
 #[test]
@@ -322,7 +323,7 @@ fn a_snapshot_is_exported_while_a_replica_is_away() {
 #[test]
 fn a_diff_keeps_every_guest_out_from_its_first_check_to_its_snapshot() {
     let rig = small_cluster(2);
-    let apply = prepare_diff(&rig, 1);
+    let apply = prepare_diff(&rig, 1, IMAGE_BYTES);
     throttle(&rig, "copy");
     let mut apply = spawn(rig.command(&apply));
     until("the disk is held", || info(&rig, "copy").in_use);
@@ -341,7 +342,8 @@ fn a_diff_keeps_every_guest_out_from_its_first_check_to_its_snapshot() {
 #[test]
 fn a_diff_whose_file_is_overwritten_by_another_after_its_check_takes_no_snapshot() {
     let rig = small_cluster(1);
-    let (apply, next) = (prepare_diff(&rig, 1), rig.dir().join("next"));
+    // It is so long that the command is held up before it has read the end.
+    let (apply, next) = (prepare_diff(&rig, 1, 20 * PIECE_BYTES), rig.dir().join("next"));
     rig.client("vm").write(0, &[3]).unwrap();
     rig.run("disk snapshot vm wednesday");
     rig.run(&format!("disk export vm@wednesday {} --since tuesday", next.display()));
@@ -353,7 +355,14 @@ fn a_diff_whose_file_is_overwritten_by_another_after_its_check_takes_no_snapshot
     unthrottle(&rig, "copy");
 
     assert!(!apply.wait().unwrap().success());
-    assert_refused(&rig, "g1", "copy", "paddock disk roll-back");
+    assert_is_at_monday(&rig, 1);
+}
+
+/// Checks that `copy` is as [`prepare_diff`] made it.
+#[track_caller]
+fn assert_is_at_monday(rig: &Rig, old: u8) {
+    assert_eq!(info(rig, "copy").snapshots.len(), 1);
+    assert!(rig.client("copy").read(0, IMAGE_BYTES.try_into().unwrap()).unwrap() == vec![old; IMAGE_BYTES]);
 }
 
 #[test]
@@ -376,21 +385,22 @@ fn a_diff_that_grows_its_disk_is_applied_although_the_gateway_hangs_up_on_the_cl
 }
 
 #[test]
-fn a_disk_with_half_a_diff_is_unfinished_until_it_is_rolled_back() {
+fn a_disk_with_half_a_diff_serves_nobody_and_is_rolled_back_if_the_command_is_killed() {
     let rig = small_cluster(1);
     // The check has nothing to read, so it is the writing that is held up.
-    let line = prepare_diff(&rig, 0);
+    let line = prepare_diff(&rig, 0, IMAGE_BYTES);
     throttle(&rig, "copy");
     let mut apply = spawn(rig.command(&line));
     until("the diff is being written", || info(&rig, "copy").unfinished.is_some());
+    assert_refused(&rig, "g1", "copy", "paddock disk roll-back");
+    assert!(!rig.attempt("disk snapshot copy tuesday").status.success());
+
     apply.kill().unwrap();
     apply.wait().unwrap();
     unthrottle(&rig, "copy");
-    until("the disk is released", || !info(&rig, "copy").in_use);
 
-    assert_refused(&rig, "g1", "copy", "paddock disk roll-back");
-    assert!(!rig.attempt("disk snapshot copy tuesday").status.success());
-    rig.run("disk roll-back copy@monday --yes");
+    until("the disk is rolled back", || info(&rig, "copy").unfinished.is_none());
+    assert_is_at_monday(&rig, 0);
     rig.run(&line);
     assert_eq!(info(&rig, "copy").unfinished, None);
 }

@@ -47,17 +47,17 @@ fn a_file_that_is_no_raw_image_is_imported_only_on_the_operator_s_word() {
 }
 
 #[test]
-fn what_is_neither_a_file_nor_a_block_device_is_not_imported() {
+fn what_is_no_file_block_device_or_pipe_is_not_imported() {
     let rig = cluster_with_an_image();
-    shell(&rig, "mkfifo pipe");
 
-    for path in ["pipe", ".", "/dev/zero", "/dev/stdin"] {
-        for option in ["", "--raw"] {
-            let said = refusal(&rig, &format!("disk import {path} vm {option}"));
-            assert!(said.contains("neither a file nor a block device"), "{path}: {said}");
+    for path in [".", "/dev/zero", "/dev/stdin", "-"] {
+        for line in
+            [format!("import {path} vm"), format!("import {path} vm --raw"), format!("apply {path} vm")]
+        {
+            let said = refusal(&rig, &format!("disk {line}"));
+            assert!(said.contains("not a file, a block device or a pipe"), "{line}: {said}");
         }
     }
-    assert!(refusal(&rig, "disk apply pipe vm").contains("neither a file nor a block device"));
 }
 
 /// As one does that is still being downloaded, or whose VM still runs.
@@ -77,18 +77,15 @@ fn an_image_that_changes_during_its_import_leaves_no_disk() {
 }
 
 #[test]
-fn an_export_goes_neither_into_a_pipe_nor_under_the_name_of_another_format() {
+fn an_export_does_not_go_under_the_name_of_another_format() {
     let rig = cluster_with_an_image();
     run(&rig, "disk import guest.raw vm");
     rig.run("disk snapshot vm monday");
     rig.run("disk snapshot vm night");
 
-    for (file, reason) in [
-        ("-", "standard input and output"),
-        ("backup.qcow2", "--raw"),
-        ("backup.raw.GZ", "--raw"),
-        ("backup.diff.zst --since monday", "--raw"),
-    ] {
+    for (file, reason) in
+        [("backup.qcow2", "--raw"), ("backup.raw.GZ", "--raw"), ("backup.diff.zst --since monday", "--raw")]
+    {
         assert!(refusal(&rig, &format!("disk export vm@night {file}")).contains(reason), "{file}");
         assert!(!rig.dir().join(file.split(' ').next().unwrap()).exists());
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use paddock_types::{DiskId, GatewayId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, CopyId, Enrolment, Era, Intent, Limits, Role, Token};
+use crate::{Access, CopyId, Enrolment, Era, Intent, Limits, Role, SnapshotId, Token};
 
 /// Who gave a command, and what they knew then (command rule).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,35 +177,38 @@ pub enum Command {
     FinishMigration {
         disk: DiskId,
     },
-    /// Creates a disk that is [unfinished](crate::Unfinished), so that only this copy may open it.
+    /// Creates a disk that is [unfinished](crate::Unfinished), so that only this copy may open it. It replaces the disk
+    /// of an import that is not connected.
     BeginImport {
         name: String,
         size: u64,
         copy: CopyId,
     },
-    /// Lets other clients open the disk. Refused unless this copy began it, and still has it open.
-    FinishImport {
-        disk: DiskId,
-        copy: CopyId,
-    },
-    /// Removes the disk. Refused unless this copy began it, and has not finished it.
-    AbandonImport {
-        disk: DiskId,
-        copy: CopyId,
-    },
     /// Marks the disk as [unfinished](crate::Unfinished), and grows it to `size` if it is smaller. Refused
-    /// unless this copy has the disk open.
+    /// unless this copy has the disk open. The copy has found the disk equal to its snapshot `base`.
     BeginApply {
         disk: DiskId,
         size: u64,
         copy: CopyId,
+        base: Option<SnapshotId>,
     },
-    /// Takes a snapshot, and with that lets other clients open the disk. Refused unless the disk still has
-    /// this copy's mark.
-    FinishApply {
+    /// Takes the snapshot, if one is named, and then lets other clients open the disk. Refused unless this copy has
+    /// marked the disk, and still has it open.
+    FinishCopy {
         disk: DiskId,
         copy: CopyId,
-        snapshot: String,
+        snapshot: Option<String>,
+    },
+    /// Undoes an import or a diff. Refused unless this copy has marked the disk, and has not finished it.
+    AbandonCopy {
+        disk: DiskId,
+        copy: CopyId,
+    },
+    /// Records the checksum of a snapshot's contents, which a copy has worked out.
+    NoteChecksum {
+        disk: DiskId,
+        snapshot: SnapshotId,
+        checksum: [u8; 16],
     },
     /// Sets the intent to remove the node, and may be repeated. Only `force` gives up a last good copy that the node may
     /// have. `clock` covers those of its credentials that the log does not know of.
@@ -251,10 +254,10 @@ impl Command {
             | Self::Migrate { disk, .. }
             | Self::LimitDisk { disk, .. }
             | Self::SetAccess { disk, .. }
-            | Self::FinishImport { disk, .. }
-            | Self::AbandonImport { disk, .. }
             | Self::BeginApply { disk, .. }
-            | Self::FinishApply { disk, .. }
+            | Self::FinishCopy { disk, .. }
+            | Self::AbandonCopy { disk, .. }
+            | Self::NoteChecksum { disk, .. }
             | Self::FinishMigration { disk } => Some(disk),
             _ => None,
         }

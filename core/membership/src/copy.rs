@@ -5,14 +5,16 @@
 //!
 //! - A copy is the only client of its disk for as long as it is connected. It never reconnects, so no disk is
 //!   held for it and its key is never revoked.
-//! - A copy that writes first marks the disk as [`Unfinished`]. The mark outlasts the copy's process, and keeps
-//!   every other client and every snapshot from the disk.
+//! - A copy that writes first marks the disk as [`Unfinished`]. The mark keeps every other client and every
+//!   snapshot from the disk.
+//! - If such a copy loses its disk, the same event undoes it: an import's disk is removed, and a diff's is rolled
+//!   back. So a process that is killed need not clean up.
 //!
 //! The commands are applied in `apply/copies.rs`.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, Key, Refusal};
+use crate::{Disk, Key, Refusal, SnapshotId};
 
 /// Drawn at random for each run of a command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,8 +25,9 @@ pub struct CopyId(pub u32);
 pub enum Unfinished {
     /// The disk has only part of an image.
     Import(CopyId),
-    /// The disk has only part of a diff. Rolling it back to a snapshot makes it whole again.
-    Apply(CopyId),
+    /// The disk has only part of a diff. Rolling it back to `base` undoes that. If there is no such snapshot, an
+    /// operator must choose one.
+    Apply { copy: CopyId, base: Option<SnapshotId> },
 }
 
 impl CopyId {
@@ -45,7 +48,7 @@ impl CopyId {
 
 impl Unfinished {
     pub fn copy(self) -> CopyId {
-        let (Self::Import(copy) | Self::Apply(copy)) = self;
+        let (Self::Import(copy) | Self::Apply { copy, .. }) = self;
         copy
     }
 
@@ -53,7 +56,7 @@ impl Unfinished {
     pub fn command(self) -> &'static str {
         match self {
             Self::Import(_) => "import",
-            Self::Apply(_) => "apply",
+            Self::Apply { .. } => "apply",
         }
     }
 
@@ -61,7 +64,7 @@ impl Unfinished {
     pub fn remedy(self, name: &str) -> String {
         match self {
             Self::Import(_) => format!("paddock disk remove {name}"),
-            Self::Apply(_) => format!("paddock disk roll-back {name}@SNAPSHOT"),
+            Self::Apply { .. } => format!("paddock disk roll-back {name}@SNAPSHOT"),
         }
     }
 }

@@ -196,11 +196,11 @@ fn a_diff_that_was_written_before_a_loss_was_accepted_gets_no_snapshot_after_it(
     let (gateway, copy) = (cluster.hello("g1", 1), CopyId(7));
     cluster.connect(gateway, Key::Copy(copy)).unwrap();
     let Disk { id: disk, size, .. } = *cluster.disk("d1");
-    cluster.command(Command::BeginApply { disk, size, copy }).unwrap();
+    cluster.command(Command::BeginApply { disk, size, copy, base: None }).unwrap();
 
     accept_a_loss_of_two_drives(&mut cluster);
 
-    let finished = cluster.command(Command::FinishApply { disk, copy, snapshot: "tuesday".into() });
+    let finished = cluster.command(Command::FinishCopy { disk, copy, snapshot: Some("tuesday".into()) });
     assert_eq!(finished, Err(Refusal::CopyLostDisk { name: "d1".into() }));
     assert!(cluster.disk("d1").unfinished.is_some());
 }
@@ -212,10 +212,29 @@ fn an_import_that_was_written_before_a_loss_was_accepted_is_not_finished_after_i
     cluster.command(Command::BeginImport { name: "d1".into(), size: 1 << 20, copy }).unwrap();
     cluster.connect(gateway, Key::Copy(copy)).unwrap();
 
+    let disk = cluster.disk("d1").id;
+
     accept_a_loss_of_two_drives(&mut cluster);
 
-    let finished = cluster.command(Command::FinishImport { disk: cluster.disk("d1").id, copy });
-    assert_eq!(finished, Err(Refusal::CopyLostDisk { name: "d1".into() }));
+    assert_eq!(cluster.command(Command::FinishCopy { disk, copy, snapshot: None }), Err(Refusal::NoSuchDisk));
+}
+
+#[test]
+fn a_snapshot_that_has_lost_data_neither_keeps_nor_gets_a_checksum() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    snapshot(&mut cluster, "d1");
+    let disk = cluster.disk("d1");
+    let note =
+        Command::NoteChecksum { disk: disk.id, snapshot: disk.history.snapshots[0].id, checksum: [1; 16] };
+    let checksum = |cluster: &Cluster| cluster.disk("d1").history.snapshots[0].checksum;
+    cluster.command(note.clone()).unwrap();
+    assert_eq!(checksum(&cluster), Some([1; 16]));
+
+    accept_a_loss_of_two_drives(&mut cluster);
+
+    assert_eq!(checksum(&cluster), None);
+    cluster.command(note).unwrap();
+    assert_eq!(checksum(&cluster), None, "an export that read it before the loss was believed");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //! opens its disk as the export `NAME+COPY`.
 
 use http::Method;
-use paddock_admin_types::{Disk, DiskSize, Name};
+use paddock_admin_types::{Disk, DiskSize, Name, NewDiff, SnapshotChecksum};
 
 use crate::transport::Request;
 use crate::{Client, Result, escaped};
@@ -23,13 +23,22 @@ impl Client {
         self.send(&Request::new(Method::DELETE, import_path(name, copy)))
     }
 
-    /// Marks a disk that this copy has open as unfinished, and grows it if it is smaller than `size`.
-    pub fn begin_apply(&self, name: &str, copy: u32, size: u64) -> Result<Disk> {
-        self.send(&Request::new(Method::PUT, diff_path(name, copy)).with(&DiskSize { size }))
+    /// Marks a disk that this copy has open as unfinished, and grows it if it is smaller than the diff says.
+    pub fn begin_apply(&self, name: &str, copy: u32, diff: &NewDiff) -> Result<Disk> {
+        self.send(&Request::new(Method::PUT, diff_path(name, copy)).with(diff))
+    }
+
+    /// Rolls the disk back to the diff's base, but only if this copy has marked it and has not finished it.
+    pub fn abandon_apply(&self, name: &str, copy: u32) -> Result<()> {
+        self.send(&Request::new(Method::DELETE, diff_path(name, copy)))
+    }
+
+    pub fn note_checksum(&self, name: &str, checksum: &SnapshotChecksum) -> Result<()> {
+        self.send(&Request::new(Method::POST, format!("/disks/{}/checksums", escaped(name))).with(checksum))
     }
 
     /// Requests the snapshot that finishes the disk. The response may show it as still pending.
-    pub fn finish_apply(&self, name: &str, copy: u32, snapshot: &str) -> Result<Disk> {
+    pub fn finish_with_snapshot(&self, name: &str, copy: u32, snapshot: &str) -> Result<Disk> {
         let request = Request::new(Method::POST, diff_path(name, copy) + "/finish");
         self.send(&request.with(&Name { name: snapshot.to_owned() }))
     }

@@ -72,12 +72,38 @@ super::json! {
     }
 
     pub struct Snapshot {
+        /// No other snapshot of this cluster ever has it.
+        #[serde(default)]
+        pub id: u64,
         pub name: String,
         /// In bytes.
         pub size: u64,
         /// A node has compared all replicas of the snapshot. Until then, the only evidence that they agree is
         /// the word of the gateway that sealed it.
         pub reconciled: bool,
+        /// Of its contents, once it has been exported or restored. Snapshots with the same bytes have the same
+        /// checksum, in any cluster.
+        #[serde(default)]
+        pub checksum: Option<String>,
+    }
+
+    /// The checksum of a snapshot's contents.
+    #[serde(deny_unknown_fields)]
+    pub struct SnapshotChecksum {
+        /// The snapshot's id.
+        pub snapshot: u64,
+        /// 32 hexadecimal digits.
+        pub checksum: String,
+    }
+
+    /// A diff that is about to be written.
+    #[serde(deny_unknown_fields)]
+    pub struct NewDiff {
+        /// In bytes.
+        pub size: u64,
+        /// The id of the snapshot to which the disk is rolled back if the diff is not finished.
+        #[serde(default)]
+        pub base: Option<u64>,
     }
 
     #[serde(deny_unknown_fields)]

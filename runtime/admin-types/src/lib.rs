@@ -20,7 +20,8 @@ pub use attachment::{
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};
 pub use credential::{KnownCredentials, NewToken, Revocation, Revoked, Role, Token};
 pub use disk::{
-    Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewDisk, Recovered, Snapshot, Unfinished,
+    Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewDiff, NewDisk, Recovered, Snapshot,
+    SnapshotChecksum, Unfinished,
 };
 pub use loss::{Loss, LossAcceptance};
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, Wave};

@@ -1,31 +1,59 @@
-//! The file format of incremental backups: a *diff* holds what changed between two snapshots of a disk.
+//! The format of backups. A *full backup* holds the data of a disk or snapshot, and a *diff* what changed between two
+//! snapshots. Either is written and read from start to end, so it can go through a pipe.
 //!
-//! The file is a magic line followed by records. Each record is a length and an XXH3 checksum, both 64 bits and
-//! little-endian, and then a [`Record`] in postcard's encoding. The first record is the header, and the last marks
-//! the end. Each checksum is seeded with the one before it. So a file that is damaged, cut short or pieced together
-//! is recognised before it is applied.
+//! A backup is a magic line followed by records. Each record is a length and an XXH3 checksum, both 64 bits and
+//! little-endian, and then a [`Record`] in postcard's encoding. The first record is a header, the changes follow in the
+//! order of their offsets, and the last marks the end. Each checksum is seeded with the one before it. So a backup that is
+//! damaged, cut short or pieced together is recognised.
+//!
+//! A full backup ends with its magic line again. Otherwise damage to the first would make it pass for a raw image.
+
+mod checksum;
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
 
-use paddock_types::is_plain_name;
-use serde::{Deserialize, Serialize};
+use paddock_types::{BLOCK_BYTES, is_plain_name};
+use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use self::checksum::Checksum;
 
 /// The most bytes that one record changes.
 pub const MAX_RECORD_BYTES: u32 = 16 << 20;
-const MAGIC: &[u8] = b"paddock diff 3\n";
+pub const FULL_MAGIC: &[u8; MAGIC_BYTES] = b"paddock full 3\n";
+const DIFF_MAGIC: &[u8; MAGIC_BYTES] = b"paddock diff 3\n";
+const MAGIC_BYTES: usize = 15;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record<'a> {
-    Header(Header),
-    Data { offset: u64, data: &'a [u8] },
-    Zeroes { offset: u64, length: u32 },
+    Diff(Diff),
+    Data {
+        offset: u64,
+        #[serde(serialize_with = "all_at_once")]
+        data: &'a [u8],
+    },
+    Zeroes {
+        offset: u64,
+        length: u32,
+    },
     End,
+    Full(Full),
+}
+
+/// Serde would otherwise encode a slice byte by byte.
+fn all_at_once<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Header {
+pub enum Header {
+    Diff(Diff),
+    Full(Full),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Diff {
     /// The disk that the snapshots were of.
     pub source: String,
     pub from: String,
@@ -33,12 +61,21 @@ pub struct Header {
     /// The size of the snapshot `to`, in bytes.
     pub size: u64,
     pub check: Check,
-    pub digest: u128,
+    pub checksum: Checksum,
 }
 
-/// How much of the snapshot `from` the header's digest covers. The digest proves that a diff is applied to
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Full {
+    pub source: String,
+    /// `None` if the disk itself was exported.
+    pub snapshot: Option<String>,
+    /// In bytes.
+    pub size: u64,
+}
+
+/// How much of the snapshot `from` a diff's checksum covers. The checksum proves that a diff is applied to
 /// the data that it was made from. The snapshot's name cannot, because many disks have one called monday.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Check {
     Whole,
     /// Only the blocks that the diff replaces.
@@ -46,10 +83,44 @@ pub enum Check {
 }
 
 impl Header {
-    /// Whether the change lies within the disk and has a valid length. One that the gateway would refuse must
-    /// be found before the first change is applied, or the disk would be left neither old nor new.
-    fn allows(&self, range: Range<u64>) -> bool {
-        range.end <= self.size && (1..=MAX_RECORD_BYTES.into()).contains(&(range.end - range.start))
+    /// The size of the disk that the backup restores.
+    pub fn size(&self) -> u64 {
+        let (Self::Diff(Diff { size, .. }) | Self::Full(Full { size, .. })) = self;
+        *size
+    }
+
+    /// The snapshot that the backup restores.
+    pub fn snapshot(&self) -> Option<&str> {
+        match self {
+            Self::Diff(diff) => Some(&diff.to),
+            Self::Full(full) => full.snapshot.as_deref(),
+        }
+    }
+
+    /// What comes before the records, and what comes after them.
+    fn magic(&self) -> (&'static [u8], &'static [u8]) {
+        match self {
+            Self::Diff(_) => (DIFF_MAGIC, &[]),
+            Self::Full(_) => (FULL_MAGIC, FULL_MAGIC),
+        }
+    }
+
+    /// The names are repeated in messages, as parts of commands.
+    fn has_plain_names(&self) -> bool {
+        self.snapshot().is_none_or(is_plain_name)
+            && match self {
+                Self::Diff(diff) => is_plain_name(&diff.source) && is_plain_name(&diff.from),
+                Self::Full(full) => is_plain_name(&full.source),
+            }
+    }
+
+    /// Whether the change is one request's worth of whole blocks of the disk. A [`Checksum`] can follow no other.
+    fn allows(&self, range: &Range<u64>) -> bool {
+        let is_boundary = |offset: u64| offset.is_multiple_of(BLOCK_BYTES as u64) || offset == self.size();
+        range.end <= self.size()
+            && (1..=MAX_RECORD_BYTES.into()).contains(&(range.end - range.start))
+            && is_boundary(range.start)
+            && is_boundary(range.end)
     }
 }
 
@@ -59,126 +130,136 @@ impl Record<'_> {
         match *self {
             Self::Data { offset, data } => offset..offset.saturating_add(data.len() as u64),
             Self::Zeroes { offset, length } => offset..offset.saturating_add(length.into()),
-            Self::Header(_) | Self::End => 0..0,
+            Self::Diff(_) | Self::Full(_) | Self::End => 0..0,
         }
     }
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum DiffError {
-    #[error(
-        "it is not a diff that this version can read\n  next:  make one with paddock disk export --since"
-    )]
+    #[error("it is not a backup that this version can read\n  next:  make one with paddock disk export")]
     Foreign,
-    #[error("the diff is damaged or cut short\n  next:  export it again")]
+    #[error("the backup is damaged or cut short\n  next:  fetch it again, or export it again")]
     Damaged,
     #[error(
-        "the file goes on after the diff's end\n  next:  keep each diff in a file of its own, and apply them one by one"
+        "more bytes follow the backup's end\n  next:  keep each backup in a file of its own, and restore them one by one"
     )]
     Overlong,
     #[error(transparent)]
     File(io::Error),
 }
 
+impl From<io::Error> for DiffError {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::UnexpectedEof { Self::Damaged } else { Self::File(error) }
+    }
+}
+
 pub struct Writer<W> {
     file: W,
+    trailer: &'static [u8],
+    body: Vec<u8>,
     checksum: u64,
 }
 
 impl<W: Write> Writer<W> {
     pub fn new(mut file: W, header: Header) -> io::Result<Self> {
-        file.write_all(MAGIC)?;
-        let mut writer = Self { file, checksum: 0 };
-        writer.push(&Record::Header(header)).map(|()| writer)
+        let (magic, trailer) = header.magic();
+        file.write_all(magic)?;
+        let mut writer = Self { file, trailer, body: Vec::new(), checksum: 0 };
+        writer.push(&match header {
+            Header::Diff(diff) => Record::Diff(diff),
+            Header::Full(full) => Record::Full(full),
+        })?;
+        Ok(writer)
     }
 
     pub fn push(&mut self, record: &Record) -> io::Result<()> {
-        let body = postcard::to_stdvec(record).expect("records are plain data");
-        self.file.write_all(&(body.len() as u64).to_le_bytes())?;
-        self.checksum = xxh3_64_with_seed(&body, self.checksum);
+        self.body.clear();
+        postcard::to_io(record, &mut self.body).expect("records are plain data");
+        self.file.write_all(&(self.body.len() as u64).to_le_bytes())?;
+        self.checksum = xxh3_64_with_seed(&self.body, self.checksum);
         self.file.write_all(&self.checksum.to_le_bytes())?;
-        self.file.write_all(&body)
+        self.file.write_all(&self.body)
     }
 
+    /// Without this, no reader accepts the backup.
     pub fn finish(mut self) -> io::Result<()> {
         self.push(&Record::End)?;
+        self.file.write_all(self.trailer)?;
         self.file.flush()
     }
 }
 
-/// Reads a diff. The whole file is known to be intact only once [`next_change`](Self::next_change) has
-/// returned `None`.
+/// Reads a backup. Each change that it hands over is intact, but the backup is known to be whole only once
+/// [`next_change`](Self::next_change) has returned `None`.
 pub struct Reader<R> {
     file: R,
     header: Header,
     body: Vec<u8>,
-    fingerprint: u64,
+    checksum: u64,
+    /// Where the last change ended.
+    reached: u64,
 }
 
 impl<R: Read> Reader<R> {
     pub fn new(mut file: R) -> Result<Self, DiffError> {
-        if read_bytes(&mut file, MAGIC.len()).ok().as_deref() != Some(MAGIC) {
+        let (magic, mut body) = (read_array(&mut file)?, Vec::new());
+        if ![DIFF_MAGIC, FULL_MAGIC].contains(&&magic) {
             return Err(DiffError::Foreign);
         }
-        let (body, fingerprint) = read_record(&mut file, 0)?;
-        match postcard::from_bytes(&body) {
-            Ok(Record::Header(header)) if is_plain_name(&header.to) => {
-                Ok(Self { file, header, body: Vec::new(), fingerprint })
-            }
-            _ => Err(DiffError::Damaged),
+        let checksum = read_record(&mut file, &mut body, 0)?;
+        let header = match postcard::from_bytes(&body) {
+            Ok(Record::Diff(diff)) => Header::Diff(diff),
+            Ok(Record::Full(full)) => Header::Full(full),
+            _ => return Err(DiffError::Damaged),
+        };
+        if header.magic().0 != magic || !header.has_plain_names() {
+            return Err(DiffError::Damaged);
         }
+        Ok(Self { file, header, body, checksum, reached: 0 })
     }
 
     pub fn header(&self) -> &Header {
         &self.header
     }
 
-    /// A hash of all the records so far. It tells whether two readings were of the same diff.
-    pub fn fingerprint(&self) -> u64 {
-        self.fingerprint
-    }
-
-    /// The next [`Record::Data`] or [`Record::Zeroes`], or `None` at a valid end of the file.
+    /// The next [`Record::Data`] or [`Record::Zeroes`], or `None` at a valid end of the backup.
     pub fn next_change(&mut self) -> Result<Option<Record<'_>>, DiffError> {
-        (self.body, self.fingerprint) = read_record(&mut self.file, self.fingerprint)?;
+        self.checksum = read_record(&mut self.file, &mut self.body, self.checksum)?;
         match postcard::from_bytes(&self.body) {
             Ok(change @ (Record::Data { .. } | Record::Zeroes { .. }))
-                if self.header.allows(change.range()) =>
+                if self.header.allows(&change.range()) && self.reached <= change.range().start =>
             {
+                self.reached = change.range().end;
                 Ok(Some(change))
             }
-            Ok(Record::End) => match read_bytes(&mut self.file, 1) {
-                Ok(_) => Err(DiffError::Overlong),
-                Err(DiffError::Damaged) => Ok(None),
-                Err(error) => Err(error),
-            },
+            Ok(Record::End) => {
+                let ((_, trailer), mut rest) = (self.header.magic(), Vec::new());
+                self.file.by_ref().take(trailer.len() as u64 + 1).read_to_end(&mut rest)?;
+                match rest.strip_prefix(trailer) {
+                    Some([]) => Ok(None),
+                    Some(_) => Err(DiffError::Overlong),
+                    None => Err(DiffError::Damaged),
+                }
+            }
             _ => Err(DiffError::Damaged),
         }
     }
 }
 
-/// Returns the body and its checksum. `previous` is that of the record before.
-fn read_record(file: &mut impl Read, previous: u64) -> Result<(Vec<u8>, u64), DiffError> {
-    let (length, checksum) = (read_u64(file)?, read_u64(file)?);
+/// Fills `body`, and returns its checksum. `previous` is that of the record before.
+fn read_record(file: &mut impl Read, body: &mut Vec<u8>, previous: u64) -> Result<u64, DiffError> {
+    let (length, checksum) = (u64::from_le_bytes(read_array(file)?), u64::from_le_bytes(read_array(file)?));
     let length = usize::try_from(length).ok().filter(|&length| length <= 2 * MAX_RECORD_BYTES as usize);
-    let body = read_bytes(file, length.ok_or(DiffError::Damaged)?)?;
-    if xxh3_64_with_seed(&body, previous) == checksum {
-        Ok((body, checksum))
-    } else {
-        Err(DiffError::Damaged)
-    }
+    body.resize(length.ok_or(DiffError::Damaged)?, 0);
+    file.read_exact(body)?;
+    if xxh3_64_with_seed(body, previous) == checksum { Ok(checksum) } else { Err(DiffError::Damaged) }
 }
 
-fn read_u64(file: &mut impl Read) -> Result<u64, DiffError> {
-    Ok(u64::from_le_bytes(read_bytes(file, size_of::<u64>())?.try_into().expect("as many as were asked for")))
-}
-
-fn read_bytes(file: &mut impl Read, bytes: usize) -> Result<Vec<u8>, DiffError> {
-    let mut buffer = vec![0; bytes];
-    match file.read_exact(&mut buffer) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(DiffError::Damaged),
-        result => result.map(|()| buffer).map_err(DiffError::File),
-    }
+fn read_array<const BYTES: usize>(file: &mut impl Read) -> io::Result<[u8; BYTES]> {
+    let mut bytes = [0; BYTES];
+    file.read_exact(&mut bytes).map(|()| bytes)
 }
 
 #[cfg(test)]
@@ -188,8 +269,13 @@ mod tests {
     const SIZE: u64 = 1 << 30;
 
     fn write(to: &str, changes: &[Record]) -> Vec<u8> {
-        let (source, from, mut file) = ("vm".into(), "monday".into(), Vec::new());
-        let header = Header { source, from, to: to.into(), size: SIZE, check: Check::Whole, digest: 0 };
+        let (source, from, checksum) = ("vm".into(), "monday".into(), Checksum::default());
+        let diff = Diff { source, from, to: to.into(), size: SIZE, check: Check::Whole, checksum };
+        write_with(Header::Diff(diff), changes)
+    }
+
+    fn write_with(header: Header, changes: &[Record]) -> Vec<u8> {
+        let mut file = Vec::new();
         let mut writer = Writer::new(&mut file, header).unwrap();
         changes.iter().try_for_each(|change| writer.push(change)).and_then(|()| writer.finish()).unwrap();
         file
@@ -208,7 +294,7 @@ mod tests {
     /// A transfer that is resumed after its file was exported anew leaves such a mixture.
     #[test]
     fn the_beginning_of_one_diff_with_the_rest_of_another_is_refused() {
-        let [old, new] = [b"old", b"new"]
+        let [old, new] = [&[1; 4096], &[2; 4096]]
             .map(|data| write("tuesday", &[0, 4096].map(|offset| Record::Data { offset, data })));
         for cut in 0..old.len() {
             let mixed = [&old[..cut], &new[cut..]].concat();
@@ -227,11 +313,31 @@ mod tests {
     #[test]
     fn a_diff_that_could_be_applied_only_in_part_is_refused() {
         let zeroes = |offset, length| Record::Zeroes { offset, length };
-        assert!(read("tuesday", zeroes(SIZE - 1, 1)).is_ok());
-        assert!(read("no such/name", zeroes(0, 1)).is_err());
-        for change in [zeroes(SIZE, 1), zeroes(0, 0), zeroes(0, MAX_RECORD_BYTES + 1), zeroes(u64::MAX, 1)] {
-            let range = change.range();
-            assert!(read("tuesday", change).is_err(), "{range:?} was accepted");
+        assert!(read("tuesday", zeroes(SIZE - 4096, 4096)).is_ok());
+        assert!(read("no such/name", zeroes(0, 4096)).is_err());
+        assert!(check(&write("tuesday", &[zeroes(0, 8192), zeroes(4096, 4096)])).is_err());
+        for (offset, length) in
+            [(SIZE, 4096), (0, 0), (0, MAX_RECORD_BYTES + 4096), (u64::MAX, 1), (0, 512), (512, 3584)]
+        {
+            assert!(
+                read("tuesday", zeroes(offset, length)).is_err(),
+                "{length} bytes at {offset} were accepted"
+            );
+        }
+    }
+
+    #[test]
+    fn a_backup_that_is_cut_or_damaged_at_any_byte_is_refused() {
+        let changes = [Record::Data { offset: 4096, data: &[1; 4096] }];
+        let full = Header::Full(Full { source: "vm".into(), snapshot: None, size: SIZE });
+        for mut file in [write("tuesday", &changes), write_with(full, &changes)] {
+            check(&file).unwrap();
+            for at in 0..file.len() {
+                assert!(check(&file[..at]).is_err(), "cut at byte {at}");
+                file[at] ^= 1;
+                assert!(check(&file).is_err(), "damaged at byte {at}");
+                file[at] ^= 1;
+            }
         }
     }
 }

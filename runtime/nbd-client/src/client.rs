@@ -1,16 +1,16 @@
-//! A blocking client that has one request in flight at a time.
+//! A blocking client. Its plain calls have one request in flight at a time, and [`bulk`](crate::bulk) has the others.
 
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token};
 
+use crate::bulk::Place;
 use crate::{Command, Connection, Errno, Error, Export, Request, Uri};
 
 pub struct Client {
     poll: Poll,
-    connection: Connection<()>,
-    answer: Option<Result<Vec<u8>, Errno>>,
+    pub(crate) connection: Connection<Place>,
     /// How long any call waits before it returns [`Error::TimedOut`].
     pub timeout: Duration,
 }
@@ -19,8 +19,8 @@ impl Client {
     pub fn open(uri: &Uri, timeout: Duration) -> Result<Self, Error> {
         let poll = Poll::new()?;
         let connection = Connection::dial(uri, poll.registry(), Token(0))?;
-        let mut client = Self { poll, connection, answer: None, timeout };
-        client.drive(|client| client.connection.export())?;
+        let mut client = Self { poll, connection, timeout };
+        client.drive(&mut (), |(), _, _, _| {}, |(), connection| connection.export().is_some())?;
         Ok(client)
     }
 
@@ -43,24 +43,37 @@ impl Client {
 
     /// Goes on waiting for the request that timed out. It must be answered before another can be sent.
     pub fn wait(&mut self) -> Result<Vec<u8>, Error> {
-        self.drive(|client| client.answer.take())?.map_err(Error::Failed)
+        let mut kept = None;
+        self.drive(
+            &mut kept,
+            |kept, _, _, answer| *kept = Some(answer.map(Vec::from)),
+            |kept, _| kept.is_some(),
+        )?;
+        kept.expect("it was waited for").map_err(Error::Failed)
     }
 
     fn call(&mut self, command: Command, offset: u64, length: u32, data: &[u8]) -> Result<Vec<u8>, Error> {
         assert_eq!(self.connection.in_flight().len(), 0, "a request that timed out is still in flight");
         let request = Request { command, offset, length, force_unit_access: false };
-        self.connection.send(request, (), |payload| payload.copy_from_slice(data));
+        self.connection.send(request, Place::default(), |payload| payload.copy_from_slice(data));
         self.wait()
     }
 
-    fn drive<R>(&mut self, mut outcome: impl FnMut(&mut Self) -> Option<R>) -> Result<R, Error> {
+    /// Sends and receives until `is_done`. Each answer is passed to `answered`, which records it in `state`.
+    pub(crate) fn drive<S>(
+        &mut self,
+        state: &mut S,
+        answered: impl Fn(&mut S, Request, Place, Result<&[u8], Errno>),
+        is_done: impl Fn(&S, &Connection<Place>) -> bool,
+    ) -> Result<(), Error> {
         let deadline = Instant::now() + self.timeout;
         let mut events = Events::with_capacity(1);
         loop {
-            let keep = |_, (), answer: Result<&[u8], Errno>| self.answer = Some(answer.map(Vec::from));
-            let progress = self.connection.receive(true, keep).and_then(|()| self.connection.flush());
-            if let Some(outcome) = outcome(self) {
-                return Ok(outcome);
+            let record =
+                |request, place, answer: Result<&[u8], Errno>| answered(state, request, place, answer);
+            let progress = self.connection.receive(true, record).and_then(|()| self.connection.flush());
+            if is_done(state, &self.connection) {
+                return Ok(());
             }
             progress?;
             let left =

@@ -104,6 +104,10 @@ impl<T> Connection<T> {
         self.outgoing.commit(length);
     }
 
+    pub(crate) fn unsent_bytes(&self) -> usize {
+        self.outgoing.bytes().len()
+    }
+
     /// Sends as much as the socket takes.
     pub fn flush(&mut self) -> Result<(), Error> {
         while !self.outgoing.bytes().is_empty() {

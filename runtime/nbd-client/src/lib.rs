@@ -1,10 +1,11 @@
 //! The client side of the Network Block Device protocol, for any server.
 //!
 //! [`Connection`] never blocks and keeps any number of requests in flight. [`Client`] wraps it for callers that
-//! make one request at a time. [`Mapper`] asks which parts of an export hold data or have changed. All use the
+//! block, on one request or on a long run of them. [`Mapper`] asks which parts of an export hold data or have changed. All use the
 //! fixed newstyle handshake, without TLS.
 
 mod buffer;
+mod bulk;
 mod client;
 mod connection;
 mod handshake;
@@ -14,6 +15,7 @@ mod uri;
 use std::io;
 use std::time::Duration;
 
+pub use bulk::{BULK_REQUEST_BYTES, BulkWriter};
 pub use client::Client;
 pub use connection::{Command, Connection, Request};
 pub use map::{Map, Mapper};

@@ -19,7 +19,7 @@ const COMMAND_BLOCK_STATUS: u16 = 7;
 const CHUNK_BLOCK_STATUS: u16 = 5;
 const CHUNK_HEAD_BYTES: usize = 20;
 const MAX_CHUNK_BYTES: usize = 32 << 20;
-const MAX_QUERY_BYTES: u64 = 1 << 30;
+const MAX_QUERY_BYTES: u64 = (1 << 32) - (4 << 20);
 
 pub struct Mapper {
     socket: UnixStream,

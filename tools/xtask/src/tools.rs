@@ -32,6 +32,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("systemd-nspawn", "systemd-container"),
     ("systemd-socket-activate", "systemd"),
     ("virsh", "libvirt-clients"),
+    ("zstd", "zstd"),
 ];
 
 /// Later versions of these may need a later Rust, or have new lints.
@@ -41,7 +42,21 @@ const PYTHON_TOOLS: [&str; 2] = ["ruff==0.17.9", "mypy==2.5.0"];
 pub(crate) fn install_missing(shell: &Shell) -> xshell::Result<()> {
     install_packages(shell)?;
     install_rust_tools(shell)?;
+    install_s3_tools(shell)?;
     install_python_tools(shell)
+}
+
+/// An S3 server and a client of it, for the test of backups. Debian has no such server that runs by itself.
+fn install_s3_tools(shell: &Shell) -> xshell::Result<()> {
+    let environment = shell.current_dir().join("target/s3");
+    if !environment.join("bin/weed").exists() {
+        cmd!(
+            shell,
+            "micromamba create --yes --quiet --prefix {environment} --channel conda-forge seaweedfs rclone"
+        )
+        .run()?;
+    }
+    Ok(())
 }
 
 fn install_rust_tools(shell: &Shell) -> xshell::Result<()> {

@@ -1,11 +1,10 @@
 //! Recognises files that are no raw images. A raw image has no signature, so any file would pass for one.
 
-use std::fs::File;
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use self::Format::{Archive, Compressed, Diff, Image, Other};
+use paddock_diff::FULL_MAGIC;
+
+use self::Format::{Archive, Compressed, Diff, Full, Image, Other};
 use self::Place::{At, BeforeEnd};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,16 +16,24 @@ pub(super) enum Format {
     Archive(&'static str),
     /// What `disk export --since` writes.
     Diff,
+    /// What `disk export` writes to a pipe.
+    Full,
     /// With what it is, and its article.
     Other(&'static str),
 }
 
 enum Place {
-    At(u64),
-    BeforeEnd(u64),
+    At(usize),
+    BeforeEnd(usize),
 }
 
+/// Every signature lies within this many bytes of a file's start or end.
+pub(super) const SIGNATURE_BYTES: usize = 512;
+
 const SIGNATURES: &[(Format, Place, &[u8])] = &[
+    // These come first, because the data in a backup may have any other signature.
+    (Diff, At(0), b"paddock diff "),
+    (Full, At(0), b"paddock full "),
     (Image("qcow"), At(0), b"QFI\xfb\0\0\0\x01"),
     (Image("qcow2"), At(0), b"QFI\xfb"),
     (Image("qed"), At(0), b"QED\0"),
@@ -59,7 +66,6 @@ const SIGNATURES: &[(Format, Place, &[u8])] = &[
     (Archive("rar"), At(0), b"Rar!\x1a\x07"),
     (Archive("cpio"), At(0), b"07070"),
     (Archive("vma"), At(0), b"VMA\0"),
-    (Diff, At(0), b"paddock diff "),
     (Other("an export of Ceph's rbd"), At(0), b"rbd diff v"),
     (Other("an export of Ceph's rbd"), At(0), b"rbd image v"),
     (Other("a Partclone image"), At(0), b"partclone-image"),
@@ -68,6 +74,7 @@ const SIGNATURES: &[(Format, Place, &[u8])] = &[
     (Other("an XML document"), At(0), b"<?xml "),
     (Other("a web page"), At(0), b"<!DOCTYPE html"),
     (Other("a web page"), At(0), b"<html"),
+    (Full, BeforeEnd(FULL_MAGIC.len()), FULL_MAGIC),
 ];
 
 /// The endings of names by which people and programs would take a file for something that Paddock does not write.
@@ -77,21 +84,17 @@ const EXTENSIONS: &[&str] = &[
 ];
 
 impl Format {
-    /// `None` for what may be a raw image.
-    pub(super) fn of(file: &File, length: u64) -> io::Result<Option<Self>> {
-        for (format, place, signature) in SIGNATURES {
-            let offset = match *place {
-                At(offset) => offset,
-                BeforeEnd(bytes) => length.checked_sub(bytes).unwrap_or(length),
+    /// Goes by a file's first and last bytes. `None` for what may be a raw image.
+    pub(super) fn of(head: &[u8], tail: &[u8]) -> Option<Self> {
+        let found = SIGNATURES.iter().find(|(_, place, signature)| {
+            let bytes = match *place {
+                At(offset) => head.get(offset..),
+                BeforeEnd(bytes) => tail.len().checked_sub(bytes).map(|offset| &tail[offset..]),
             };
-            let mut found = vec![0; signature.len()];
-            match file.read_exact_at(&mut found, offset) {
-                Ok(()) if found == *signature => return Ok(Some(*format)),
-                Err(error) if error.kind() != ErrorKind::UnexpectedEof => return Err(error),
-                _ => {}
-            }
-        }
-        Ok(None)
+            bytes.is_some_and(|bytes| bytes.starts_with(signature))
+        });
+        let is_cut_within_magic = FULL_MAGIC.starts_with(head);
+        found.map(|&(format, ..)| format).or(is_cut_within_magic.then_some(Full))
     }
 
     /// What the file is, and how to get it into the disk `name`, which is at `uri`. `file` is quoted for a shell.
@@ -111,6 +114,7 @@ impl Format {
                 (format!("a {kind} archive"), "unpack it, and import the image in it".to_owned())
             }
             Diff => ("a diff between two snapshots".to_owned(), format!("paddock disk apply {file} {name}")),
+            Full => unreachable!("a full backup is imported"),
             Other(what) => (what.to_owned(), "get a raw image, and import that".to_owned()),
         }
     }

@@ -93,7 +93,7 @@ impl Change<'_> {
             let disk = self.disk_mut(id);
             let listed = disk.history.snapshots.iter_mut().find(|it| it.id == snapshot);
             let listed = listed.expect("the plan lists snapshots that exist");
-            listed.has_lost_data = true;
+            (listed.has_lost_data, listed.checksum) = (true, None);
             let export = format!("{}@{}", disk.name, listed.name);
             self.revoke_readers(&export, snapshot);
         }

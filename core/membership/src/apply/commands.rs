@@ -170,7 +170,7 @@ impl Command {
             | (RollBack { disk, .. }, RollBack { disk: other, .. }) => disk == other,
             // The name may now be another snapshot's.
             (
-                Snapshot { disk, name } | FinishApply { disk, snapshot: name, .. },
+                Snapshot { disk, name } | FinishCopy { disk, snapshot: Some(name), .. },
                 RemoveSnapshot { disk: other, name: meant }
                 | RollBack { disk: other, snapshot: meant }
                 | Clone { disk: other, snapshot: meant, .. },

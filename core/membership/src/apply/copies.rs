@@ -3,10 +3,18 @@
 use paddock_types::DiskId;
 
 use super::{Change, Outcome};
-use crate::{CopyId, Key, Refusal, Unfinished};
+use crate::{CopyId, Key, Refusal, SnapshotId, Unfinished};
 
 impl Change<'_> {
+    /// No gateway reports the end of an import that was killed before it opened its disk, or whose host has died. So the
+    /// next import of that name undoes it.
     pub(super) fn begin_import(&mut self, name: &str, size: u64, copy: CopyId) -> Outcome {
+        if let Some(disk) = self.state.disk_named(name).filter(|disk| disk.ownership.protector().is_none())
+            && let Some(Unfinished::Import(earlier)) = disk.unfinished
+        {
+            self.check_size(size)?;
+            _ = self.abandon_copy(disk.id, earlier);
+        }
         self.create_disk(name, size, None)?;
         let id = self.state.disk_named(name).expect("the disk was just created").id;
         self.set_unfinished(id, Some(Unfinished::Import(copy)));
@@ -14,37 +22,66 @@ impl Change<'_> {
     }
 
     /// The copy must have the disk open. Nobody else can then have written it since the copy checked it.
-    pub(super) fn begin_apply(&mut self, id: DiskId, size: u64, copy: CopyId) -> Outcome {
+    pub(super) fn begin_apply(
+        &mut self,
+        id: DiskId,
+        size: u64,
+        copy: CopyId,
+        base: Option<SnapshotId>,
+    ) -> Outcome {
         let disk = self.disk(id)?;
         disk.check_finished()?;
         self.check_open(id, copy)?;
         self.check_may_snapshot(disk)?;
+        if base.is_some_and(|base| disk.history.snapshot(base).is_none()) {
+            return Err(Refusal::NoSuchSnapshot { disk: disk.name.clone() });
+        }
         if size > disk.size {
             self.grow_disk(id, size)?;
         }
-        self.set_unfinished(id, Some(Unfinished::Apply(copy)));
-        Ok(())
-    }
-
-    pub(super) fn finish_import(&mut self, id: DiskId, copy: CopyId) -> Outcome {
-        self.check_mark(id, Unfinished::Import(copy))?;
-        self.check_open(id, copy)?;
-        self.set_unfinished(id, None);
+        self.set_unfinished(id, Some(Unfinished::Apply { copy, base }));
         Ok(())
     }
 
     /// The mark stays until the snapshot is sealed, which may take long. A guest could otherwise write first.
     ///
     /// The copy must still have the disk open. An accepted loss may otherwise have taken some of what it wrote.
-    pub(super) fn finish_apply(&mut self, id: DiskId, copy: CopyId, snapshot: &str) -> Outcome {
-        self.check_mark(id, Unfinished::Apply(copy))?;
+    pub(super) fn finish_copy(&mut self, id: DiskId, copy: CopyId, snapshot: Option<&str>) -> Outcome {
+        self.check_mark(id, copy)?;
         self.check_open(id, copy)?;
-        self.request_snapshot(id, snapshot)
+        match snapshot {
+            Some(snapshot) => self.request_snapshot(id, snapshot)?,
+            None => self.set_unfinished(id, None),
+        }
+        Ok(())
     }
 
-    pub(super) fn abandon_import(&mut self, id: DiskId, copy: CopyId) -> Outcome {
-        self.check_mark(id, Unfinished::Import(copy))?;
-        self.remove_disk(id, true)
+    pub(super) fn abandon_copy(&mut self, id: DiskId, copy: CopyId) -> Outcome {
+        let Unfinished::Apply { base, .. } = self.check_mark(id, copy)? else {
+            return self.remove_disk(id, true);
+        };
+        let disk = self.disk(id)?;
+        let base = base.and_then(|base| disk.history.snapshot(base));
+        let base = base.ok_or_else(|| Refusal::NoSuchSnapshot { disk: disk.name.clone() })?.name.clone();
+        self.revoke_all_keys(id);
+        self.roll_back(id, &base)
+    }
+
+    /// A copy never reconnects, so one that has lost its disk will never finish it. This comes after the event, whose
+    /// other steps may still need the disk.
+    pub(super) fn undo_ended_copies(&mut self) {
+        while let Some((id, copy)) = self.ended_copies.pop() {
+            _ = self.abandon_copy(id, copy);
+        }
+    }
+
+    /// The copy may have read a snapshot before it lost data, so such a one gets no checksum.
+    pub(super) fn note_checksum(&mut self, id: DiskId, snapshot: SnapshotId, checksum: [u8; 16]) -> Outcome {
+        let name = self.disk(id)?.name.clone();
+        let listed = self.disk_mut(id).history.snapshots.iter_mut().find(|it| it.id == snapshot);
+        let listed = listed.ok_or(Refusal::NoSuchSnapshot { disk: name })?;
+        listed.checksum = (!listed.has_lost_data).then_some(checksum);
+        Ok(())
     }
 
     pub(super) fn set_unfinished(&mut self, id: DiskId, unfinished: Option<Unfinished>) {
@@ -63,12 +100,10 @@ impl Change<'_> {
         }
     }
 
-    fn check_mark(&self, id: DiskId, mark: Unfinished) -> Outcome {
+    /// A copy that has asked for its snapshot has written everything, and so counts as finished here.
+    fn check_mark(&self, id: DiskId, copy: CopyId) -> Result<Unfinished, Refusal> {
         let disk = self.disk(id)?;
-        if disk.unfinished == Some(mark) {
-            Ok(())
-        } else {
-            Err(Refusal::CopyLostDisk { name: disk.name.clone() })
-        }
+        let mark = disk.unfinished.filter(|mark| mark.copy() == copy && disk.history.pending.is_none());
+        mark.ok_or_else(|| Refusal::CopyLostDisk { name: disk.name.clone() })
     }
 }

@@ -178,6 +178,9 @@ impl Change<'_> {
         let name = self.disk_mut(id).name.clone();
         for ended in ended {
             self.state.owners.note_end(&name, &ended, self.state.position);
+            if let Key::Copy(copy) = ended.key {
+                self.ended_copies.push((id, copy));
+            }
         }
         let ownership = &self.disk_mut(id).ownership;
         if ownership.standby().is_some() && ownership.writer().is_none() {

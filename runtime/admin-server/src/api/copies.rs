@@ -3,8 +3,8 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
-use paddock_admin_types::{Disk, DiskSize, Name};
-use paddock_membership::{Command, CopyId};
+use paddock_admin_types::{Disk, DiskSize, Kind, Name, NewDiff, Problem, SnapshotChecksum};
+use paddock_membership::{Command, CopyId, SnapshotId};
 
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader};
 use super::disks::{changed_disk, find_disk};
@@ -37,7 +37,11 @@ pub(super) async fn finish_import(
     key: IdempotencyKey,
 ) -> Result<(), ApiError> {
     let copy = CopyId(copy);
-    cluster.command(key, |view| Ok(Command::FinishImport { disk: find_disk(view, &name)?.id, copy })).await?;
+    cluster
+        .command(key, |view| {
+            Ok(Command::FinishCopy { disk: find_disk(view, &name)?.id, copy, snapshot: None })
+        })
+        .await?;
     Ok(())
 }
 
@@ -52,15 +56,13 @@ pub(super) async fn abandon_import(
     key: IdempotencyKey,
 ) -> Result<(), ApiError> {
     let copy = CopyId(copy);
-    cluster
-        .command(key, |view| Ok(Command::AbandonImport { disk: find_disk(view, &name)?.id, copy }))
-        .await?;
+    cluster.command(key, |view| Ok(Command::AbandonCopy { disk: find_disk(view, &name)?.id, copy })).await?;
     Ok(())
 }
 
 /// Mark a disk that is open as the export NAME+COPY as unfinished, and grow it if it is smaller than this
 #[utoipa::path(
-    put, path = "/disks/{name}/diffs/{copy}", request_body = DiskSize,
+    put, path = "/disks/{name}/diffs/{copy}", request_body = NewDiff,
     params(("name" = String, Path), ("copy" = u32, Path), IdempotencyKeyHeader),
     responses((status = OK, body = Disk))
 )]
@@ -68,15 +70,29 @@ pub(super) async fn begin_apply(
     State(cluster): State<Cluster>,
     Path((name, copy)): Path<(String, u32)>,
     key: IdempotencyKey,
-    Json(DiskSize { size }): Json<DiskSize>,
+    Json(diff): Json<NewDiff>,
 ) -> JsonResult<Disk> {
-    let committed = cluster.command(key.with(&size), |view| {
-        Ok(Command::BeginApply { disk: find_disk(view, &name)?.id, size, copy: CopyId(copy) })
+    let (size, copy, base) = (diff.size, CopyId(copy), diff.base.map(SnapshotId));
+    let committed = cluster.command(key.with(&diff), |view| {
+        Ok(Command::BeginApply { disk: find_disk(view, &name)?.id, size, copy, base })
     });
     changed_disk(&committed.await?)
 }
 
-/// Say that a diff has been applied, and take its snapshot. The disk is finished once that is no longer pending
+/// Roll the disk of a diff that has not finished back to that diff's base
+#[utoipa::path(
+    delete, path = "/disks/{name}/diffs/{copy}",
+    params(("name" = String, Path), ("copy" = u32, Path), IdempotencyKeyHeader), responses((status = OK))
+)]
+pub(super) async fn abandon_apply(
+    cluster: State<Cluster>,
+    path: Path<(String, u32)>,
+    key: IdempotencyKey,
+) -> Result<(), ApiError> {
+    abandon_import(cluster, path, key).await
+}
+
+/// End a diff, or the import of a backup, with its snapshot. The disk is finished once that is no longer pending
 #[utoipa::path(
     post, path = "/disks/{name}/diffs/{copy}/finish", request_body = Name,
     params(("name" = String, Path), ("copy" = u32, Path), IdempotencyKeyHeader),
@@ -89,7 +105,32 @@ pub(super) async fn finish_apply(
     Json(Name { name: snapshot }): Json<Name>,
 ) -> JsonResult<Disk> {
     let committed = cluster.command(key.with(&snapshot), |view| {
-        Ok(Command::FinishApply { disk: find_disk(view, &name)?.id, copy: CopyId(copy), snapshot })
+        Ok(Command::FinishCopy {
+            disk: find_disk(view, &name)?.id,
+            copy: CopyId(copy),
+            snapshot: Some(snapshot),
+        })
     });
     super::snapshots::respond_once_sealed(&cluster, committed.await?).await
+}
+
+/// Record the checksum of a snapshot's contents, so that the next diff need not read it
+#[utoipa::path(
+    post, path = "/disks/{name}/checksums", request_body = SnapshotChecksum,
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK))
+)]
+pub(super) async fn note_checksum(
+    State(cluster): State<Cluster>,
+    Path(name): Path<String>,
+    key: IdempotencyKey,
+    Json(noted): Json<SnapshotChecksum>,
+) -> Result<(), ApiError> {
+    let checksum = hex::FromHex::from_hex(&noted.checksum)
+        .map_err(|_| Problem::new(Kind::Invalid, "bad_checksum", "a checksum has 32 hexadecimal digits"))?;
+    let snapshot = SnapshotId(noted.snapshot);
+    let committed = cluster.command(key.with(&noted), |view| {
+        Ok(Command::NoteChecksum { disk: find_disk(view, &name)?.id, snapshot, checksum })
+    });
+    committed.await?;
+    Ok(())
 }

@@ -211,6 +211,8 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
                 name: each.name.clone(),
                 size: each.size,
                 reconciled: view.is_reconciled(each.layer),
+                id: each.id.0,
+                checksum: each.checksum.map(hex::encode),
             })
             .collect(),
         pending_snapshot: history.pending.clone(),

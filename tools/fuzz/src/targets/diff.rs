@@ -1,10 +1,9 @@
-//! A backup diff with sound checksums around any records, which is then perhaps damaged or cut short.
+//! A full backup or a diff with sound checksums around any records, which is then perhaps damaged or cut short.
 //!
-//! A diff that the reader accepts must be whole, and must be one that can be applied to its end: `apply`
-//! changes the disk only after that, and a failure halfway would leave it neither old nor new.
+//! One that the reader accepts must be whole, and must be one that can be restored to its end.
 
-use paddock_diff::{Header, MAX_RECORD_BYTES, Reader, Record, Writer};
-use paddock_types::is_plain_name;
+use paddock_diff::{Full, Header, MAX_RECORD_BYTES, Reader, Record, Writer};
+use paddock_types::{BLOCK_BYTES, is_plain_name};
 
 use crate::Reached;
 use crate::input::Input;
@@ -19,11 +18,13 @@ pub fn run(bytes: &[u8]) -> Reached {
     let mut writer = Writer::new(&mut file, header.clone()).expect("it writes to memory");
     let mut ends_early = false;
     for _ in 0..input.below(4) {
-        let (offset, length) = (input.integer(), input.below(8));
+        let unit = if input.one_in(8) { 1 } else { BLOCK_BYTES };
+        let offset = input.integer::<u64>().wrapping_mul(unit as u64);
+        let data = &vec![input.byte(); input.below(3) * unit];
         let record = match input.byte() {
-            0..120 => Record::Data { offset, data: input.bytes(length) },
+            0..120 => Record::Data { offset, data },
             120..240 => Record::Zeroes { offset, length: input.integer() },
-            240..248 => Record::Header(header.clone()),
+            240..248 => Record::Full(Full { source: "vm".into(), snapshot: None, size: offset }),
             248.. => Record::End,
         };
         ends_early |= matches!(record, Record::End);
@@ -59,9 +60,12 @@ fn changes(file: &[u8]) -> Option<Vec<String>> {
         changes.push(format!("{change:?}"));
     }
     let header = reader.header();
-    assert!(is_plain_name(&header.to), "the snapshot that ends the diff cannot be taken: {header:?}");
+    assert!(
+        header.snapshot().is_none_or(is_plain_name),
+        "the snapshot that ends the diff cannot be taken: {header:?}"
+    );
     for range in ranges {
-        assert!(!range.is_empty() && range.end <= header.size, "{range:?} is not part of {header:?}");
+        assert!(!range.is_empty() && range.end <= header.size(), "{range:?} is not part of {header:?}");
         assert!(range.end - range.start <= MAX_RECORD_BYTES.into(), "{range:?} is too long for one request");
     }
     Some(changes)

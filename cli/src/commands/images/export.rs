@@ -1,0 +1,208 @@
+//! `paddock disk export`: raw images, full backups and diffs.
+//!
+//! A diff names its base by the checksum of its contents. Each export records that of its own snapshot in the cluster, so
+//! the next diff reads only the blocks that have changed: the new ones to copy them, and the old ones to take them out of
+//! the checksum.
+
+use std::io::{self, BufWriter, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::thread;
+
+use paddock_admin_types::{Disk, Kind, Problem};
+use paddock_diff::{Check, Checksum, Diff, Full, Header, Record, Writer};
+use paddock_nbd_client::{self as nbd, Map};
+
+use super::files::{Output, file_error};
+use super::{Copier, check_still_open, checksum_of_ranges, copy, recorded_checksum, snapshot_of};
+use crate::commands::snapshots::{SnapshotName, await_reconciliation};
+use crate::context::Outcome;
+
+/// Gathers small runs into one write. It is as much as a pipe holds.
+const BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(clap::Args)]
+pub(crate) struct ExportOptions {
+    /// An earlier snapshot of the same disk
+    #[arg(long, value_name = "SNAPSHOT")]
+    pub(super) since: Option<String>,
+    // Off by default, because another disk then passes for the base if it agrees in the replaced blocks. It
+    // spares one read of an earlier snapshot that has no checksum yet. Use it for a large disk that another program has
+    // copied, if the base is certain. See journal/backup-streams.md.
+    /// Do not read the earlier snapshot if it was never exported. `apply` then checks only the blocks that the diff replaces
+    #[arg(long, requires = "since")]
+    quick: bool,
+    // Off by default, because a broken-into writer can make such a snapshot read in two ways. It spares the wait
+    // for the comparison. Use it on the writer's host, if that is trusted and the backup cannot wait. The gain
+    // was not measured. See journal/bugs/unreconciled-snapshot-reads-two-ways.md.
+    /// Do not wait until the snapshot's replicas have been compared. Run this on the host that wrote it
+    #[arg(long)]
+    unreconciled: bool,
+    // Off by default, because whoever names a file so expects that format, and finds out only at the restore; and because a
+    // raw image in a pipe has neither holes nor checksums. Other programs can read it. Use it for those, or if the name is
+    // fixed. The gain was not measured. See journal/bugs/copies-succeed-with-the-wrong-bytes.md.
+    /// Write a raw image to a pipe too, or a file whose name promises another format
+    #[arg(long)]
+    pub(super) raw: bool,
+}
+
+/// Each of these returns the bytes of data that it copied.
+impl Copier<'_> {
+    pub(super) fn export(&self, name: &str, output: Output, options: &ExportOptions) -> Outcome<u64> {
+        let bytes = match &options.since {
+            Some(since) => self.export_diff(name, since, &output, options)?,
+            None => self.export_whole(name, &output, options)?,
+        };
+        let failed = file_error(output.path);
+        output.finish().map(|()| bytes).map_err(failed)
+    }
+
+    fn export_whole(&self, name: &str, output: &Output, options: &ExportOptions) -> Outcome<u64> {
+        let (mut source, disk, snapshot) = match name.parse::<SnapshotName>() {
+            Ok(name) => {
+                let (source, disk) = self.open_snapshot(&name, options)?;
+                (source, name.disk, snapshot_of(&disk, &name.snapshot).cloned())
+            }
+            Err(_) => {
+                self.await_unused(name, &format!("paddock disk snapshot {name} SNAPSHOT, and export that"))?;
+                (self.open(name)?, name.to_owned(), None)
+            }
+        };
+        let (size, mut checksum) = (source.export().size, Checksum::default());
+        let ranges = self.map(name, Map::Data, size)?;
+        check_still_open(&mut source)?;
+        let bytes = if !output.is_pipe() {
+            write_sparse_image(&mut source, &ranges, &mut checksum, output)?
+        } else if options.raw {
+            write_dense_image(&mut source, &ranges, &mut checksum, output)?
+        } else {
+            let full =
+                Full { source: disk.clone(), snapshot: snapshot.as_ref().map(|it| it.name.clone()), size };
+            write_backup(Header::Full(full), &mut source, &ranges, &mut checksum, output)?
+        };
+        if let Some(snapshot) = &snapshot {
+            self.note_checksum(&disk, snapshot, checksum);
+        }
+        Ok(bytes)
+    }
+
+    fn export_diff(&self, name: &str, since: &str, output: &Output, options: &ExportOptions) -> Outcome<u64> {
+        let parsed = name.parse::<SnapshotName>().map_err(|_| {
+            Problem::new(
+                Kind::Invalid,
+                "bad_name",
+                format!("a diff ends at a snapshot, and {name} is a disk"),
+            )
+            .next(format!("paddock disk snapshot {name} SNAPSHOT, and export {name}@SNAPSHOT"))
+        })?;
+        let since = since.strip_prefix(&format!("{}@", parsed.disk)).unwrap_or(since);
+        let mut base =
+            self.open_existing(&SnapshotName { disk: parsed.disk.clone(), snapshot: since.to_owned() })?;
+        let (mut source, disk) = self.open_snapshot(&parsed, options)?;
+        let ranges = self.map(name, Map::ChangedSince(since), source.export().size)?;
+        check_still_open(&mut source).and_then(|()| check_still_open(&mut base))?;
+        let (from, to) =
+            snapshot_of(&disk, since).zip(snapshot_of(&disk, &parsed.snapshot)).ok_or_else(|| {
+                Problem::new(
+                    Kind::Conflict,
+                    "copy_lost_disk",
+                    format!("{name} or {since} was removed during the export"),
+                )
+            })?;
+
+        let (check, checksum) = if options.quick && recorded_checksum(from).is_none() {
+            (Check::Replaced, checksum_of_ranges(&mut base, &ranges)?)
+        } else {
+            (Check::Whole, self.checksum_of(&disk.name, from, &mut base)?)
+        };
+        let diff = Diff {
+            source: parsed.disk,
+            from: from.name.clone(),
+            to: parsed.snapshot,
+            size: to.size,
+            check,
+            checksum,
+        };
+        let needs_old =
+            check == Check::Whole && to.checksum.is_none() && Checksum::survives_growth(from.size, to.size);
+        // It is not joined if the export fails, which would otherwise have to wait for it.
+        let old = needs_old
+            .then(|| ranges.clone())
+            .map(|ranges| thread::spawn(move || checksum_of_ranges(&mut base, &ranges)));
+        let mut new = Checksum::default();
+        let bytes = write_backup(Header::Diff(diff), &mut source, &ranges, &mut new, output)?;
+        // The diff is whole even if a block that it replaces can no longer be read.
+        if let Some(Ok(old)) = old.map(|old| old.join().expect("a panic ends the process")) {
+            self.note_checksum(&disk.name, to, checksum.replacing(old, new));
+        }
+        Ok(bytes)
+    }
+
+    /// Opens the snapshot, waits until it is reconciled, and looks its disk up. The open comes first, since a
+    /// loss that is accepted during the wait cuts off only those who have the snapshot open. So call
+    /// [`check_still_open`] before relying on the rest.
+    fn open_snapshot(&self, name: &SnapshotName, options: &ExportOptions) -> Outcome<(nbd::Client, Disk)> {
+        let (source, disk) = (self.open_existing(name)?, self.admin.disk(&name.disk)?);
+        if !options.unreconciled && snapshot_of(&disk, &name.snapshot).is_some_and(|it| !it.reconciled) {
+            await_reconciliation(self.admin, name)?;
+        }
+        Ok((source, disk))
+    }
+
+    /// For a disk that does not exist, the admin API says more than a refused open.
+    fn open_existing(&self, name: &SnapshotName) -> Outcome<nbd::Client> {
+        self.open(&name.to_string()).map_err(|refusal| self.admin.disk(&name.disk).err().unwrap_or(refusal))
+    }
+}
+
+fn write_backup(
+    header: Header,
+    source: &mut nbd::Client,
+    ranges: &[Range<u64>],
+    checksum: &mut Checksum,
+    output: &Output,
+) -> Outcome<u64> {
+    let (failed, is_full) = (file_error(output.path), matches!(header, Header::Full(_)));
+    let mut backup =
+        Writer::new(BufWriter::with_capacity(BUFFER_BYTES, &output.file), header).map_err(failed)?;
+    let bytes = copy(source, ranges, checksum, |run| match run {
+        Record::Zeroes { .. } if is_full => Ok(()),
+        _ => backup.push(run).map_err(failed),
+    })?;
+    backup.finish().map(|()| bytes).map_err(failed)
+}
+
+fn write_sparse_image(
+    source: &mut nbd::Client,
+    ranges: &[Range<u64>],
+    checksum: &mut Checksum,
+    Output { path, file, .. }: &Output,
+) -> Outcome<u64> {
+    file.set_len(source.export().size).map_err(file_error(path))?;
+    copy(source, ranges, checksum, |run| match *run {
+        Record::Data { offset, data } => file.write_all_at(data, offset).map_err(file_error(path)),
+        _ => Ok(()),
+    })
+}
+
+/// Writes the holes as zeroes.
+fn write_dense_image(
+    source: &mut nbd::Client,
+    ranges: &[Range<u64>],
+    checksum: &mut Checksum,
+    output: &Output,
+) -> Outcome<u64> {
+    let (failed, mut pipe, mut end) =
+        (file_error(output.path), BufWriter::with_capacity(BUFFER_BYTES, &output.file), 0);
+    let mut write_at = |offset: u64, data: &[u8]| {
+        io::copy(&mut io::Read::take(io::repeat(0), offset - end), &mut pipe).map_err(failed)?;
+        end = offset + data.len() as u64;
+        pipe.write_all(data).map_err(failed)
+    };
+    let bytes = copy(source, ranges, checksum, |run| match *run {
+        Record::Data { offset, data } => write_at(offset, data),
+        _ => Ok(()),
+    })?;
+    write_at(source.export().size, &[])?;
+    pipe.flush().map(|()| bytes).map_err(failed)
+}

@@ -1,0 +1,335 @@
+//! `paddock disk import` and `apply`.
+//!
+//! Both write as they read, into a disk that is unfinished until the input has turned out to be whole. Otherwise the copy
+//! is undone: by this command, or by the cluster if the command is killed.
+
+use std::io::{self, BufReader, ErrorKind, Read, Seek};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::slice;
+
+use paddock_admin_types::{Kind, NewDiff, Problem, Snapshot};
+use paddock_diff::{Check, Checksum, Diff, DiffError, Header, Reader, Record};
+use paddock_nbd_client::{self as nbd, BULK_REQUEST_BYTES, Map, Uri};
+
+use super::files::{Input, file_error};
+use super::formats::{Format, SIGNATURE_BYTES};
+use super::{
+    Copier, check_still_open, checksum_of_ranges, data_bytes, interrupt, nbd_error, recorded_checksum, runs,
+    snapshot_of,
+};
+use crate::commands::snapshots::{SnapshotName, await_snapshot};
+use crate::context::{Outcome, progress_bar};
+
+/// What a backup has written to its disk.
+#[derive(Default)]
+struct Written {
+    ranges: Vec<Range<u64>>,
+    checksum: Checksum,
+    data_bytes: u64,
+}
+
+/// The snapshot to which a diff is applied.
+struct Base {
+    snapshot: Snapshot,
+    export: nbd::Client,
+    checksum: Option<Checksum>,
+}
+
+/// `import` and `apply` return the bytes of data that they copied.
+impl Copier<'_> {
+    pub(super) fn import(&self, input: &Input, name: &str, is_raw: bool, size: Option<u64>) -> Outcome<u64> {
+        let (failed, mut head) = (file_error(input.path), Vec::new());
+        (&input.file).take(SIGNATURE_BYTES as u64).read_to_end(&mut head).map_err(failed)?;
+        let mut tail = vec![0; input.length.map_or(0, |_| head.len())];
+        input
+            .file
+            .read_exact_at(&mut tail, input.length.unwrap_or(0).saturating_sub(head.len() as u64))
+            .map_err(failed)?;
+        let stream = BufReader::new(head.as_slice().chain(&input.file));
+        match Format::of(&head, &tail).filter(|_| !is_raw) {
+            _ if head.is_empty() => {
+                Err(Problem::new(Kind::Invalid, "file", format!("{} is empty", input.path.display())))
+            }
+            None => self.import_image(input, stream, name, size),
+            Some(Format::Full) => self.import_backup(input, Reader::new(stream).map_err(bad_backup)?, name),
+            Some(format) => {
+                let uri = Uri::unix(&self.socket, self.in_this_cluster(name)).to_string();
+                let path = if input.path.is_file() { input.path.to_string_lossy() } else { "FILE".into() };
+                let (what, next) =
+                    format.explain(&shell_words::quote(&path), &shell_words::quote(name), &uri);
+                Err(Problem::new(
+                    Kind::Invalid,
+                    "not_raw",
+                    format!("{} is no raw image", input.path.display()),
+                )
+                .because(format!("it is {what}; if it only looks so, add --raw"))
+                .next(next))
+            }
+        }
+    }
+
+    fn import_image(
+        &self,
+        input: &Input,
+        mut stream: impl Read,
+        name: &str,
+        size: Option<u64>,
+    ) -> Outcome<u64> {
+        let path = input.path.display();
+        let Some(size) = size.or(input.length) else {
+            return Err(Problem::new(
+                Kind::Invalid,
+                "no_size",
+                format!("{path} is no backup, and has no length"),
+            )
+            .because("nothing would show that a raw image in a pipe was cut short")
+            .next("if it is a raw image, add --size with its exact length"));
+        };
+        let wrong_size =
+            |how| Problem::new(Kind::Invalid, "wrong_size", format!("{path} is {how} than {size} bytes"));
+        if let Some(length) = input.length.filter(|&length| length != size) {
+            return Err(wrong_size(if length < size { "shorter" } else { "longer" }));
+        }
+        let failed = |error: io::Error| match error.kind() {
+            ErrorKind::UnexpectedEof => wrong_size("shorter"),
+            _ => file_error(input.path)(error),
+        };
+        self.fill_new_disk(input, name, size.checked_next_multiple_of(512).unwrap_or(size), |disk| {
+            let written = if input.length.is_some() {
+                write_image(disk, &input.data(size), |offset, piece| {
+                    input.file.read_exact_at(piece, offset).map_err(failed)
+                })
+            } else {
+                write_image(disk, slice::from_ref(&(0..size)), |_, piece| {
+                    stream.read_exact(piece).map_err(failed)
+                })
+            };
+            // A change comes first, since it explains a read or a write past the end.
+            let bytes = input.check_unchanged().and(written)?;
+            if input.length.is_none() && stream.read(&mut [0]).map_err(failed)? > 0 {
+                return Err(wrong_size("longer"));
+            }
+            self.admin.finish_import(name, self.id.0).map(|()| bytes)
+        })
+    }
+
+    fn import_backup(&self, input: &Input, mut backup: Reader<impl Read>, name: &str) -> Outcome<u64> {
+        self.fill_new_disk(input, name, backup.header().size(), |disk| {
+            let written = write_backup(disk, &mut backup)?;
+            match backup.header().snapshot() {
+                Some(snapshot) => self.finish_with_snapshot(name, snapshot, disk, Some(written.checksum))?,
+                None => self.admin.finish_import(name, self.id.0)?,
+            }
+            Ok(written.data_bytes)
+        })
+    }
+
+    /// Creates an unfinished disk, and has `fill` write and finish it. Removes it if that fails.
+    fn fill_new_disk(
+        &self,
+        input: &Input,
+        name: &str,
+        size: u64,
+        fill: impl FnOnce(&mut nbd::Client) -> Outcome<u64>,
+    ) -> Outcome<u64> {
+        input.catch_signals()?;
+        // An import that was killed a moment ago may still have the name.
+        if self.admin.disk(name).is_ok_and(|disk| disk.unfinished.is_some()) {
+            _ = self.await_unused(name, "");
+        }
+        self.admin.begin_import(name, self.id.0, size)?;
+        let filled = self.open(name).and_then(|mut disk| {
+            // The name may have gone to another disk before the open.
+            if self.admin.disk(name)?.unfinished.is_none_or(|unfinished| unfinished.copy != self.id.0) {
+                let message = format!("{name} was replaced during the import");
+                return Err(Problem::new(Kind::Conflict, "copy_lost_disk", message));
+            }
+            fill(&mut disk)
+        });
+        if filled.is_err() {
+            _ = self.admin.abandon_import(name, self.id.0);
+        }
+        filled
+    }
+
+    pub(super) fn apply(&self, input: &Input, name: &str) -> Outcome<u64> {
+        // A file is checked first, so that a damaged one does not even grow the disk.
+        if input.length.is_some() {
+            let (_, mut backup) = read_diff(input)?;
+            while backup.next_change().map_err(bad_backup)?.is_some() {}
+            (&input.file).rewind().map_err(file_error(input.path))?;
+        }
+        let (diff, backup) = read_diff(input)?;
+        self.await_unused(name, "stop its VM first")?;
+        let mut held = self.open(name)?;
+        let base = self.check_base(name, &mut held, &diff)?;
+        input.catch_signals()?;
+        self.admin.begin_apply(
+            name,
+            self.id.0,
+            &NewDiff { size: diff.size, base: Some(base.snapshot.id) },
+        )?;
+        let applied = self.write_diff(name, held, base, &diff, backup);
+        if applied.is_err() {
+            _ = self.admin.abandon_apply(name, self.id.0);
+        }
+        applied
+    }
+
+    /// Checks that the disk is unchanged since the diff's first snapshot, and has the same data there.
+    fn check_base(&self, name: &str, held: &mut nbd::Client, diff: &Diff) -> Outcome<Base> {
+        let Diff { source, from, to, .. } = diff;
+        let conflict = |code, message: String| Problem::new(Kind::Conflict, code, message);
+        let (export, disk) = (self.open(&format!("{name}@{from}")), self.admin.disk(name)?);
+        let Some(snapshot) = snapshot_of(&disk, from).cloned() else {
+            return Err(conflict(
+                "no_base",
+                format!("the diff starts from {from}, and {name} has no such snapshot"),
+            )
+            .next(format!("if it is a copy of {source}@{from}: paddock disk snapshot {name} {from}")));
+        };
+        // After a gateway's crash, a read may write a block again under a new stamp (the unclean-disk rule).
+        // Such a block is listed as changed although its bytes are the same, so the bytes are compared.
+        let (mut export, suspects) = (export?, self.map(name, Map::ChangedSince(from), held.export().size)?);
+        if checksum_of_ranges(held, &suspects)? != checksum_of_ranges(&mut export, &suspects)? {
+            return Err(conflict("changed", format!("{name} has been written since {from}"))
+                .next(format!("paddock disk roll-back {name}@{from}")));
+        }
+        if snapshot_of(&disk, to).is_some() {
+            return Err(conflict("snapshot_exists", format!("{name}@{to} already exists"))
+                .next(format!("paddock disk remove {name}@{to}")));
+        }
+        check_still_open(&mut export)?;
+        let checksum = match diff.check {
+            Check::Whole if self.checksum_of(name, &snapshot, &mut export)? != diff.checksum => {
+                return Err(other_base(name, diff));
+            }
+            Check::Whole => Some(diff.checksum),
+            Check::Replaced => recorded_checksum(&snapshot),
+        };
+        Ok(Base { snapshot, export, checksum })
+    }
+
+    fn write_diff(
+        &self,
+        name: &str,
+        mut held: nbd::Client,
+        mut base: Base,
+        diff: &Diff,
+        mut backup: Reader<impl Read>,
+    ) -> Outcome<u64> {
+        // A connection keeps the size that it was opened with, and the disk may have grown.
+        let mut disk = self.open(name)?;
+        check_still_open(&mut held)?;
+        drop(held);
+        let written = write_backup(&mut disk, &mut backup)?;
+        let old = checksum_of_ranges(&mut base.export, &written.ranges);
+        if diff.check == Check::Replaced && old.clone()? != diff.checksum {
+            return Err(other_base(name, diff));
+        }
+        interrupt::check()?;
+        let follows = [base.snapshot.size, diff.size]
+            .iter()
+            .all(|&it| Checksum::survives_growth(it, disk.export().size));
+        let known = base.checksum.zip(old.ok()).filter(|_| follows);
+        let checksum = known.map(|(base, old)| base.replacing(old, written.checksum));
+        self.finish_with_snapshot(name, &diff.to, &mut disk, checksum).map(|()| written.data_bytes)
+    }
+
+    fn finish_with_snapshot(
+        &self,
+        name: &str,
+        snapshot: &str,
+        held: &mut nbd::Client,
+        checksum: Option<Checksum>,
+    ) -> Outcome {
+        let finishing = self.admin.finish_with_snapshot(name, self.id.0, snapshot)?;
+        await_snapshot(
+            self.admin,
+            finishing,
+            &SnapshotName { disk: name.to_owned(), snapshot: snapshot.to_owned() },
+        )?;
+        // While this copy has the disk, any new snapshot of it has the same contents.
+        if let (Some(checksum), Ok(disk)) = (checksum, self.admin.disk(name))
+            && let (Some(snapshot), Ok(())) = (snapshot_of(&disk, snapshot), check_still_open(held))
+        {
+            self.note_checksum(name, snapshot, checksum);
+        }
+        Ok(())
+    }
+}
+
+/// Copies the ranges of a raw image to a new disk, and returns the bytes of data.
+fn write_image(
+    disk: &mut nbd::Client,
+    ranges: &[Range<u64>],
+    mut read: impl FnMut(u64, &mut [u8]) -> Outcome,
+) -> Outcome<u64> {
+    let (bar, mut copied) = (progress_bar(ranges.iter().map(|range| range.end - range.start).sum()), 0);
+    let (mut writer, mut buffer) = (disk.bulk_writer(), vec![0; BULK_REQUEST_BYTES as usize]);
+    for range in ranges {
+        for start in range.clone().step_by(buffer.len()) {
+            interrupt::check()?;
+            let length = usize::try_from(range.end - start).unwrap_or(usize::MAX).min(buffer.len());
+            read(start, &mut buffer[..length])?;
+            for run in runs(start, &buffer[..length]) {
+                copied += data_bytes(&run);
+                if let Record::Data { offset, data } = run {
+                    writer.write(offset, data).map_err(nbd_error)?;
+                }
+            }
+            bar.inc(length as u64);
+        }
+    }
+    writer.finish().map_err(nbd_error)?;
+    // The last write may have waited for long.
+    interrupt::check().map(|()| copied)
+}
+
+/// Writes a backup's changes to the disk. It succeeds only if the backup is whole.
+fn write_backup(disk: &mut nbd::Client, backup: &mut Reader<impl Read>) -> Outcome<Written> {
+    let (bar, mut writer, mut written) =
+        (progress_bar(backup.header().size()), disk.bulk_writer(), Written::default());
+    while let Some(change) = backup.next_change().map_err(bad_backup)? {
+        interrupt::check()?;
+        match change {
+            Record::Data { offset, data } => {
+                written.checksum.include(offset, data);
+                writer.write(offset, data).map_err(nbd_error)?;
+            }
+            Record::Zeroes { offset, length } => writer.zero(offset, length).map_err(nbd_error)?,
+            Record::Diff(_) | Record::Full(_) | Record::End => unreachable!("only changes are handed over"),
+        }
+        written.data_bytes += data_bytes(&change);
+        bar.set_position(change.range().end);
+        match written.ranges.last_mut() {
+            Some(last) if last.end == change.range().start => last.end = change.range().end,
+            _ => written.ranges.push(change.range()),
+        }
+    }
+    writer.finish().map_err(nbd_error)?;
+    interrupt::check().map(|()| written)
+}
+
+fn read_diff<'a>(input: &'a Input) -> Outcome<(Diff, Reader<impl Read + use<'a>>)> {
+    let backup = Reader::new(BufReader::new(&input.file)).map_err(bad_backup)?;
+    match backup.header().clone() {
+        Header::Diff(diff) => Ok((diff, backup)),
+        Header::Full(_) => Err(Problem::new(
+            Kind::Invalid,
+            "bad_diff",
+            format!("{} is a full backup, and no diff", input.path.display()),
+        )
+        .next("restore it to a new disk, with paddock disk import")),
+    }
+}
+
+fn other_base(name: &str, Diff { source, from, .. }: &Diff) -> Problem {
+    Problem::new(Kind::Conflict, "other_base", format!("{name}@{from} is not what the diff was made from"))
+        .next(format!("apply it to a copy of {source}@{from}"))
+}
+
+fn bad_backup(error: DiffError) -> Problem {
+    Problem::from_error(Kind::Invalid, "bad_diff", &error)
+}

@@ -1,0 +1,294 @@
+//! Full backups, diffs and raw images through pipes.
+
+mod s3;
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use paddock_admin_types::Disk;
+use rand::prelude::*;
+
+use crate::nbd::small_cluster;
+use crate::rig::{PADDOCK, Rig, succeed, until};
+
+const MIB: usize = 1 << 20;
+const READ_BYTES: &str = r#"paddock_gateway_bytes_total{kind="read"}"#;
+
+/// The disk `vm`, and what it should hold.
+struct Guest<'a> {
+    rig: &'a Rig,
+    image: Vec<u8>,
+    random: StdRng,
+}
+
+impl<'a> Guest<'a> {
+    fn new(rig: &'a Rig, size: usize) -> Self {
+        rig.run(&format!("disk create vm {size}"));
+        Self { rig, image: vec![0; size], random: StdRng::seed_from_u64(1) }
+    }
+
+    fn write(&mut self, offset: usize, length: usize) {
+        let data = &mut self.image[offset..][..length];
+        self.random.fill_bytes(data);
+        self.rig.client("vm").write(offset as u64, data).unwrap();
+    }
+
+    fn discard(&mut self, offset: usize, length: u32) {
+        self.image[offset..][..length as usize].fill(0);
+        self.rig.client("vm").zero(offset as u64, length).unwrap();
+    }
+
+    fn grow(&mut self, bytes: usize) {
+        self.image.resize(self.image.len() + bytes, 0);
+        self.rig.run(&format!("disk grow vm {}", self.image.len()));
+    }
+
+    /// Takes a snapshot, and returns what `disk export` with these options writes of it.
+    fn back_up(&self, snapshot: &str, options: &str) -> Vec<u8> {
+        self.rig.run(&format!("disk snapshot vm {snapshot}"));
+        export(self.rig, &format!("vm@{snapshot} - {options}"))
+    }
+}
+
+#[track_caller]
+fn export(rig: &Rig, arguments: &str) -> Vec<u8> {
+    let output = rig.attempt(&format!("disk export {arguments}"));
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    output.stdout
+}
+
+/// Reads every byte over NBD, so that the check does not rest on an export.
+fn contents(rig: &Rig, name: &str) -> Vec<u8> {
+    let mut client = rig.client(name);
+    client.read(0, client.export().size.try_into().unwrap()).unwrap()
+}
+
+/// Starts a `disk` command, and gives it the bytes. Its input stays open.
+fn begin_feeding(rig: &Rig, line: &str, bytes: &[u8]) -> Child {
+    let mut command = rig.command(&format!("disk {line}"));
+    let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    _ = child.stdin.as_ref().unwrap().write_all(bytes);
+    child
+}
+
+/// The error has what the command said.
+fn feed(rig: &Rig, line: &str, bytes: &[u8]) -> Result<(), String> {
+    let output = begin_feeding(rig, line, bytes).wait_with_output().unwrap();
+    if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+}
+
+/// A shell in the cluster's folder, in which `paddock` is aimed at that cluster.
+fn bash(rig: &Rig, script: &str) -> Command {
+    let (built, inherited) = (Path::new(PADDOCK).parent().unwrap().display(), std::env::var("PATH").unwrap());
+    let mut command = Command::new("bash");
+    command.args(["-eo", "pipefail", "-c", script, "script"]).current_dir(rig.dir());
+    command
+        .env("PADDOCK_CONFIG", rig.admin_config())
+        .env("PATH", format!("{built}:{}:{inherited}", s3::PROGRAMS));
+    command
+}
+
+#[test]
+fn a_chain_of_backups_restores_every_byte_and_no_diff_reads_its_base() {
+    let (rig, other) = (small_cluster(1), small_cluster(1));
+    let mut guest = Guest::new(&rig, 24 * MIB);
+    guest.write(3 * MIB, 6 * MIB);
+    let full = guest.back_up("0", "--json");
+    assert!(full.len() < 6 * MIB + 4096, "the holes take {} bytes", full.len() - 6 * MIB);
+    feed(&other, "import - copy", &full).unwrap();
+
+    for night in 1..=3 {
+        guest.grow(MIB);
+        guest.write(guest.image.len() - 700, 700);
+        guest.write(night * 2 * MIB + 100, 10_000);
+        guest.discard((4 + night) * MIB + 512, 20_000);
+        let read = || rig.metric("g1", READ_BYTES) + other.metric("g1", READ_BYTES);
+        let before = read();
+        let diff = guest.back_up(&night.to_string(), &format!("--since {}", night - 1));
+        feed(&other, "apply - copy", &diff).unwrap();
+        assert!(read() - before < 200_000, "night {night} read {} bytes", read() - before);
+        assert!(contents(&other, &format!("copy@{night}")) == guest.image);
+        rig.run(&format!("disk remove vm@{} --yes", night - 1));
+    }
+
+    let checksum =
+        |rig: &Rig, disk| rig.admin().disk(disk).unwrap().snapshots.pop().unwrap().checksum.unwrap();
+    let derived = [checksum(&rig, "vm"), checksum(&other, "copy")];
+    feed(&other, "import - anew", &export(&rig, "vm@3 -")).unwrap();
+    assert_eq!(derived, [checksum(&other, "anew"), checksum(&other, "anew")]);
+}
+
+#[test]
+fn a_chain_goes_on_although_its_disk_ends_within_a_block_and_grows() {
+    let rig = small_cluster(1);
+    let mut guest = Guest::new(&rig, 4096 + 512);
+    guest.write(0, 4096 + 512);
+    feed(&rig, "import - copy", &guest.back_up("0", "")).unwrap();
+
+    for (night, growth) in (1..).zip([0, 512, 3072, 512, 0]) {
+        guest.grow(growth);
+        guest.write(if night == 4 { 8192 } else { 0 }, 1);
+        feed(&rig, "apply - copy", &guest.back_up(&night.to_string(), &format!("--since {}", night - 1)))
+            .unwrap();
+        assert!(contents(&rig, "copy") == guest.image);
+        // This works the checksum out anew, so the next diff fits only if the copy has derived the same.
+        export(&rig, &format!("vm@{night} -"));
+    }
+}
+
+#[test]
+fn a_diff_is_refused_by_a_restored_base_that_differs_only_where_the_diff_does_not_reach() {
+    let rig = small_cluster(1);
+    let mut guest = Guest::new(&rig, 8 * MIB);
+    guest.write(0, MIB);
+    feed(&rig, "import - stale", &guest.back_up("monday", "")).unwrap();
+    let stale = guest.image.clone();
+    rig.run("disk remove vm@monday --yes");
+    guest.write(4096, 1);
+    guest.back_up("monday", "");
+    guest.write(5 * MIB, 1);
+
+    let said = feed(&rig, "apply - stale", &guest.back_up("tuesday", "--since monday")).unwrap_err();
+
+    assert!(said.contains("is not what the diff was made from"), "{said}");
+    assert!(contents(&rig, "stale") == stale);
+}
+
+/// Makes `vm` with two snapshots, and `copy` at the first. Returns that one's contents, its full backup, and the diff.
+fn two_nights(rig: &Rig) -> [Vec<u8>; 3] {
+    let mut guest = Guest::new(rig, 8 * MIB);
+    guest.write(0, 5 * MIB);
+    let (monday, full) = (guest.image.clone(), guest.back_up("monday", ""));
+    feed(rig, "import - copy", &full).unwrap();
+    guest.write(MIB, 5 * MIB);
+    [monday, full, guest.back_up("tuesday", "--since monday")]
+}
+
+fn has_nothing_half_made(rig: &Rig) -> bool {
+    let disks = rig.json::<Vec<Disk>>("disk list");
+    disks.len() == 2 && disks.iter().all(|disk| disk.unfinished.is_none())
+}
+
+#[test]
+fn a_stream_that_is_cut_short_or_damaged_is_refused_and_leaves_nothing() {
+    let rig = small_cluster(1);
+    let ([monday, full, diff], file) = (two_nights(&rig), rig.dir().join("bad"));
+
+    for (line, good) in [("import - new", &full), ("apply - copy", &diff)] {
+        let mut bad_ones = vec![[good, &b"\0"[..]].concat()];
+        for at in [0, 9, 40, good.len() / 2, good.len() - 17, good.len() - 1] {
+            let mut damaged = good.clone();
+            damaged[at] ^= 1;
+            bad_ones.extend([damaged, good[..at].to_vec()]);
+        }
+        for (case, bad) in bad_ones.iter().enumerate() {
+            assert!(feed(&rig, line, bad).is_err() && has_nothing_half_made(&rig), "{line}: case {case}");
+            fs::write(&file, bad).unwrap();
+            let line = line.replace('-', file.to_str().unwrap());
+            assert!(feed(&rig, &line, &[]).is_err() && has_nothing_half_made(&rig), "{line}: case {case}");
+        }
+    }
+
+    assert!(contents(&rig, "copy") == monday);
+    assert!(feed(&rig, "apply - copy", &full).unwrap_err().contains("paddock disk import"));
+    assert!(feed(&rig, "import - new", &diff).unwrap_err().contains("paddock disk apply"));
+    feed(&rig, "apply - copy", &diff).unwrap();
+    assert!(contents(&rig, "copy") == contents(&rig, "vm"));
+}
+
+#[test]
+fn a_restore_that_is_killed_is_undone_by_the_cluster() {
+    let rig = small_cluster(1);
+    let [monday, full, diff] = two_nights(&rig);
+    let written = || rig.metric("g1", r#"paddock_gateway_bytes_total{kind="write"}"#);
+
+    for with_its_gateway in [false, true] {
+        for (line, stream) in [("import - new", &full), ("apply - copy", &diff)] {
+            let before = written();
+            let mut restore = begin_feeding(&rig, line, &stream[..3 * MIB]);
+            until("some of it is written", || written() > before);
+            if with_its_gateway {
+                rig.kill(&["g1"]).unwrap();
+            }
+            restore.kill().unwrap();
+            restore.wait().unwrap();
+            if with_its_gateway {
+                rig.start(&["g1"]).unwrap();
+                rig.await_service().unwrap();
+            }
+            until("it is undone", || has_nothing_half_made(&rig));
+            assert!(contents(&rig, "copy") == monday);
+        }
+    }
+
+    feed(&rig, "apply - copy", &diff).unwrap();
+    assert!(contents(&rig, "copy") == contents(&rig, "vm"));
+}
+
+#[test]
+fn an_export_that_is_killed_leaves_no_file_and_one_whose_reader_leaves_fails() {
+    let rig = small_cluster(1);
+    Guest::new(&rig, 8 * MIB).write(0, 8 * MIB);
+    assert!(!bash(&rig, "paddock disk export vm - | head -c 1").output().unwrap().status.success());
+    let folder = rig.dir().join("backups");
+    fs::create_dir(&folder).unwrap();
+    until("the disk is released", || !rig.admin().disk("vm").unwrap().in_use);
+    rig.run("disk limit vm --bytes 512");
+
+    let mut export = rig.command(&format!("disk export vm {}/vm.raw", folder.display())).spawn().unwrap();
+    until("the export has begun", || rig.admin().disk("vm").unwrap().in_use);
+    export.kill().unwrap();
+    export.wait().unwrap();
+
+    assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
+}
+
+#[test]
+fn a_raw_image_goes_through_pipes_with_its_holes_but_only_at_its_exact_length() {
+    let rig = small_cluster(1);
+    let mut guest = Guest::new(&rig, 16 * MIB);
+    guest.write(5 * MIB + 1, MIB);
+    assert!(guest.back_up("monday", "--raw") == guest.image);
+
+    for (options, reason) in
+        [("", "--size"), ("--raw", "--size"), ("--size 17M", "shorter"), ("--size 15M", "longer")]
+    {
+        let said = feed(&rig, &format!("import - copy {options}"), &guest.image).unwrap_err();
+        assert!(said.contains(reason), "{said}");
+    }
+    succeed(&mut bash(
+        &rig,
+        "mkfifo pipe; paddock disk export vm@monday pipe --raw & paddock disk import pipe copy --size 16M; wait $!
+         paddock disk import <(paddock disk export copy /dev/stdout) third; paddock disk export third third.raw",
+    ));
+
+    let third = rig.dir().join("third.raw");
+    assert!(fs::read(&third).unwrap() == guest.image);
+    assert!(fs::metadata(third).unwrap().blocks() * 512 < 2 * MIB as u64);
+}
+
+/// The program of commit d397aac3 has exported both diffs.
+#[test]
+fn the_diffs_of_an_earlier_release_still_apply_and_still_know_their_base() {
+    let rig = small_cluster(1);
+    let monday = vec![1; 5 * 4096 + 512];
+    let mut tuesday = [monday.clone(), vec![0; 5 * 4096]].concat();
+    tuesday[4096..8192].fill(2);
+    tuesday[3 * 4096..4 * 4096].fill(0);
+    tuesday[10 * 4096..].fill(3);
+    let diffs: [&[u8]; 2] = [include_bytes!("d397aac3.diff"), include_bytes!("d397aac3-quick.diff")];
+
+    for (number, diff) in diffs.into_iter().enumerate() {
+        let stranger = vec![9; tuesday.len()];
+        for (name, base, expected) in [("right", &monday, &tuesday), ("wrong", &stranger, &stranger)] {
+            let disk = format!("{name}-{number}");
+            feed(&rig, &format!("import - {disk} --size {}", base.len()), base).unwrap();
+            rig.run(&format!("disk snapshot {disk} monday"));
+            assert_eq!(feed(&rig, &format!("apply - {disk}"), diff).is_ok(), name == "right");
+            assert!(contents(&rig, &disk) == *expected, "{disk}");
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! An import or a diff that cannot finish is undone, and one that has written everything never is.
+
+mod cluster;
+
+use cluster::*;
+use paddock_membership::*;
+
+const COPY: CopyId = CopyId(7);
+
+fn import(copy: CopyId) -> Command {
+    Command::BeginImport { name: "d1".into(), size: GIB, copy }
+}
+
+#[test]
+fn an_import_replaces_only_one_that_is_not_connected() {
+    let mut cluster = Cluster::new(3, 3);
+    let gateway = cluster.hello("g1", 1);
+    cluster.command(import(CopyId(1))).unwrap();
+    cluster.command(import(COPY)).unwrap();
+
+    cluster.connect(gateway, Key::Copy(COPY)).unwrap();
+    assert_eq!(cluster.command(import(CopyId(2))), Err(Refusal::DiskExists { name: "d1".into() }));
+
+    cluster.report_gone(gateway);
+    cluster.command(import(CopyId(2))).unwrap();
+    assert_eq!(cluster.disk("d1").unfinished, Some(Unfinished::Import(CopyId(2))));
+}
+
+#[test]
+fn a_copy_that_waits_for_its_snapshot_is_not_undone() {
+    let mut cluster = Cluster::new(3, 3);
+    let gateway = cluster.hello("g1", 1);
+    cluster.command(import(COPY)).unwrap();
+    cluster.connect(gateway, Key::Copy(COPY)).unwrap();
+    cluster.attach(gateway).unwrap();
+    let disk = cluster.disk("d1").id;
+    cluster.command(Command::FinishCopy { disk, copy: COPY, snapshot: Some("monday".into()) }).unwrap();
+
+    cluster.order(cluster.step(gateway, Key::Copy(COPY), Step::End)).unwrap();
+    cluster.command(Command::AbandonCopy { disk, copy: COPY }).unwrap_err();
+    cluster.command(import(CopyId(2))).unwrap_err();
+
+    assert_eq!(cluster.disk("d1").history.pending.as_deref(), Some("monday"));
+}
+
+#[test]
+fn a_diff_is_never_undone_by_a_roll_back_to_another_snapshot() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (gateway, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
+    for name in ["sunday", "monday"] {
+        cluster.command(Command::Snapshot { disk, name: name.into() }).unwrap();
+    }
+    let base = Some(cluster.disk("d1").history.snapshots[1].id);
+    cluster.connect(gateway, Key::Copy(COPY)).unwrap();
+    cluster.command(Command::BeginApply { disk, size: 512, copy: COPY, base }).unwrap();
+    cluster.command(Command::RemoveSnapshot { disk, name: "monday".into() }).unwrap();
+
+    cluster.order(cluster.step(gateway, Key::Copy(COPY), Step::End)).unwrap();
+
+    assert_eq!(cluster.disk("d1").unfinished, Some(Unfinished::Apply { copy: COPY, base }));
+}

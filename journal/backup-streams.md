@@ -1,0 +1,41 @@
+# Backups through pipes
+
+## The problem
+
+A backup could go only to a local file, so a nightly job needed as much scratch space as its largest disk. A diff read its whole base, for the checksum by which `apply` knows the right disk.
+With 2% of a full disk changed, the nodes sent 52 times the change. And a killed `import` or `apply` left an unfinished disk for an operator.
+
+## How a diff knows its base
+
+| Option | Reads for a diff | Why not, or why |
+| --- | --- | --- |
+| Check only the replaced blocks (`--quick`) | twice the change | Any disk passes that agrees in those blocks. Where a diff fills holes, that is nearly every disk. |
+| Add a sample of the other blocks | 2.5 times | It misses a base that differs in a few blocks, such as last week's `monday` of a quiet disk. |
+| Name the snapshot by an id that each restore keeps, as ZFS does | once | A raw image has no place for an id, and neither has a copy by `nbdcopy` or by an earlier release. Those chains would be refused, or unchecked, for ever, and their owner would find out at the restore. |
+| Use the replicas' digests | none | They cover stamps, under the cluster's key, so no other cluster gets the same. |
+| Have the nodes hash the base | once | The drives would still read all of it, and it needs a request that NBD lacks. |
+| **Record each snapshot's checksum in the cluster** | twice | Chosen. |
+
+Only the last was built. The diff's checksum was already a sum over blocks, so the next one is the last, less the old blocks, plus the new ones. The format did not change, and the check is as strict as before.
+
+It costs one command for each export, and 17 bytes for each snapshot. **A base that this program has never exported or restored is still read once.** No cheaper check of such a base is exact, and a wrong restore is worse than one slow night.
+
+The hash of a short last block changes when its disk grows. Deriving the checksum across that would need a special read, so it is not derived, and the next diff reads its base.
+An accepted loss drops a snapshot's checksum.
+
+## Undoing a restore
+
+`apply` used to read its file twice, and so refused a bad one before it wrote. A pipe can be read once.
+
+- Spooling to a file needs the scratch space again.
+- Cleaning up in a signal handler misses SIGKILL.
+- A timer at the leader would have to guess how long a pipe may be silent.
+
+A copy never reconnects, so the end of its key already proves that it will never finish. The event that ends the key now undoes the copy. It rolls back to the base's id, and does not just drop the top layer:
+if the base is removed meanwhile, that layer holds the base's data too.
+
+A diff's growth is not undone, since nothing else ever shrinks a disk. A diff in a file is still checked first, for that reason alone.
+
+## Raw images in pipes
+
+A raw image that is cut short is a valid shorter one, and a backup with a damaged first byte looks like a raw image. So a pipe that holds no backup needs `--size`. A full backup ends with its magic line again, for the same case in a file.
