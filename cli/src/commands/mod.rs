@@ -1,6 +1,7 @@
 //! One module for each family of commands. Each holds its arguments, its help and its output.
 
 mod attachment;
+mod audit;
 mod credential;
 mod dev;
 mod disk;
@@ -51,6 +52,8 @@ pub(crate) enum Command {
     Scrub(scrub::Args),
     /// List the epochs that one node has recorded
     Epochs(status::Epochs),
+    /// List the commands that the cluster was given: when, by whom, and how each ended
+    Audit(audit::Args),
     /// Read stopped nodes' stores, and count the copies of a block
     Inspect(inspect::Args),
     /// Load any NBD export and check every answer
@@ -97,6 +100,7 @@ impl Command {
             Self::Recovery(command) => command.run(context),
             Self::Scrub(command) => command.run(context),
             Self::Inspect(command) => command.run(context),
+            Self::Audit(command) => command.run(context),
             Self::Epochs(command) => command.run(context),
             Self::Verify(arguments) => verify::run(&arguments, context),
             Self::Init(command) => command.run(context),

@@ -4,6 +4,7 @@ mod admin;
 mod api;
 mod attaching;
 mod audit;
+mod audit_log;
 mod backups;
 mod bench;
 mod cleanup;

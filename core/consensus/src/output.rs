@@ -1,9 +1,9 @@
-//! What a control machine asks of its driver: all that a learner asks, and two jobs that only a node has.
+//! What a control machine asks of its driver: all that a learner asks, and the jobs that only a node has.
 
 use std::sync::Arc;
 
 use paddock_learner::Output as LearnerOutput;
-use paddock_membership::{Outcome, ProposalId, View};
+use paddock_membership::{AuditRecord, Outcome, ProposalId, View};
 use paddock_types::{Epoch, Peer, Position};
 
 use crate::{ControlUpdate, Exit, Message, QuorumStatus, Unencoded, Write};
@@ -20,6 +20,8 @@ pub enum Output {
     /// Encode the snapshot on another thread, then call [`Control::encoded`](crate::Control::encoded). At
     /// most one snapshot is outstanding.
     Encode(Unencoded),
+    /// Append the records to the audit log. They must be durable before a later write [replaces the file](Write::replaces_file).
+    Audit(Vec<AuditRecord>),
     /// Hand the view to the replica and the gateways. The first view comes from the file, if there was one.
     Install(Arc<View>),
     /// One of this process's proposals is in the log. Follows the `Install` that contains it.

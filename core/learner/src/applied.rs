@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use paddock_membership::{Entry, EpochRecord, Outcome, ProposalId, Settings, State, View};
+use paddock_membership::{AuditRecord, Entry, EpochRecord, Outcome, ProposalId, Settings, State, View};
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ pub struct AppliedState {
     term: u64,
     history: VecDeque<Arc<EpochRecord>>,
     history_epochs: usize,
+    audited: Vec<AuditRecord>,
 }
 
 /// All that the entries up to one position imply. Taking a snapshot is cheap, because the state's collections
@@ -48,7 +49,7 @@ impl Snapshot {
 
 impl AppliedState {
     pub fn new(Snapshot { state, term, history }: Snapshot, history_epochs: usize) -> Self {
-        Self { view: Arc::new(View::new(state)), term, history, history_epochs }
+        Self { view: Arc::new(View::new(state)), term, history, history_epochs, audited: Vec::new() }
     }
 
     pub fn view(&self) -> &Arc<View> {
@@ -73,7 +74,13 @@ impl AppliedState {
         let applied = Arc::make_mut(&mut self.view).apply(entry.clone());
         self.history.extend(applied.epoch.map(Arc::new));
         self.history.drain(..self.history.len().saturating_sub(self.history_epochs));
+        self.audited.extend(applied.audited);
         AppliedEntry { entry, outcomes: applied.outcomes }
+    }
+
+    /// The records of the commands that were applied since the last call.
+    pub fn take_audited(&mut self) -> Vec<AuditRecord> {
+        std::mem::take(&mut self.audited)
     }
 
     pub(crate) fn check_invariants(&self) {

@@ -16,6 +16,8 @@ pub struct Provenance {
     pub era: Option<Era>,
     /// `None` for a node's own command. The command is refused if the caller is revoked before it is applied.
     pub caller: Option<Caller>,
+    /// In seconds since 1970, by the clock of the node that took the command. No rule that protects data uses it.
+    pub time: u64,
 }
 
 /// The credential under which a command was given.
@@ -156,8 +158,13 @@ pub enum Command {
     /// Only makes the caller's credential known, so that a revocation is sure to cover it.
     Introduce,
     /// Stands in for a request that a node refused before it became a command, so that no other copy of the request
-    /// can take effect, and a repeat is refused alike. The text is the node's, and means nothing here.
-    Refuse(String),
+    /// can take effect, and a repeat is refused alike. The texts are the node's, and mean nothing here.
+    Refuse {
+        request: String,
+        problem: String,
+    },
+    /// Only enters in the audit log what a node has done by itself at the caller's request.
+    Note(String),
     /// Takes every disk of the host from it, and bars the host from those disks. With `force` that includes
     /// the disks that it has opened since the command was given, so only a later command can void this one.
     Evict {

@@ -213,7 +213,8 @@ fn a_command_is_refused_if_its_caller_is_revoked_before_it_is_applied() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let caller = Some(Caller { subject: "admin/thief".into(), serial: 7, basis: 7 });
     let removal = Command::RemoveDisk { disk: cluster.disk("d1").id, force: true };
-    let removal = Event::Command(removal, Provenance { seen: cluster.state.position(), era: None, caller });
+    let removal =
+        Event::Command(removal, Provenance { seen: cluster.state.position(), era: None, caller, time: 0 });
 
     cluster.command(Command::Revoke { subject: "admin/thief".into(), through: 7 }).unwrap();
 
@@ -224,7 +225,8 @@ fn a_command_is_refused_if_its_caller_is_revoked_before_it_is_applied() {
 fn a_command_from_before_a_forced_quorum_is_refused_since_its_outcome_may_have_been_lost() {
     let (mut cluster, roll_back) = with_snapshot();
     let (seen, era) = (cluster.state.position(), cluster.state.era());
-    let late = cluster.propose(Event::Command(roll_back, Provenance { seen, era: Some(era), caller: None }));
+    let late = cluster
+        .propose(Event::Command(roll_back, Provenance { seen, era: Some(era), caller: None, time: 0 }));
 
     let entry = Entry { position: seen.next(), term: era.next_term(), proposals: vec![late] };
 

@@ -7,6 +7,7 @@
 //! asked for. If no answer comes, the problem's code is `outcome_unknown`.
 
 mod attachments;
+mod audit;
 mod config;
 mod contacts;
 mod copies;

@@ -5,6 +5,7 @@
 //! A request's type refuses unknown fields, since a mistyped one would otherwise count as left out.
 
 mod attachment;
+mod audit;
 mod connection;
 mod credential;
 mod disk;
@@ -17,6 +18,7 @@ mod status;
 pub use attachment::{
     AttachmentRole, DiskAttachment, IssuedAttachment, KeyKind, NewAttachment, RemovedAttachment,
 };
+pub use audit::{AuditEntry, AuditFilter, AuditLog};
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};
 pub use credential::{KnownCredentials, NewToken, Revocation, Revoked, Role, Token};
 pub use disk::{

@@ -8,6 +8,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use paddock_audit_log::AuditFiles;
 use paddock_credentials::Credential;
 use paddock_durable::{Displaced, displaced};
 use paddock_membership::{Settings, View};
@@ -99,7 +100,7 @@ pub fn data_files(node: &NodeConfig) -> impl Iterator<Item = PathBuf> {
     let store = store_in(&node.data);
     let [log, spare, trail, heard] =
         [event_log::CURRENT, event_log::SPARE, TRAIL, HEARD].map(|name| node.data.join(name));
-    [heard, trail, spare, log, store].into_iter()
+    [heard, trail, spare, log, store].into_iter().chain(AuditFiles::paths_in(&node.data))
 }
 
 /// Whether some process has the node's data folder locked.

@@ -4,14 +4,15 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use paddock_credentials::{Identity, Role};
-use paddock_event_loop::caller_of;
+use paddock_event_loop::{caller_of, unix_time};
 use paddock_membership::{Command, Event, ProposalId, Provenance};
+use paddock_net::audit::Reading;
 use paddock_net::enrolment::{Enrolling, Request};
 use paddock_net::{Accepted, AdminConnection, Dispatcher, Lane};
 use tokio::sync::mpsc;
 
-use crate::enrolment;
 use crate::shared::{DataInput, DataPath, Shared};
+use crate::{audit, enrolment};
 
 const MAX_WAITING_ADMINS: usize = 256;
 
@@ -55,7 +56,7 @@ impl NodeDispatcher {
         }
         let id = ProposalId(self.introductions.hash_one((identity.subject(), serial)).into());
         let caller = Some(caller_of(identity));
-        let provenance = Provenance { seen: view.position(), era: None, caller };
+        let provenance = Provenance { seen: view.position(), era: None, caller, time: unix_time() };
         drop(plane.submit(id, Event::Command(Command::Introduce, provenance)));
     }
 }
@@ -79,5 +80,9 @@ impl Dispatcher for NodeDispatcher {
 
     fn enrol(&self, request: Request) -> Enrolling<'_> {
         Box::pin(enrolment::issue(&self.shared, request))
+    }
+
+    fn read_audit_log(&self, segment: u64) -> Reading<'_> {
+        Box::pin(audit::serve(self.shared.clone(), segment))
     }
 }

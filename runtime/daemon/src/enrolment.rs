@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
 use paddock_credentials::{Identity, Invitation, Role};
+use paddock_event_loop::unix_time;
 use paddock_membership::{
     self as membership, Caller, Command, EnrolledAs, Enrolment, Event, Outcome, ProposalId, Provenance,
     TokenRefusal, View,
@@ -83,7 +84,7 @@ async fn admit(
         .map_err(|refusal| explain(&refusal, name))?;
     let event = Event::Command(
         Command::Enrol(enrolment),
-        Provenance { seen: view.position(), era: Some(view.era()), caller },
+        Provenance { seen: view.position(), era: Some(view.era()), caller, time: unix_time() },
     );
     commit(shared, event).await?.map_err(|refusal| explain(&refusal, name))
 }

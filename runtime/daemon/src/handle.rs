@@ -18,6 +18,7 @@ use paddock_types::{Epoch, Position, Time};
 use tokio::sync::oneshot;
 
 use crate::Clock;
+use crate::audit::{self, AuditExcerpt, AuditQuery};
 use crate::log_thread::LogJob;
 use crate::shared::{DataInput, Shared};
 use crate::web_pages::{Origin, PageFuture};
@@ -108,6 +109,11 @@ impl Handle {
         let (answer, answered) = oneshot::channel();
         data.mailbox().offer(DataInput::Scrub { start, answer });
         answered.await.map_err(|_| Unavailable)
+    }
+
+    /// The audit log as of `view`. Only a node has one.
+    pub async fn audit_log(&self, view: Arc<View>, query: AuditQuery) -> AuditExcerpt {
+        audit::read(self.0.clone(), view, query).await
     }
 
     /// For registering metrics. Their names get the prefix `paddock_`.

@@ -33,6 +33,7 @@ impl NodeDriver<Control> for Node {
         match effect {
             // If the log's thread is gone it has failed, and the process is ending.
             StorageEffect::Persist(write) => _ = self.log.send(LogJob::Write(write)),
+            StorageEffect::Audit(records) => _ = self.log.send(LogJob::Audit(records)),
             StorageEffect::Encode(snapshot) => {
                 let plane = Arc::clone(plane);
                 run_aside("snapshot", move || {

@@ -25,3 +25,8 @@ impl Clock {
         core.into_iter().chain(links).min()
     }
 }
+
+/// The host's date and time, in seconds since 1970.
+pub fn unix_time() -> u64 {
+    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}

@@ -11,7 +11,7 @@ mod views;
 
 use rustix::io::Errno;
 
-pub use clock::Clock;
+pub use clock::{Clock, unix_time};
 pub use event_loop::{EventLoop, LoopHandle, Stopwatch, wait};
 pub use exposition::Exposition;
 pub use mailbox::Mailbox;

@@ -9,7 +9,7 @@ use paddock_credentials::{Credential, Denied, Identity, RevokedNode, Role};
 use paddock_types::{Generation, NodeId};
 use rustls::{ClientConfig, ServerConfig};
 
-use crate::{Lane, enrolment, revocations};
+use crate::{Lane, audit, enrolment, revocations};
 
 /// A process's identity, its own address, and its directory of the other processes.
 pub struct Endpoint {
@@ -55,6 +55,8 @@ pub(crate) struct Tls {
     pub(crate) enrolling: Arc<ServerConfig>,
     pub(crate) renewing: Arc<ServerConfig>,
     pub(crate) revocations: Arc<ServerConfig>,
+    pub(crate) asking_for_audit: Arc<ClientConfig>,
+    pub(crate) audit: Arc<ServerConfig>,
 }
 
 impl Endpoint {
@@ -112,9 +114,9 @@ impl Endpoint {
 
 impl Tls {
     fn new(credential: &Credential, directory: &Arc<dyn Directory>) -> Self {
-        let dialing = |lane: Lane| {
+        let dialing = |protocol: &[u8]| {
             let mut config = credential.client_config();
-            config.alpn_protocols = vec![lane.protocol().to_vec()];
+            config.alpn_protocols = vec![protocol.to_vec()];
             Arc::new(config)
         };
         let with_protocol = |protocol: &[u8], mut config: ServerConfig| {
@@ -132,11 +134,13 @@ impl Tls {
         };
         Self {
             identity: credential.identity().clone(),
-            dialing: Lane::ALL.map(dialing),
+            dialing: Lane::ALL.map(|lane| dialing(lane.protocol())),
             accepting: Lane::ALL
                 .map(|lane| with_protocol(lane.protocol(), admitting(&[Role::Node, Role::Gateway]))),
             admin: with_protocol(b"http/1.1", admitting(&[Role::Admin])),
             revocations: with_protocol(revocations::PROTOCOL, admitting(&[Role::Node, Role::Gateway])),
+            asking_for_audit: dialing(audit::PROTOCOL),
+            audit: with_protocol(audit::PROTOCOL, admitting(&[Role::Node])),
             enrolling: with_protocol(enrolment::ENROL, credential.open_server_config()),
             renewing: with_protocol(enrolment::RENEW, admitting(&[Role::Node, Role::Gateway, Role::Admin])),
         }

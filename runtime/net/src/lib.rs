@@ -7,6 +7,7 @@
 //! The frames on one link arrive whole and in order, or the link is reported down. This crate does not know what
 //! the frames mean, and never sends one again: retrying is the caller's business.
 
+pub mod audit;
 mod endpoint;
 pub mod enrolment;
 mod frames;

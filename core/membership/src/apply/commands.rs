@@ -12,7 +12,19 @@ use crate::tables::{Product, Record};
 use crate::{Access, Command, Disk, ProposalId, Provenance, Refusal, State};
 
 impl Change<'_> {
-    pub(super) fn command_once(&mut self, id: ProposalId, command: &Command, from: &Provenance) -> Outcome {
+    pub(super) fn audited_command(
+        &mut self,
+        id: ProposalId,
+        command: &Command,
+        from: &Provenance,
+    ) -> Outcome {
+        let words = self.state.words_for(command).filter(|_| self.state.outcome_of(id).is_none());
+        let outcome = self.command_once(id, command, from);
+        self.audited.extend(words.map(|words| self.state.audit(words, from, &outcome)));
+        outcome
+    }
+
+    fn command_once(&mut self, id: ProposalId, command: &Command, from: &Provenance) -> Outcome {
         self.state.check_caller(from.caller.as_ref())?;
         if let Some(earlier) = self.state.outcome_of(id) {
             return earlier.clone();

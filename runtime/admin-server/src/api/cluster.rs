@@ -1,7 +1,7 @@
 //! The handlers' access to the cluster: linearizable reads of its state, and commands that take effect once.
 
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::FromRequestParts;
@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, Problem, VoterProcess, VoterState};
 use paddock_consensus::{self as consensus, QuorumStatus, fits_an_entry};
-use paddock_daemon::Handle;
+use paddock_daemon::{Handle, unix_time};
 use paddock_membership::{Caller, Command, Disk, Era, Event, Outcome, ProposalId, Provenance, Reports, View};
 use paddock_types::{Generation, NodeId, Position};
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,8 @@ pub(crate) struct Cluster {
     pub(super) caller: Option<Caller>,
     /// A position that the log had reached before the request was sent.
     pub(super) opened_at: Generation,
+    /// The method and path of the connection's one request, for the audit log.
+    pub(super) request: Arc<OnceLock<String>>,
 }
 
 /// A command that has taken effect, and a view that includes it.
@@ -90,7 +92,7 @@ pub(super) struct IdempotencyKeyHeader(
 
 impl Cluster {
     pub(crate) fn new(handle: Handle) -> Self {
-        Self { opened_at: handle.view().latest_generation(), handle, caller: None }
+        Self { opened_at: handle.view().latest_generation(), handle, caller: None, request: Arc::default() }
     }
 
     /// A view that includes every change committed before this call. It is obtained by committing a no-op
@@ -152,7 +154,7 @@ impl Cluster {
             outcome.clone()?;
             return Ok(Committed { view, id: key.id });
         }
-        let command = make_command(&view).unwrap_or_else(|ApiError(problem)| logged_refusal(problem));
+        let command = make_command(&view).unwrap_or_else(|ApiError(problem)| self.logged_refusal(problem));
         self.commit_command(key, &view, command).await?;
         Ok(Committed { view: self.handle.view(), id: key.id })
     }
@@ -210,7 +212,30 @@ impl Cluster {
 
     fn provenance(&self, seen: Generation) -> Provenance {
         let (era, seen) = Era::and_position(seen);
-        Provenance { seen, era: Some(era), caller: self.caller.clone() }
+        Provenance { seen, era: Some(era), caller: self.caller.clone(), time: unix_time() }
+    }
+
+    /// Enters in the audit log what this node does by itself. That needs a quorum, and a caller who is not revoked.
+    pub(super) async fn note(&self, words: String) -> Result<(), ApiError> {
+        let provenance = self.provenance(self.view().await?.latest_generation());
+        let note = Event::Command(Command::Note(words), provenance);
+        Ok(self.commit(ProposalId(rand::random()), note).await.ok_or_else(no_quorum)??)
+    }
+
+    /// The command that records a node's refusal, so that every copy of the request gets the same answer.
+    fn logged_refusal(&self, mut problem: Problem) -> Command {
+        let mut request = self.request.get().cloned().unwrap_or_default();
+        let texts = [&mut request, &mut problem.message].into_iter();
+        for text in texts.chain(&mut problem.cause).chain(&mut problem.next) {
+            if text.len() > MAX_LOGGED_TEXT_BYTES {
+                text.truncate(text.floor_char_boundary(MAX_LOGGED_TEXT_BYTES));
+                text.push_str("...");
+            }
+        }
+        Command::Refuse {
+            request,
+            problem: serde_json::to_string(&problem).expect("the API's types are all JSON"),
+        }
     }
 
     /// `None` if the event was not seen in the log in time. It is then withdrawn, but may be committed all the same.
@@ -289,17 +314,6 @@ pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + S
     tokio::task::spawn_blocking(work)
         .await
         .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-}
-
-/// The command that records a node's refusal, so that every copy of the request gets the same answer.
-fn logged_refusal(mut problem: Problem) -> Command {
-    for text in [&mut problem.message].into_iter().chain(&mut problem.cause).chain(&mut problem.next) {
-        if text.len() > MAX_LOGGED_TEXT_BYTES {
-            text.truncate(text.floor_char_boundary(MAX_LOGGED_TEXT_BYTES));
-            text.push_str("...");
-        }
-    }
-    Command::Refuse(serde_json::to_string(&problem).expect("the API's types are all JSON"))
 }
 
 pub(super) fn no_quorum() -> Problem {

@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -14,6 +15,9 @@ use paddock_types::NodeId;
 
 use super::cluster::Cluster;
 use super::{ApiError, JsonResult};
+
+/// How long a node tries to enter a forced quorum in the audit log, which needs that quorum.
+const NOTE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// List the latest epochs that this node has installed, consecutively
 #[utoipa::path(get, path = "/self/epochs", responses((status = OK, body = [EpochRecord])))]
@@ -40,6 +44,12 @@ pub(super) async fn force_quorum(
         Some(RunningVoter { node: NodeId::of(&voter.node), session, has_whole_log: process.has_whole_log })
     };
     cluster.handle.force_quorum(request.voters.iter().filter_map(process).collect());
+    tokio::spawn(tokio::time::timeout(NOTE_TIMEOUT, async move {
+        let words = format!("force-quorum at {}", cluster.handle.name());
+        while cluster.note(words.clone()).await.is_err_and(|error| error.0.kind == Kind::Unreachable) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }));
     Ok(())
 }
 
@@ -53,7 +63,7 @@ pub(super) async fn scrub(State(cluster): State<Cluster>) -> JsonResult<Scrub> {
 #[utoipa::path(post, path = "/self/scrub", responses((status = OK, body = Scrub)))]
 pub(super) async fn start_scrub(State(cluster): State<Cluster>) -> JsonResult<Scrub> {
     // A node without a quorum cannot know whether its caller has been revoked.
-    cluster.view().await?;
+    cluster.note(format!("scrub {}", cluster.handle.name())).await?;
     scrub_progress(&cluster, true).await
 }
 

@@ -3,6 +3,7 @@
 //! The doc comment of each handler is its summary in that description.
 
 mod attachments;
+mod audit;
 mod cluster;
 mod copies;
 mod credentials;
@@ -68,7 +69,8 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
             continue;
         };
         let caller = caller_of(&admin);
-        let cluster = Cluster { handle: handle.clone(), caller: Some(caller), opened_at };
+        let cluster =
+            Cluster { handle: handle.clone(), caller: Some(caller), opened_at, request: Arc::default() };
         let router = router
             .clone()
             .layer(middleware::from_fn_with_state(cluster.clone(), outages::guard))
@@ -150,6 +152,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(credentials::withdraw_token))
         .routes(routes!(credentials::revocations, credentials::revoke))
         .routes(routes!(credentials::known))
+        .routes(routes!(audit::show))
         .routes(routes!(local::epochs))
         .routes(routes!(local::boot))
         .routes(routes!(local::page))

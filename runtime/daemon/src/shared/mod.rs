@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::Duration;
 
+use paddock_audit_log::AuditFiles;
 use paddock_consensus::Control;
 use paddock_control::ControlPlane;
 use paddock_credentials::{Authority, Credential, WebTokenVerifier};
@@ -18,8 +19,9 @@ use crate::web_pages::PageHandler;
 pub(crate) struct Shared {
     pub(crate) plane: Arc<ControlPlane<Control>>,
     pub(crate) authority: Option<Authority>,
-    /// Both are `None` in a standalone gateway.
+    /// These three are `None` in a standalone gateway.
     pub(crate) data: Option<Arc<DataPath>>,
+    pub(crate) audit: Option<AuditFiles>,
     pub(crate) log: Option<mpsc::Sender<LogJob>>,
     /// One for each of the gateway's workers, which start when they are needed.
     pub(crate) workers: Mutex<Vec<Arc<Stopwatch>>>,

@@ -17,7 +17,8 @@ impl World {
     /// Proposes an operator's command through a node.
     pub(crate) fn command(&mut self, through: HostId, command: Command) {
         trace!(self, Events, "the operator asks {} to {command:?}", self.host(through).name);
-        let from = Provenance { seen: self.head().position(), era: Some(self.head().era()), caller: None };
+        let from =
+            Provenance { seen: self.head().position(), era: Some(self.head().era()), caller: None, time: 0 };
         let event = Event::Command(command, from);
         if !self.delays_commands || !self.rng.one_in(LATE_ONE_IN) {
             return self.enqueue(through, Input::propose(event));

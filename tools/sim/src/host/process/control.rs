@@ -20,6 +20,7 @@ impl Process {
                 ControlEffect::Send { to, message } => Effect::Send(to, Packet::Message(message)),
                 ControlEffect::Contact { address, message } => Effect::Contact(address, message),
                 ControlEffect::Storage(StorageEffect::Persist(write)) => Effect::Persist(write),
+                ControlEffect::Storage(StorageEffect::Audit(_)) => continue,
                 ControlEffect::Storage(StorageEffect::Encode(snapshot)) => {
                     Effect::Enqueue(Input::NodeControl(ToNodeControl::Encoded(snapshot.encode())))
                 }

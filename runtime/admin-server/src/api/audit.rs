@@ -1,0 +1,41 @@
+//! The audit log.
+
+use axum::Json;
+use axum::extract::{Query, State};
+use paddock_admin_types::{AuditEntry, AuditFilter, AuditLog, Problem};
+use paddock_daemon::AuditQuery;
+use paddock_membership::AuditRecord;
+
+use super::JsonResult;
+use super::cluster::Cluster;
+
+/// List the commands that the cluster was given, with who gave each and how it ended
+#[utoipa::path(
+    get, path = "/audit", operation_id = "show_audit_log",
+    params(AuditFilter), responses((status = OK, body = AuditLog))
+)]
+pub(super) async fn show(
+    State(cluster): State<Cluster>,
+    Query(AuditFilter { about, after, last }): Query<AuditFilter>,
+) -> JsonResult<AuditLog> {
+    let matches = Box::new(move |record: &AuditRecord| {
+        about.as_ref().is_none_or(|about| {
+            [&record.who, &record.command, &outcome_of(record)].iter().any(|text| text.contains(about))
+        })
+    });
+    let query = AuditQuery { after: after.unwrap_or(0), last: last.unwrap_or(usize::MAX), matches };
+    let found = cluster.handle.audit_log(cluster.view().await?, query).await;
+    Ok(Json(AuditLog { entries: found.records.into_iter().map(describe).collect(), missing: found.missing }))
+}
+
+fn describe(record: AuditRecord) -> AuditEntry {
+    let outcome = outcome_of(&record);
+    AuditEntry { number: record.number, time: record.time, who: record.who, command: record.command, outcome }
+}
+
+fn outcome_of(record: &AuditRecord) -> String {
+    let Some(refusal) = &record.refusal else { return "ok".to_owned() };
+    // A node logs a refusal of its own as a whole problem.
+    let problem = serde_json::from_str::<Problem>(refusal);
+    format!("refused: {}", problem.as_ref().map_or(refusal, |problem| &problem.message))
+}
