@@ -31,12 +31,19 @@ Instead it sets a flag in the state, and whichever gateway has the disk attached
 
 ## What we missed at first
 
-- **A coalesce deletes its source, with what lies beneath its marks.** Removing a nightly snapshot would have destroyed the data within a day. So a coalesce first copies that data, and then the mark.
-  A flattening cannot: older data in the clone would hide the base's mark until the mark itself arrived. So a clone must be recovered before it is flattened.
+- **A coalesce deletes its source, with what lies beneath its marks.** Removing a nightly snapshot would have destroyed the data within a day. So a coalesce first copied that data, and then the mark.
+  A flattening could not: older data in the clone would hide the base's mark until the mark itself arrived. We told operators to recover a clone first, but one who did not got zeroes from `disk recover`.
+  Now the store puts a lower version beneath a mark that it has already, so a transfer sends the mark first. One request with both would have needed a new message and a new store operation.
 - **A coalesce stopped waiting for a drive that was `Out`,** since a levelled drive is no replica. A story of the old design caught that. It now waits for every home drive.
 - **A read through many layers could show a replacement before it was durable.** The store remembers which lower layer wins, and then waited only for that layer. One seed of the conformance suite found it, once marks had changed its timing.
 
-## What remains
+## A lost orphan over a lost block
 
-The consistency check cannot outrank a damaged orphan if the version beneath it has no good copy either, since it may not write a mark. It leaves that block, which every read then fails.
-If both copies came back later, the lower one first, the block could read two ways. That takes damage on every replica, and two recoveries of it in that order.
+The consistency check cannot outrank a damaged orphan if the version before it has no good copy either, since it may not write a mark. At first it left that block, and called the disk clean.
+A story let both come back, the lower one first, and the block read two ways.
+
+| Option | Verdict |
+| --- | --- |
+| Let the gateway copy the mark. | It could then forge damage, unless nodes signed their marks. |
+| A request that has the replicas take the orphan as acknowledged. | A seventh kind of resync, for a case that takes three bad sectors in one block. |
+| Survey the object again until the block is settled. | Chosen. Within one layer the nodes' repairs spread the mark by themselves. Over a sealed layer they mend the older block, unless a fourth sector is bad, and only then does the disk stay unclean. |

@@ -32,7 +32,11 @@ A gateway repeats a write that is refused as corrupt. Our first version failed t
 the gateway can check its own checksum, and if that holds, the fault was elsewhere. It cannot check a tag. So after two refusals of a copy it reads again.
 A restamp may have reached a third replica unharmed, so the gateway first attaches the disk anew, which fences it.
 
-**What is not covered.** A bit that flips in a reply to a plain read reaches the guest. If the guest overwrites part of that block, the rest is written as it was read. Zeroes have no tag, and nothing covers their stamps.
+**Plain reads** were left out at first, to save a checksum. A story then showed the guest getting the flipped bit, and a partial write would have stored it on all three drives under a new stamp.
+So each answer now carries an XXH3 checksum. The gateway checks it after it has resolved the read, which also covers the wait for the second answer, and asks another replica if it fails.
+Sending a partial write's old bytes along, so that the node could check the rest against its tag, would have covered only the write.
+
+**What is not covered.** The moments between the store's check and that checksum, and between the gateway's check and the guest. Only memory that corrects errors closes those. Zeroes have no tag, and nothing covers their stamps.
 
 ## A disk that changes hosts is unclean
 

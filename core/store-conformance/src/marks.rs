@@ -56,6 +56,12 @@ pub(crate) fn a_read_beneath_marks_finds_the_highest_older_version_in_any_layer<
     bench.apply(write(top, 0..3, version(3, Damaged)));
     let expected = blocks([version(2, Data), version(1, Data), Version::UNWRITTEN]);
     assert!(bench.read_beneath(top, &[3, 2, 1, 0].map(LayerId), THREE) == Ok(expected));
+
+    // Older data may also come after its mark.
+    bench.apply(write(top, 0..3, version(1, Data)));
+    let expected = blocks([version(2, Data), version(1, Data), version(1, Data)]);
+    assert!(bench.read_beneath(top, &[top.layer], THREE) == Ok(expected));
+    assert!(bench.read(top, THREE) == Ok(blocks([version(3, Damaged); 3])));
 }
 
 pub(crate) fn bytes_that_were_unreadable_when_their_mark_came_are_kept_and_checked<E: Engine>() {

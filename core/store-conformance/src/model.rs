@@ -31,6 +31,12 @@ impl SlotModel {
                     if new > old || (new < old && matches!(op, Op::Replace { .. })) {
                         self.set((object, block), old, new);
                         replaced = true;
+                    } else if old.is_damaged()
+                        && !new.is_damaged()
+                        && new > self.beneath.get(&(object, block)).copied().unwrap_or_default()
+                    {
+                        self.beneath.insert((object, block), new);
+                        replaced = true;
                     }
                 }
             }

@@ -87,7 +87,7 @@ pub struct Span {
 pub struct Blocks {
     pub start: u16,
     pub spans: SmallVec<[Span; 1]>,
-    /// Shows that the data which has no tag yet is what its gateway meant to write.
+    /// Shows that the data is what a gateway meant to write, or what a node has read for it.
     pub voucher: Voucher,
     /// In a store's answer: its drive failed to read one of the damaged blocks. Unlike a corrupt block, that
     /// one may come back, so its bytes must not be deleted while there is no good copy.
@@ -108,7 +108,7 @@ impl Blocks {
 
     /// A gateway's write of new data.
     pub fn fresh(range: BlockRange, stamp: Stamp, data: Bytes) -> Self {
-        Self { voucher: Voucher::checksum(&data), ..Self::uniform(range, Version::untagged(stamp), data) }
+        Self::uniform(range, Version::untagged(stamp), data).with_checksum()
     }
 
     /// The versions alone.

@@ -34,13 +34,14 @@ impl Tag {
     }
 }
 
-/// What a gateway sends with data that it cannot tag. A store checks it after tagging, and does not keep it.
+/// What travels with data to or from a gateway, which cannot compute tags. A store checks it after tagging, and does not
+/// keep it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Voucher {
     /// All the data has tags, or its sender asks for no check.
     #[default]
     None,
-    /// A checksum of all the data, which is new.
+    /// A checksum of all the data, which is new or answers a read.
     Checksum(u64),
     /// The data was read, and is written again under a new stamp. These are the versions that the untagged
     /// blocks had.
@@ -77,10 +78,20 @@ impl Blocks {
         self.matches_voucher(key, index).then(|| Self { data: self.data.clone(), ..tagged.finish() })
     }
 
+    /// These blocks with a checksum of their data, if they have any.
+    #[must_use]
+    pub fn with_checksum(self) -> Self {
+        if self.data.is_empty() { self } else { Self { voucher: Voucher::checksum(&self.data), ..self } }
+    }
+
+    pub fn matches_checksum(&self) -> bool {
+        self.data.is_empty() || self.voucher == Voucher::checksum(&self.data)
+    }
+
     fn matches_voucher(&self, key: DigestKey, index: ObjectIndex) -> bool {
         match &self.voucher {
             Voucher::None => true,
-            Voucher::Checksum(_) => self.voucher == Voucher::checksum(&self.data),
+            Voucher::Checksum(_) => self.matches_checksum(),
             Voucher::Origins(origins) => {
                 let mut origins = origins.iter();
                 self.iter().all(|(block, version, data)| {

@@ -12,9 +12,11 @@ use paddock_membership::{Disk, Event};
 use paddock_types::Time;
 use paddock_wire::FencingToken;
 
+use crate::IoError;
 use crate::context::{Context, OperationId};
 use crate::jobs::consistency_check::{CheckProgress, ConsistencyCheck};
 use crate::jobs::recovery::Recovery;
+use crate::operation::piece::PieceResult;
 use crate::operation::table::{Job, Operations, Requester};
 use crate::operation::target::IoTarget;
 use crate::quorum::tracker::ReplicaTracker;
@@ -77,11 +79,16 @@ impl BackgroundJobs {
         }
     }
 
-    pub(crate) fn restamp_ended(&mut self, cx: &Context, io_target: IoTarget, succeeded: bool) {
+    pub(crate) fn restamp_ended(
+        &mut self,
+        cx: &Context,
+        io_target: IoTarget,
+        result: &Result<PieceResult, IoError>,
+    ) {
         if let Some(consistency_check) = &mut self.consistency_check
             && io_target.fencing_token() == Some(consistency_check.token)
         {
-            consistency_check.restamp_ended(cx, succeeded);
+            consistency_check.restamp_ended(cx, result);
         }
     }
 

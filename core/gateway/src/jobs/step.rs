@@ -5,7 +5,8 @@
 //! Reading ─► Writing ─► Pruning, in a coalesce
 //! ```
 //!
-//! A coalesce that finds a block with no good copy first copies the data beneath it, since its end deletes the source.
+//! A block with no good copy is copied as a mark, and then the data beneath it follows. In the other order, a read of a
+//! clone would find that data, and not look into the base.
 //!
 //! A step draws no stamps, and so needs no lock. It may be dropped at any point.
 
@@ -37,7 +38,7 @@ pub(crate) struct RunningStep {
     disk: DiskId,
     transfer: Transfer,
     pub(super) step: Step,
-    /// What a coalesce has read, while it copies the data beneath its damaged blocks.
+    /// The versions that were read, if some are damaged, until the data beneath those has been read too.
     lost: Option<Blocks>,
     phase: Phase,
 }
@@ -156,8 +157,9 @@ impl RunningStep {
                     let Some(written) = write.advance(cx, tracker) else { return Ok(None) };
                     write.call.end(tracker);
                     match written {
-                        Written::OnQuorum if let Some(lost) = self.lost.take() => {
-                            self.write(cx, lost).map(|()| None)?
+                        Written::OnQuorum if self.lost.is_some() => {
+                            self.phase = self.read(cx, Wanted::Beneath)?;
+                            None
                         }
                         Written::OnQuorum if matches!(self.transfer.from, TransferSource::Layer(_)) => {
                             let (token, into, epoch) =
@@ -208,13 +210,15 @@ impl RunningStep {
 
     /// Returns `None` if the step has entered another phase.
     fn after_read(&mut self, cx: &Context, blocks: Blocks) -> Result<Option<StepResult>, Halt> {
-        match (self.step, &self.lost) {
+        match (self.step, self.lost.take()) {
             (Step::FindBlocks { .. }, _) => return Ok(Some(StepResult::Versions(blocks))),
-            (_, Some(lost)) => self.write(cx, older_data(lost, &blocks))?,
-            _ if blocks.has_damage() && matches!(self.transfer.from, TransferSource::Layer(_)) => {
-                (self.phase, self.lost) = (self.read(cx, Wanted::Beneath)?, Some(blocks));
+            (_, Some(lost)) => self.write(cx, older_data(&lost, &blocks))?,
+            (_, None) => {
+                if blocks.has_damage() && !self.transfer.from.is_reconciliation() {
+                    self.lost = Some(blocks.without_data());
+                }
+                self.write(cx, blocks)?;
             }
-            _ => self.write(cx, blocks)?,
         }
         Ok(None)
     }

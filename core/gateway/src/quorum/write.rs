@@ -7,7 +7,7 @@
 //! which costs a round trip.
 
 use paddock_membership::{MemberState, ReplicaSet};
-use paddock_types::{Blocks, DriveId, LayerId, ObjectIndex, ReserveAccess, Voucher};
+use paddock_types::{Blocks, DriveId, LayerId, ObjectIndex, ReserveAccess};
 use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKind};
 use smallvec::SmallVec;
 
@@ -154,10 +154,9 @@ impl QuorumWrite {
             return Some(Written::PerhapsOnMinority);
         }
         let may_accept = |drive| self.call.has_answered(drive) || !self.found_corrupt.contains(&drive);
-        let Blocks { voucher, data, .. } = &self.write.blocks;
         let is_turned_down =
             !self.found_corrupt.is_empty() && !self.call.replicas().is_write_quorum(may_accept);
-        if is_turned_down && *voucher != Voucher::checksum(data) {
+        if is_turned_down && !self.write.blocks.matches_checksum() {
             return Some(Written::Corrupt);
         }
         let Write { token, index, ref blocks, cause } = self.write;

@@ -60,10 +60,12 @@ impl Plan {
         let (mut new, mut pending, mut nth) = (SmallVec::<[_; 1]>::from_iter(old.iter()), SmallVec::new(), 0);
         for (at, version) in (usize::from(written.start - range.start)..).zip(blocks.versions()) {
             let entry = &mut new[at];
-            if version > entry.version() || winner == Winner::Given && version != entry.version() {
+            let wins = version > entry.version() || winner == Winner::Given && version != entry.version();
+            let mark = entry.mark.filter(|_| !wins);
+            if wins || mark.is_some() && !version.is_damaged() && version > entry.stored {
                 *entry = match version.content {
                     Content::Damaged => Entry { mark: Some((version.stamp, version.tag)), ..*entry },
-                    _ => Entry { stored: version, page: version.has_data().then_some(PENDING), mark: None },
+                    _ => Entry { stored: version, page: version.has_data().then_some(PENDING), mark },
                 };
                 pending.extend(version.has_data().then_some((at, nth)));
             }

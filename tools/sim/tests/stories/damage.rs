@@ -345,6 +345,30 @@ fn a_consistency_check_ends_although_a_dead_writers_write_and_the_one_before_it_
     assert_eq!(try_read(&mut cluster, new, block), Err(IoError::Damaged));
 }
 
+/// If the disk became clean meanwhile, two replicas would answer "monday", and later the third "tuesday".
+#[test]
+fn a_dead_writers_write_and_the_one_before_it_read_one_way_if_both_are_lost_and_come_back_in_turn() {
+    for is_sealed in [false, true] {
+        let (mut cluster, old, block) = monday(Sim::new());
+        if is_sealed {
+            take_snapshot(&mut cluster, block);
+            cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
+        }
+        let replicas @ [orphaned, others @ ..] = cluster.replicas(block);
+        cluster.intercept_all(Traffic::Resyncs);
+        orphan_tuesday(&mut cluster, old, block, &[orphaned]);
+        replicas.into_iter().for_each(|node| cluster.fail_reads_of(node, block));
+        let new = cluster.take_over(cluster.gateway(2), block);
+        cluster.run_for(cluster.lease() * 2);
+
+        others.into_iter().for_each(|node| cluster.restore_reads(node));
+        cluster.wait_until(|cluster| cluster.is_clean(block));
+        assert_eq!(cluster.read_from(&others, new, block), "monday");
+        cluster.restore_reads(orphaned);
+        assert_eq!(cluster.read_from(&replicas[..2], new, block), "monday");
+    }
+}
+
 #[test]
 fn a_dead_writers_damaged_write_is_undone_although_nobody_opens_the_disk() {
     let (mut cluster, old, block) = monday(Sim::new());

@@ -123,3 +123,22 @@ fn a_flattening_stores_no_flipped_bit() {
     cluster.wait_until(|cluster| cluster.state().base(cluster.disk(clone).top).is_none());
     assert_every_copy_is(&mut cluster, clone, "monday");
 }
+
+#[test]
+fn a_read_returns_no_flipped_bit_and_a_partial_write_keeps_none() {
+    for (is_write, is_one_away) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut cluster, guest, half) = monday(Sim::new().half_blocks());
+        if is_one_away {
+            cluster.stop(cluster.replicas(half)[2], Ending::Goodbye);
+            cluster.run_for(cluster.lease());
+        }
+        let data = cluster.intercept(Traffic::Data, &cluster.nodes(), &[guest.gateway]);
+        let (request, answer) = match is_write {
+            true => (cluster.begin_write(guest, half.plus(1), "tuesday"), ""),
+            false => (cluster.begin_read(guest, half), "monday"),
+        };
+        flip(&mut cluster, data);
+        assert_eq!(cluster.finish(request), Ok(answer));
+        assert_eq!(cluster.read(guest, half), "monday");
+    }
+}

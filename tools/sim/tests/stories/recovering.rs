@@ -86,6 +86,29 @@ fn the_data_beneath_a_mark_outlasts_a_snapshot_s_removal_and_the_replacement_of_
 }
 
 #[test]
+fn the_data_beneath_a_mark_outlasts_a_flattening_and_no_read_finds_it_meanwhile() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let guest = lose_to_a_rotten_orphan(&mut cluster, guest, block);
+    take_snapshot(&mut cluster, block, "daily");
+    finish_transfers(&mut cluster);
+    let block = cluster.clone_disk(block, "daily", "web-2");
+    let guest = cluster.open(guest.gateway, block);
+    let is_flat = |cluster: &Cluster| cluster.state().base(cluster.disk(block).top).is_none();
+    let mut writes = cluster.intercept_all(Traffic::Writes);
+    cluster.command(Command::Flatten { disk: block.disk });
+    while !is_flat(&cluster) {
+        cluster.wait_until(|cluster| cluster.has_intercepted(writes) || is_flat(cluster));
+        assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+        cluster.release(writes);
+        writes = cluster.intercept_all(Traffic::Writes);
+    }
+    cluster.release(writes);
+
+    assert_eq!(recover(&mut cluster, block), ONE_RESTORED);
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
 fn a_block_that_had_no_data_of_its_own_goes_back_to_its_snapshot_its_base_or_zeroes() {
     let zeroed = Recovered { zeroed: 1, ..Recovered::default() };
     for (is_clone, number, outcome, word) in
