@@ -74,8 +74,13 @@ impl Leveller {
         for slot in state.slots_to_level() {
             let tries = self.tries.entry(slot).or_insert(tries_of(slot));
             if tries.count > 0 && is_being_refilled(state, slot) {
-                except.push(slot);
-                continue;
+                let turn = self.tuning.tick * (PATIENCE_TICKS << tries.count.min(MAX_DOUBLINGS));
+                let until = if state.planned_move(slot).is_some() { Time::NEVER } else { tries.next + turn };
+                if now < until {
+                    except.push(slot);
+                    self.due = self.due.min(until);
+                    continue;
+                }
             }
             if now < tries.next {
                 except.push(slot);
@@ -106,7 +111,7 @@ impl Leveller {
 }
 
 /// Whether a drive is being filled for the very seat that a levelling would free. That may take hours, and must not
-/// begin anew for each try.
+/// begin anew for each try. But a home drive's fill goes on even if it never fits, so that one only gets ever longer turns.
 fn is_being_refilled(state: &State, slot: SlotId) -> bool {
     state.move_in(slot).is_some_and(|moving| Some(moving.seat) == state.seat_to_level(slot))
 }

@@ -258,6 +258,25 @@ fn a_read_that_can_neither_keep_nor_undo_a_write_waits_and_lets_a_discard_pass()
     assert_eq!((cluster.finish(zeroing), cluster.finish(read)), (Ok(""), Ok("")));
 }
 
+#[test]
+fn a_read_that_waits_for_space_asks_ever_more_seldom() {
+    let (mut cluster, old, block, [large, small, silent]) = two_small_replicas(Sim::new());
+    fill(&mut cluster, old, block);
+    crate::damage::take_snapshot(&mut cluster, block);
+    let silence = cluster.intercept(Traffic::Io, &[cluster.gateway(2)], &[silent]);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let read = cluster.begin_long_read(guest, block, 8);
+    let reads = |cluster: &Cluster| cluster.counters(large).reads.max(cluster.counters(small).reads);
+    let before = reads(&cluster);
+    cluster.run_for(minutes(1));
+
+    let tries = reads(&cluster) - before;
+    assert!(!cluster.has_ended(read) && tries <= 30, "{tries} tries");
+    cluster.lose(silence);
+    assert!(cluster.comes_within(cluster.lease() * 2, |cluster| cluster.has_ended(read)));
+    assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
 fn zero(cluster: &mut Cluster, guest: Guest, block: Block) {
     let zeroing = cluster.begin_zero(guest, block);
     assert_eq!(cluster.finish(zeroing), Ok(""));

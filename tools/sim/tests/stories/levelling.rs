@@ -244,6 +244,29 @@ fn a_lost_seat_is_levelled_before_it_is_filled_so_that_a_loss_of_power_needs_no_
     assert_nothing_moves(&mut cluster, "a wiped drive");
 }
 
+/// While a seat is lost no check ends, and every read of an unclean disk needs space for a new stamp.
+#[test]
+fn a_lost_seat_whose_fill_does_not_fit_is_levelled_although_the_first_try_has_failed() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [first, second, wiped] = cluster.replicas(block);
+    let write = cluster.begin_long_write(guest, block, 100, "tuesday");
+    cluster.finish(write).unwrap();
+    cluster.settle();
+    let cut = cluster.intercept(Traffic::Resyncs, &[first], &[second]);
+    cluster.wipe(wiped);
+    cluster.set_capacity(wiped, SMALL_BYTES);
+    cluster.wait_until(|cluster| is_levelling(cluster, block));
+    cluster.wait_until(|cluster| !is_levelling(cluster, block));
+    let late = [(); 2].map(|()| epochs_within(&mut cluster, minutes(4)))[1];
+    assert!(late <= 2, "{late} epochs");
+    assert_eq!(cluster.standing(wiped, block), Some(Standing::Lost));
+
+    cluster.lose(cut);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    assert!(cluster.comes_within(minutes(8), |cluster| cluster.is_clean(block)));
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
 #[test]
 fn a_full_drive_gets_its_seat_back_while_another_holder_is_away_and_recovery_is_paused() {
     let (mut cluster, guest, block) = monday(seven_nodes());
