@@ -44,3 +44,8 @@ revoked once the disk changes. So no guess is needed, and a wrong one costs a re
 
 A proxy that the search misses is itself the client. A write that the network delays lands for as long as its attachment lasts, since it looks like a new one.
 Both are [stated limits](../docs/promises.md#what-paddock-survives). Each crash of a host leaves a lapsed or revoked key for each of its disks, which no later boot can prove ended. `readmit --force` forgets those.
+
+## Dirty bitmaps of a key that lasts
+
+A lost connection may come back for its bitmap, so the state remembers which snapshot each name meant, for 16 names. At first a key that had ever lost a connection kept every name, and a nightly backup with one token failed on its 17th night.
+A larger bound would only delay that, and forgetting the oldest could give a wrong bitmap. But a connection that was closed never comes back. So the gateway now reports only the bitmaps of lost ones.

@@ -198,14 +198,14 @@ fn commands_name_the_token_that_has_a_disk_and_list_only_what_exists() {
 }
 
 #[test]
-fn a_token_that_has_lost_a_connection_gets_a_bounded_number_of_dirty_bitmaps() {
+fn a_token_that_has_lost_a_connection_gets_every_dirty_bitmap_but_a_later_one_of_that_name() {
     let rig = small_cluster(1);
     rig.run("disk create vm 16M");
     let back_up = |issued: &IssuedAttachment, night: u32| {
         Mapper::open(&rig.process("g1").socket, &issued.export, Map::ChangedSince(&format!("night-{night}")))
     };
     let kept = rig.issue("vm --host g1 --read-only");
-    for night in 0..=16 {
+    for night in 0..=20 {
         rig.run(&format!("disk snapshot vm night-{night}"));
     }
     let _lost = back_up(&kept, 0).unwrap();
@@ -213,11 +213,16 @@ fn a_token_that_has_lost_a_connection_gets_a_bounded_number_of_dirty_bitmaps() {
     rig.start(&["g1"]).unwrap();
     rig.await_service().unwrap();
 
-    for night in 1..16 {
+    for night in 1..=20 {
         back_up(&kept, night).unwrap();
     }
+    for night in 0..2 {
+        rig.run(&format!("disk remove vm@night-{night} --yes"));
+        rig.run(&format!("disk snapshot vm night-{night}"));
+    }
 
-    let refusal = back_up(&kept, 16).err().expect("a bitmap that may be in use was forgotten");
+    back_up(&kept, 1).unwrap();
+    let refusal = back_up(&kept, 0).err().expect("a bitmap that may be in use was forgotten");
     assert!(refusal.to_string().contains("a new name or token"), "{refusal}");
-    back_up(&rig.issue("vm --host g1 --read-only --label next"), 16).unwrap();
+    back_up(&rig.issue("vm --host g1 --read-only --label next"), 0).unwrap();
 }

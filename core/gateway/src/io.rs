@@ -219,7 +219,7 @@ pub enum OpenError {
     #[error("{name} does not descend from a snapshot named {since}, or that has lost data")]
     NoAncestor { name: String, since: String },
     #[error(
-        "this client may have had the dirty bitmap of {name} for an earlier snapshot named {since}, or has had as \
+        "this client may have had the dirty bitmap of {name} for an earlier snapshot named {since}, or has lost as \
          many bitmaps as can be remembered for it; start a new client, with a new name or token if it has one"
     )]
     NewerBase { name: String, since: String },

@@ -207,9 +207,8 @@ impl Admissions {
     /// The dirty bitmaps that the key may have: at most one snapshot for each name, and the earliest that it may still
     /// be using.
     pub(super) fn bases(&self, cx: &Context, status: ExportStatus, key: Key) -> Vec<BitmapBase> {
-        let may_resume =
-            |it: &&Attachment| it.key == key && (it.host != cx.me.gateway || self.clients[&key].has_lost);
-        let recorded = status.records.iter().filter(may_resume).flat_map(|it| it.bases.iter().copied());
+        let elsewhere = status.records.iter().filter(|it| it.key == key && it.host != cx.me.gateway);
+        let recorded = elsewhere.flat_map(|it| &it.bases).chain(&self.clients[&key].lost_bases).copied();
         let admitted = self.connections_of(key).filter_map(|it| it.admitted_base);
         let opening = self.connections_of(key).filter(|it| it.is_opening());
         let mut bases = Vec::<BitmapBase>::new();

@@ -9,7 +9,7 @@
 mod decision;
 mod report;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_membership::{
     Attachment, BitmapBase, ExportStatus, Key, KeyState, Revocation, SnapshotId, Step, View,
@@ -63,9 +63,11 @@ enum ConnectionState {
     Fenced,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Client {
     has_lost: bool,
+    /// The dirty bitmaps of the connections that it has lost, each of which may yet come back for its own.
+    lost_bases: BTreeSet<BitmapBase>,
     has_written: bool,
     /// The step to report when it has no connection, if it has lost one and has not come back.
     absence: Option<Step>,
@@ -99,6 +101,7 @@ impl Client {
     /// Takes in the record of a key whose connections this process has not watched.
     fn adopt(&mut self, record: &Attachment) {
         self.has_lost |= record.state != KeyState::Idle || !record.bases.is_empty();
+        self.lost_bases.extend(&record.bases);
         self.absence = match record.state {
             KeyState::Connected | KeyState::Awaited => Some(Step::Await),
             KeyState::Unreachable => Some(Step::Break),
@@ -141,8 +144,12 @@ impl Admissions {
     }
 
     fn note_ending(&mut self, id: ClientId, ending: Ending) {
-        let Some(&Connection { key, serial, state, .. }) = self.connection(id) else { return };
+        let Some(&Connection { key, serial, state, admitted_base, .. }) = self.connection(id) else { return };
         let client = self.clients.get_mut(&key).expect("a connection has a client");
+        let is_closed = ending == Ending::Closed || matches!(state, ConnectionState::Closing);
+        if !is_closed || serial <= client.newest_lost {
+            client.lost_bases.extend(admitted_base);
+        }
         match (state, ending) {
             (ConnectionState::Open(_), Ending::Closed) if client.newest_lost < serial => {
                 client.absence = None

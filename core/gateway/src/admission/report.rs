@@ -31,7 +31,11 @@ impl Admissions {
                 may_release || !record.state.is_attached() || matches!(step, Step::Await | Step::Break)
             };
             let due = departures.iter().filter(is_due);
-            let due = due.map(|&(record, step)| KeyStep { key: record.key, step, bases: Vec::new() });
+            let due = due.map(|&(record, step)| KeyStep {
+                key: record.key,
+                step,
+                bases: self.bases(cx, status, record.key),
+            });
             let steps = Vec::from_iter(due.chain(arrivals).take(KeyReport::MAX_STEPS));
             if must_void || !steps.is_empty() {
                 let (disk, snapshot, replaces) = version;

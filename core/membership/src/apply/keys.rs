@@ -49,6 +49,14 @@ impl Change<'_> {
                 continue;
             }
             let is_meant = |it: &Attachment| (it.host, it.key) == (by.gateway, step.key);
+            let record = self.state.export_status(name, by.gateway).and_then(|it| it.record(step.key));
+            if record.is_some_and(|it| it.bases != step.bases) {
+                self.change_records(export, by.gateway, |records| {
+                    for record in records.iter_mut().filter(|it| is_meant(it)) {
+                        record.bases.clone_from(&step.bases);
+                    }
+                });
+            }
             match snapshot {
                 Some(id) => self.step_readers((id, name), by.gateway, step.step, is_meant),
                 None if report.is_unwritten && step.step == Step::End => {
@@ -298,9 +306,6 @@ fn step_each(
 ) -> Vec<Attachment> {
     for record in records.iter_mut().filter(|it| which(it)) {
         record.state = record.state.after(step, record.key);
-        if step == Step::End {
-            record.bases.clear();
-        }
     }
     records.extract_if(.., |it| matches!(it.state, KeyState::Unknown | KeyState::Revoked)).collect()
 }

@@ -42,7 +42,7 @@ pub struct KeyReport {
 pub struct KeyStep {
     pub key: Key,
     pub step: Step,
-    /// With [`Step::Connect`], the attachment's new [`bases`](crate::Attachment::bases).
+    /// The attachment's new [`bases`](crate::Attachment::bases).
     pub bases: Vec<BitmapBase>,
 }
 
