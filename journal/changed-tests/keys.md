@@ -23,3 +23,9 @@ These verdicts are model-labelled. `a_migration_s_source_behind_a_proxy_stays_ou
 
 The two stories in which a hypervisor kept its disk after a close are weaker by design. It now finds the disk unchanged or is refused, which the changelog did not say.
 `a_disk_can_be_removed_as_soon_as_its_awaited_guest_has_ended` passes whether or not its race shows. It concerns no data. The simulator's check of the same guest is as strict about data, and so are the rest.
+
+## Later changes
+
+- `a_disk_can_be_removed_as_soon_as_its_awaited_guest_has_ended` asserted nothing while it tolerated its failure. It is now a story, in which the race is always lost, and an expected failure.
+  The test with real processes keeps its faults, and asserts that the disk is freed and can be removed.
+- `a_token_that_has_lost_a_connection_gets_a_bounded_number_of_dirty_bitmaps` asserted the limit that is now cured. Its successor asks for twenty, and asserts that the lost connection's name is still refused.

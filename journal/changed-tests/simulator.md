@@ -215,8 +215,16 @@ It now lets the reconciliation end, and hangs the same replica again. Nothing ex
 
 ### Checked by a second reader (model-labelled)
 
-These three changes touch no check of data. They are not as strict about waits, and have yet to be tightened:
+These three changes touch no check of data. They were not as strict about waits:
 
 - `cannot_catch_up` charges 4 KiB for a zeroed block too, so it can excuse a drive that has room.
 - The two excuses after an accepted loss cover writes too, although only reads must wait.
 - The hung-replica trial forgives any first stall while some waiting disk is being reconciled after a loss.
+
+They have since been tightened:
+
+- `cannot_catch_up` charges only for data where the drive has none.
+- The wait for a reconciliation excuses no write of whole blocks, and that for an old copy only requests that need the block's data.
+- The hung-replica trial is repeated only if every waiting request is of a disk that has a waiting read, and whose reconciliation must hear the hung replica.
+
+The ownership check also let any revoked key lapse again on a gateway's word that its writer had not written. It now demands that the key had lapsed before, and watches the links for the writes itself.

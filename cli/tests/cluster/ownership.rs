@@ -12,7 +12,6 @@ use std::{fs, thread};
 
 use paddock_admin_types::{Disk, Gateway};
 use paddock_dev::Options;
-use paddock_known_issue::tolerate_failure;
 use paddock_load::nbd::{self, Map, Mapper};
 use paddock_load::{Client, Uri};
 use paddock_membership::ExportStatus;
@@ -147,7 +146,7 @@ fn a_command_waits_for_the_gateway_to_notice_that_an_awaited_guest_has_ended() {
 }
 
 #[test]
-fn a_disk_can_be_removed_as_soon_as_its_awaited_guest_has_ended() {
+fn a_disk_whose_awaited_guest_has_ended_can_be_removed_long_before_its_hold_would_end() {
     let rig = two_hosts(LONG_HOLD);
     let mut guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
     guest.run("read -q 0 4k");
@@ -157,8 +156,8 @@ fn a_disk_can_be_removed_as_soon_as_its_awaited_guest_has_ended() {
 
     drop(guest);
 
-    let is_removed = rig.attempt("disk remove vm --yes").status.success();
-    tolerate_failure("still in use", || assert!(is_removed, "the disk is still in use"));
+    until("the disk is free", || !rig.vm().held);
+    rig.run("disk remove vm --yes");
 }
 
 #[test]

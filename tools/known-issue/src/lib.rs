@@ -29,11 +29,6 @@ pub fn assert_limit(reason: &str, test: impl FnOnce()) {
     assert!(fails_for(reason, test), "the stated limit did not show ({reason})");
 }
 
-/// Like [`expect_failure`], for a bug that depends on the timing of real processes, and does not show in every run.
-pub fn tolerate_failure(reason: &str, test: impl FnOnce()) {
-    fails_for(reason, test);
-}
-
 fn fails_for(reason: &str, test: impl FnOnce()) -> bool {
     assert!(!reason.is_empty(), "an expected failure must state its reason");
     match catch_unwind(AssertUnwindSafe(test)) {
@@ -50,7 +45,7 @@ fn message_of(panic: &(dyn Any + Send)) -> &str {
 
 #[cfg(test)]
 mod tests {
-    use super::{expect_failure, tolerate_failure};
+    use super::expect_failure;
 
     #[test]
     fn a_failure_for_the_stated_reason_is_expected() {
@@ -63,12 +58,6 @@ mod tests {
     #[should_panic(expected = "did not show")]
     fn a_bug_that_does_not_show_is_a_failure() {
         expect_failure("is stale", || {});
-    }
-
-    #[test]
-    fn a_bug_that_depends_on_timing_may_show_or_not() {
-        tolerate_failure("is stale", || {});
-        tolerate_failure("is stale", || panic!("the block is stale"));
     }
 
     #[test]

@@ -68,6 +68,10 @@ impl LogCheck {
         self.commands = CommandCheck::default();
     }
 
+    pub(crate) fn observe(&mut self, request: &paddock_wire::RequestBody) {
+        self.ownership.observe(&self.head, request);
+    }
+
     /// When this epoch, or the first later one that anybody installed, was first installed.
     pub(crate) fn began(&self, epoch: Epoch) -> Time {
         self.began.range(epoch..).next().map_or(Time::NEVER, |(_, &at)| at)

@@ -4,14 +4,15 @@
 //! expired. Unless its gateway has said that its client is done, the key must then stay on record, so that the client
 //! cannot reconnect and write over a successor's data. No host may be barred unless it has lost a disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_membership::{
     Access, Attachment, Command, Disk, Event, Hold, Key, KeyState, OwnerEvent, Role, State, Step as KeyStep,
     View,
 };
-use paddock_types::{DiskId, GatewayId, Position, Time};
+use paddock_types::{DiskId, GatewayId, Position, Time, Voucher};
+use paddock_wire::RequestBody;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OwnershipError {
@@ -34,6 +35,8 @@ pub(super) type Finding = (String, GatewayId, OwnershipError);
 pub(super) struct OwnershipCheck {
     /// When each hold that has run was first seen, in true time, by the position at which it began.
     holds: BTreeMap<Position, Time>,
+    /// The keys that have lapsed, and whose disks nobody has written since. Only these may resume.
+    undisturbed: BTreeSet<(DiskId, GatewayId, Key)>,
 }
 
 /// Two consecutive states, and the events between them. Some of those events may have been refused.
@@ -44,6 +47,16 @@ struct Step<'a> {
 }
 
 impl OwnershipCheck {
+    /// Takes note of a request that a gateway sends. Only a client's own data comes with a checksum.
+    pub(super) fn observe(&mut self, head: &State, request: &RequestBody) {
+        if let RequestBody::Write { token, blocks, .. } = request
+            && matches!(blocks.voucher, Voucher::Checksum(_))
+            && head.disk(token.disk).is_some_and(|disk| disk.generation == token.generation)
+        {
+            self.undisturbed.retain(|&(disk, ..)| disk != token.disk);
+        }
+    }
+
     /// Checks the change from `earlier` to `later`. The length of a hold is checked only if `clocks_are_true`.
     pub(super) fn check(
         &mut self,
@@ -66,6 +79,8 @@ impl OwnershipCheck {
             entries.iter().flat_map(|entry| &entry.proposals).map(|proposal| &proposal.event).collect();
         let step = Step { earlier, later, events };
         for disk in earlier.disks() {
+            let lapsed = disk.ownership.records().iter().filter(|it| step.may_have_lapsed(it));
+            self.undisturbed.extend(lapsed.map(|it| (disk.id, it.host, it.key)));
             for attachment in disk.ownership.attachments() {
                 let held = step.held_for(disk.id, attachment, |since| now - self.holds[&since]);
                 let verdict = match held.filter(|&held| clocks_are_true && held < earlier.settings().hold) {
@@ -75,7 +90,7 @@ impl OwnershipCheck {
                 verdict.map_err(|error| (disk.name.clone(), attachment.host, error))?;
             }
         }
-        step.check_former_keys()?;
+        step.check_former_keys(&self.undisturbed)?;
         step.check_bars()?;
         Ok(())
     }
@@ -113,8 +128,9 @@ impl Step<'_> {
         if is_sound { Ok(()) } else { Err(OwnershipError::Dispossessed) }
     }
 
-    /// Checks that a key leaves the state only on proof or by force, and that a revoked one stays so.
-    fn check_former_keys(&self) -> Result<(), Finding> {
+    /// Checks that a key leaves the state only on proof or by force, and that a revoked one stays so unless it is
+    /// `undisturbed`, or migrates back.
+    fn check_former_keys(&self, undisturbed: &BTreeSet<(DiskId, GatewayId, Key)>) -> Result<(), Finding> {
         for disk @ Disk { name, .. } in self.earlier.disks() {
             let recorded = disk.ownership.records().iter().map(|it| (it.host, it.key, it.state));
             let revoked =
@@ -122,10 +138,14 @@ impl Step<'_> {
             for (host, key, state) in recorded.chain(revoked).filter(|(_, key, _)| !key.is_token()) {
                 let mut later =
                     self.later.disk(disk.id).into_iter().flat_map(|disk| disk.ownership.records());
+                let may_become = |it: &Attachment| {
+                    state != KeyState::Revoked
+                        || (key.is_name() && it.state.is_attached())
+                        || (self.is_unwritten(disk.id) && undisturbed.contains(&(disk.id, host, key)))
+                };
                 let stays =
                     self.later.owners().revocations(name).iter().any(|it| (it.host, it.key) == (host, key))
-                        || ((state != KeyState::Revoked || key.is_name() || self.is_unwritten(disk.id))
-                            && later.any(|it| (it.host, it.key) == (host, key)));
+                        || later.any(|it| (it.host, it.key) == (host, key) && may_become(it));
                 let has_ended = self.reports(host, key, KeyStep::End)
                     || self
                         .owner_events()
@@ -209,7 +229,12 @@ impl Step<'_> {
             || self.any(|it| matches!(it, Event::Command(Command::CreateToken { token, .. }, _) if token.host == host))
     }
 
-    /// Whether a writer may have ended that changed nothing. The check of continuity judges that.
+    /// Whether the key had lapsed, or may have done so during this step.
+    fn may_have_lapsed(&self, record: &Attachment) -> bool {
+        !record.protects() || self.reports(record.host, record.key, KeyStep::Lapse)
+    }
+
+    /// Whether a gateway says that a writer has ended which changed nothing.
     fn is_unwritten(&self, disk: DiskId) -> bool {
         self.owner_events()
             .any(|it| matches!(it, OwnerEvent::Report(it) if it.disk == disk && it.is_unwritten))

@@ -8,7 +8,7 @@ use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, DriveId, ReserveAccess, SlotId};
 
 use super::Run;
-use super::healing::blocks_of;
+use super::healing::{blocks_of, changes_part_of, reads_versions};
 use crate::check::Violation;
 use crate::guest::{Kind, Operation};
 use crate::host::locate;
@@ -36,7 +36,7 @@ fn may_await_space(world: &World) -> bool {
         let may_resolve_orphans = operation.kind == Kind::Read && disk.unclean;
         blocks.any(|block| {
             cannot_fill_second_seat(world, locate(disk, block).0.slot)
-                || cannot_recover_from_loss(world, disk, block)
+                || cannot_recover_from_loss(world, operation, disk, block)
                 || (may_resolve_orphans && lacks_space(world, disk, block, bytes))
         })
     };
@@ -58,27 +58,38 @@ fn cannot_fill_second_seat(world: &World, id: SlotId) -> bool {
 /// Whether the block waits for what follows an accepted loss, while two holders have no room for that. A reconciliation
 /// must put each block of the disk on two drives. And a damaged block's last good copy may be in an old copy, which
 /// answers only once the holders have verified each other.
-fn cannot_recover_from_loss(world: &World, disk: &Disk, block: u64) -> bool {
+fn cannot_recover_from_loss(world: &World, operation: &Operation, disk: &Disk, block: u64) -> bool {
     let is_short = |id| {
         let holders = world.head().slot(id).expect("a disk's slots are in use").holders();
         holders.filter(|&drive| !cannot_catch_up(world, drive, id)).count() < 2
     };
     let own = locate(disk, block).0.slot;
-    (world.is_reconciling_after_loss(disk) && disk.slots().into_iter().any(is_short))
-        || (world.has_accepted_loss(own) && world.may_be_unreadable(disk, block, 0) && is_short(own))
+    let needs_data = operation.kind == Kind::Read || changes_part_of(world, operation, block);
+    (reads_versions(world, operation)
+        && world.is_reconciling_after_loss(disk)
+        && disk.slots().into_iter().any(is_short))
+        || (needs_data
+            && world.has_accepted_loss(own)
+            && world.may_be_unreadable(disk, block, 0)
+            && is_short(own))
 }
 
-/// Whether the node runs, and has no room for the versions of the slot that its holders have and it lacks.
+/// Whether the node runs, and has no room for the data of the slot that its holders have and it lacks. Zeroes and
+/// overwrites take none.
 fn cannot_catch_up(world: &World, drive: DriveId, id: SlotId) -> bool {
     let versions_on = |drive: DriveId| {
         let blocks = world.host(world.host_of(drive.host())).media.blocks().into_iter().flatten();
         let blocks = blocks.filter(|(it, _)| it.slot == id && world.head().layer(it.layer).is_some());
-        blocks.map(|(object, it)| ((object, it.block), it.version.stamp))
+        blocks.map(|(object, it)| ((object, it.block), it.version))
     };
     let own = BTreeMap::from_iter(versions_on(drive));
     let theirs = world.head().slot(id).into_iter().flat_map(|slot| slot.holders()).flat_map(versions_on);
-    let lacking = theirs.filter(|(place, stamp)| own.get(place).is_none_or(|own| own < stamp));
-    let bytes = BTreeMap::from_iter(lacking).len() as u64 * BLOCK_BYTES as u64;
+    let mut newest = own.clone();
+    for (place, version) in theirs {
+        newest.entry(place).and_modify(|it| *it = version.max(*it)).or_insert(version);
+    }
+    newest.retain(|place, it| it.has_data() && own.get(place).is_none_or(|own| !own.has_data()));
+    let bytes = newest.len() as u64 * BLOCK_BYTES as u64;
     let is_home = world.head().slot(id).is_some_and(|slot| slot.homes().contains(&drive));
     let reserve_access = if is_home { ReserveAccess::Ordinary } else { ReserveAccess::Backfill };
     free_bytes(world, drive, reserve_access).is_some_and(|free| free < bytes)

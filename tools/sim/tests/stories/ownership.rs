@@ -1,6 +1,7 @@
 //! A disk admits only the keys of its attachments: guests that reconnect, holds, revocations and migrations.
 
 use paddock_gateway::{IoError, OpenError};
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Access, Command, Hold, Role};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
@@ -497,6 +498,22 @@ fn a_guest_that_ends_while_its_gateway_is_down_releases_its_disk_when_that_is_ba
     cluster.launch(guest.gateway);
     cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
     assert!(!is_revoked(&cluster, guest) && cluster.state().owners().bars().next().is_none());
+}
+
+#[test]
+fn a_disk_can_be_removed_as_soon_as_its_awaited_guest_has_ended() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.break_connection(guest);
+    cluster.run_for(MOMENT);
+    cluster.end_process(guest);
+    let remove = |cluster: &mut Cluster| {
+        cluster.command(Command::RemoveDisk { disk: block.disk, force: false });
+        cluster.comes_within(MOMENT, |cluster| cluster.state().disk_named("web-1").is_none())
+    };
+
+    let is_removed = remove(&mut cluster);
+    assert!(is_removed || remove(&mut cluster), "the disk stays in use");
+    expect_failure("still in use", || assert!(is_removed, "the disk is still in use"));
 }
 
 #[test]
