@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use paddock_membership::{Event, MAX_LEVELLINGS_OPENED, State};
+use paddock_membership::{Event, MAX_LEVELLINGS_OPENED, Reports, SpaceEstimate, State};
 use paddock_types::{Epoch, Position, SlotId, Time};
 
 use crate::Tuning;
@@ -42,7 +42,7 @@ impl Leveller {
         Self { tuning, tries, reviewed, reviewed_at, proposed_in, due: Time::NEVER }
     }
 
-    pub(crate) fn poll(&mut self, now: Time, state: &State) -> Vec<Event> {
+    pub(crate) fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Vec<Event> {
         let is_new = mem::replace(&mut self.reviewed, state.position()) != state.position();
         if is_new && (!self.tries.is_empty() || state.may_need_levelling()) {
             self.due = now;
@@ -58,7 +58,7 @@ impl Leveller {
             let tries = earlier.get(&slot).copied().filter(|it| it.after_rejoin == after_rejoin);
             tries.unwrap_or(Tries { after_rejoin, count: 0, next: now })
         };
-        let opening = self.open(now, state, tries_of);
+        let opening = self.open(now, state, &SpaceEstimate::of(state, reports), tries_of);
         self.proposed_in = opening.as_ref().map(|_| state.epoch());
         opening.into_iter().chain(self.give_up(now, state, tries_of)).collect()
     }
@@ -69,16 +69,22 @@ impl Leveller {
         self.due.max(self.reviewed_at + gap)
     }
 
-    fn open(&mut self, now: Time, state: &State, tries_of: impl Fn(SlotId) -> Tries) -> Option<Event> {
+    fn open(
+        &mut self,
+        now: Time,
+        state: &State,
+        space: &SpaceEstimate,
+        tries_of: impl Fn(SlotId) -> Tries,
+    ) -> Option<Event> {
         let (mut except, mut opened) = (Vec::new(), 0);
         for slot in state.slots_to_level() {
             let tries = self.tries.entry(slot).or_insert(tries_of(slot));
             if tries.count > 0 && is_being_refilled(state, slot) {
                 let turn = self.tuning.tick * (PATIENCE_TICKS << tries.count.min(MAX_DOUBLINGS));
-                let until = if state.planned_move(slot).is_some() { Time::NEVER } else { tries.next + turn };
-                if now < until {
+                let incoming = state.move_in(slot).and_then(|moving| moving.incoming());
+                if now < tries.next + turn || incoming.is_none_or(|it| space.free_slots_on(it) != Some(0)) {
                     except.push(slot);
-                    self.due = self.due.min(until);
+                    self.due = self.due.min(now + self.tuning.tick * PATIENCE_TICKS);
                     continue;
                 }
             }
@@ -111,7 +117,7 @@ impl Leveller {
 }
 
 /// Whether a drive is being filled for the very seat that a levelling would free. That may take hours, and must not
-/// begin anew for each try. But a home drive's fill goes on even if it never fits, so that one only gets ever longer turns.
+/// begin anew for each try. But the fill of a full drive may never end, so that only gets ever longer turns.
 fn is_being_refilled(state: &State, slot: SlotId) -> bool {
     state.move_in(slot).is_some_and(|moving| Some(moving.seat) == state.seat_to_level(slot))
 }

@@ -118,7 +118,7 @@ impl Balancer {
             limit: state.settings().hold,
             run: Some(Epoch::default()),
         });
-        let mut events = self.leveller.poll(now, state);
+        let mut events = self.leveller.poll(now, state, reports);
         events.extend(self.move_planner.poll(now, state, reports));
         if let Some(readings) =
             self.absences.read(now, absences, |node, since, elapsed| Elapsed { node, since, elapsed })
