@@ -7,6 +7,7 @@ use paddock_learner::{QuorumReport, RunningVoter, VoterState, majority};
 use paddock_membership::State;
 use paddock_types::Time;
 
+use crate::log_writer::LogWriter;
 use crate::raft_node::RaftNode;
 use crate::voter_plan::VoterPlan;
 
@@ -15,11 +16,15 @@ pub(crate) fn compile(
     sender: RunningVoter,
     state: &State,
     raft: &RaftNode,
+    writer: &LogWriter,
     liveness: &LivenessTable,
 ) -> QuorumReport {
     let me = sender.node;
     let state_of = |voter| {
-        if voter == me && raft.unmet_floor().is_some() {
+        if voter == me && writer.waited_for(now) > state.settings().lease {
+            // Without a quorum, only a voter's word about itself counts.
+            VoterState::Silent
+        } else if voter == me && raft.unmet_floor().is_some() {
             // This voter votes only for a newer log than its own, and the voter that had that log may be gone
             // for good.
             VoterState::Waiting
