@@ -489,3 +489,17 @@ That seed is 1040623. Two holders are full and unverified, and hundreds of reads
 
 At "Let a returning drive answer no read before it has fetched the object", 15,000 plain seeds from 900,000,000 ran, and 629 were checked only in part. Two failed to settle, 900010907 and 900011147, and are known issues.
 There also ran 2,000 each of `late-rollbacks`, `second-losses` and `absent-orphans` from 910,000,000. None of those failed, 1,019 were checked only in part, and one lost a write from both drives.
+
+## Three hangs, diagnosed
+
+All three were traced at 19ad37d0. The cures change their courses, so each has a test of its own.
+
+| Seed | Cause | Cure | Test |
+| --- | --- | --- | --- |
+| 900011147 | A lost seat's levelling failed while a holder was full. The home drive's fill then never fitted, and no levelling displaced it again, although the holders had become equal. Beside a lost seat every read of an unclean disk restamps, and there was no space. | A levelling displaces a full drive's fill again, after ever longer turns. | `a_lost_seat_whose_fill_does_not_fit_is_levelled_although_the_first_try_has_failed` |
+| 900010907 | A voter fell behind the log, and needed a snapshot of 400 chunks, one for each round trip. Twice a gateway asked for a newer one, which ended the voter's download, once three chunks before its end. | A node goes on serving up to three snapshots, and a download has four chunks on their way. | `a_download_ends_although_later_learners_keep_needing_newer_snapshots` |
+| 1040623 (`every-fault`) | About 500 reads waited for space, and each began anew five times a second. That made 55,000 messages a second. The wait itself is right. | The pause doubles, up to 3.2 s. | `a_read_that_waits_for_space_asks_ever_more_seldom` |
+
+We first let a levelling displace any home drive's fill again. A test objected that a fill which has room must not begin anew, and we kept the test.
+A fourth snapshot at first displaced the oldest, and the new test still starved. It now displaces the newest.
+We also took the voter for merely slow, until its trace showed that no download had ever ended.

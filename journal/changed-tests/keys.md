@@ -29,3 +29,4 @@ The two stories in which a hypervisor kept its disk after a close are weaker by 
 - `a_disk_can_be_removed_as_soon_as_its_awaited_guest_has_ended` asserted nothing while it tolerated its failure. It is now a story, in which the race is always lost, and an expected failure.
   The test with real processes keeps its faults, and asserts that the disk is freed and can be removed.
 - `a_token_that_has_lost_a_connection_gets_a_bounded_number_of_dirty_bitmaps` asserted the limit that is now cured. Its successor asks for twenty, and asserts that the lost connection's name is still refused.
+  Its first draft failed, because the test's own client drops each connection without `NBD_CMD_DISC`, which is a loss. It now uses `nbdinfo`.

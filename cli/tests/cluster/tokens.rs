@@ -213,8 +213,10 @@ fn a_token_that_has_lost_a_connection_gets_every_dirty_bitmap_but_a_later_one_of
     rig.start(&["g1"]).unwrap();
     rig.await_service().unwrap();
 
+    // Unlike `back_up`, this program closes its connections with `NBD_CMD_DISC`.
+    let uri = format!("nbd+unix:///{}?socket={}", kept.export, rig.process("g1").socket.display());
     for night in 1..=20 {
-        back_up(&kept, night).unwrap();
+        succeed(&mut tool(&format!("nbdinfo --map=qemu:dirty-bitmap:night-{night} {uri}")));
     }
     for night in 0..2 {
         rig.run(&format!("disk remove vm@night-{night} --yes"));

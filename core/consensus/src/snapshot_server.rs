@@ -1,9 +1,10 @@
 //! Serves a snapshot, a chunk at a time, to learners that are behind the start of this node's log.
 //!
-//! Encoding a large state takes as long as many epochs should, so the driver does it on another thread. All
-//! learners share one encoded snapshot.
+//! Encoding a large state takes as long as many epochs should, so the driver does it on another thread. Learners
+//! share an encoded snapshot for as long as the log continues it. A newer one does not end its downloads, or learners
+//! that keep coming would make each other begin anew for ever.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,15 +18,15 @@ use paddock_types::{Peer, Position, Time};
 /// An encoded snapshot is dropped when no learner has asked for a chunk of it for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A further one takes the place of the newest, whose downloads have come least far.
+const MAX_SNAPSHOTS: usize = 3;
+
 pub(crate) struct SnapshotServer {
     batch_bytes: usize,
-    stage: Stage,
-}
-
-enum Stage {
-    Idle,
-    Encoding { position: Position, askers: BTreeSet<Peer> },
-    Ready { encoded: Encoded, until: Time },
+    /// The position of the snapshot that is being encoded, and who waits for it.
+    encoding: Option<(Position, BTreeSet<Peer>)>,
+    /// Oldest first, each with the time at which it is dropped.
+    ready: VecDeque<(Encoded, Time)>,
 }
 
 /// A snapshot that a learner waits for.
@@ -47,12 +48,11 @@ impl Unencoded {
 
 impl SnapshotServer {
     pub(crate) fn new(batch_bytes: usize) -> Self {
-        Self { batch_bytes, stage: Stage::Idle }
+        Self { batch_bytes, encoding: None, ready: VecDeque::new() }
     }
 
     /// `from` has downloaded the snapshot at `position` up to `offset`. Returns a new snapshot for the driver
-    /// to encode, unless the present one will do. The present one will not do for a new download once the log
-    /// no longer continues it.
+    /// to encode, unless one that is ready will do.
     pub(crate) fn serve(
         &mut self,
         now: Time,
@@ -63,47 +63,43 @@ impl SnapshotServer {
         outbox: &mut Outbox,
     ) -> Option<Unencoded> {
         let continues = |encoded: &Encoded| offset > 0 && encoded.position == position;
-        match &mut self.stage {
-            Stage::Ready { encoded, until } if continues(encoded) || encoded.position >= log.base() => {
-                *until = now + IDLE_TIMEOUT;
-                outbox
-                    .send(from, encoded.chunk(if continues(encoded) { offset } else { 0 }, self.batch_bytes));
-            }
-            Stage::Encoding { askers, .. } => _ = askers.insert(from),
-            Stage::Idle | Stage::Ready { .. } => {
-                self.stage = Stage::Encoding { position: applied.state().position(), askers: [from].into() };
-                return Some(Unencoded(Arc::new(applied.snapshot())));
-            }
+        let usable = self.ready.iter_mut().filter(|(it, _)| continues(it) || it.position >= log.base());
+        if let Some((encoded, until)) = usable.max_by_key(|(it, _)| continues(it)) {
+            *until = now + IDLE_TIMEOUT;
+            outbox.send(from, encoded.chunk(if continues(encoded) { offset } else { 0 }, self.batch_bytes));
+        } else if let Some((_, askers)) = &mut self.encoding {
+            askers.insert(from);
+        } else {
+            self.encoding = Some((applied.state().position(), [from].into()));
+            return Some(Unencoded(Arc::new(applied.snapshot())));
         }
         None
     }
 
     pub(crate) fn encoded(&mut self, now: Time, encoded: Encoded, outbox: &mut Outbox) {
-        let Stage::Encoding { askers, .. } = &self.stage else { panic!("no snapshot was being encoded") };
-        for &asker in askers {
+        for asker in self.encoding.take().expect("a snapshot was being encoded").1 {
             outbox.send(asker, encoded.chunk(0, self.batch_bytes));
         }
-        self.stage = Stage::Ready { encoded, until: now + IDLE_TIMEOUT };
+        if self.ready.len() == MAX_SNAPSHOTS {
+            self.ready.pop_back();
+        }
+        self.ready.push_back((encoded, now + IDLE_TIMEOUT));
     }
 
-    /// The position of the snapshot that is being served. The log must keep the entries after it.
+    /// The position of the oldest snapshot that is being served. The log must keep the entries after it.
     pub(crate) fn position(&self) -> Option<Position> {
-        match self.stage {
-            Stage::Idle => None,
-            Stage::Encoding { position, .. } | Stage::Ready { encoded: Encoded { position, .. }, .. } => {
-                Some(position)
-            }
-        }
+        self.ready
+            .front()
+            .map(|(it, _)| it.position)
+            .or(self.encoding.as_ref().map(|&(position, _)| position))
     }
 
     pub(crate) fn poll(&mut self, now: Time) {
-        if now >= self.deadline() {
-            self.stage = Stage::Idle;
-        }
+        self.ready.retain(|&(_, until)| now < until);
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        if let Stage::Ready { until, .. } = self.stage { until } else { Time::NEVER }
+        self.ready.iter().map(|&(_, until)| until).min().unwrap_or(Time::NEVER)
     }
 }
 

@@ -118,6 +118,26 @@ fn entries_are_installed_while_a_snapshot_is_being_encoded() {
 }
 
 #[test]
+fn a_download_ends_although_later_learners_keep_needing_newer_snapshots() {
+    let mut cluster = Cluster::new(1, 1, 1, Tuning { log_entries: 1, batch_bytes: 200, ..Tuning::default() });
+    (0..1000).for_each(|_| {
+        cluster
+            .order(0, Event::command(Command::SetGrace(LEASE), cluster.newest.position()), seconds(1))
+            .unwrap()
+    });
+    cluster.latency = 20_000..21_000;
+    let first = cluster.add_gateway();
+    cluster.start([first]);
+    for _ in 0..20 {
+        cluster.run_for(millis(200));
+        (0..40).for_each(|_| cluster.order(0, Event::Barrier, seconds(1)).unwrap());
+        let later = cluster.add_gateway();
+        cluster.start([later]);
+    }
+    assert!(cluster.process(first).control.view().is_some(), "the download began anew each time");
+}
+
+#[test]
 fn a_gateway_cannot_answer_for_a_node_by_guessing_its_next_id() {
     let mut cluster = Cluster::of(3, 3);
     let gateway = cluster.add_gateway();

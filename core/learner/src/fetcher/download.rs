@@ -1,5 +1,6 @@
-//! Downloads a snapshot from one node, a chunk at a time.
+//! Downloads a snapshot from one node, a few chunks at a time.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use paddock_types::{NodeId, Position, Time};
@@ -9,6 +10,8 @@ use crate::message::{Request, SnapshotChunk};
 
 const CHUNK_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_ATTEMPTS: u32 = 6;
+/// How many chunks may be on their way. With one, the round trips would bound the speed.
+const WINDOW_CHUNKS: usize = 4;
 
 pub(super) struct Download {
     from: NodeId,
@@ -18,6 +21,10 @@ pub(super) struct Download {
     /// The position of the snapshot. Zero until the first chunk has come.
     position: Position,
     bytes: Vec<u8>,
+    /// The size of the first chunk, and so of all but the last.
+    chunk_bytes: usize,
+    /// The chunks that have been asked for, by their offsets, with those that have come out of order.
+    asked: BTreeMap<usize, Option<SnapshotChunk>>,
     /// How often the next chunk has been asked for.
     attempts: u32,
     due: Time,
@@ -25,7 +32,8 @@ pub(super) struct Download {
 
 impl Download {
     pub(super) fn new(now: Time, from: NodeId, installed: Position) -> Self {
-        Self { from, installed, position: Position(0), bytes: Vec::new(), attempts: 0, due: now }
+        let (position, bytes, chunk_bytes, asked) = Default::default();
+        Self { from, installed, position, bytes, chunk_bytes, asked, attempts: 0, due: now }
     }
 
     pub(super) fn is_from(&self, node: NodeId) -> bool {
@@ -36,15 +44,22 @@ impl Download {
     /// snapshot.
     pub(super) fn add(&mut self, now: Time, from: NodeId, chunk: &SnapshotChunk) -> Option<Vec<u8>> {
         if from == self.from && chunk.offset == 0 && chunk.position > self.position {
-            self.position = chunk.position;
-            self.bytes.clear();
+            (self.position, self.chunk_bytes) = (chunk.position, chunk.bytes.len());
+            (self.bytes, self.asked) = (Vec::new(), [(0, None)].into());
         }
-        if (from, chunk.position, chunk.offset) != (self.from, self.position, self.bytes.len()) {
+        if (from, chunk.position) != (self.from, self.position) {
             return None;
         }
-        self.bytes.extend_from_slice(&chunk.bytes);
-        (self.attempts, self.due) = (0, now);
-        chunk.is_last.then(|| std::mem::take(&mut self.bytes))
+        *self.asked.get_mut(&chunk.offset)? = Some(chunk.clone());
+        while let Some(next) = self.asked.get_mut(&self.bytes.len()).and_then(Option::take) {
+            self.asked.remove(&next.offset);
+            self.bytes.extend_from_slice(&next.bytes);
+            (self.attempts, self.due) = (0, now);
+            if next.is_last {
+                return Some(std::mem::take(&mut self.bytes));
+            }
+        }
+        None
     }
 
     /// Whether the download has become needless, or has failed.
@@ -54,10 +69,16 @@ impl Download {
 
     pub(super) fn poll(&mut self, now: Time, outbox: &mut Outbox) {
         if now >= self.due {
-            outbox.send_to_node(
-                self.from,
-                Request::SnapshotChunk { position: self.position, offset: self.bytes.len() },
-            );
+            for nth in 0..WINDOW_CHUNKS {
+                let offset = self.bytes.len() + nth * self.chunk_bytes;
+                // On a slow link the others are merely queued behind the next one.
+                let is_overdue = nth == 0 && self.attempts > 0;
+                if is_overdue || !self.asked.contains_key(&offset) {
+                    self.asked.insert(offset, None);
+                    outbox
+                        .send_to_node(self.from, Request::SnapshotChunk { position: self.position, offset });
+                }
+            }
             (self.attempts, self.due) = (self.attempts + 1, now + CHUNK_TIMEOUT);
         }
     }

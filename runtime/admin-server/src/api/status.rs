@@ -270,7 +270,7 @@ fn voter_exception(voters: &[VoterStatus], report: &ClusterReport) -> Option<Exc
             "start the silent voters; if they are gone for good, paddock force-quorum",
         )
     } else {
-        (Exception::NO_QUORUM, "start the silent voters, or repair the network between them")
+        (Exception::NO_QUORUM, "start the silent voters, or repair their drives or the network between them")
     };
     Some(Exception { code: code.to_owned(), message, next: next.to_owned(), names: absent })
 }
