@@ -74,6 +74,16 @@ fn a_chain_is_read_beside_a_plain_disk_and_every_clone_s_reads_are_counted() {
 }
 
 #[test]
+fn every_backup_of_the_benchmark_is_restored_and_a_diff_sends_little_more_than_its_change() {
+    let results = bench(&Scratch::new(), "backups --runs 1 --disk-size 64M --huge-size 200G --clones 3");
+
+    let figures = results["figures"].as_array().unwrap();
+    let sent = figures.iter().find(|it| it["name"] == "scattered diff: sent, times the change").unwrap();
+    // On a busy machine, hedged reads fetch each old and new block up to three times.
+    assert!((1.0..7.0).contains(&sent["values"][0].as_f64().unwrap()), "{sent}");
+}
+
+#[test]
 fn a_small_month_loses_nothing_moves_nothing_needlessly_and_ends_on_one_history() {
     let results = bench(&Scratch::new(), "month --quick");
 

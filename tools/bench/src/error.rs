@@ -30,6 +30,8 @@ pub(crate) enum Error {
     NoLeader,
     #[error("a node that had just rejoined answered a read with what it held before")]
     StaleRead,
+    #[error("{0} does not hold what was written")]
+    WrongContents(String),
     #[error("the load failed while {phase}: {report}")]
     Load { phase: &'static str, report: Box<Report> },
     #[error("cannot handle or send a signal: {0}")]

@@ -3,6 +3,7 @@
 //! Everything is measured from outside, over NBD and through each system's own commands, so the same
 //! benchmark runs on different builds of Paddock and on Ceph. This program is not part of the package.
 
+mod backups;
 mod compare;
 mod device;
 mod error;
@@ -54,6 +55,7 @@ enum Benchmark {
     Suite(suite::Args),
     Compare(compare::Args),
     Snapshots(snapshots::Args),
+    Backups(backups::Args),
     Neighbours(neighbours::Args),
     Month(month::Args),
     Objects(month::objects::Args),
@@ -98,6 +100,7 @@ impl Cli {
             Benchmark::Suite(args) => self.publish(&suite::run(args)?),
             Benchmark::Compare(args) => self.publish(&compare::run(args)?),
             Benchmark::Snapshots(args) => self.publish(&snapshots::run(args)?),
+            Benchmark::Backups(args) => self.publish(&backups::run(args)?),
             Benchmark::Neighbours(args) => self.publish(&neighbours::run(args)?),
             Benchmark::Month(args) => self.publish(&month::run(args)?),
             Benchmark::Objects(args) => self.publish(&month::objects::run(args)?),

@@ -149,6 +149,15 @@ impl Paddock {
         process::run(&mut self.command(line)).map(drop)
     }
 
+    /// Runs a line of shell in the cluster's folder, in which `paddock` is aimed at the cluster.
+    pub(crate) fn shell(&self, line: &str) -> Result<(), Error> {
+        let mut bash = Command::new("bash");
+        bash.args(["-eo", "pipefail", "-c", &format!(r#"paddock() {{ "$0" "$@"; }}; {line}"#)])
+            .arg(&self.program);
+        process::run(bash.current_dir(self.cluster.dir()).env("PADDOCK_CONFIG", self.cluster.admin_config()))
+            .map(drop)
+    }
+
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new(&self.program);
         command.args(line.split(' ')).env("PADDOCK_CONFIG", self.cluster.admin_config());
