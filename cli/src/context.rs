@@ -52,6 +52,20 @@ impl Context {
     pub(crate) fn show(&self, value: &impl Serialize, text: impl Display) {
         if self.json { print_json(value) } else { print(text) }
     }
+
+    /// Like [`Self::show`], for a list that may be long. It lays the table out only if that is printed.
+    pub(crate) fn show_table<T: Serialize, const COLUMNS: usize>(
+        &self,
+        items: &[T],
+        header: [&str; COLUMNS],
+        row: impl Fn(&T) -> [String; COLUMNS],
+    ) {
+        if self.json {
+            print_json(&items)
+        } else {
+            print(crate::format::table(header, items.iter().map(row)))
+        }
+    }
 }
 
 impl Confirmation {

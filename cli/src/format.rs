@@ -1,6 +1,6 @@
 //! Parsing and printing of sizes, times, names and tables, for all commands.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use comfy_table::{Table, presets};
 pub(crate) use paddock_membership::words::{count, list};
@@ -26,6 +26,13 @@ pub(crate) fn parse_name(text: &str) -> Result<String, &'static str> {
 
 pub(crate) fn seconds(seconds: u64) -> String {
     paddock_membership::words::span(Duration::from_secs(seconds))
+}
+
+/// In UTC. A host's clock can be set to anything, so this stops at the last date that has a format.
+pub(crate) fn date(seconds_since_1970: u64) -> String {
+    const END_OF_9999: u64 = 253_402_300_799;
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds_since_1970.min(END_OF_9999));
+    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 pub(crate) fn table<const COLUMNS: usize>(

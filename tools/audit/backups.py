@@ -89,7 +89,7 @@ def snapshots_are_removed_under_their_readers(t):
         with in_background(*readers), t.limping(["g2"]):
             for name in random.sample(names, len(names)):
                 removed.add(name)
-                t.run("disk", "remove", name, "--yes")
+                t.run("disk", "remove", name, "--yes", "--purge")
                 time.sleep(random.uniform(0, 1))
             until("the coalesces end", lambda: not t.ask("disk", "info", disk)["coalescing"])
         readers.clear()

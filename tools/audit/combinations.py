@@ -120,7 +120,7 @@ def snapshots_fill_the_cluster(t):
             t.run("disk", "clone", snapshots[0], "too-big")
             t.run("disk", "flatten", "too-big", "--no-wait")
             t.serves(3)
-            t.run("disk", "remove", "too-big", "--yes")
+            t.run("disk", "remove", "too-big", "--yes", "--purge")
         elif trouble == "cold start":
             t.crash(t.everybody())
             t.dev("up", "--detach")
@@ -133,7 +133,7 @@ def snapshots_fill_the_cluster(t):
             t.load(gateway)
             t.serves(0.5)
         for name in random.sample(snapshots, len(snapshots)):
-            t.run("disk", "remove", name, "--yes")
+            t.run("disk", "remove", name, "--yes", "--purge")
         t.settle()
     until("there is space again", lambda: overwrite(t, "wide-filler") == {0})
 
@@ -148,7 +148,7 @@ def full_cluster_in_a_random_mix(t):
         t.run("disk", "create", "wide-filler", DISK_BYTES)
         require(nbd.ENOSPC in overwrite(t, "wide-filler"), "128 MiB fitted into 120 MiB")
         yield
-        until("the filler is removed", lambda: t.attempt("disk", "remove", "wide-filler", "--yes").returncode == 0)
+        until("the filler is removed", lambda: t.attempt("disk", "remove", "wide-filler", "--yes", "--purge").returncode == 0)
         t.dev("add", "--nodes", 12)
 
     fault_round(t, max_nodes=0, beside=full_cluster())
@@ -202,4 +202,4 @@ def streams_in_a_full_cluster_with_bit_rot(t):
         t.read_everything()
         t.run("scrub")
         t.settle()
-    t.run("disk", "remove", "wide-filler", "--yes")
+    t.run("disk", "remove", "wide-filler", "--yes", "--purge")

@@ -154,11 +154,10 @@ class ModelledDisks:
 
     def remove_snapshot(self, disk):
         for name in self.some_snapshot(disk):
-            if name in self.origins.values():
-                require(self.cluster.attempt("disk", "remove", name, "--yes").returncode, f"{name} had a clone")
-            else:
-                self.remove(name)
-                self.verify(disk)
+            clones = [clone for clone, origin in self.origins.items() if origin == name]
+            self.remove(name)
+            for survivor in [disk, *clones]:
+                self.verify(survivor)
 
     def roll_back(self, disk):
         for name in self.some_snapshot(disk):
@@ -185,14 +184,13 @@ class ModelledDisks:
             self.verify(disk)
 
     def remove_disk(self, disk):
-        if not set(self.snapshots(disk)) & set(self.origins.values()):
-            for name in self.snapshots(disk) + [disk]:
-                self.remove(name)
-            self.origins.pop(disk, None)
+        for name in self.snapshots(disk) + [disk]:
+            self.remove(name)
+        self.origins.pop(disk, None)
 
     def remove(self, name):
         self.close(name)
-        self.run_command("remove", name, "--yes", done=lambda: not self.exists(name))
+        self.run_command("remove", name, "--yes", "--purge", done=lambda: not self.exists(name))
         self.images.pop(name, None)
 
     def export(self, disk):

@@ -18,7 +18,7 @@ NAMES, LABELS = ("a", "b", "c", "d"), ("x", "y", "z")
 
 def racing_command(t):
     disk, other, label, gateway = *random.sample(NAMES, 2), random.choice(LABELS), random.choice(t.gateways())
-    commands = [("create", disk, "8M"), ("grow", disk, random.choice(("9M", "65G"))), ("remove", disk, "--yes")]
+    commands = [("create", disk, "8M"), ("grow", disk, random.choice(("9M", "65G"))), ("remove", disk, "--yes", "--purge")]
     commands += [("snapshot", disk, label), ("remove", f"{disk}@{label}", "--yes"), ("clone", f"{disk}@{label}", other)] * 2
     commands += [("roll-back", f"{disk}@{label}", "--yes"), ("flatten", disk, "--no-wait"), ("take-over", disk, "--yes")]
     commands += [("migrate", disk, "--to", gateway), ("migrate", disk, "--cancel"), ("attach", disk, "--to", gateway)]
@@ -30,7 +30,7 @@ def remove_all_of(t, names):
     disks = [disk for disk in t.ask("disk", "list") if disk["name"] in names]
     for disk in disks:
         for name in [f"{disk['name']}@{snapshot['name']}" for snapshot in disk["snapshots"]] + [disk["name"]]:
-            t.attempt("disk", "remove", name, "--yes")
+            t.attempt("disk", "remove", name, "--yes", "--purge")
     return not disks
 
 

@@ -82,7 +82,7 @@ def flattening(t):
         for disk in DISKS:
             until(f"{disk} is flat", lambda: not t.ask("disk", "info", clone + disk)["clone_of"])
             t.run("disk", "remove", f"{origin}{disk}@base", "--yes")
-            t.run("disk", "remove", origin + disk, "--yes")
+            t.run("disk", "remove", origin + disk, "--yes", "--purge")
         t.read_everything()
         t.settle()
         origin, clone = clone, origin

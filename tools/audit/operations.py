@@ -50,7 +50,7 @@ def limits_hold_and_fail_nothing(t):
     t.dev("start", "g1")
     time.sleep(2)
     for disk in ("hot-1", "fine-1", "wide-1"):
-        t.run("disk", "limit", disk)
+        t.run("disk", "limit", disk, "--none")
     t.serves()
 
 
@@ -106,7 +106,7 @@ def file_systems_fill_up(t):
     for filler in fillers:
         filler.read_everything()
         filler.close()
-        until("a filler is removed", lambda: t.attempt("disk", "remove", filler.disk, "--yes").returncode == 0)
+        until("a filler is removed", lambda: t.attempt("disk", "remove", filler.disk, "--yes", "--purge").returncode == 0)
     until("the warning ends", lambda: not warns(t))
 
 
@@ -161,7 +161,7 @@ def discards_on_full_file_systems(t):
     t.read_everything()
     with open_bare(t, "sparse@kept") as kept:
         require(kept.request(nbd.READ, 1999 * OBJECT_BYTES, 4096) == (0, b"s" * 4096), "a discard changed a snapshot")
-    until("a disk is removed", lambda: t.attempt("disk", "remove", "filler", "--yes").returncode == 0)
+    until("a disk is removed", lambda: t.attempt("disk", "remove", "filler", "--yes", "--purge").returncode == 0)
     with open_bare(t, "thin") as thin:
         until("that has freed space", lambda: thin.request(nbd.WRITE, 0, MIB, b"t" * MIB)[0] == 0)
     require(all(map(t.is_running, t.nodes())), "a node stopped for lack of space")

@@ -118,7 +118,7 @@ class Soak:
         t = self.t
         for disk in t.ask("disk", "list"):
             for name in [f"{disk['name']}@{snapshot['name']}" for snapshot in disk["snapshots"]] + [disk["name"]]:
-                t.run("disk", "remove", name, "--yes")
+                t.run("disk", "remove", name, "--yes", "--purge")
         for name in t.nodes():
             until(f"{name} holds no data", lambda: t.metric(name, "paddock_store_used_bytes") == 0)
             until(f"{name} gives its space back", lambda: space_in(t[name]["data"]) < EMPTY_STORE_BYTES)

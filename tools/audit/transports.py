@@ -160,7 +160,7 @@ def impossible_requests(t):
             read = connection.request(nbd.READ, 0, 32 * MIB)[1] + connection.request(nbd.READ, 32 * MIB, size - 32 * MIB)[1]
             require(read == data, "a refused request changed the disk")
     t.run("disk", "remove", "odd@kept", "--yes")
-    t.run("disk", "remove", "odd", "--yes", "--force")
+    t.run("disk", "remove", "odd", "--yes", "--purge", "--force")
     t.run("disk", "create", "odd", size)
     for connection, expected in ((snapshot, data[:4096]), (disk, data[:4096])):
 

@@ -3,12 +3,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use paddock_admin_types::{Attachment, Connection, Disk, Limits};
-use serde_json::json;
+use paddock_admin_client::Client;
+use paddock_admin_types::{Attachment, Connection, Disk, Limits, NewDisk, Removal, SnapshotsFate};
 
+use super::labels::{self, Filter, NewLabels};
 use super::{images, snapshots};
 use crate::context::{Confirmation, Context, Outcome};
-use crate::format::{list, parse_size, size, table};
+use crate::format::{date, list, parse_size, size};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -23,9 +24,15 @@ pub(crate) enum Command {
         /// Such as 512M or 50G
         #[arg(value_parser = parse_size)]
         size: u64,
+        #[command(flatten)]
+        labels: NewLabels,
     },
-    /// List every disk
-    List,
+    /// List disks, in order of name
+    List(Filter),
+    /// Show, set and remove a disk's labels
+    Label(labels::Label),
+    /// Rename a disk that is not in use; the serial number that its guest sees changes too
+    Rename { old: String, new: String },
     /// Show a disk, with its URI and its QEMU and libvirt forms
     Info {
         name: String,
@@ -73,8 +80,9 @@ first.")]
         #[arg(value_parser = parse_size)]
         size: u64,
     },
-    /// Replace a disk's limits, also while it is in use; with no option, remove them
+    /// Show a disk's limits, or replace them, also while it is in use
     #[command(after_help = "Example:\n  paddock disk limit web-1 --operations 3000 --bytes 125M --burst 1m")]
+    #[command(group(clap::ArgGroup::new("rate").args(["operations", "bytes"]).multiple(true)))]
     Limit {
         name: String,
         /// Reads, writes and zeroings a second
@@ -85,7 +93,11 @@ first.")]
         bytes: Option<u64>,
         /// How much unused allowance the disk may save up, to spend at full speed; in whole seconds
         #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
+        #[arg(requires = "rate")]
         burst: Duration,
+        /// Remove the limits
+        #[arg(long, conflicts_with = "rate")]
+        none: bool,
     },
     /// Take a disk from its host by force, even under a running VM, and bar that host from it
     TakeOver {
@@ -97,18 +109,32 @@ first.")]
     Snapshots(snapshots::Command),
     #[command(flatten)]
     Images(images::Command),
-    /// Delete a disk, or a snapshot (NAME@SNAPSHOT), and free its space
-    Remove {
-        name: String,
-        // Off by default, because it deletes the disk of a VM that may still run. It spares the wait for the client
-        // or its hold to end. Use it if that VM is known to be gone or unwanted. The gain was not measured. See
-        // journal/bugs/idle-vm-lost-its-disk.md.
-        /// Even if a client has it open, or may reconnect to it
-        #[arg(long)]
-        force: bool,
-        #[command(flatten)]
-        confirmation: Confirmation,
-    },
+    /// Move a disk to the trash, or delete a snapshot (NAME@SNAPSHOT); clones go on working
+    Remove(Remove),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Remove {
+    name: String,
+    // Off by default, because it removes the disk of a VM that may still run. It spares the wait for the client
+    // or its hold to end. Use it if that VM is known to be gone or unwanted. The gain was not measured. See
+    // journal/bugs/idle-vm-lost-its-disk.md.
+    /// Even if a client has it open, or may reconnect to it
+    #[arg(long)]
+    force: bool,
+    // Off by default, because a mistake cannot be undone then. It frees the space a day sooner. Use it for data that
+    // must not be kept. See journal/catalogue.md.
+    /// Delete the disk for good, without a stay in the trash
+    #[arg(long)]
+    purge: bool,
+    /// Remove the disk's snapshots with it
+    #[arg(long)]
+    with_snapshots: bool,
+    /// Keep the disk's snapshots, as NAME:ID@SNAPSHOT, so that they can still be cloned
+    #[arg(long, conflicts_with = "with_snapshots")]
+    keep_snapshots: bool,
+    #[command(flatten)]
+    confirmation: Confirmation,
 }
 
 impl Command {
@@ -117,14 +143,22 @@ impl Command {
         let socket_or_default =
             |socket: Option<PathBuf>| socket.as_deref().unwrap_or(client.socket()).display().to_string();
         match self {
-            Self::Create { name, size: bytes } => {
-                let info = Connection::new(client.create_disk(&name, bytes)?, &socket_or_default(None));
+            Self::Create { name, size: bytes, labels } => {
+                let new = NewDisk { name: name.clone(), size: bytes, labels: labels.into() };
+                let info = Connection::new(client.create_labelled_disk(&new)?, &socket_or_default(None));
                 context.show(&info, format!("created {name}, {}, at {}", size(bytes), info.uri));
             }
-            Self::List => {
-                let disks = client.disks()?;
-                let row = |disk: &Disk| [disk.name.clone(), size(disk.size), attachment(disk)];
-                context.show(&disks, table(["NAME", "SIZE", "ATTACHED TO"], disks.iter().map(row)));
+            Self::List(filter) => {
+                let row = |disk: &Disk| {
+                    let labels = labels::describe(&disk.labels);
+                    [disk.name.clone(), size(disk.size), attachment(disk), date(disk.created), labels]
+                };
+                let header = ["NAME", "SIZE", "ATTACHED TO", "CREATED", "LABELS"];
+                context.show_table(&client.find_disks(&filter.into())?, header, row);
+            }
+            Self::Label(command) => command.run(context, &client)?,
+            Self::Rename { old, new } => {
+                context.show(&client.rename_disk(&old, &new)?, format!("renamed {old} to {new}"));
             }
             Self::Info { name, socket } => {
                 let info = Connection::new(client.disk(&name)?, &socket_or_default(socket));
@@ -156,13 +190,14 @@ impl Command {
             Self::Grow { name, size: bytes } => {
                 context.show(&client.grow_disk(&name, bytes)?, format!("{name} now has {}", size(bytes)));
             }
-            Self::Limit { name, operations, bytes, burst } => {
+            Self::Limit { name, operations, bytes, burst, none } => {
                 let wanted = Limits {
                     operations_per_second: operations,
                     bytes_per_second: bytes,
                     burst_seconds: burst.as_secs(),
                 };
-                let disk = client.limit_disk(&name, &wanted)?;
+                let is_change = none || operations.or(bytes).is_some();
+                let disk = if is_change { client.limit_disk(&name, &wanted)? } else { client.disk(&name)? };
                 context.show(&disk, format!("limits of {name}: {}", limits(&disk)));
             }
             Self::TakeOver { name, confirmation } => {
@@ -178,17 +213,38 @@ impl Command {
             }
             Self::Images(command) => command.run(context, &client)?,
             Self::Snapshots(command) => command.run(context, &client)?,
-            Self::Remove { name, force, confirmation } => {
-                let client = client.as_of_now()?;
-                if let Ok(snapshot) = name.parse() {
-                    return snapshots::remove_snapshot(context, &client, &snapshot, &confirmation);
-                }
-                client.disk(&name)?;
-                confirmation.ask(format!("This deletes all data on {name}, for good."), &name)?;
-                client.remove_disk(&name, force)?;
-                context.show(&json!({ "name": name }), format!("removed {name}"));
-            }
+            Self::Remove(command) => command.run(context, &client.as_of_now()?)?,
         }
+        Ok(())
+    }
+}
+
+impl Remove {
+    fn run(self, context: &Context, client: &Client) -> Outcome {
+        let Self { name, force, purge, with_snapshots, keep_snapshots, confirmation } = self;
+        if let Ok(snapshot) = name.parse() {
+            return snapshots::remove_snapshot(context, client, &snapshot, &confirmation);
+        }
+        let disk = client.disk(&name)?;
+        let risk = if purge || client.settings()?.trash_ms == 0 {
+            format!("This deletes all data on {name}, for good.")
+        } else {
+            format!(
+                "This moves {name} to the trash, which deletes it when its time is over or its space is needed."
+            )
+        };
+        confirmation.ask(risk, &name)?;
+        let snapshots =
+            with_snapshots.then_some(SnapshotsFate::Remove).or(keep_snapshots.then_some(SnapshotsFate::Keep));
+        let removed = client.remove_disk_with(&name, Removal { force, purge, snapshots })?;
+        let mut lines = vec![format!("removed {name}")];
+        if removed.in_trash {
+            lines.push(format!("to undo that: paddock trash restore {name}"));
+        }
+        if keep_snapshots && !disk.snapshots.is_empty() {
+            lines.push(format!("to see its snapshots: paddock disk snapshots {}", disk.exact_name()));
+        }
+        context.show(&removed, lines.join("\n  "));
         Ok(())
     }
 }
@@ -196,6 +252,8 @@ impl Command {
 fn describe(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
     let (name, size, limits, attached) = (&disk.name, size(disk.size), limits(disk), attachment(disk));
     let notes = [
+        ("created", Some(date(disk.created))),
+        ("labels", (!disk.labels.is_empty()).then(|| labels::describe(&disk.labels))),
         ("clone of", disk.clone_of.clone()),
         ("flattening", disk.flattening.then(|| "under way; it waits while the cluster is full".to_owned())),
         ("snapshots", (!disk.snapshots.is_empty()).then(|| disk.snapshots.len().to_string())),

@@ -10,13 +10,16 @@ mod generate;
 mod host;
 mod images;
 mod inspect;
+mod labels;
 mod last_resorts;
 mod maintenance;
 mod node;
 mod recovery;
 mod scrub;
+mod snapshot_batches;
 mod snapshots;
 mod status;
+mod trash;
 mod verify;
 mod web;
 
@@ -33,6 +36,9 @@ pub(crate) enum Command {
     /// Create, attach, snapshot, clone and remove disks
     #[command(subcommand)]
     Disk(disk::Command),
+    /// List, restore and purge removed disks
+    #[command(subcommand)]
+    Trash(trash::Command),
     /// Issue and remove the tokens with which clients use disks
     #[command(subcommand)]
     Attachment(attachment::Command),
@@ -93,6 +99,7 @@ impl Command {
             Self::Wait(command) => command.run(context),
             Self::Web(command) => command.run(context),
             Self::Disk(command) => command.run(context),
+            Self::Trash(command) => command.run(context),
             Self::Attachment(command) => command.run(context),
             Self::Node(command) => command.run(context),
             Self::Gateway(command) => command.run(context),

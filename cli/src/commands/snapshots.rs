@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Disk, Kind, Problem, nbd_uri};
+use paddock_admin_types::{Disk, Kind, ListedSnapshot, NewClone, Problem, SnapshotFilter, nbd_uri};
 use serde_json::json;
 
+use super::labels::{NewLabels, Selector};
+use super::snapshot_batches::Snapshot;
 use crate::context::{Confirmation, Context, Outcome, spinner};
-use crate::format::{size, table};
+use crate::format::{date, parse_size, size};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A wait that is shorter than this needs no explanation.
@@ -17,19 +19,31 @@ const QUIET_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Take a crash-consistent snapshot, also of a disk in use
+    /// Take crash-consistent snapshots, also of disks in use, and remove the oldest
+    Snapshot(Snapshot),
+    /// List snapshots with their dates, oldest first for each disk
+    Snapshots {
+        /// Only those of this disk
+        disk: Option<String>,
+        /// Only those of this name, whichever disks have one
+        #[arg(long, value_name = "SNAPSHOT")]
+        name: Option<String>,
+        #[command(flatten)]
+        selector: Selector,
+    },
+    /// Create a thin, writable disk from a snapshot, or from a disk as it is now, also in use
     #[command(
-        after_help = "Example:\n  paddock disk snapshot web-1 monday    Then web-1@monday opens read-only"
+        after_help = "Examples:\n  paddock disk clone debian@clean web-2 --size 80G\n  paddock disk clone web-1 trial"
     )]
-    Snapshot { name: String, snapshot: String },
-    /// List a disk's snapshots, oldest first
-    Snapshots { name: String },
-    /// Create a thin, writable disk from a snapshot
-    #[command(after_help = "Example:\n  paddock disk clone debian@clean web-2")]
     Clone {
-        #[arg(value_name = "NAME@SNAPSHOT")]
-        snapshot: SnapshotName,
+        #[arg(value_name = "NAME[@SNAPSHOT]")]
+        source: String,
         new: String,
+        /// Make the clone larger than its source
+        #[arg(long, value_parser = parse_size)]
+        size: Option<u64>,
+        #[command(flatten)]
+        labels: NewLabels,
     },
     /// Roll a disk that is not in use back to one of its snapshots; all snapshots stay
     #[command(alias = "rollback")]
@@ -88,23 +102,26 @@ pub(crate) struct NoSnapshotName;
 impl Command {
     pub(crate) fn run(self, context: &Context, client: &Client) -> Outcome {
         match self {
-            Self::Snapshot { name, snapshot } => {
-                let name = SnapshotName { disk: name, snapshot };
-                await_snapshot(client, client.snapshot(&name.disk, &name.snapshot)?, &name)?;
-                let (name, uri) = (name.to_string(), nbd_uri(client.socket(), &name.to_string()));
-                context
-                    .show(&json!({ "name": name, "uri": uri }), format!("took {name}, read-only at {uri}"));
+            Self::Snapshot(command) => command.run(context, client)?,
+            Self::Snapshots { disk, name, selector } => {
+                let filter =
+                    SnapshotFilter { disk, name, label: selector.as_parameter(), ..Default::default() };
+                let mut all = client.find_snapshots(&filter)?;
+                all.sort_by(|a, b| (&a.disk, a.snapshot.id).cmp(&(&b.disk, b.snapshot.id)));
+                let row = |ListedSnapshot { disk, snapshot, .. }: &ListedSnapshot| {
+                    [format!("{disk}@{}", snapshot.name), size(snapshot.size), date(snapshot.created)]
+                };
+                context.show_table(&all, ["NAME", "SIZE", "CREATED"], row);
             }
-            Self::Snapshots { name } => {
-                let snapshots = client.disk(&name)?.snapshots;
-                let rows = snapshots.iter().map(|each| [format!("{name}@{}", each.name), size(each.size)]);
-                context.show(&snapshots, table(["NAME", "SIZE"], rows));
-            }
-            Self::Clone { snapshot, new } => {
-                let clone = client.clone_snapshot(&snapshot.disk, &snapshot.snapshot, &new)?;
+            Self::Clone { source, new, size, labels } => {
+                let clone = make_clone(
+                    client,
+                    &source,
+                    &NewClone { name: new.clone(), size, labels: labels.into() },
+                )?;
                 context.show(
                     &clone,
-                    format!("created {new} from {snapshot}, at {}", nbd_uri(client.socket(), &new)),
+                    format!("created {new} from {source}, at {}", nbd_uri(client.socket(), &new)),
                 );
             }
             Self::RollBack { snapshot: name, confirmation } => {
@@ -140,12 +157,24 @@ impl Command {
     }
 }
 
+/// Returns once the clone can be used.
+fn make_clone(client: &Client, source: &str, new: &NewClone) -> Outcome<Disk> {
+    let (disk, snapshot) = source.split_once('@').map_or((source, None), |(disk, it)| (disk, Some(it)));
+    let clone = client.create_clone(disk, snapshot, new)?;
+    if clone.unfinished.is_some() {
+        eprintln!(
+            "waiting for {disk} to be quiesced and clean\n  to give up: paddock disk remove {}",
+            new.name
+        );
+    }
+    poll_while(client, clone, |clone| clone.unfinished.is_some())
+}
+
 fn recover(context: &Context, client: &Client, name: &str, confirmation: &Confirmation) -> Outcome {
     let disk = client.disk(name)?;
     confirmation.ask(format!("This puts older data in the lost blocks of {name}, for good."), name)?;
     let waiting = spinner("looking for lost blocks; this goes on if you stop waiting");
-    let disk =
-        poll_while(client, client.recover(&format!("{}:{}", disk.name, disk.id))?, |disk| disk.recovering)?;
+    let disk = poll_while(client, client.recover(&disk.exact_name())?, |disk| disk.recovering)?;
     drop(waiting);
     let outcome = disk
         .recovered
@@ -221,7 +250,7 @@ pub(super) fn remove_snapshot(
 fn poll_while(client: &Client, mut disk: Disk, is_busy: impl Fn(&Disk) -> bool) -> Outcome<Disk> {
     while is_busy(&disk) {
         thread::sleep(POLL_INTERVAL);
-        disk = client.disk(&disk.name)?;
+        disk = client.disk(&disk.exact_name())?;
     }
     Ok(disk)
 }

@@ -42,7 +42,7 @@ fn a_command_sent_to_several_nodes_takes_effect_once_and_succeeds() {
     let rig = Rig::new();
     let client = rig.admin();
     let disks: Vec<NewDisk> =
-        (0..1500).map(|number| NewDisk { name: format!("disk-{number}"), size: 1 << 20 }).collect();
+        (0..1500).map(|number| NewDisk::new(format!("disk-{number}"), 1 << 20)).collect();
 
     // Without a quorum the client asks every node that runs, and they all hold its request.
     let frozen = [rig.zone("z2"), rig.zone("z3")].concat();

@@ -55,7 +55,7 @@ fn each_command_is_listed_once_with_its_time_caller_and_outcome() {
 fn every_node_gives_the_same_log_although_it_was_wiped_or_joined_late() {
     let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
     // These fill several segments, and the event log is compacted meanwhile.
-    let disks = Vec::from_iter((0..25_000).map(|n| NewDisk { name: format!("disk-{n}"), size: 4096 }));
+    let disks = Vec::from_iter((0..25_000).map(|n| NewDisk::new(format!("disk-{n}"), 4096)));
     rig.admin().create_disks(&disks).unwrap();
     rig.run("recovery pause");
 

@@ -59,7 +59,7 @@ fn throttle(rig: &Rig, name: &str) {
 }
 
 fn unthrottle(rig: &Rig, name: &str) {
-    rig.run(&format!("disk limit {name}"));
+    rig.run(&format!("disk limit {name} --none"));
 }
 
 /// Runs an import into `vm` until it has the disk open, and holds it there with [`throttle`].
@@ -164,7 +164,7 @@ fn an_import_that_loses_its_terminal_or_its_gateway_leaves_nothing_in_the_way_of
     let rig = small_cluster(1);
     let mut import = begin_import(&rig, import_command(&rig));
     signal(&import, Signal::HUP);
-    _ = rig.attempt("disk limit vm");
+    _ = rig.attempt("disk limit vm --none");
     assert!(!import.wait().unwrap().success());
     assert!(rig.json::<Vec<Disk>>("disk list").is_empty());
 
@@ -253,7 +253,7 @@ fn an_import_cleans_up_although_the_loss_of_its_terminal_is_signalled_twice() {
         });
     }
 
-    _ = rig.attempt("disk limit vm");
+    _ = rig.attempt("disk limit vm --none");
     assert!(!import.wait().unwrap().success());
     assert!(rig.json::<Vec<Disk>>("disk list").is_empty(), "half a disk is left");
 }

@@ -297,7 +297,7 @@ fn a_large_wave_that_was_refused_is_not_reserved_by_a_late_copy_of_that_request(
     let first = begin();
     assert_eq!(first.1["kind"], "unsafe", "{first:?}");
 
-    rig.run("disk remove vm --yes --force");
+    rig.run("disk remove vm --yes --purge --force");
     until("the wave is safe to stop", || rig.attempt("maintenance begin n1").status.success());
     rig.run("maintenance end n1");
 
@@ -389,7 +389,7 @@ fn a_roll_does_not_take_a_restart_from_before_its_command_for_the_reboot() {
     rig.stop(&["n1"]).unwrap();
     rig.start(&["n1"]).unwrap();
     until("n1 is back", || rig.member("n1").state == NodeState::Up);
-    rig.run("disk remove vm --force --yes");
+    rig.run("disk remove vm --force --yes --purge");
     await_command(&rig.admin_config(), "n1");
     drop(waiting);
 

@@ -160,7 +160,7 @@ fn removing_a_disk_frees_its_space() {
     let rig = Rig::new();
     rig.filled_disks(1);
     assert!(rig.total(&rig.nodes(), USED_BYTES) > 0);
-    rig.run("disk remove vm-1 --yes");
+    rig.run("disk remove vm-1 --yes --purge");
     until("the space is free", || rig.total(&rig.nodes(), USED_BYTES) == 0);
 }
 
@@ -301,7 +301,7 @@ fn an_export_that_waits_for_its_snapshot_s_comparison_fails_if_a_loss_is_accepte
 #[test]
 fn a_loss_is_accepted_although_the_names_of_its_disks_would_not_fit_in_a_request() {
     let rig = Rig::with(&Options { nodes: 5, lease: Options::default().lease, ..rig::options() });
-    let disk = |number| NewDisk { name: format!("{number:0>120}"), size: 1 << 20 };
+    let disk = |number| NewDisk::new(format!("{number:0>120}"), 1 << 20);
     rig.admin().create_disks(&Vec::from_iter((0..40_000).map(disk))).unwrap();
     // The third zone has a single node, so these two share half of the slots.
     let wiped = [rig.zone("z2").remove(0), rig.zone("z3").remove(0)];

@@ -19,14 +19,14 @@ use crate::scratch::Scratch;
 
 const MIB: u64 = 1 << 20;
 
-fn noise(bytes: u64) -> Vec<u8> {
+pub(crate) fn noise(bytes: u64) -> Vec<u8> {
     let mut data = vec![0; bytes.try_into().unwrap()];
     rand::rng().fill_bytes(&mut data);
     data
 }
 
 /// The first 16 MiB of a disk or snapshot.
-fn contents(rig: &Rig, name: &str) -> Vec<u8> {
+pub(crate) fn contents(rig: &Rig, name: &str) -> Vec<u8> {
     rig.client(name).read(0, 16 << 20).unwrap()
 }
 
@@ -35,7 +35,7 @@ fn detached(rig: &Rig, name: &str) {
 }
 
 #[track_caller]
-fn refusal(rig: &Rig, line: &str) -> String {
+pub(crate) fn refusal(rig: &Rig, line: &str) -> String {
     let output = rig.attempt(line);
     assert!(!output.status.success(), "{line} succeeded");
     String::from_utf8(output.stderr).unwrap()
@@ -179,12 +179,11 @@ fn a_clone_goes_its_own_way_and_once_flattened_outlives_its_origin() {
     expected[5 << 20..6 << 20].fill(0);
     assert!(contents(&rig, "vm") == expected);
     assert_eq!(vm.read(1000 * MIB, 8).unwrap(), [0; 8]);
-    assert!(refusal(&rig, "disk remove image@clean --yes").contains("paddock disk flatten vm"));
     assert!(refusal(&rig, "disk remove image --yes").contains("has snapshots"));
 
     rig.run("disk flatten vm");
     rig.run("disk remove image@clean --yes");
-    rig.run("disk remove image --yes");
+    rig.run("disk remove image --yes --purge");
     until("only the clone takes space", || rig.total(&rig.nodes(), USED_BYTES) <= 3 * 16 * MIB);
     assert!(contents(&rig, "vm") == expected);
 }

@@ -114,6 +114,8 @@ impl<'a> Session<'a> {
         let text = self.text.replace(self.rig.dir().to_str().unwrap(), "DIR");
         let filters = vec![
             (r#"(epoch"?:? +)\d+"#, "${1}E"),
+            (r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ", "YYYY-MM-DDThh:mm:ssZ"),
+            (r#"("created": )\d+"#, "${1}TIME"),
             (r"127\.\d+\.\d+\.\d+", "IP"),
             (r"about \d+m \d+s of grace", "about TIME of grace"),
             // The digests of a levelling.

@@ -1,5 +1,6 @@
 //! The balancer, which the leader runs. It proposes the events that need a clock or the heartbeats: it times
-//! absences, maintenance reservations and holds, opens levellings, plans moves, logs watermarks, and raises the format.
+//! absences, maintenance reservations, holds and pauses, empties the trash, opens levellings, plans moves, logs
+//! watermarks, and raises the format.
 //!
 //! The balancer has no authority. All that it yields are proposals, which `apply` checks again, so the
 //! balancer of a deposed leader can waste a little time and nothing more. It keeps nothing that its successor
@@ -10,15 +11,19 @@ mod leveller;
 mod move_planner;
 mod scan;
 mod stopwatches;
+mod trash;
 
 use std::time::Duration;
 
-use paddock_membership::{Drive, Elapsed, Event, HoldElapsed, MemberState, Reports, State, store_of};
+use paddock_membership::{
+    Drive, Elapsed, Event, GroupId, HoldElapsed, MemberState, Reports, State, store_of,
+};
 use paddock_types::{Epoch, NodeId, Position, Time};
 
 use self::leveller::Leveller;
 use self::move_planner::MovePlanner;
 use self::stopwatches::{Stopwatches, Wait};
+use self::trash::TrashKeeper;
 
 /// Make one on becoming the leader of a quorum, and drop it on ceasing to be. Grace periods and holds run
 /// only while a balancer exists, so a loss of quorum does not use them up.
@@ -28,6 +33,8 @@ pub struct Balancer {
     absences: Stopwatches<NodeId, Epoch>,
     reservations: Stopwatches<NodeId, Position>,
     holds: Stopwatches<Position, ()>,
+    pauses: Stopwatches<GroupId, ()>,
+    trash: TrashKeeper,
     leveller: Leveller,
     move_planner: MovePlanner,
     watermarks_checked: Time,
@@ -79,6 +86,8 @@ impl Balancer {
             absences: Stopwatches::new(tuning.tick),
             reservations: Stopwatches::new(tuning.tick),
             holds: Stopwatches::new(tuning.tick),
+            pauses: Stopwatches::new(tuning.tick),
+            trash: TrashKeeper::new(tuning.tick),
             leveller: Leveller::new(tuning),
             move_planner: MovePlanner::new(tuning),
             watermarks_checked: Time::ZERO,
@@ -135,6 +144,8 @@ impl Balancer {
         {
             events.push(Event::HoldsElapsed(readings));
         }
+        events.extend(self.overdue_groups(now, state));
+        events.extend(self.trash.poll(now, state, reports));
         if let Some(event) = self.watermarks(now, state, reports) {
             events.push(event);
         }
@@ -149,6 +160,8 @@ impl Balancer {
             .deadline()
             .min(self.reservations.deadline())
             .min(self.holds.deadline())
+            .min(self.pauses.deadline())
+            .min(self.trash.deadline())
             .min(self.leveller.deadline())
             .min(self.move_planner.deadline())
             .min(self.watermarks_due)
@@ -161,6 +174,17 @@ impl Balancer {
         self.reservations.check_invariants();
         self.holds.check_invariants();
         self.move_planner.check_invariants();
+    }
+
+    /// Proposes to withdraw the snapshots of the groups that have kept a member paused for too long.
+    fn overdue_groups(&mut self, now: Time, state: &State) -> Option<Event> {
+        let (limit, run) = (State::GROUP_PATIENCE, Some(Epoch::default()));
+        let waits =
+            state.pausing_groups().map(|key| Wait { key, since: (), logged: Duration::ZERO, limit, run });
+        let readings =
+            self.pauses.read(now, waits, |group, (), elapsed| (elapsed >= limit).then_some(group))?;
+        let overdue = Vec::from_iter(readings.into_iter().flatten());
+        (!overdue.is_empty()).then_some(Event::GroupsOverdue(overdue))
     }
 
     /// Proposes the latest format that every process understands, if the cluster's is lower. This needs no

@@ -186,7 +186,7 @@ mod tests {
     fn new_disks_that_a_founder_puts_off_leave_room_in_its_queue_for_a_barrier() {
         let mut queue = ProposalQueue::new(RESTART_LIMIT);
         let creations = (0..MAX_WAITING).map(|number| {
-            Event::command(Command::CreateDisk { name: format!("vm-{number}"), size: 1 << 20 }, Position(0))
+            Event::command(Command::create_disk(&format!("vm-{number}"), 1 << 20), Position(0))
         });
         for (id, event) in (0..).zip(creations.chain([Event::Barrier])) {
             queue.submit(Time::ZERO, Origin::Nodes, Proposal { id: ProposalId(id), event });

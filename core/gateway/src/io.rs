@@ -43,9 +43,11 @@ pub struct Export {
 impl Export {
     /// What opening `name` would give, without attaching it.
     pub fn of(state: &State, name: &str) -> Option<Self> {
-        let snapshot =
-            || state.snapshot_named(name).map(|(_, snapshot)| Self { size: snapshot.size, read_only: true });
-        state.disk_named(name).map(|disk| Self { size: disk.size, read_only: false }).or_else(snapshot)
+        let (disk, export) = match state.snapshot_named(name) {
+            Some((disk, snapshot)) => (disk, Self { size: snapshot.size, read_only: true }),
+            None => state.disk_named(name).map(|disk| (disk, Self { size: disk.size, read_only: false }))?,
+        };
+        (!disk.is_removed()).then_some(export)
     }
 }
 

@@ -118,7 +118,11 @@ impl Health {
     }
 
     fn find(state: &State, reports: &Reports, waited: Duration, unaccounted: BTreeSet<GatewayId>) -> Self {
-        let mut health = Self { epoch: state.epoch(), disks: state.disks().count(), ..Self::default() };
+        let mut health = Self {
+            epoch: state.epoch(),
+            disks: state.disks().filter(|disk| !disk.is_removed()).count(),
+            ..Self::default()
+        };
         let mut findings = Findings { unaccounted, ..Findings::default() };
         let space = SpaceEstimate::of(state, reports);
         health.count_nodes(state, &mut findings);
@@ -252,7 +256,7 @@ impl Health {
                 format!(
                     "Too few copies are running to serve {} of {}.",
                     self.stalled_disks.len(),
-                    count(self.disks, "disk")
+                    count(self.disks.max(self.stalled_disks.len()), "disk")
                 )
             }
             _ if degraded > 0 => {

@@ -310,7 +310,7 @@ mod tests {
     fn assert_barrier_is_sent_behind(new_disks: usize) {
         let (mut proposer, mut ids) = (Proposer::new(usize::MAX), ProposalIds::new(Session(1)));
         let creations = (0..new_disks).map(|number| {
-            let creation = Command::CreateDisk { name: format!("vm-{number}"), size: 1 << 20 };
+            let creation = Command::create_disk(&format!("vm-{number}"), 1 << 20);
             Event::command(creation, Position(0))
         });
         for event in creations.chain([Event::Barrier]) {

@@ -18,8 +18,7 @@ fn main() {
         for first in (0..40_000).step_by(1000) {
             let _view = cluster.state.clone();
             let seen = cluster.state.position();
-            let create =
-                |i| Event::command(Command::CreateDisk { name: format!("vm-{i}"), size: 50 * GIB }, seen);
+            let create = |i| Event::command(Command::create_disk(&format!("vm-{i}"), 50 * GIB), seen);
             cluster.order_all((first..first + 1000).map(create).collect());
             cluster.log.clear();
         }

@@ -62,7 +62,9 @@ impl State {
         let abandoned = |attachment: GatewayProcess| self.live_process(attachment).is_none();
         // Replacing an attachment that was not quiesced leaves the disk unclean.
         let will_be_unclean = disk.unclean || disk.attachment.is_some();
-        (disk.history.needs_attachment() || (will_be_unclean && self.needs_to_be_clean(disk)))
+        // A clean disk that is detached is sealed without a gateway, if need be once its group is ready.
+        let awaits_check = disk.history.needs_seal() || self.needs_to_be_clean(disk);
+        (disk.history.pending_recovery().is_some() || (will_be_unclean && awaits_check))
             && !self.is_switching_over(disk)
             && self.connected_owner(disk).is_none()
             && disk.attachment.is_none_or(abandoned)

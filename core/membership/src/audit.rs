@@ -9,7 +9,7 @@ use paddock_types::{DiskId, Generation, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::words::span;
-use crate::{Access, Command, Era, Intent, Outcome, Provenance, Role, State};
+use crate::{Access, Command, Era, Intent, Labels, NewDisk, Outcome, Provenance, Role, SnapshotsFate, State};
 
 /// Bounds a record, and so the files. A longer text is cut.
 const MAX_TEXT_BYTES: usize = 8 << 10;
@@ -52,24 +52,57 @@ impl State {
         }
     }
 
+    /// The text of each of the command's records. A batch has one for each new disk, so that no name is cut off.
+    pub(crate) fn records_for(&self, command: &Command) -> Vec<String> {
+        let Command::CreateDisks(disks) = command else { return Vec::from_iter(self.words_for(command)) };
+        disks.iter().filter_map(|new| self.words_for(&Command::CreateDisk(new.clone()))).collect()
+    }
+
     /// The command much as an operator would type it, with the names that its ids have in this state. `None` for one
     /// that nobody has asked for.
     #[expect(clippy::too_many_lines, reason = "it is a table with a row for each command")]
-    pub(crate) fn words_for(&self, command: &Command) -> Option<String> {
+    fn words_for(&self, command: &Command) -> Option<String> {
         let named = |id: &DiskId| self.disk(*id).map_or_else(|| format!(":{}", id.0), |it| it.name.clone());
         let node_named = |node: &NodeId| self.name_of(*node);
         let all_named = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().map(node_named)).join(" ");
         let forced = |force: &bool| if *force { " --force" } else { "" };
         Some(match command {
-            Command::CreateDisk { name, size } => format!("disk create {name} {size}"),
-            Command::RemoveDisk { disk, force } => format!("disk remove {}{}", named(disk), forced(force)),
+            Command::CreateDisk(new) => format!("disk create {}", new_disk(new)),
+            Command::RemoveDisk { disk, how } => {
+                let purged = if how.purge { " --purge" } else { "" };
+                let snapshots = match how.snapshots {
+                    None => "",
+                    Some(SnapshotsFate::Removed) => " --with-snapshots",
+                    Some(SnapshotsFate::Kept) => " --keep-snapshots",
+                };
+                format!("disk remove {}{}{purged}{snapshots}", named(disk), forced(&how.force))
+            }
+            Command::RenameDisk { disk, name } => format!("disk rename {} {name}", named(disk)),
+            Command::LabelDisk { disk, set, unset } => {
+                let set = set.iter().map(|label| format!(" {label}"));
+                let unset = unset.iter().map(|key| format!(" --remove {key}"));
+                format!("disk label {}{}", named(disk), String::from_iter(set.chain(unset)))
+            }
+            Command::RestoreDisk { disk, name } => format!("trash restore {} --as {name}", named(disk)),
+            Command::PurgeDisk { disk } => format!("trash purge {}", named(disk)),
+            Command::SetTrash(stay) => format!("trash keep {}", span(*stay)),
+            Command::SnapshotDisks { name, retention, .. } => {
+                let text =
+                    with(format!("disk snapshot {name}"), "--keep", retention.as_ref().map(|it| it.keep));
+                let text = with(text, "--prefix", retention.as_ref().and_then(|it| it.prefix.as_ref()));
+                format!("{text} of {}", Vec::from_iter(command.disks().map(|disk| named(&disk))).join(" "))
+            }
             Command::GrowDisk { disk, size } => format!("disk grow {} {size}", named(disk)),
             Command::TakeOver { disk } => format!("disk take-over {}", named(disk)),
             Command::Snapshot { disk, name } => format!("disk snapshot {} {name}", named(disk)),
             Command::RemoveSnapshot { disk, name } => format!("disk remove {}@{name}", named(disk)),
             Command::RollBack { disk, snapshot } => format!("disk roll-back {}@{snapshot}", named(disk)),
-            Command::Clone { disk, snapshot, name } => {
-                format!("disk clone {}@{snapshot} {name}", named(disk))
+            Command::Clone { disk, snapshot, name, size, labels } => {
+                let snapshot = snapshot.as_ref().map(|it| format!("@{it}")).unwrap_or_default();
+                labelled(
+                    with(format!("disk clone {}{snapshot} {name}", named(disk)), "--size", *size),
+                    labels,
+                )
             }
             Command::Flatten { disk } => format!("disk flatten {}", named(disk)),
             Command::Recover { disk } => format!("disk recover {}", named(disk)),
@@ -88,7 +121,7 @@ impl State {
                 Access::Nobody => format!("disk detach {}", named(disk)),
                 Access::Anyone => format!("disk detach {} --to-anyone", named(disk)),
             },
-            Command::BeginImport { name, size, .. } => format!("disk import {name} {size}: begin"),
+            Command::BeginImport { new, .. } => format!("disk import {}: begin", new_disk(new)),
             Command::BeginApply { disk, .. } => format!("disk apply {}: begin", named(disk)),
             Command::FinishCopy { disk, snapshot, .. } => with(
                 format!("disk import or apply {}: finish", named(disk)),
@@ -151,9 +184,17 @@ impl State {
             }
             Command::RevokeAll { subject, .. } => format!("credential revoke {}", subject.replace('/', " ")),
             Command::Note(request) | Command::Refuse { request, .. } => request.clone(),
-            Command::Introduce => return None,
+            Command::Introduce | Command::CreateDisks(_) => return None,
         })
     }
+}
+
+fn new_disk(new: &NewDisk) -> String {
+    labelled(format!("{} {}", new.name, new.size), &new.labels)
+}
+
+fn labelled(text: String, labels: &Labels) -> String {
+    labels.iter().fold(text, |text, label| with(text, "--label", Some(label)))
 }
 
 fn with(mut text: String, option: &str, value: Option<impl std::fmt::Display>) -> String {

@@ -5,7 +5,9 @@ use std::time::Duration;
 use paddock_types::{DiskId, GatewayId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, CopyId, Enrolment, Era, Intent, Limits, Role, SnapshotId, Token};
+use crate::{
+    Access, CopyId, Enrolment, Era, Intent, Labels, Limits, Removal, Retention, Role, SnapshotId, Token,
+};
 
 /// Who gave a command, and what they knew then (command rule).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +19,13 @@ pub struct Provenance {
     /// `None` for a node's own command. The command is refused if the caller is revoked before it is applied.
     pub caller: Option<Caller>,
     /// In seconds since 1970, by the clock of the node that took the command. No rule that protects data uses it.
+    pub time: u64,
+}
+
+/// When a command took effect: in the log, and by its [time](Provenance::time).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    pub position: Position,
     pub time: u64,
 }
 
@@ -32,14 +41,11 @@ pub struct Caller {
 /// What an operator can ask of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    CreateDisk {
-        name: String,
-        size: u64,
-    },
-    /// Refused while an attachment protects the disk, unless forced.
+    CreateDisk(NewDisk),
+    /// Refused while a client uses the disk or one of its snapshots, unless forced. Its clones go on working.
     RemoveDisk {
         disk: DiskId,
-        force: bool,
+        how: Removal,
     },
     GrowDisk {
         disk: DiskId,
@@ -99,7 +105,7 @@ pub enum Command {
         disk: DiskId,
         name: String,
     },
-    /// Removes a snapshot, or withdraws a pending one. Refused while a clone depends on it.
+    /// Removes a snapshot, or withdraws a pending one. Its clones go on working.
     RemoveSnapshot {
         disk: DiskId,
         name: String,
@@ -110,10 +116,15 @@ pub enum Command {
         disk: DiskId,
         snapshot: String,
     },
+    /// Without a snapshot, it clones the disk as it is. The clone is then unfinished for as long as a snapshot
+    /// would be pending.
     Clone {
         disk: DiskId,
-        snapshot: String,
+        snapshot: Option<String>,
         name: String,
+        /// By default, and at least, the size of what is cloned.
+        size: Option<u64>,
+        labels: Labels,
     },
     /// Copies the blocks that a clone reads from its base into the clone, in the background.
     Flatten {
@@ -187,8 +198,7 @@ pub enum Command {
     /// Creates a disk that is [unfinished](crate::Unfinished), so that only this copy may open it. It replaces the disk
     /// of an import that is not connected.
     BeginImport {
-        name: String,
-        size: u64,
+        new: NewDisk,
         copy: CopyId,
     },
     /// Marks the disk as [unfinished](crate::Unfinished), and grows it to `size` if it is smaller. Refused
@@ -231,6 +241,50 @@ pub enum Command {
     },
     /// Ends the token's attachment, even under a running client. It may be repeated, and is never out of date.
     RemoveToken(Token),
+    /// Creates all of the disks, or none.
+    CreateDisks(Vec<NewDisk>),
+    /// Refused while a client uses the disk or one of its snapshots.
+    RenameDisk {
+        disk: DiskId,
+        name: String,
+    },
+    /// Sets some labels, and removes those with the keys in `unset`. The others stay.
+    LabelDisk {
+        disk: DiskId,
+        set: Labels,
+        unset: Vec<String>,
+    },
+    /// Takes a disk out of the trash, under this name.
+    RestoreDisk {
+        disk: DiskId,
+        name: String,
+    },
+    /// Ends a disk's stay in the trash.
+    PurgeDisk {
+        disk: DiskId,
+    },
+    SetTrash(Duration),
+    /// Sees to it that each disk has a snapshot of this name, of one moment for the disks of one group. A group that
+    /// cannot have one is [passed over](crate::State::check_group). The retention applies to the disks whose snapshot
+    /// has been taken, so the command is to be repeated until none is pending.
+    SnapshotDisks {
+        groups: Vec<Vec<DiskId>>,
+        name: String,
+        retention: Option<Retention>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewDisk {
+    pub name: String,
+    pub size: u64,
+    pub labels: Labels,
+}
+
+impl NewDisk {
+    pub fn new(name: &str, size: u64) -> Self {
+        Self { name: name.into(), size, labels: Labels::default() }
+    }
 }
 
 /// What an admin asks of a token.
@@ -245,11 +299,54 @@ pub struct NewToken {
 }
 
 impl Command {
-    /// The existing disk that the command names.
+    pub fn create_disk(name: &str, size: u64) -> Self {
+        Self::CreateDisk(NewDisk::new(name, size))
+    }
+
+    pub fn clone_snapshot(disk: DiskId, snapshot: &str, name: &str) -> Self {
+        let (snapshot, labels) = (Some(snapshot.into()), Labels::default());
+        Self::Clone { disk, snapshot, name: name.into(), size: None, labels }
+    }
+
+    pub fn clone_disk(disk: DiskId, name: &str) -> Self {
+        Self::Clone { disk, snapshot: None, name: name.into(), size: None, labels: Labels::default() }
+    }
+
+    /// Removes a disk that has no snapshots, without a stay in the trash.
+    pub fn purge(disk: DiskId, force: bool) -> Self {
+        Self::RemoveDisk { disk, how: Removal { force, purge: true, snapshots: None } }
+    }
+
+    /// Every existing disk that the command names.
+    pub fn disks(&self) -> impl Iterator<Item = DiskId> {
+        let groups = if let Self::SnapshotDisks { groups, .. } = self { groups.as_slice() } else { &[] };
+        self.disk().into_iter().chain(groups.iter().flatten().copied())
+    }
+
+    /// An upper estimate of what its lists of disks and labels take on the wire.
+    pub(crate) fn listed_bytes(&self) -> usize {
+        let of_new = |new: &NewDisk| new.name.len() + new.labels.bytes() + 16;
+        match self {
+            Self::CreateDisk(new) | Self::BeginImport { new, .. } => new.labels.bytes(),
+            Self::CreateDisks(disks) => disks.iter().map(of_new).sum(),
+            Self::Clone { labels, .. } => labels.bytes(),
+            Self::LabelDisk { set, unset, .. } => {
+                set.bytes() + unset.iter().map(|key| key.len() + 3).sum::<usize>()
+            }
+            Self::SnapshotDisks { groups, .. } => groups.iter().map(|group| 3 + group.len() * 10).sum(),
+            _ => 0,
+        }
+    }
+
+    /// The existing disk that the command names, if it is about one.
     pub fn disk(&self) -> Option<DiskId> {
         match *self {
             Self::RemoveDisk { disk, .. }
             | Self::GrowDisk { disk, .. }
+            | Self::RenameDisk { disk, .. }
+            | Self::LabelDisk { disk, .. }
+            | Self::RestoreDisk { disk, .. }
+            | Self::PurgeDisk { disk }
             | Self::TakeOver { disk }
             | Self::CreateToken { disk, .. }
             | Self::Snapshot { disk, .. }

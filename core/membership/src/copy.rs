@@ -12,6 +12,7 @@
 //!
 //! The commands are applied in `apply/copies.rs`.
 
+use paddock_types::DiskId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Disk, Key, Refusal, SnapshotId};
@@ -28,6 +29,8 @@ pub enum Unfinished {
     /// The disk has only part of a diff. Rolling it back to `base` undoes that. If there is no such snapshot, an
     /// operator must choose one.
     Apply { copy: CopyId, base: Option<SnapshotId> },
+    /// No copy is involved: the disk is a clone of this one, and is empty until that has been sealed.
+    Clone(DiskId),
 }
 
 impl CopyId {
@@ -47,9 +50,11 @@ impl CopyId {
 }
 
 impl Unfinished {
-    pub fn copy(self) -> CopyId {
-        let (Self::Import(copy) | Self::Apply { copy, .. }) = self;
-        copy
+    pub fn copy(self) -> Option<CopyId> {
+        match self {
+            Self::Import(copy) | Self::Apply { copy, .. } => Some(copy),
+            Self::Clone(_) => None,
+        }
     }
 
     /// The command's name, for messages.
@@ -57,13 +62,14 @@ impl Unfinished {
         match self {
             Self::Import(_) => "import",
             Self::Apply { .. } => "apply",
+            Self::Clone(_) => "clone",
         }
     }
 
     /// What to do with the disk `name` if the command has died.
     pub fn remedy(self, name: &str) -> String {
         match self {
-            Self::Import(_) => format!("paddock disk remove {name}"),
+            Self::Import(_) | Self::Clone(_) => format!("paddock disk remove {name}"),
             Self::Apply { .. } => format!("paddock disk roll-back {name}@SNAPSHOT"),
         }
     }
@@ -72,7 +78,7 @@ impl Unfinished {
 impl Disk {
     /// The disk's mark, unless it is this client that is writing the disk.
     pub fn unfinished_for(&self, key: Key) -> Option<Unfinished> {
-        self.unfinished.filter(|unfinished| key != Key::Copy(unfinished.copy()))
+        self.unfinished.filter(|unfinished| Some(key) != unfinished.copy().map(Key::Copy))
     }
 
     pub(crate) fn check_finished(&self) -> Result<(), Refusal> {

@@ -7,12 +7,15 @@ use paddock_placement::{self as placement, Salts};
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, History, LazyBox, OwnerChange, Ownership, StaticDefault, Unfinished, WriteDrain};
+use crate::{
+    Access, History, Labels, LazyBox, OwnerChange, Ownership, Removed, StaticDefault, Unfinished, WriteDrain,
+};
 
 /// A VM's virtual disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disk {
     pub id: DiskId,
+    /// `NAME:ID` once the disk has been [removed](Removed).
     pub name: String,
     pub size: u64,
     pub lineage: Lineage,
@@ -38,6 +41,12 @@ pub struct Disk {
     /// version.
     pub ownership_changed: Position,
     pub created: Position,
+    /// In seconds since 1970.
+    pub created_at: u64,
+    /// When the disk was created, renamed or restored. Before that, its name may have meant another (command rule).
+    pub named: Position,
+    pub labels: Labels,
+    pub removed: LazyBox<Option<Removed>>,
     /// When a client last came or came back, or the disk last went to another host (command rule).
     pub opened: Position,
     /// When an attachment of the disk last ended, or last ceased to protect it (command rule).

@@ -107,12 +107,29 @@ pub enum Refusal {
         "{name} is still being taken\n  next:  wait for it, or withdraw it with paddock disk remove {name}"
     )]
     SnapshotPending { name: String },
-    #[error("{name} has {max} snapshots, which is the limit\n  next:  remove one")]
+    #[error(
+        "{name} has {max} snapshots and other states that clones need, which is the limit\n  \
+         next:  remove a snapshot, or flatten a clone"
+    )]
     TooManySnapshots { name: String, max: usize },
-    #[error("{clone} is a clone of {name}, and needs it\n  next:  paddock disk flatten {clone}")]
-    HasClones { name: String, clone: String },
-    #[error("{name} has snapshots\n  next:  paddock disk remove {name}@{snapshot}")]
-    HasSnapshots { name: String, snapshot: String },
+    #[error(
+        "{name} is still being cloned\n  next:  wait for that, or give up with paddock disk remove {clone}"
+    )]
+    ClonePending { name: String, clone: String },
+    #[error(
+        "{name} has snapshots\n  next:  paddock disk remove {name} --with-snapshots, or else --keep-snapshots"
+    )]
+    HasSnapshots { name: String },
+    #[error("those disks cannot be taken at one moment\n  next:  name up to {max} disks, each once")]
+    BadGroup { max: usize },
+    #[error(
+        "{label:?} is not a valid label\n  \
+         next:  use KEY=VALUE, with a key of up to 128 letters, digits, '.', '_', '-' or '/', \
+         and a value of one line, up to 255 bytes and no comma"
+    )]
+    BadDiskLabel { label: String },
+    #[error("a disk has at most {max} labels\n  next:  remove one")]
+    TooManyLabels { max: usize },
     #[error("no such gateway is running\n  next:  paddock gateway list")]
     NoSuchGateway,
     #[error(

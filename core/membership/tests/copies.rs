@@ -8,7 +8,7 @@ use paddock_membership::*;
 const COPY: CopyId = CopyId(7);
 
 fn import(copy: CopyId) -> Command {
-    Command::BeginImport { name: "d1".into(), size: GIB, copy }
+    Command::BeginImport { new: paddock_membership::NewDisk::new("d1", GIB), copy }
 }
 
 #[test]

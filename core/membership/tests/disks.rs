@@ -9,7 +9,7 @@ use paddock_types::*;
 
 #[test]
 fn a_disk_needs_three_zones_a_plain_name_and_a_sane_size() {
-    let create = |name: &str, size| Command::CreateDisk { name: name.into(), size };
+    let create = |name: &str, size| Command::create_disk(name, size);
     let mut cluster = Cluster::new(4, 2);
     assert_eq!(cluster.command(create("d1", GIB)), Err(Refusal::TooFewZones { zones: 2 }));
     cluster.join("n5", "");
@@ -26,12 +26,9 @@ fn a_disk_needs_three_zones_a_plain_name_and_a_sane_size() {
 #[test]
 fn a_command_committed_twice_takes_effect_once() {
     let mut cluster = Cluster::new(3, 3);
-    let create = cluster.propose(Event::command(
-        Command::CreateDisk { name: "d1".into(), size: GIB },
-        cluster.state.position(),
-    ));
+    let create = cluster.propose(Event::command(Command::create_disk("d1", GIB), cluster.state.position()));
     cluster.commit(vec![create.clone()]);
-    cluster.command(Command::RemoveDisk { disk: cluster.disk("d1").id, force: false }).unwrap();
+    cluster.command(Command::purge(cluster.disk("d1").id, false)).unwrap();
     assert_eq!(cluster.commit(vec![create.clone()]).outcomes, [(create.id, Ok(()))]);
     assert_eq!((cluster.state.disks().count(), cluster.state.slots().count()), (0, 0));
 }
@@ -70,7 +67,7 @@ fn a_disk_in_use_is_refused_by_its_owner_s_name_until_its_hold_has_expired_or_it
         assert!(cluster.open(second).is_err() && cluster.attach(second).is_err());
         let admission = cluster.state.export_status("d1", second.gateway).unwrap().admission(vm_on(second));
         assert!(matches!(admission, Err(Obstacle::InUse(writer)) if writer.process() == Some(first)));
-        assert_eq!(cluster.command(Command::RemoveDisk { disk, force: false }), in_use);
+        assert_eq!(cluster.command(Command::purge(disk, false)), in_use);
 
         release(&mut cluster, first);
         cluster.open(second).unwrap();
@@ -106,7 +103,7 @@ fn quiescing_needs_no_consistency_check_but_cancels_none() {
 #[test]
 fn a_switch_over_counts_only_for_its_own_migration_and_process() {
     let mut cluster = Cluster::new(3, 3);
-    cluster.command(Command::CreateDisk { name: "d1".into(), size: GIB }).unwrap();
+    cluster.command(Command::create_disk("d1", GIB)).unwrap();
     let (by, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
     let source = cluster.hello("g2", 1);
     cluster.connect(source, vm_on(source)).unwrap();
@@ -312,7 +309,7 @@ fn a_new_disk_starts_on_running_nodes_if_two_of_a_slot_s_targets_are_away() {
 /// One slot in sixteen is in use, and a quarter of those are stalled.
 fn with_stalled_slots() -> Cluster {
     let mut cluster = Cluster::new(6, 3);
-    cluster.command(Command::CreateDisk { name: "large".into(), size: Disk::MAX_BYTES }).unwrap();
+    cluster.command(Command::create_disk("large", Disk::MAX_BYTES)).unwrap();
     cluster.stop("n1");
     cluster.stop("n3");
     assert!(has_stalled_slot(&cluster, "large"));
@@ -327,7 +324,7 @@ fn has_stalled_slot(cluster: &Cluster, disk: &str) -> bool {
 fn a_new_disk_shares_no_stalled_slot_with_other_disks() {
     let mut cluster = with_stalled_slots();
     for name in (0..50).map(|number| format!("new-{number}")) {
-        cluster.command(Command::CreateDisk { name: name.clone(), size: 64 * GIB }).unwrap();
+        cluster.command(Command::create_disk(&name, 64 * GIB)).unwrap();
         assert!(!has_stalled_slot(&cluster, &name), "{name} is stalled from the start");
     }
 }
@@ -335,8 +332,8 @@ fn a_new_disk_shares_no_stalled_slot_with_other_disks() {
 #[test]
 fn a_disk_that_is_very_large_or_grows_gets_no_stalled_slot() {
     let mut cluster = with_stalled_slots();
-    cluster.command(Command::CreateDisk { name: "huge".into(), size: Disk::MAX_BYTES }).unwrap();
-    cluster.command(Command::CreateDisk { name: "grown".into(), size: GIB }).unwrap();
+    cluster.command(Command::create_disk("huge", Disk::MAX_BYTES)).unwrap();
+    cluster.command(Command::create_disk("grown", GIB)).unwrap();
     cluster.command(Command::GrowDisk { disk: cluster.disk("grown").id, size: 4096 * GIB }).unwrap();
 
     for name in ["huge", "grown"] {

@@ -125,10 +125,8 @@ impl History {
         let (state, rng) = (&self.cluster.state, &mut self.rng);
         let (name, size) = (format!("d{}", rng.u8(1..4)), OBJECT_BYTES * rng.u64(1..20));
         Some(match rng.u8(..11) {
-            0 => Command::CreateDisk { name, size },
-            1 => {
-                Command::RemoveDisk { disk: state.disk_named(&name).filter(|_| rng.bool())?.id, force: true }
-            }
+            0 => Command::create_disk(&name, size),
+            1 => Command::purge(state.disk_named(&name).filter(|_| rng.bool())?.id, true),
             2 => Command::GrowDisk { disk: state.disk_named(&name)?.id, size },
             3 => Command::SetIntent { node, intent: rng.choice([Intent::Drain, Intent::Remove])? },
             4 | 5 => Command::SetIntent { node, intent: Intent::Serve },

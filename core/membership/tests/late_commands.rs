@@ -52,15 +52,12 @@ fn a_roll_back_is_not_applied_again_after_its_outcome_was_forgotten() {
 fn a_disk_or_snapshot_that_was_removed_is_not_made_again_by_a_repeat() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (disk, name) = (cluster.disk("d1").id, String::from("monday"));
-    let commands = [
-        Command::CreateDisk { name: "d2".into(), size: GIB },
-        Command::Snapshot { disk, name: name.clone() },
-    ];
+    let commands = [Command::create_disk("d2", GIB), Command::Snapshot { disk, name: name.clone() }];
     let repeats = commands.map(|it| cluster.give(it));
     for command in &repeats {
         cluster.deliver(command).unwrap();
     }
-    cluster.command(Command::RemoveDisk { disk: cluster.disk("d2").id, force: false }).unwrap();
+    cluster.command(Command::purge(cluster.disk("d2").id, false)).unwrap();
     cluster.command(Command::RemoveSnapshot { disk, name }).unwrap();
 
     for outcome in [Ok(()), Err(Refusal::Forgotten)] {
@@ -81,7 +78,7 @@ fn a_late_roll_back_or_removal_spares_what_a_guest_wrote_since_even_one_that_was
         if was_running {
             cluster.connect(g1, vm_on(g1)).unwrap();
         }
-        let late = [roll_back.clone(), Command::RemoveDisk { disk, force: false }].map(|it| cluster.give(it));
+        let late = [roll_back.clone(), Command::purge(disk, false)].map(|it| cluster.give(it));
 
         cluster.connect(g1, vm_on(g1)).unwrap();
         cluster.close(g1).unwrap();
@@ -105,7 +102,7 @@ fn a_late_take_over_eviction_or_forced_removal_spares_a_guest_that_came_or_came_
         let commands = [
             Command::TakeOver { disk },
             Command::Evict { host: g1.gateway, force: false },
-            Command::RemoveDisk { disk, force: true },
+            Command::purge(disk, true),
         ];
         let late = commands.map(|it| cluster.give(it));
 
@@ -171,7 +168,7 @@ fn a_request_whose_name_was_looked_up_late_does_not_hit_a_newer_disk() {
     let seen = cluster.state.position();
     cluster = cluster.with_disks(1);
 
-    let removal = Command::RemoveDisk { disk: cluster.disk("d1").id, force: true };
+    let removal = Command::purge(cluster.disk("d1").id, true);
 
     assert_eq!(cluster.order(Event::command(removal, seen)), Err(Refusal::Overtaken));
 }
@@ -197,11 +194,11 @@ fn a_late_command_does_not_undo_a_later_decision_about_a_node() {
 #[test]
 fn a_repeat_is_answered_with_its_own_disk_after_that_was_removed_and_its_name_reused() {
     let mut cluster = Cluster::new(3, 3);
-    let creation = cluster.give(Command::CreateDisk { name: "d1".into(), size: GIB });
+    let creation = cluster.give(Command::create_disk("d1", GIB));
     cluster.deliver(&creation).unwrap();
     let first = cluster.disk("d1").clone();
 
-    cluster.command(Command::RemoveDisk { disk: first.id, force: false }).unwrap();
+    cluster.command(Command::purge(first.id, false)).unwrap();
     cluster = cluster.with_disks(1);
 
     cluster.deliver(&creation).unwrap();
@@ -212,7 +209,7 @@ fn a_repeat_is_answered_with_its_own_disk_after_that_was_removed_and_its_name_re
 fn a_command_is_refused_if_its_caller_is_revoked_before_it_is_applied() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let caller = Some(Caller { subject: "admin/thief".into(), serial: 7, basis: 7 });
-    let removal = Command::RemoveDisk { disk: cluster.disk("d1").id, force: true };
+    let removal = Command::purge(cluster.disk("d1").id, true);
     let removal =
         Event::Command(removal, Provenance { seen: cluster.state.position(), era: None, caller, time: 0 });
 

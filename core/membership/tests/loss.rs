@@ -135,7 +135,7 @@ fn an_acceptance_is_refused_if_it_would_change_a_disk_that_was_not_shown() {
     let disk = snapshot(&mut cluster, "d1");
     replace_drives(&mut cluster, &["n1", "n3"]);
     let shown = cluster.state.plan_loss(&[]).unwrap();
-    cluster.command(Command::Clone { disk, snapshot: "clean".into(), name: "clone".into() }).unwrap();
+    cluster.command(Command::clone_snapshot(disk, "clean", "clone")).unwrap();
     assert_eq!(cluster.command(shown.command()), Err(Refusal::LossChanged));
 }
 
@@ -153,9 +153,9 @@ fn an_acceptance_that_is_repeated_covers_no_later_loss_of_the_same_drives() {
 fn a_loss_in_an_image_changes_its_snapshots_and_their_clones_to_any_depth() {
     let mut cluster = Cluster::new(3, 3).with_disks(2);
     let disk = snapshot(&mut cluster, "d1");
-    cluster.command(Command::Clone { disk, snapshot: "clean".into(), name: "child".into() }).unwrap();
+    cluster.command(Command::clone_snapshot(disk, "clean", "child")).unwrap();
     let disk = snapshot(&mut cluster, "child");
-    cluster.command(Command::Clone { disk, snapshot: "clean".into(), name: "grandchild".into() }).unwrap();
+    cluster.command(Command::clone_snapshot(disk, "clean", "grandchild")).unwrap();
     let mut arrivals = ["n1", "n3"].map(|name| cluster.arrival(name, ""));
     for arrival in &mut arrivals {
         arrival.losses = Losses::Slots([cluster.disk("d1").slots()[0]].into());
@@ -209,7 +209,9 @@ fn a_diff_that_was_written_before_a_loss_was_accepted_gets_no_snapshot_after_it(
 fn an_import_that_was_written_before_a_loss_was_accepted_is_not_finished_after_it() {
     let mut cluster = Cluster::new(3, 3);
     let (gateway, copy) = (cluster.hello("g1", 1), CopyId(7));
-    cluster.command(Command::BeginImport { name: "d1".into(), size: 1 << 20, copy }).unwrap();
+    cluster
+        .command(Command::BeginImport { new: paddock_membership::NewDisk::new("d1", 1 << 20), copy })
+        .unwrap();
     cluster.connect(gateway, Key::Copy(copy)).unwrap();
 
     let disk = cluster.disk("d1").id;

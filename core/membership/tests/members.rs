@@ -558,7 +558,7 @@ fn a_store_loses_its_seats_if_the_forced_log_has_another_entry_in_the_place_of_t
         let [mut abandoned, mut forced] = [(); 2].map(|()| Cluster::new(3, 3).with_disks(1));
         append(&mut abandoned, 3, Vec::new());
         if has_deleted {
-            let removal = Command::RemoveDisk { disk: abandoned.disk("d1").id, force: true };
+            let removal = Command::purge(abandoned.disk("d1").id, true);
             let removal = Event::command(removal, abandoned.state.position());
             append(&mut abandoned, 3, vec![removal]);
         }

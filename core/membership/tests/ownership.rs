@@ -23,7 +23,7 @@ fn roll_back(cluster: &mut Cluster) -> Outcome {
 fn remove(cluster: &mut Cluster, force: bool) -> Outcome {
     let disk = cluster.disk("d1").id;
     _ = cluster.command(Command::RemoveSnapshot { disk, name: "monday".into() });
-    cluster.command(Command::RemoveDisk { disk, force })
+    cluster.command(Command::purge(disk, force))
 }
 
 fn is_barred(cluster: &Cluster, host: GatewayProcess) -> bool {
@@ -83,7 +83,7 @@ fn a_lapsed_key_keeps_nobody_out_and_resumes_until_the_disk_is_changed() {
         |cluster, _| cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap(),
         |cluster, _| {
             remove(cluster, false).unwrap();
-            cluster.command(Command::CreateDisk { name: "d1".into(), size: GIB }).unwrap();
+            cluster.command(Command::create_disk("d1", GIB)).unwrap();
         },
     ];
     for change in changes {
@@ -314,11 +314,11 @@ fn whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted() {
         |cluster, _| {
             cluster.run_for(seconds(122));
             remove(cluster, false).unwrap();
-            cluster.command(Command::CreateDisk { name: "d1".into(), size: GIB }).unwrap();
+            cluster.command(Command::create_disk("d1", GIB)).unwrap();
         },
         |cluster, _| {
             remove(cluster, true).unwrap();
-            cluster.command(Command::CreateDisk { name: "d1".into(), size: GIB }).unwrap();
+            cluster.command(Command::create_disk("d1", GIB)).unwrap();
         },
     ];
     for take in takings {

@@ -1,5 +1,7 @@
 //! What people call nodes, gateways, zones, disks and snapshots.
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::ClusterId;
 
 /// Names end up in URIs, file names, certificates and shell commands, so they must need no quoting.
@@ -7,6 +9,15 @@ pub fn is_plain_name(name: &str) -> bool {
     name.len() <= 128
         && name.starts_with(|c: char| c.is_ascii_alphanumeric())
         && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c))
+}
+
+/// The serial number that a guest sees: the export's name if that fits in 20 bytes, or else its start, a sign that no
+/// name has, and 40 bits of its hash. A guest finds its disks by this, so it must never change.
+pub fn serial_number(export: &str) -> String {
+    if export.len() <= 20 {
+        return export.to_owned();
+    }
+    format!("{export:.9}+{:010x}", xxh3_64(export.as_bytes()) >> 24)
 }
 
 impl ClusterId {

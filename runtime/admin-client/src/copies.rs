@@ -2,15 +2,15 @@
 //! opens its disk as the export `NAME+COPY`.
 
 use http::Method;
-use paddock_admin_types::{Disk, DiskSize, Name, NewDiff, SnapshotChecksum};
+use paddock_admin_types::{Disk, Name, NewDiff, NewImport, SnapshotChecksum};
 
 use crate::transport::Request;
 use crate::{Client, Result, escaped};
 
 impl Client {
     /// Creates a disk that is unfinished, so that only this copy can open it.
-    pub fn begin_import(&self, name: &str, copy: u32, size: u64) -> Result<Disk> {
-        self.send(&Request::new(Method::PUT, import_path(name, copy)).with(&DiskSize { size }))
+    pub fn begin_import(&self, name: &str, copy: u32, import: &NewImport) -> Result<Disk> {
+        self.send(&Request::new(Method::PUT, import_path(name, copy)).with(import))
     }
 
     /// Lets any client open the disk.

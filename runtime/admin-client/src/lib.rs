@@ -8,6 +8,7 @@
 
 mod attachments;
 mod audit;
+mod catalogue;
 mod config;
 mod contacts;
 mod copies;
@@ -35,7 +36,7 @@ use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
     Boot, Disk, DiskSize, EpochRecord, ForceQuorum, Health, Kind, KnownCredentials, Limits, Location, Loss,
     MaintenancePlan, MaintenanceReservation, NewDisk, NewNode, NewToken, Node, NodeChange, Preview, Problem,
-    Revocation, Revoked, Scrub, Settings, SettingsChange, Status, Token, Wave,
+    Removal, Revocation, Revoked, Scrub, Settings, SettingsChange, Status, Token, Wave,
 };
 
 /// Long enough for an election, and for voters to find each other after a restart.
@@ -224,7 +225,7 @@ impl Client {
     }
 
     pub fn create_disk(&self, name: &str, size: u64) -> Result<Disk> {
-        self.send(&Request::new(Method::POST, "/disks").with(&NewDisk { name: name.to_owned(), size }))
+        self.create_labelled_disk(&NewDisk::new(name, size))
     }
 
     /// Creates the disks in batches, which is far faster than one at a time. If one is refused, others may
@@ -244,9 +245,9 @@ impl Client {
         self.send(&Request::new(Method::PUT, format!("/disks/{}/limits", escaped(name))).with(limits))
     }
 
-    /// Refused while a live gateway has the disk, unless forced.
+    /// Moves a disk that has no snapshots to the trash. Refused while a client has the disk, unless forced.
     pub fn remove_disk(&self, name: &str, force: bool) -> Result<()> {
-        self.send(&Request::new(Method::DELETE, format!("/disks/{}?force={force}", escaped(name))))
+        self.remove_disk_with(name, Removal { force, ..Removal::default() }).map(drop)
     }
 
     pub fn locate(&self, disk: &str, offset: u64) -> Result<Location> {

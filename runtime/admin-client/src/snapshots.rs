@@ -1,10 +1,15 @@
 //! Requests for snapshots, clones and live migration.
 
+use std::time::{Duration, Instant};
+use std::{mem, thread};
+
 use http::Method;
-use paddock_admin_types::{Disk, MigrationTarget, Name};
+use paddock_admin_types::{BatchProgress, Disk, MigrationTarget, Name, NewClone, SnapshotBatch};
 
 use crate::transport::Request;
 use crate::{Client, Result, escaped};
+
+const MAX_BATCH_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Client {
     /// Requests a snapshot. The response may show it as still pending.
@@ -21,11 +26,51 @@ impl Client {
         self.send(&Request::new(Method::POST, path_of(disk, snapshot) + "/rollback"))
     }
 
+    /// Returns once no group is pending any more, for any number of disks. `watch` is called after each answer, and
+    /// can end the wait by returning false.
+    pub fn snapshot_disks(
+        &self,
+        batch: &SnapshotBatch,
+        mut watch: impl FnMut(&BatchProgress) -> bool,
+    ) -> Result<BatchProgress> {
+        let mut all = BatchProgress { pending: batch.groups.clone(), ..BatchProgress::default() };
+        let mut part = batch.clone();
+        let began = Instant::now();
+        while !all.pending.is_empty() {
+            let mut unasked = mem::take(&mut all.pending).into_iter().peekable();
+            while let Some(first) = unasked.next() {
+                let mut disks = first.len();
+                part.groups = vec![first];
+                while let Some(group) = unasked.next_if(|it| disks + it.len() <= SnapshotBatch::MAX_DISKS) {
+                    disks += group.len();
+                    part.groups.push(group);
+                }
+                let BatchProgress { taken, pending, refused } =
+                    self.send(&Request::new(Method::POST, "/snapshot-batches").with(&part))?;
+                all.taken.extend(taken);
+                all.pending.extend(pending);
+                all.refused.extend(refused);
+                if !watch(&all) {
+                    all.pending.extend(unasked);
+                    return Ok(all);
+                }
+            }
+            // Each attempt at a group pauses its guests, so the attempts get rarer.
+            if !all.pending.is_empty() {
+                thread::sleep((began.elapsed() / 4).min(MAX_BATCH_INTERVAL));
+            }
+        }
+        Ok(all)
+    }
+
     pub fn clone_snapshot(&self, disk: &str, snapshot: &str, name: &str) -> Result<Disk> {
-        self.send(
-            &Request::new(Method::POST, path_of(disk, snapshot) + "/clones")
-                .with(&Name { name: name.to_owned() }),
-        )
+        self.create_clone(disk, Some(snapshot), &NewClone::named(name))
+    }
+
+    /// Clones a snapshot, or else the disk as it is now. The response may show such a clone as still unfinished.
+    pub fn create_clone(&self, disk: &str, snapshot: Option<&str>, new: &NewClone) -> Result<Disk> {
+        let source = snapshot.map_or_else(|| format!("/disks/{}", escaped(disk)), |it| path_of(disk, it));
+        self.send(&Request::new(Method::POST, source + "/clones").with(new))
     }
 
     /// Starts to copy a clone's base into the clone, and returns without waiting for that to finish.

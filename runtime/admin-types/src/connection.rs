@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use paddock_types::serial_number;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::Disk;
@@ -56,7 +57,10 @@ pub(crate) fn hypervisor_settings(socket: &str, name: &str, is_read_only: bool) 
         "driver=nbd,node-name=d0,server.type=unix,server.path={option_path},export={name},\
              discard=unmap,reconnect-delay=600{option}"
     );
-    let qemu = format!("-blockdev {} -device virtio-blk,drive=d0", shell_words::quote(&blockdev));
+    // The same as over vhost-user-blk, and the same whichever token the guest has.
+    let serial = serial_number(name.split_once('~').map_or(name, |(export, _token)| export));
+    let qemu =
+        format!("-blockdev {} -device virtio-blk,drive=d0,serial={serial}", shell_words::quote(&blockdev));
     let xml_path = socket.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;");
     let libvirt = format!(
         "<disk type='network' device='disk'>
@@ -65,7 +69,8 @@ pub(crate) fn hypervisor_settings(socket: &str, name: &str, is_read_only: bool) 
     <host transport='unix' socket='{xml_path}'/>
     <reconnect delay='600'/> <!-- libvirt 9.2 or later; else resume the guest after a gateway restart -->
   </source>
-  <target dev='vda' bus='virtio'/>{element}
+  <target dev='vda' bus='virtio'/>
+  <serial>{serial}</serial>{element}
 </disk>"
     );
     (qemu, libvirt)

@@ -1,5 +1,7 @@
 //! Disks, their snapshots and limits, and where their data is.
 
+use std::collections::BTreeMap;
+
 super::json! {
     pub struct Disk {
         pub name: String,
@@ -7,6 +9,11 @@ super::json! {
         pub id: u64,
         /// In bytes.
         pub size: u64,
+        /// In seconds since 1970.
+        #[serde(default)]
+        pub created: u64,
+        #[serde(default)]
+        pub labels: BTreeMap<String, String>,
         /// The gateway that may write the disk.
         pub attached_to: Option<String>,
         /// The disk is attached and detached only on an operator's request, and not when a client opens or
@@ -31,7 +38,8 @@ super::json! {
         pub snapshots: Vec<Snapshot>,
         /// A snapshot that has been requested, and waits for the disk to be quiesced and clean.
         pub pending_snapshot: Option<String>,
-        /// The snapshot that shows through where this disk is unwritten, as DISK@SNAPSHOT.
+        /// The snapshot that shows through where this disk is unwritten, as DISK@SNAPSHOT. It is just DISK if no
+        /// snapshot has those contents, and DISK is NAME:ID once that disk has been removed.
         pub clone_of: Option<String>,
         /// The clone's base is being copied into it.
         pub flattening: bool,
@@ -42,8 +50,8 @@ super::json! {
         pub unclean: bool,
         /// The migration target: a second gateway that may open the disk, and takes it over with its first write.
         pub migrating_to: Option<String>,
-        /// The disk has only part of an image or of a diff. No other client can open it, and it cannot be
-        /// snapshotted.
+        /// The disk has only part of an image or of a diff, or is a clone that waits for its origin to be quiesced and
+        /// clean. No other client can open it, and it cannot be snapshotted.
         pub unfinished: Option<Unfinished>,
         /// Its lost blocks are being overwritten with older data.
         #[serde(default)]
@@ -65,9 +73,9 @@ super::json! {
 
     /// A command that has begun to write a disk, and is still running or has died.
     pub struct Unfinished {
-        /// `import` or `apply`.
+        /// `import`, `apply` or `clone`.
         pub command: String,
-        /// The number that this run of the command drew.
+        /// The number that this run of the command drew, or 0 for a clone.
         pub copy: u32,
     }
 
@@ -78,6 +86,9 @@ super::json! {
         pub name: String,
         /// In bytes.
         pub size: u64,
+        /// When it was asked for, in seconds since 1970.
+        #[serde(default)]
+        pub created: u64,
         /// A node has compared all replicas of the snapshot. Until then, the only evidence that they agree is
         /// the word of the gateway that sealed it.
         pub reconciled: bool,
@@ -132,6 +143,26 @@ super::json! {
         pub name: String,
         /// In bytes.
         pub size: u64,
+        #[serde(default)]
+        pub labels: BTreeMap<String, String>,
+    }
+
+    #[serde(deny_unknown_fields)]
+    pub struct NewClone {
+        pub name: String,
+        /// In bytes. By default, and at least, the size of what is cloned.
+        pub size: Option<u64>,
+        /// A clone inherits no labels.
+        #[serde(default)]
+        pub labels: BTreeMap<String, String>,
+    }
+
+    #[serde(deny_unknown_fields)]
+    pub struct NewImport {
+        /// In bytes.
+        pub size: u64,
+        #[serde(default)]
+        pub labels: BTreeMap<String, String>,
     }
 
     #[serde(deny_unknown_fields)]
@@ -147,5 +178,24 @@ super::json! {
         pub replicas: Vec<String>,
         /// While the slot is moving, the node that will replace one of the replicas.
         pub incoming_replica: Option<String>,
+    }
+}
+
+impl Disk {
+    /// `NAME:ID`, which never means another disk.
+    pub fn exact_name(&self) -> String {
+        format!("{}:{}", self.name, self.id)
+    }
+}
+
+impl NewDisk {
+    pub fn new(name: impl Into<String>, size: u64) -> Self {
+        Self { name: name.into(), size, labels: BTreeMap::new() }
+    }
+}
+
+impl NewClone {
+    pub fn named(name: impl Into<String>) -> Self {
+        Self { name: name.into(), size: None, labels: BTreeMap::new() }
     }
 }

@@ -6,6 +6,7 @@
 
 mod attachment;
 mod audit;
+mod catalogue;
 mod connection;
 mod credential;
 mod disk;
@@ -19,11 +20,15 @@ pub use attachment::{
     AttachmentRole, DiskAttachment, IssuedAttachment, KeyKind, NewAttachment, RemovedAttachment,
 };
 pub use audit::{AuditEntry, AuditFilter, AuditLog};
+pub use catalogue::{
+    BatchProgress, DiskFilter, ListedSnapshot, RefusedGroup, Removal, RemovedDisk, Restoration,
+    SnapshotBatch, SnapshotFilter, SnapshotsFate, TrashedDisk,
+};
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};
 pub use credential::{KnownCredentials, NewToken, Revocation, Revoked, Role, Token};
 pub use disk::{
-    Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewDiff, NewDisk, Recovered, Snapshot,
-    SnapshotChecksum, Unfinished,
+    Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewClone, NewDiff, NewDisk, NewImport,
+    Recovered, Snapshot, SnapshotChecksum, Unfinished,
 };
 pub use loss::{Loss, LossAcceptance};
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, Wave};

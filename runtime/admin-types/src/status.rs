@@ -119,6 +119,9 @@ super::json! {
         pub grace_ms: u64,
         /// How long a host keeps its disks while its gateway is absent.
         pub hold_ms: u64,
+        /// How long a removed disk stays in the trash.
+        #[serde(default)]
+        pub trash_ms: u64,
         pub recovery_paused: bool,
         /// For each receiving node.
         pub recovery_cap_bytes_per_second: Option<u64>,
@@ -127,6 +130,7 @@ super::json! {
     pub enum SettingsChange {
         GraceMs(u64),
         HoldMs(u64),
+        TrashMs(u64),
         RecoveryPaused(bool),
         RecoveryCapBytesPerSecond(Option<u64>),
     }

@@ -6,7 +6,6 @@
 use paddock_gateway::{Export, Io, IoError, Outcome};
 use paddock_types::{MAX_REQUEST_BYTES, RequestCost};
 use virtio_bindings::virtio_blk::*;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::chain::Chain;
 use crate::dirty_log::DirtyLog;
@@ -210,14 +209,8 @@ impl BlkOp {
     }
 }
 
-/// The disk's name if that fits, or else its start, a sign that no name has, and 40 bits of its hash. A guest finds
-/// its disks by this, so it must never change.
 fn serial_of(name: &str) -> Vec<u8> {
-    let mut serial = name.as_bytes().to_vec();
-    if serial.len() > VIRTIO_BLK_ID_BYTES as usize {
-        let end = format!("+{:010x}", xxh3_64(name.as_bytes()) >> 24);
-        serial.splice(VIRTIO_BLK_ID_BYTES as usize - end.len().., end.bytes());
-    }
+    let mut serial = paddock_types::serial_number(name).into_bytes();
     serial.resize(VIRTIO_BLK_ID_BYTES as usize, 0);
     serial
 }

@@ -116,7 +116,7 @@ impl Cluster {
             it.take_snapshot(own, name);
         }
         it.write(client, 2, 1);
-        it.must_command(Command::Clone { disk: own, snapshot: "tuesday".into(), name: "copy".into() });
+        it.must_command(Command::clone_snapshot(own, "tuesday", "copy"));
         it.open(0, "copy");
         it.gateways[0] = None;
 
@@ -234,7 +234,7 @@ impl Cluster {
     }
 
     fn create_disk(&mut self, name: &str) -> DiskId {
-        self.must_command(Command::CreateDisk { name: name.into(), size: DISK_BYTES });
+        self.must_command(Command::create_disk(name, DISK_BYTES));
         self.disk_id(name)
     }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::slice;
 
-use paddock_admin_types::{Kind, NewDiff, Problem, Snapshot};
+use paddock_admin_types::{Kind, NewDiff, NewImport, Problem, Snapshot};
 use paddock_diff::{Check, Checksum, Diff, DiffError, Header, Reader, Record};
 use paddock_nbd_client::{self as nbd, BULK_REQUEST_BYTES, Map, Uri};
 
@@ -138,7 +138,7 @@ impl Copier<'_> {
         if self.admin.disk(name).is_ok_and(|disk| disk.unfinished.is_some()) {
             _ = self.await_unused(name, "");
         }
-        self.admin.begin_import(name, self.id.0, size)?;
+        self.admin.begin_import(name, self.id.0, &NewImport { size, labels: self.labels.clone().into() })?;
         let filled = self.open(name).and_then(|mut disk| {
             // The name may have gone to another disk before the open.
             if self.admin.disk(name)?.unfinished.is_none_or(|unfinished| unfinished.copy != self.id.0) {

@@ -183,7 +183,7 @@ fn nodes_on_a_file_system_with_no_free_block_start_serve_reads_and_remove_a_disk
         kept.write(nth * MIB, &piece(!nth)).unwrap();
     }
     assert!(matches!(kept.write(end * MIB, &piece(end)), Err(Error::Failed(Errno::NO_SPACE))));
-    rig.run("disk remove doomed --yes");
+    rig.run("disk remove doomed --yes --purge");
     until("there is space again", || kept.write(end * MIB, &piece(end)).is_ok());
     for nth in 0..8 {
         assert!(kept.read(nth * MIB, 1 << 20).unwrap() == piece(!nth));
@@ -266,7 +266,7 @@ fn nodes_start_again_after_their_file_system_has_filled_at_once_under_scattered_
         drop(load);
         rig.start(&nodes).unwrap();
         assert!(kept.read(0, 1 << 20).unwrap() == piece(1));
-        rig.run("disk remove busy --yes --force");
+        rig.run("disk remove busy --yes --purge --force");
     });
 }
 
@@ -337,7 +337,7 @@ fn fill_beside(mount: &Mount, rig: &Rig, folders: &[PathBuf]) {
         write_until_full(&mut rig.client("doomed"), 32);
         rig.until_status("the nodes warn", warns);
         assert!(reserved_bytes() >= before, "the other program was given space");
-        rig.run("disk remove doomed --yes");
+        rig.run("disk remove doomed --yes --purge");
         until("the disk's space is free", || rig.total(&nodes, USED_BYTES) == 3 * WRITES * 4096);
         check();
     });

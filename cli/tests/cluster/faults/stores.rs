@@ -412,7 +412,7 @@ fn a_full_cluster_refuses_writes_loses_nothing_and_recovers_when_a_disk_is_remov
     assert!(report.first_errors.iter().all(|failure| failure.cause.contains("No space left")), "{report}");
     disks.read_back().unwrap().assert_clean();
 
-    rig.run("disk remove glutton --force --yes");
+    rig.run("disk remove glutton --force --yes --purge");
     rig.run("disk create heir 4M");
     let mut successor = rig.client("heir");
     until("there is space again", || successor.write(0, &NEW).is_ok());

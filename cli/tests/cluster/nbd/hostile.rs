@@ -154,7 +154,7 @@ fn two_thousand_disks_are_attached_at_once() {
     rustix::process::setrlimit(rustix::process::Resource::Nofile, all_files()).unwrap();
     let rig = small_cluster(1);
     let names: Vec<String> = (0..2000).map(|number| format!("vm-{number}")).collect();
-    let disks: Vec<_> = names.iter().map(|name| NewDisk { name: name.clone(), size: 4 << 20 }).collect();
+    let disks: Vec<_> = names.iter().map(|name| NewDisk::new(name.clone(), 4 << 20)).collect();
     paddock_admin_client::Client::open(&rig.admin_config()).unwrap().create_disks(&disks).unwrap();
 
     let started = Instant::now();

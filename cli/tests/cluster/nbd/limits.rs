@@ -86,7 +86,7 @@ fn a_disk_at_its_limit_holds_up_no_neighbour_and_goes_on_when_the_limit_is_lifte
         free.write(block * 4096, &[2; 4096]).unwrap();
     }
 
-    rig.run("disk limit slow");
+    rig.run("disk limit slow --none");
     until("the write goes through", || slow.wait().is_ok());
 }
 

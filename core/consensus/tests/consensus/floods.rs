@@ -188,7 +188,7 @@ fn a_batch_of_the_largest_disks_takes_many_entries_and_other_events_pass_it() {
     let seen = cluster.newest.position();
     cluster.tell(leader, |process, now| {
         for number in 0..5 {
-            let command = Command::CreateDisk { name: format!("d{number}"), size: Disk::MAX_BYTES };
+            let command = Command::create_disk(&format!("d{number}"), Disk::MAX_BYTES);
             process.control.propose(now, Event::command(command, seen));
         }
     });

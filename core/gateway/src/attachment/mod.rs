@@ -214,8 +214,12 @@ impl DiskAttachment {
     pub(crate) fn observe(&mut self, cx: &Context, disk: Option<&Disk>) -> bool {
         let (me, earlier) = (cx.me, self.io_target());
         self.stage = disk.map_or(Stage::Detached(Role::Outsider), |disk| self.stage.observe(me, disk));
-        if disk.is_none() {
+        // The clients that asked for the disk by a name that it has given up will never say that they are done.
+        if disk.is_none_or(|disk| disk.name != self.name) {
             self.demand = Demand::None;
+        }
+        if let Some(disk) = disk {
+            self.name.clone_from(&disk.name);
         }
         self.backoff = self.backoff.zip(disk).and_then(|(backoff, disk)| backoff.observe(cx, disk));
         if matches!(self.stage, Stage::Detached(_)) {
@@ -388,8 +392,8 @@ impl DiskAttachment {
     }
 }
 
-/// Whether to quiesce the disk for a snapshot now. An unclean disk must be checked first. That may take long,
-/// so the guest's I/O goes on meanwhile.
+/// Whether to quiesce the disk for a snapshot now. An unclean disk must be checked first, and so must the others of
+/// its group. That may take long, so the guest's I/O goes on meanwhile.
 fn may_seal(disk: &Disk) -> bool {
-    disk.history.needs_seal() && !disk.unclean
+    disk.history.needs_seal() && !disk.unclean && disk.history.group.is_none_or(|member| member.is_due)
 }

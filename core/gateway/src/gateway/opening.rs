@@ -133,6 +133,7 @@ impl Gateway {
         if let Some(disk) = disk.filter(|disk| demand != Demand::None || self.disks.contains_key(disk)) {
             let attachment = self.disks.entry(disk).or_insert_with(|| DiskAttachment::new(name.to_owned()));
             attachment.demand = demand;
+            name.clone_into(&mut attachment.name);
         }
         // The report of the keys is proposed first, so that the attachment, which depends on it, can be logged
         // in the same entry.

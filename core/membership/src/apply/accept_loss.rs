@@ -80,6 +80,9 @@ impl Change<'_> {
     /// No client may carry on as if its data were still there.
     fn cut_off_clients(&mut self, plan: &LossPlan) {
         for &disk in &plan.disks {
+            self.give_up_pending_clones(disk);
+        }
+        for disk in Vec::from_iter(plan.disks.iter().filter_map(|&disk| Some(self.state.disk(disk)?.id))) {
             self.revoke_all_keys(disk);
             // The copies that are left may disagree, as after any attachment that did not quiesce (unclean-disk
             // rule).

@@ -57,7 +57,9 @@ impl Change<'_> {
     }
 
     pub(super) fn mark_clean(&mut self, id: DiskId, generation: Generation) -> Outcome {
-        self.update_if_attached(id, generation, |disk| disk.unclean = false)
+        self.update_if_attached(id, generation, |disk| disk.unclean = false)?;
+        self.review_group(id);
+        Ok(())
     }
 
     /// Stops relying on the attached gateway to name the writes that a replica has missed. See `lost_hints.rs`.

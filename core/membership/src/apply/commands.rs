@@ -9,7 +9,7 @@ use paddock_types::{DiskId, Position};
 
 use super::{Change, Outcome};
 use crate::tables::{Product, Record};
-use crate::{Access, Command, Disk, ProposalId, Provenance, Refusal, State};
+use crate::{Access, Command, Disk, Label, Moment, NewDisk, ProposalId, Provenance, Refusal, Removal, State};
 
 impl Change<'_> {
     pub(super) fn audited_command(
@@ -18,9 +18,10 @@ impl Change<'_> {
         command: &Command,
         from: &Provenance,
     ) -> Outcome {
-        let words = self.state.words_for(command).filter(|_| self.state.outcome_of(id).is_none());
+        let words =
+            if self.state.outcome_of(id).is_none() { self.state.records_for(command) } else { Vec::new() };
         let outcome = self.command_once(id, command, from);
-        self.audited.extend(words.map(|words| self.state.audit(words, from, &outcome)));
+        self.audited.extend(words.into_iter().map(|words| self.state.audit(words, from, &outcome)));
         outcome
     }
 
@@ -33,6 +34,7 @@ impl Change<'_> {
         if let Some(caller) = &from.caller {
             self.state.credentials.record(&caller.subject, caller.serial);
         }
+        self.time = from.time;
         let before = command.disk().and_then(|disk| self.state.disks.share(disk));
         let outcome = if self.state.has_overtaken(command, from.seen) {
             Err(Refusal::Overtaken)
@@ -46,9 +48,20 @@ impl Change<'_> {
             ),
             Err(_) => (None, Product::None),
         };
-        let record = Record { position: self.state.position, outcome: outcome.clone(), command, product };
+        let record = Record {
+            position: self.state.position,
+            time: from.time,
+            outcome: outcome.clone(),
+            command,
+            product,
+        };
         self.state.outcomes.remember(id, record);
         outcome
+    }
+
+    /// Of the command that is being applied.
+    pub(super) fn moment(&self) -> Moment {
+        Moment { position: self.state.position, time: self.time }
     }
 }
 
@@ -60,7 +73,11 @@ impl State {
 
     /// The disk that a recent command made or changed: as it is now, or as it was when it was removed.
     pub fn disk_of_command(&self, command: ProposalId) -> Option<&Disk> {
-        let Product::Disk(id) = self.outcomes.get(command)?.product else { return None };
+        let id = match &self.outcomes.get(command)?.product {
+            &Product::Disk(id) => id,
+            Product::RemovedDisk(disk) => return Some(disk),
+            Product::None | Product::Serial(_) => return None,
+        };
         self.disk(id).or_else(|| {
             self.outcomes.after(Position(0)).find_map(|record| match &record.product {
                 Product::RemovedDisk(disk) if disk.id == id => Some(&**disk),
@@ -91,12 +108,25 @@ impl State {
         if is_safe { Ok(()) } else { Err(Refusal::Forgotten) }
     }
 
+    /// To most commands, a removed disk is gone although its record stays.
+    pub(super) fn check_disk_is_there(&self, command: &Command) -> Outcome {
+        let is_there = |disk: &Disk| match command {
+            Command::RestoreDisk { .. } | Command::PurgeDisk { .. } => disk.is_in_trash(),
+            Command::RemoveSnapshot { .. } | Command::Clone { snapshot: Some(_), .. } => {
+                disk.shows_snapshots()
+            }
+            _ => !disk.is_removed(),
+        };
+        let is_there = command.disk().is_none_or(|disk| self.disk(disk).is_some_and(is_there));
+        if is_there { Ok(()) } else { Err(Refusal::NoSuchDisk) }
+    }
+
     fn product_of(&self, command: &Command, before: Option<&Disk>) -> Product {
         match (command, before) {
             (
-                Command::CreateDisk { name, .. }
+                Command::CreateDisk(NewDisk { name, .. })
                 | Command::Clone { name, .. }
-                | Command::BeginImport { name, .. },
+                | Command::BeginImport { new: NewDisk { name, .. }, .. },
                 _,
             ) => self.disk_named(name).map_or(Product::None, |disk| Product::Disk(disk.id)),
             (Command::MakeToken { .. }, _) => Product::Serial(self.highest_serial()),
@@ -112,7 +142,7 @@ impl State {
             return self.credentials.were_all_revoked_after(subject, seen);
         }
         let mut later = self.outcomes.after(seen).filter_map(|record| record.command.as_ref());
-        command.disk().and_then(|disk| self.disk(disk)).is_some_and(|disk| disk.created > seen)
+        command.disks().filter_map(|disk| self.disk(disk)).any(|disk| command.named_at(disk) > seen)
             || self.has_new_users(command, seen)
             || (command.can_be_voided() && later.any(|later| later.voids(command)))
     }
@@ -122,7 +152,8 @@ impl State {
         let was_opened = |disk: DiskId| self.disk(disk).is_some_and(|disk| disk.opened > seen);
         match *command {
             // A client that was there already counts too, if it has written and gone since.
-            Command::RollBack { disk, .. } | Command::RemoveDisk { disk, force: false } => {
+            Command::RollBack { disk, .. }
+            | Command::RemoveDisk { disk, how: Removal { force: false, .. } } => {
                 self.disk(disk).is_some_and(|disk| disk.opened.max(disk.closed) > seen)
             }
             Command::SetAccess { disk, access: Access::Only(host) } => {
@@ -131,7 +162,8 @@ impl State {
                         .disk(disk)
                         .is_some_and(|disk| self.owners.has_lost_after(seen, host, Some(&disk.name)))
             }
-            Command::RemoveDisk { disk, force: true }
+            Command::RemoveDisk { disk, .. }
+            | Command::RenameDisk { disk, .. }
             | Command::TakeOver { disk }
             | Command::SetAccess { disk, .. }
             | Command::Migrate { disk, .. }
@@ -160,6 +192,23 @@ impl State {
 }
 
 impl Command {
+    /// Since when the names in the request have meant what the command acts on: this disk, and perhaps its snapshot.
+    fn named_at(&self, disk: &Disk) -> Position {
+        match self {
+            Self::RemoveSnapshot { name, .. }
+            | Self::RollBack { snapshot: name, .. }
+            | Self::Clone { snapshot: Some(name), .. } => {
+                let pending = (disk.history.pending.as_ref() == Some(name)).then_some(disk.history.requested);
+                let requested = disk.history.snapshot_named(name).map(|it| it.requested).or(pending);
+                disk.named.max(requested.unwrap_or_default().position)
+            }
+            Self::RestoreDisk { .. } | Self::PurgeDisk { .. } => {
+                disk.removed.map_or(disk.named, |it| it.at.position)
+            }
+            _ => disk.named,
+        }
+    }
+
     /// Whether this command, once applied, voids one whose caller had not seen it.
     fn voids(&self, late: &Self) -> bool {
         use Command::*;
@@ -172,6 +221,7 @@ impl Command {
             | (SetZone { node, .. }, SetZone { node: other, .. }) => node == other,
             (SetGrace(_), SetGrace(_))
             | (SetHold(_), SetHold(_))
+            | (SetTrash(_), SetTrash(_))
             | (WithdrawTokens { serial: None }, WithdrawTokens { serial: None })
             | (PauseRecovery(_), PauseRecovery(_))
             | (CapRecovery(_), CapRecovery(_)) => true,
@@ -180,13 +230,9 @@ impl Command {
             }
             (LimitDisk { disk, .. }, LimitDisk { disk: other, .. })
             | (RollBack { disk, .. }, RollBack { disk: other, .. }) => disk == other,
-            // The name may now be another snapshot's.
-            (
-                Snapshot { disk, name } | FinishCopy { disk, snapshot: Some(name), .. },
-                RemoveSnapshot { disk: other, name: meant }
-                | RollBack { disk: other, snapshot: meant }
-                | Clone { disk: other, snapshot: meant, .. },
-            ) => disk == other && name == meant,
+            (LabelDisk { disk, .. }, LabelDisk { disk: other, .. }) => {
+                disk == other && self.label_keys().iter().any(|key| late.label_keys().contains(key))
+            }
             (
                 SetAccess { access: Access::Only(host), .. }
                 | Migrate { to: Some(host), .. }
@@ -206,13 +252,34 @@ impl Command {
 
     /// Whether [`Self::voids`] can be true. Other commands need not be kept.
     pub(crate) fn can_void_others(&self) -> bool {
-        !matches!(self, Self::CreateDisk { .. } | Self::AcceptLoss { .. } | Self::BeginMaintenance { .. })
+        self.can_be_voided()
+            && !matches!(
+                self,
+                Self::RemoveDisk { .. }
+                    | Self::CreateToken { .. }
+                    | Self::AcceptLoss { .. }
+                    | Self::BeginMaintenance { .. }
+            )
     }
 
     /// False for the commands that come in thousands and that nothing [voids](Self::voids). Each would otherwise be
     /// compared with all the others, by every process, and again at its next start.
     fn can_be_voided(&self) -> bool {
-        !matches!(self, Self::CreateDisk { .. } | Self::Snapshot { .. })
+        !matches!(
+            self,
+            Self::CreateDisk(_)
+                | Self::CreateDisks(_)
+                | Self::Clone { .. }
+                | Self::Snapshot { .. }
+                | Self::SnapshotDisks { .. }
+                | Self::RemoveSnapshot { .. }
+        )
+    }
+
+    /// The keys of the labels that the command sets or removes.
+    fn label_keys(&self) -> Vec<&str> {
+        let Self::LabelDisk { set, unset, .. } = self else { return Vec::new() };
+        set.iter().map(Label::key).chain(unset.iter().map(String::as_str)).collect()
     }
 
     /// The disk for which the command decides which host may have it.

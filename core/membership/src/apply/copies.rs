@@ -3,20 +3,21 @@
 use paddock_types::DiskId;
 
 use super::{Change, Outcome};
-use crate::{CopyId, Key, Refusal, SnapshotId, Unfinished};
+use crate::{CopyId, Key, NewDisk, Refusal, Removal, SnapshotId, Unfinished};
 
 impl Change<'_> {
     /// No gateway reports the end of an import that was killed before it opened its disk, or whose host has died. So the
     /// next import of that name undoes it.
-    pub(super) fn begin_import(&mut self, name: &str, size: u64, copy: CopyId) -> Outcome {
-        if let Some(disk) = self.state.disk_named(name).filter(|disk| disk.ownership.protector().is_none())
+    pub(super) fn begin_import(&mut self, new: &NewDisk, copy: CopyId) -> Outcome {
+        if let Some(disk) =
+            self.state.disk_named(&new.name).filter(|disk| disk.ownership.protector().is_none())
             && let Some(Unfinished::Import(earlier)) = disk.unfinished
         {
-            self.check_size(size)?;
+            self.check_size(new.size)?;
+            new.labels.check()?;
             _ = self.abandon_copy(disk.id, earlier);
         }
-        self.create_disk(name, size, None)?;
-        let id = self.state.disk_named(name).expect("the disk was just created").id;
+        let id = self.create_disk(new, None)?;
         self.set_unfinished(id, Some(Unfinished::Import(copy)));
         Ok(())
     }
@@ -58,7 +59,7 @@ impl Change<'_> {
 
     pub(super) fn abandon_copy(&mut self, id: DiskId, copy: CopyId) -> Outcome {
         let Unfinished::Apply { base, .. } = self.check_mark(id, copy)? else {
-            return self.remove_disk(id, true);
+            return self.remove_disk(id, Removal { force: true, ..Removal::default() });
         };
         let disk = self.disk(id)?;
         let base = base.and_then(|base| disk.history.snapshot(base));
@@ -103,7 +104,7 @@ impl Change<'_> {
     /// A copy that has asked for its snapshot has written everything, and so counts as finished here.
     fn check_mark(&self, id: DiskId, copy: CopyId) -> Result<Unfinished, Refusal> {
         let disk = self.disk(id)?;
-        let mark = disk.unfinished.filter(|mark| mark.copy() == copy && disk.history.pending.is_none());
+        let mark = disk.unfinished.filter(|mark| mark.copy() == Some(copy) && disk.history.pending.is_none());
         mark.ok_or_else(|| Refusal::CopyLostDisk { name: disk.name.clone() })
     }
 }

@@ -192,7 +192,17 @@ impl State {
         };
         let of_disk = (disk.ownership.records(), disk.ownership_changed);
         let (records, version) = snapshot.map_or(of_disk, |snapshot| self.owners.readers(host, snapshot));
-        Some(ExportStatus { state: self, name, host, disk, snapshot, version, records })
+        // A report that was made under the disk's last name must not count under this one.
+        let version = version.max(disk.named);
+        (!disk.is_removed()).then_some(ExportStatus {
+            state: self,
+            name,
+            host,
+            disk,
+            snapshot,
+            version,
+            records,
+        })
     }
 
     /// `None` once the disk or the snapshot has been removed.

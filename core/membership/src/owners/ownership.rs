@@ -9,7 +9,7 @@ use std::time::Duration;
 use paddock_types::{GatewayId, Generation, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, GatewayProcess, Key, KeyState, Owners, Refusal, Session, State};
+use crate::{Disk, GatewayProcess, Key, KeyState, Owners, Refusal, Session, SnapshotId, State};
 
 /// One key's right to use one export through one host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -283,7 +283,17 @@ impl State {
 
     /// The refusal of a command that would have changed the disk under this attachment's client.
     pub(crate) fn refusal_for(&self, disk: &Disk, attachment: &Attachment) -> Refusal {
-        let (name, host) = (disk.name.clone(), self.host_name(attachment.host));
+        self.refusal_of_export(disk.name.clone(), attachment)
+    }
+
+    /// A reader of the snapshot that is a token, or that a running gateway has connected.
+    pub(crate) fn active_reader(&self, snapshot: SnapshotId) -> Option<&Attachment> {
+        let is_active = |it: &&Attachment| it.key.is_token() || self.next_hold(it) == Hold::Unneeded;
+        self.owners.readers_of(snapshot).find(is_active)
+    }
+
+    pub(crate) fn refusal_of_export(&self, name: String, attachment: &Attachment) -> Refusal {
+        let host = self.host_name(attachment.host);
         match (attachment.key, self.hold_left(attachment)) {
             (Key::Token(token), _) => Refusal::HasToken { name, host, token },
             (_, Some(left)) => Refusal::Held { name, host, left },

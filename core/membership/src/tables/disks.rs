@@ -1,4 +1,4 @@
-//! The disks, by id and by name, and the numbers that name them and their layers.
+//! The disks, by id, by name and by label, and the numbers that name them and their layers.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use imbl::{OrdMap, OrdSet};
 use paddock_types::DiskId;
 use serde::{Deserialize, Serialize};
 
+use super::labels::LabelIndex;
 use crate::Disk;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +14,7 @@ use crate::Disk;
 pub(crate) struct Disks {
     by_id: OrdMap<DiskId, Arc<Disk>>,
     by_name: OrdMap<Box<str>, DiskId>,
+    labels: LabelIndex,
     /// The disks that wait for a seal, or have a transfer.
     with_jobs: OrdSet<DiskId>,
     /// The last number given to a disk, a layer or a lineage.
@@ -29,11 +31,14 @@ impl Disks {
 
     pub(crate) fn check_invariants(&self) {
         assert_eq!(self.by_name.len(), self.by_id.len(), "the index of disks' names has the wrong size");
+        let mut labels = LabelIndex::default();
         for (id, disk) in &self.by_id {
+            labels.insert(disk);
             assert_eq!(self.by_name.get(disk.name.as_str()), Some(id), "{} is not found by name", disk.name);
             assert!(id.0.max(disk.top.0) <= self.last_id, "an id of {} could be given out again", disk.name);
             assert!(disk.probes_answered <= disk.probes, "{} has more answers than probes", disk.name);
         }
+        assert_eq!(labels, self.labels, "the index of labels is wrong");
         let with_jobs = self.by_id.values().filter(|disk| disk.history.needs_background_job());
         assert!(with_jobs.map(|disk| &disk.id).eq(&self.with_jobs), "the index of background jobs is wrong");
     }
@@ -69,7 +74,18 @@ impl Disks {
         self.by_id.get(&disk).cloned()
     }
 
-    /// The caller must not change the disk's name, which is indexed.
+    /// Changes what is indexed: the disk's name, labels or size, or whether it is removed.
+    pub(crate) fn update(&mut self, id: DiskId, change: impl FnOnce(&mut Disk)) {
+        let disk = Arc::make_mut(self.by_id.get_mut(&id).expect("the event was checked to name a disk"));
+        self.by_name.remove(disk.name.as_str());
+        self.labels.remove(disk);
+        change(disk);
+        disk.labels = self.labels.shared(&disk.labels);
+        self.labels.insert(disk);
+        self.by_name.insert(disk.name.as_str().into(), id);
+    }
+
+    /// For the changes that need no [`Self::update`].
     pub(crate) fn get_mut(&mut self, disk: DiskId) -> Option<&mut Disk> {
         self.by_id.get_mut(&disk).map(Arc::make_mut)
     }
@@ -82,7 +98,18 @@ impl Disks {
         self.by_name.values().filter_map(|&disk| self.get(disk))
     }
 
-    pub(crate) fn insert(&mut self, disk: Arc<Disk>) {
+    /// In order of name, from `first` on.
+    pub(crate) fn starting_at(&self, first: &str) -> impl Iterator<Item = &Disk> + use<'_> {
+        self.by_name.range(Box::<str>::from(first)..).filter_map(|(_, &disk)| self.get(disk))
+    }
+
+    pub(crate) fn labels(&self) -> &LabelIndex {
+        &self.labels
+    }
+
+    pub(crate) fn insert(&mut self, mut disk: Arc<Disk>) {
+        Arc::make_mut(&mut disk).labels = self.labels.shared(&disk.labels);
+        self.labels.insert(&disk);
         self.by_name.insert(disk.name.as_str().into(), disk.id);
         let id = disk.id;
         self.by_id.insert(id, disk);

@@ -3,6 +3,7 @@
 
 mod disks;
 mod doubts;
+mod labels;
 mod layers;
 mod members;
 mod outcomes;

@@ -57,7 +57,7 @@ impl Cluster {
     /// With disks d1, d2, ... of 50 GiB.
     pub fn with_disks(mut self, disks: usize) -> Self {
         for i in 1..=disks {
-            self.command(Command::CreateDisk { name: format!("d{i}"), size: 50 * GIB }).unwrap();
+            self.command(Command::create_disk(&format!("d{i}"), 50 * GIB)).unwrap();
         }
         self
     }

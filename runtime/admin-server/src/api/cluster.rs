@@ -81,8 +81,8 @@ pub(super) struct IdempotencyKey {
 #[into_params(parameter_in = Header, names("Idempotency-Key", "Paddock-Seen"))]
 #[expect(dead_code, reason = "it is only used in the OpenAPI description")]
 pub(super) struct IdempotencyKeyHeader(
-    /// Any unique text. If one of the cluster's last 4,096 commands had the same key, its outcome is returned
-    /// and nothing is changed.
+    /// Any unique text. If one of the cluster's last 4,096 commands, or of the last minute's 65,536, had the same key,
+    /// its outcome is returned and nothing is changed.
     Option<String>,
     /// What `GET /position` answered before the request was first sent. However long the request is delayed, it
     /// then takes effect at most once, and not on anything that was opened or changed since. Without it,

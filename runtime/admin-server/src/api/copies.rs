@@ -3,16 +3,16 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
-use paddock_admin_types::{Disk, DiskSize, Kind, Name, NewDiff, Problem, SnapshotChecksum};
-use paddock_membership::{Command, CopyId, SnapshotId};
+use paddock_admin_types::{Disk, Kind, Name, NewDiff, NewImport, Problem, SnapshotChecksum};
+use paddock_membership::{Command, CopyId, NewDisk, SnapshotId};
 
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader};
-use super::disks::{changed_disk, find_disk};
+use super::disks::{changed_disk, find_disk, parse_labels};
 use super::{ApiError, JsonResult};
 
 /// Create an unfinished disk, which opens only as the export NAME+COPY. COPY is any random number
 #[utoipa::path(
-    put, path = "/disks/{name}/imports/{copy}", request_body = DiskSize,
+    put, path = "/disks/{name}/imports/{copy}", request_body = NewImport,
     params(("name" = String, Path), ("copy" = u32, Path), IdempotencyKeyHeader),
     responses((status = OK, body = Disk))
 )]
@@ -20,10 +20,11 @@ pub(super) async fn begin_import(
     State(cluster): State<Cluster>,
     Path((name, copy)): Path<(String, u32)>,
     key: IdempotencyKey,
-    Json(DiskSize { size }): Json<DiskSize>,
+    Json(import): Json<NewImport>,
 ) -> JsonResult<Disk> {
-    let command = Command::BeginImport { name, size, copy: CopyId(copy) };
-    changed_disk(&cluster.command(key.with(&size), |_| Ok(command)).await?)
+    let new = NewDisk { name, size: import.size, labels: parse_labels(&import.labels) };
+    let command = Command::BeginImport { new, copy: CopyId(copy) };
+    changed_disk(&cluster.command(key.with(&import), |_| Ok(command)).await?)
 }
 
 /// Say that an import is complete, so that any client may open its disk

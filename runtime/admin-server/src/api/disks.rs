@@ -1,5 +1,6 @@
-//! Creating, listing, resizing and removing disks.
+//! Creating, changing and removing disks.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -8,30 +9,18 @@ use axum::extract::{Path, Query, State};
 use futures_util::future::try_join_all;
 use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
-    Disk, DiskSize, Kind, Limits, Location, NewDisk, Problem, Recovered, Snapshot, Unfinished,
+    Disk, DiskSize, Kind, Limits, Location, Name, NewDisk, Problem, Recovered, Removal, RemovedDisk,
+    Snapshot, SnapshotsFate, Unfinished,
 };
-use paddock_membership::{self as membership, Access, Command, Hold, View};
-use paddock_types::ObjectIndex;
-use serde::Deserialize;
-use utoipa::IntoParams;
+use paddock_membership::{self as membership, Access, Command, Hold, Label, Labels, View};
+use paddock_types::{DiskId, ObjectIndex};
 
-use super::cluster::{Cluster, Committed, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
+use super::attachments::await_gateway;
+use super::cluster::{Cluster, Committed, IdempotencyKey, IdempotencyKeyHeader};
 use super::{ApiError, JsonResult};
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct Force {
-    /// Even if a client has the disk open, or it is held for one.
-    #[serde(default)]
-    force: bool,
-}
-
-/// List every disk, in order of name
-#[utoipa::path(get, path = "/disks", operation_id = "list_disks", responses((status = OK, body = [Disk])))]
-pub(super) async fn list(State(cluster): State<Cluster>) -> JsonResult<Vec<Disk>> {
-    let view = cluster.view().await?;
-    Ok(Json(run_blocking(move || view.disks().map(|disk| describe(&view, disk)).collect()).await))
-}
+/// So many fit in an entry of the log, whatever their labels.
+const MAX_DISKS_PER_COMMAND: usize = 200;
 
 /// Create a thin disk
 #[utoipa::path(
@@ -43,7 +32,7 @@ pub(super) async fn create(
     key: IdempotencyKey,
     Json(new): Json<NewDisk>,
 ) -> JsonResult<Disk> {
-    changed_disk(&cluster.command(key.with(&new), |_| Ok(creation(&new))).await?)
+    changed_disk(&cluster.command(key.with(&new), |_| Ok(Command::CreateDisk(new_disk(&new)))).await?)
 }
 
 /// Create up to 1,000 disks. If one is refused, others may have been created
@@ -65,9 +54,14 @@ pub(super) async fn create_many(
         .into());
     }
     let view = cluster.view().await?;
-    try_join_all(disks.iter().map(|new| cluster.commit_command(key.with(new), &view, creation(new))))
-        .await
-        .map(drop)
+    // Every process applies a command in one go, which takes time in proportion to the sizes.
+    let largest = disks.iter().map(|new| new.size).max().unwrap_or_default();
+    let per_command = usize::try_from(membership::Disk::MAX_BYTES / largest.max(1)).unwrap_or(usize::MAX);
+    let commit = |part: &[NewDisk]| {
+        let command = Command::CreateDisks(part.iter().map(new_disk).collect());
+        cluster.commit_command(key.with(&part), &view, command)
+    };
+    try_join_all(disks.chunks(per_command.clamp(1, MAX_DISKS_PER_COMMAND)).map(commit)).await.map(drop)
 }
 
 /// Show a disk
@@ -117,21 +111,71 @@ pub(super) async fn limit(
     changed_disk(&committed.await?)
 }
 
-/// Delete a disk and free its space
+/// Set labels, and remove those whose value is null. The disk's other labels stay
+#[utoipa::path(
+    patch, path = "/disks/{name}/labels", operation_id = "label_disk",
+    request_body = BTreeMap<String, Option<String>>,
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
+)]
+pub(super) async fn label(
+    State(cluster): State<Cluster>,
+    Path(name): Path<String>,
+    key: IdempotencyKey,
+    Json(changes): Json<BTreeMap<String, Option<String>>>,
+) -> JsonResult<Disk> {
+    let set = changes.iter().filter_map(|(key, value)| Some(Label::new(key, value.as_ref()?))).collect();
+    let unset = changes.iter().filter(|(_, value)| value.is_none()).map(|(key, _)| key.clone()).collect();
+    let committed = cluster.command(key.with(&changes), |view| {
+        Ok(Command::LabelDisk { disk: find_disk(view, &name)?.id, set, unset })
+    });
+    changed_disk(&committed.await?)
+}
+
+/// Rename a disk. Refused while a client uses it or one of its snapshots
+#[utoipa::path(
+    put, path = "/disks/{name}/name", operation_id = "rename_disk", request_body = Name,
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
+)]
+pub(super) async fn rename(
+    State(cluster): State<Cluster>,
+    Path(old): Path<String>,
+    key: IdempotencyKey,
+    Json(Name { name }): Json<Name>,
+) -> JsonResult<Disk> {
+    await_gateway(&cluster, |view| {
+        Ok(find_disk(view, &old)?.ownership.protector().is_some_and(|it| it.may_be_released()))
+    })
+    .await;
+    let committed = cluster
+        .command(key.with(&name), |view| Ok(Command::RenameDisk { disk: find_disk(view, &old)?.id, name }));
+    changed_disk(&committed.await?)
+}
+
+/// Move a disk to the trash, or purge it. Its name is free at once
 #[utoipa::path(
     delete, path = "/disks/{name}", operation_id = "remove_disk",
-    params(("name" = String, Path), Force, IdempotencyKeyHeader), responses((status = OK))
+    params(("name" = String, Path), Removal, IdempotencyKeyHeader), responses((status = OK, body = RemovedDisk))
 )]
 pub(super) async fn remove(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
-    Query(Force { force }): Query<Force>,
+    Query(Removal { force, purge, snapshots }): Query<Removal>,
     key: IdempotencyKey,
-) -> Result<(), ApiError> {
+) -> JsonResult<RemovedDisk> {
+    let snapshots = snapshots.map(|fate| match fate {
+        SnapshotsFate::Remove => membership::SnapshotsFate::Removed,
+        SnapshotsFate::Keep => membership::SnapshotsFate::Kept,
+    });
+    let how = membership::Removal { force, purge, snapshots };
     let committed = cluster
-        .command(key, |view| Ok(Command::RemoveDisk { disk: find_disk(view, &name)?.id, force }))
+        .command(key, |view| Ok(Command::RemoveDisk { disk: find_disk(view, &name)?.id, how }))
         .await?;
-    if force { cluster.await_fence(&committed).await } else { Ok(()) }
+    if force {
+        cluster.await_fence(&committed).await?;
+    }
+    let disk = committed.disk()?;
+    let in_trash = committed.view.disk(disk.id).is_some_and(membership::Disk::is_in_trash);
+    Ok(Json(RemovedDisk { name: disk.plain_name().to_owned(), id: disk.id.0, in_trash }))
 }
 
 /// Show which nodes hold one byte of a disk
@@ -159,18 +203,44 @@ pub(super) async fn locate(
     }))
 }
 
-fn creation(new: &NewDisk) -> Command {
-    Command::CreateDisk { name: new.name.clone(), size: new.size }
+fn new_disk(new: &NewDisk) -> membership::NewDisk {
+    membership::NewDisk { name: new.name.clone(), size: new.size, labels: parse_labels(&new.labels) }
+}
+
+pub(super) fn parse_labels(labels: &BTreeMap<String, String>) -> Labels {
+    labels.iter().map(|(key, value)| Label::new(key, value)).collect()
+}
+
+pub(super) fn describe_labels(labels: &Labels) -> BTreeMap<String, String> {
+    labels.iter().map(|label| (label.key().to_owned(), label.value().to_owned())).collect()
 }
 
 /// Finds a disk by its name, or by `NAME:ID`, which never means a later disk of that name.
 pub(super) fn find_disk<'a>(view: &'a View, name: &str) -> Result<&'a membership::Disk, Problem> {
+    find_record(view, name, |disk| !disk.is_removed())
+}
+
+/// Like [`find_disk`], but `NAME:ID` also finds a removed disk whose snapshots were kept.
+pub(super) fn find_disk_of_snapshots<'a>(
+    view: &'a View,
+    name: &str,
+) -> Result<&'a membership::Disk, Problem> {
+    find_record(view, name, membership::Disk::shows_snapshots)
+}
+
+fn find_record<'a>(
+    view: &'a View,
+    name: &str,
+    counts: impl Fn(&membership::Disk) -> bool,
+) -> Result<&'a membership::Disk, Problem> {
     let unknown = || Problem::new(Kind::NotFound, "no_such_disk", format!("there is no disk named {name}"));
-    let found = match name.split_once(':') {
-        Some((name, id)) => view.disk_named(name).filter(|disk| id.parse() == Ok(disk.id.0)),
+    let found = match name.split_once(membership::Disk::ID_SEPARATOR) {
+        Some((name, id)) => {
+            id.parse().ok().and_then(|id| view.disk(DiskId(id))).filter(|disk| disk.plain_name() == name)
+        }
         None => view.disk_named(name),
     };
-    found.ok_or_else(|| match name.split_once('@') {
+    found.filter(|disk| counts(disk)).ok_or_else(|| match name.split_once('@') {
         Some((disk, _)) => {
             unknown().because("a name with @ is a snapshot's").next(format!("paddock disk snapshots {disk}"))
         }
@@ -186,35 +256,38 @@ pub(super) fn changed_disk(committed: &Committed) -> JsonResult<Disk> {
     Ok(Json(describe(committed, committed.disk()?)))
 }
 
-fn describe(view: &View, disk: &membership::Disk) -> Disk {
+pub(super) fn describe_snapshot(view: &View, snapshot: &membership::Snapshot) -> Snapshot {
+    Snapshot {
+        name: snapshot.name.clone(),
+        id: snapshot.id.0,
+        size: snapshot.size,
+        created: snapshot.requested.time,
+        reconciled: view.is_reconciled(snapshot.layer),
+        checksum: snapshot.checksum.map(hex::encode),
+    }
+}
+
+pub(super) fn describe(view: &View, disk: &membership::Disk) -> Disk {
     let name_of = |gateway| view.gateway(gateway).map(|gateway| gateway.name.clone());
     let history = &disk.history;
     let clone_of = view.base(disk.top).and_then(|base| {
         let origin = view.disk_of(view.layer(base)?.lineage)?;
-        let snapshot = origin.history.snapshots.iter().find(|snapshot| snapshot.layer == base)?;
-        Some(format!("{}@{}", origin.name, snapshot.name))
+        let snapshot = origin.history.snapshots.iter().find(|snapshot| snapshot.layer == base);
+        Some(snapshot.map_or_else(|| origin.name.clone(), |it| format!("{}@{}", origin.name, it.name)))
     });
     Disk {
-        name: disk.name.clone(),
+        name: disk.plain_name().to_owned(),
         id: disk.id.0,
         size: disk.size,
+        created: disk.created_at,
+        labels: describe_labels(&disk.labels),
         attached_to: disk.attached_to().and_then(name_of),
         restricted: disk.access != Access::Anyone,
         in_use: disk.ownership.protector().is_some(),
         held: disk.ownership.protector().is_some_and(|it| it.hold != Hold::Unneeded),
         needs_token: disk.ownership.writer().is_some_and(|it| it.key.is_token()),
         barred_hosts: view.owners().barred_hosts(&disk.name).map(|host| view.host_name(host)).collect(),
-        snapshots: history
-            .snapshots
-            .iter()
-            .map(|each| Snapshot {
-                name: each.name.clone(),
-                size: each.size,
-                reconciled: view.is_reconciled(each.layer),
-                id: each.id.0,
-                checksum: each.checksum.map(hex::encode),
-            })
-            .collect(),
+        snapshots: history.snapshots.iter().map(|each| describe_snapshot(view, each)).collect(),
         pending_snapshot: history.pending.clone(),
         clone_of,
         flattening: history.flattening,
@@ -228,7 +301,7 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
         unclean: disk.unclean,
         unfinished: disk.unfinished.map(|unfinished| Unfinished {
             command: unfinished.command().to_owned(),
-            copy: unfinished.copy().0,
+            copy: unfinished.copy().map_or(0, |copy| copy.0),
         }),
         migrating_to: disk.ownership.migration().and_then(|migration| name_of(migration.to)),
         generation: disk.generation.0,

@@ -10,15 +10,18 @@ mod credentials;
 mod disks;
 mod error;
 mod gateways;
+mod lists;
 mod local;
 mod loss;
 mod maintenance;
 mod nodes;
 mod outages;
+mod snapshot_batches;
 mod snapshots;
 mod status;
 mod strictness;
 mod tokens;
+mod trash;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -112,10 +115,18 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(status::position))
         .routes(routes!(status::settings, status::change_settings))
         .routes(routes!(status::preview_settings))
-        .routes(routes!(disks::list, disks::create))
+        .routes(routes!(lists::disks, disks::create))
         .routes(routes!(disks::create_many))
         .routes(routes!(disks::show, disks::grow, disks::remove))
         .routes(routes!(disks::limit))
+        .routes(routes!(disks::label))
+        .routes(routes!(disks::rename))
+        .routes(routes!(trash::list))
+        .routes(routes!(trash::restore))
+        .routes(routes!(trash::purge))
+        .routes(routes!(lists::snapshots))
+        .routes(routes!(snapshot_batches::create))
+        .routes(routes!(snapshots::clone_disk))
         .routes(routes!(gateways::list))
         .routes(routes!(gateways::show))
         .routes(routes!(gateways::evict))

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use paddock_admin_types::{Disk, MigrationTarget, Name};
-use paddock_membership::Command;
+use paddock_admin_types::{Disk, MigrationTarget, Name, NewClone};
+use paddock_membership::{Command, Unfinished, View};
 use paddock_types::GatewayId;
 use tokio::time::timeout;
 
 use super::JsonResult;
 use super::attachments::await_gateway;
 use super::cluster::{Cluster, Committed, IdempotencyKey, IdempotencyKeyHeader};
-use super::disks::{changed_disk, find_disk};
+use super::disks::{changed_disk, find_disk, find_disk_of_snapshots, parse_labels};
 
 /// How long the response waits for a pending snapshot to be sealed. A disk in use is quiesced in
 /// milliseconds, so the client rarely has to poll.
@@ -35,19 +35,33 @@ pub(super) async fn snapshot(
     respond_once_sealed(&cluster, committed).await
 }
 
-/// Shows the disk, after a short wait for its pending snapshot.
-pub(super) async fn respond_once_sealed(cluster: &Cluster, mut committed: Committed) -> JsonResult<Disk> {
+/// Shows the disk, after a short wait for the seal that it needs.
+pub(super) async fn respond_once_sealed(cluster: &Cluster, committed: Committed) -> JsonResult<Disk> {
     let id = committed.disk()?.id;
+    let is_pending = |view: &View| {
+        view.disk(id).is_some_and(|it| {
+            it.history.pending.is_some() || matches!(it.unfinished, Some(Unfinished::Clone(_)))
+        })
+    };
+    changed_disk(&await_seals(cluster, committed, is_pending).await)
+}
+
+/// Follows the log for a short while, as long as a seal `is_pending`.
+pub(super) async fn await_seals(
+    cluster: &Cluster,
+    mut committed: Committed,
+    is_pending: impl Fn(&View) -> bool,
+) -> Committed {
     let sealed = async {
-        while committed.view.disk(id).is_some_and(|disk| disk.history.pending.is_some()) {
+        while is_pending(&committed) {
             committed.view = cluster.handle.view_at(committed.position().next()).await;
         }
     };
     _ = timeout(SEAL_TIMEOUT, sealed).await;
-    changed_disk(&committed)
+    committed
 }
 
-/// Delete a snapshot, or withdraw a pending one. Its space is freed in the background
+/// Delete a snapshot, or withdraw a pending one. Its space is freed in the background, once no clone needs it
 #[utoipa::path(
     delete, path = "/disks/{name}/snapshots/{snapshot}",
     params(("name" = String, Path), ("snapshot" = String, Path), IdempotencyKeyHeader),
@@ -58,8 +72,9 @@ pub(super) async fn remove_snapshot(
     Path((disk, name)): Path<(String, String)>,
     key: IdempotencyKey,
 ) -> JsonResult<Disk> {
-    let committed =
-        cluster.command(key, |view| Ok(Command::RemoveSnapshot { disk: find_disk(view, &disk)?.id, name }));
+    let committed = cluster.command(key, |view| {
+        Ok(Command::RemoveSnapshot { disk: find_disk_of_snapshots(view, &disk)?.id, name })
+    });
     changed_disk(&committed.await?)
 }
 
@@ -81,20 +96,44 @@ pub(super) async fn roll_back(
 
 /// Create a thin, writable disk from a snapshot
 #[utoipa::path(
-    post, path = "/disks/{name}/snapshots/{snapshot}/clones", operation_id = "create_clone", request_body = Name,
-    params(("name" = String, Path), ("snapshot" = String, Path), IdempotencyKeyHeader),
+    post, path = "/disks/{name}/snapshots/{snapshot}/clones", operation_id = "create_clone",
+    request_body = NewClone, params(("name" = String, Path), ("snapshot" = String, Path), IdempotencyKeyHeader),
     responses((status = OK, body = Disk))
 )]
 pub(super) async fn clone(
     State(cluster): State<Cluster>,
     Path((disk, snapshot)): Path<(String, String)>,
     key: IdempotencyKey,
-    Json(Name { name }): Json<Name>,
+    Json(new): Json<NewClone>,
 ) -> JsonResult<Disk> {
-    let committed = cluster.command(key.with(&name), |view| {
-        Ok(Command::Clone { disk: find_disk(view, &disk)?.id, snapshot, name: name.clone() })
+    make_clone(&cluster, key, (&disk, Some(snapshot)), new).await
+}
+
+/// Clone a disk as it is now, also in use. If the clone is still unfinished, it waits as a pending snapshot does
+#[utoipa::path(
+    post, path = "/disks/{name}/clones", request_body = NewClone,
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
+)]
+pub(super) async fn clone_disk(
+    State(cluster): State<Cluster>,
+    Path(disk): Path<String>,
+    key: IdempotencyKey,
+    Json(new): Json<NewClone>,
+) -> JsonResult<Disk> {
+    make_clone(&cluster, key, (&disk, None), new).await
+}
+
+async fn make_clone(
+    cluster: &Cluster,
+    key: IdempotencyKey,
+    (disk, snapshot): (&str, Option<String>),
+    new: NewClone,
+) -> JsonResult<Disk> {
+    let committed = cluster.command(key.with(&new), |view| {
+        let (disk, labels) = (find_disk_of_snapshots(view, disk)?.id, parse_labels(&new.labels));
+        Ok(Command::Clone { disk, snapshot, name: new.name, size: new.size, labels })
     });
-    changed_disk(&committed.await?)
+    respond_once_sealed(cluster, committed.await?).await
 }
 
 /// Flatten a clone: copy its base into it, in the background, until `clone_of` is gone

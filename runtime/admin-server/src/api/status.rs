@@ -130,17 +130,19 @@ fn command(change: &SettingsChange) -> Command {
     match *change {
         SettingsChange::GraceMs(grace) => Command::SetGrace(Duration::from_millis(grace)),
         SettingsChange::HoldMs(hold) => Command::SetHold(Duration::from_millis(hold)),
+        SettingsChange::TrashMs(stay) => Command::SetTrash(Duration::from_millis(stay)),
         SettingsChange::RecoveryPaused(paused) => Command::PauseRecovery(paused),
         SettingsChange::RecoveryCapBytesPerSecond(cap) => Command::CapRecovery(cap),
     }
 }
 
 fn settings_in(view: &View) -> Settings {
-    let membership::Settings { lease, grace, hold, recovery, .. } = *view.settings();
+    let membership::Settings { lease, grace, hold, trash, recovery, .. } = *view.settings();
     Settings {
         lease_ms: milliseconds(lease),
         grace_ms: milliseconds(grace),
         hold_ms: milliseconds(hold),
+        trash_ms: milliseconds(trash),
         recovery_paused: recovery.paused,
         recovery_cap_bytes_per_second: recovery.cap_bytes_per_second,
     }

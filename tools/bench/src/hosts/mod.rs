@@ -193,7 +193,7 @@ impl Host {
     fn create_disks(&self, count: u32, prefixes: &[String]) -> Result<(), Error> {
         let names =
             prefixes.iter().flat_map(|prefix| (1..=count).map(move |number| format!("{prefix}{number}")));
-        let disks: Vec<_> = names.map(|name| NewDisk { name, size: LARGE_DISK_BYTES }).collect();
+        let disks: Vec<_> = names.map(|name| NewDisk::new(name, LARGE_DISK_BYTES)).collect();
         Ok(Client::open(&self.admin_config())?.create_disks(&disks)?)
     }
 

@@ -27,7 +27,7 @@ pub(super) fn found(dir: &Path, program: &Path, plan: Plan, results: &mut Result
 }
 
 pub(super) fn create_disks(testbed: &Testbed, results: &mut Results) -> Result<(), Error> {
-    let disk = |number| NewDisk { name: disk_name(number), size: LARGE_DISK_BYTES };
+    let disk = |number| NewDisk::new(disk_name(number), LARGE_DISK_BYTES);
     let disks: Vec<_> = (0..testbed.plan.disks).map(disk).collect();
     let (epoch, began) = (testbed.admin.status()?.epoch, Instant::now());
     testbed.admin.create_disks(&disks)?;

@@ -39,7 +39,7 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
         let (testbed, mut results) =
             (Testbed::up(dir, &args.environment.program()?, plan)?, Results::new(plan));
         results.begin("many objects");
-        let disk = |number| NewDisk { name: disk_name(number), size: LARGE_DISK_BYTES };
+        let disk = |number| NewDisk::new(disk_name(number), LARGE_DISK_BYTES);
         testbed.admin.create_disks(&Vec::from_iter((0..disks).map(disk)))?;
         in_parallel(&testbed.loaded_uris()?, zero)?;
         results.note("on each node", (disks as u64 * LARGE_DISK_BYTES / OBJECT_BYTES) as f64, "", None);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_membership::{Command, Entry, Event, State, View};
+use paddock_membership::{Command, Entry, Event, Removal, State, View};
 use paddock_types::{DiskId, Position};
 
 use super::Violation;
@@ -39,12 +39,13 @@ impl CommandCheck {
         let mut attachments =
             before.disks().flat_map(|disk| disk.ownership.attachments().map(|it| (disk.id, it)));
         match *command {
-            Command::RollBack { disk, .. } | Command::RemoveDisk { disk, force: false } => {
+            Command::RollBack { disk, .. }
+            | Command::RemoveDisk { disk, how: Removal { force: false, .. } } => {
                 self.last_used.get(&disk).is_some_and(|&used| used >= seen)
             }
-            Command::TakeOver { disk } | Command::RemoveDisk { disk, force: true } => {
-                attachments.any(|(id, it)| id == disk && it.since > seen)
-            }
+            Command::TakeOver { disk }
+            | Command::RemoveDisk { disk, .. }
+            | Command::RenameDisk { disk, .. } => attachments.any(|(id, it)| id == disk && it.since > seen),
             Command::Evict { host, force: false } => {
                 attachments.any(|(_, it)| it.host == host && it.since > seen)
             }

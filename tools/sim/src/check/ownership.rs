@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_membership::{
-    Access, Attachment, Command, Disk, Event, Hold, Key, KeyState, OwnerEvent, Role, State, Step as KeyStep,
-    View,
+    Access, Attachment, Command, Disk, Event, Hold, Key, KeyState, OwnerEvent, Removal, Role, State,
+    Step as KeyStep, View,
 };
 use paddock_types::{DiskId, GatewayId, Position, Time, Voucher};
 use paddock_wire::RequestBody;
@@ -164,7 +164,8 @@ impl Step<'_> {
         !attachment.protects()
             || self.any(|event| match *event {
                 Event::Command(
-                    Command::TakeOver { disk: id } | Command::RemoveDisk { disk: id, force: true },
+                    Command::TakeOver { disk: id }
+                    | Command::RemoveDisk { disk: id, how: Removal { force: true, .. } },
                     _,
                 ) => id == disk.id,
                 Event::Command(Command::Evict { host, .. }, _) => host == attachment.host,

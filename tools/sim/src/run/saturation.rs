@@ -63,7 +63,7 @@ impl Run {
         }
         let (disk, size) = (self.workload.disks[0].id.expect("every disk is open"), BLOCK_BYTES as u64);
         self.world.command_anywhere(Command::LimitDisk { disk, limits: Limits::default() });
-        self.world.command_anywhere(Command::CreateDisk { name: BUSY_DISK.into(), size });
+        self.world.command_anywhere(Command::create_disk(BUSY_DISK, size));
         self.advance(self.world.now() + self.world.lease())?;
         self.settle(Self::unsteady)?;
         let client = self.workload.client(&self.world, 0).expect("every disk is open");

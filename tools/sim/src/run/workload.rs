@@ -249,7 +249,7 @@ impl Workload {
         let Some(id) = plan.id else {
             let through = self.rng.any(world.nodes().filter(|&(host, _)| world.takes_guests(host)));
             if let Some((host, _)) = through.filter(|_| world.head().placement().zones() >= 3) {
-                world.command(host, Command::CreateDisk { name: plan.name.clone(), size: plan.size });
+                world.command(host, Command::create_disk(&plan.name, plan.size));
             }
             return;
         };

@@ -290,7 +290,7 @@ impl Cluster {
     }
 
     pub fn create_disk_of(&mut self, name: &str, size: u64) -> Block {
-        self.command(Command::CreateDisk { name: name.into(), size });
+        self.command(Command::create_disk(name, size));
         self.wait_until(|cluster| cluster.state().disk_named(name).is_some());
         Block { disk: self.state().disk_named(name).expect("it was just made").id, number: 0 }
     }

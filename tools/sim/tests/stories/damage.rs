@@ -441,7 +441,7 @@ fn a_migration_s_destination_looks_beneath_a_write_that_reached_one_replica_and_
 fn clone_of_a_lost_block() -> (Cluster, Guest, Block) {
     let (mut cluster, _, block) = monday(Sim::new());
     take_snapshot(&mut cluster, block);
-    cluster.command(Command::Clone { disk: block.disk, snapshot: "daily".into(), name: "web-2".into() });
+    cluster.command(Command::clone_snapshot(block.disk, "daily", "web-2"));
     cluster.wait_until(|cluster| cluster.state().disk_named("web-2").is_some());
     corrupt_everywhere(&mut cluster, block);
     let block = Block { disk: cluster.state().disk_named("web-2").unwrap().id, ..block };

@@ -229,7 +229,7 @@ fn a_node_whose_fill_awaits_a_levelling_is_up_once_the_disk_is_removed() {
     cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
     cluster.run_for(MOMENT);
 
-    cluster.command(Command::RemoveDisk { disk: block.disk, force: true });
+    cluster.command(Command::purge(block.disk, true));
 
     cluster.wait_until(|cluster| cluster.state().disk(block.disk).is_none());
     cluster.wait_until(|cluster| cluster.member(wiped).state == MemberState::Up);

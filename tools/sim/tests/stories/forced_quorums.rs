@@ -83,7 +83,7 @@ fn a_store_that_deleted_a_disk_under_entries_that_were_given_up_loses_its_seats(
     cluster.create_disk("web-2");
     cluster.intercept_all(Traffic::Resyncs);
     lose_the_entries_of(&mut cluster, block, |cluster, node| {
-        cluster.command(Command::RemoveDisk { disk: block.disk, force: true });
+        cluster.command(Command::purge(block.disk, true));
         cluster.wait_until(|cluster| cluster.objects_on(node) == 0);
         cluster.run_for(cluster.lease());
     });

@@ -83,7 +83,7 @@ fn a_rejoining_node_refuses_no_write_for_the_space_of_a_disk_that_was_removed_me
     let guest = cluster.open(cluster.gateway(2), block);
     let [rejoining, silent, _] = cluster.replicas(block);
     cluster.stop(rejoining, Ending::Goodbye);
-    cluster.command(Command::RemoveDisk { disk: removed.disk, force: true });
+    cluster.command(Command::purge(removed.disk, true));
     cluster.run_for(cluster.lease());
 
     cluster.intercept(Traffic::Io, &[guest.gateway], &[silent]);
@@ -366,7 +366,7 @@ fn nodes_whose_file_systems_are_full_start_serve_reads_discard_over_a_snapshot_a
     cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
     cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_none());
-    cluster.command(Command::RemoveDisk { disk: block.disk, force: false });
+    cluster.command(Command::purge(block.disk, false));
     cluster.wait_until(|cluster| nodes.iter().all(|&node| cluster.objects_on(node) == 0));
 }
 

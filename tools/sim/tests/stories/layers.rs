@@ -449,7 +449,7 @@ fn a_flattening_misses_nothing_when_its_base_is_flattened_meanwhile() {
     let mut names = (2..).map(|number| format!("web-{number}"));
     let mut clone_apart = |cluster: &mut Cluster, of: Block| loop {
         let name = names.next().unwrap();
-        cluster.command(Command::Clone { disk: of.disk, snapshot: "clean".into(), name: name.clone() });
+        cluster.command(Command::clone_snapshot(of.disk, "clean", &name));
         cluster.wait_until(|cluster| cluster.state().disk_named(&name).is_some());
         let clone = Block { disk: cluster.state().disk_named(&name).unwrap().id, ..of };
         if !cluster.replicas(clone).iter().any(|node| cluster.replicas(of).contains(node)) {

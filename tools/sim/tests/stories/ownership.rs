@@ -163,7 +163,7 @@ fn while_its_gateway_is_down_a_disk_is_not_opened_elsewhere_rolled_back_or_remov
     assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::Held { .. })));
     order(&mut cluster, Command::RollBack { disk: block.disk, snapshot: "empty".into() });
     order(&mut cluster, Command::RemoveSnapshot { disk: block.disk, name: "empty".into() });
-    order(&mut cluster, Command::RemoveDisk { disk: block.disk, force: false });
+    order(&mut cluster, Command::purge(block.disk, false));
 
     let guest = restart_and_reconnect(&mut cluster, guest).unwrap();
     assert_eq!(cluster.read(guest, block), "monday");
@@ -200,7 +200,7 @@ fn a_guest_does_not_reconnect_to_a_disk_that_was_rolled_back_after_the_hold() {
 #[test]
 fn a_guest_does_not_reconnect_to_another_disk_of_the_same_name() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    order(&mut cluster, Command::RemoveDisk { disk: block.disk, force: true });
+    order(&mut cluster, Command::purge(block.disk, true));
     cluster.create_disk("web-1");
     assert!(matches!(restart_and_reconnect(&mut cluster, guest), Err(OpenError::Revoked { .. })));
 }
@@ -472,7 +472,7 @@ fn an_idle_guest_keeps_its_disk_however_long_after_its_gateway_has_restarted() {
     cluster.run_for(minutes(5));
     assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::Held { .. })));
     order(&mut cluster, Command::RemoveSnapshot { disk: block.disk, name: "empty".into() });
-    order(&mut cluster, Command::RemoveDisk { disk: block.disk, force: false });
+    order(&mut cluster, Command::purge(block.disk, false));
 
     let guest = cluster.reconnect(guest, "web-1").unwrap();
     assert_eq!(cluster.read(guest, block), "monday");
@@ -507,7 +507,7 @@ fn a_disk_can_be_removed_as_soon_as_its_awaited_guest_has_ended() {
     cluster.run_for(MOMENT);
     cluster.end_process(guest);
     let remove = |cluster: &mut Cluster| {
-        cluster.command(Command::RemoveDisk { disk: block.disk, force: false });
+        cluster.command(Command::purge(block.disk, false));
         cluster.comes_within(MOMENT, |cluster| cluster.state().disk_named("web-1").is_none())
     };
 

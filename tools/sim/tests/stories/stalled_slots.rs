@@ -325,7 +325,7 @@ fn a_disk_that_grows_while_slots_are_stalled_is_served_throughout_and_keeps_its_
     let clone_s_guest = cluster.open(guest.gateway, cloned);
     assert_eq!(cluster.read(clone_s_guest, cloned), "wednesday");
     cluster.close(clone_s_guest);
-    cluster.command(Command::RemoveDisk { disk: cloned.disk, force: true });
+    cluster.command(Command::purge(cloned.disk, true));
     cluster.wait_until(|cluster| cluster.state().disk(cloned.disk).is_none());
     cluster.command(Command::RemoveSnapshot { disk, name });
     cluster.wait_until(|cluster| cluster.disk(block).history.sealed.is_empty());

@@ -1,6 +1,6 @@
 //! The operator of the snapshot load, who gives commands at random and follows the log to see which took effect.
 
-use paddock_membership::{Access, Command, Disk, Event, State};
+use paddock_membership::{Access, Command, Disk, Event, NewDisk, State};
 use paddock_types::{GatewayId, OBJECT_BYTES};
 
 use super::SnapshotLoad;
@@ -19,8 +19,8 @@ impl SnapshotLoad {
             self.rng.any(world.nodes().map(|(host, _)| host).filter(|&host| world.takes_guests(host)));
         self.names += 1;
         let name = format!("a{}", self.names);
-        let command = match self.rng.any(head.disks()) {
-            _ if self.contents.is_empty() => Some(Command::CreateDisk { name, size: OBJECT_BYTES }),
+        let command = match self.rng.any(head.disks().filter(|disk| !disk.is_removed())) {
+            _ if self.contents.is_empty() => Some(Command::create_disk(&name, OBJECT_BYTES)),
             Some(disk) => self.draw_command(world, disk, name),
             None => None,
         };
@@ -43,8 +43,8 @@ impl SnapshotLoad {
                 Command::Snapshot { disk: id, name }
             }
             0..8 => Command::RemoveSnapshot { disk: id, name: snapshot? },
-            8 | 9 if disks < MAX_DISKS => Command::Clone { disk: id, snapshot: snapshot?, name },
-            8 | 9 => Command::RemoveDisk { disk: id, force: true },
+            8 | 9 if disks < MAX_DISKS => Command::clone_snapshot(id, &snapshot?, &name),
+            8 | 9 => Command::purge(id, true),
             10 | 11 => Command::Flatten { disk: id },
             12 | 13 => Command::RollBack { disk: id, snapshot: snapshot? },
             14 => Command::GrowDisk { disk: id, size: 3 * OBJECT_BYTES },
@@ -78,7 +78,7 @@ impl SnapshotLoad {
     /// Frees the disks again if need be, because a command from the fault phase may be committed at any later time.
     pub(in crate::run) fn keep_disks_free(&mut self, world: &mut World) {
         if self.are_free {
-            for disk in world.head().clone().disks() {
+            for disk in world.head().clone().disks().filter(|disk| !disk.is_removed()) {
                 self.free(world, disk);
             }
         }
@@ -133,10 +133,10 @@ impl SnapshotLoad {
         };
         match event {
             _ if self.given_up => {}
-            Event::Command(Command::CreateDisk { name, .. }, _) if name.starts_with('a') => {
+            Event::Command(Command::CreateDisk(NewDisk { name, .. }), _) if name.starts_with('a') => {
                 self.contents.insert(name.clone(), Contents::default());
             }
-            Event::Command(Command::Clone { disk, snapshot, name }, _) => {
+            Event::Command(Command::Clone { disk, snapshot: Some(snapshot), name, .. }, _) => {
                 self.contents.insert(name.clone(), snapshot_of(self, *disk, snapshot).0);
                 world.totals.add_work(Work::Clones, 1);
             }

@@ -67,7 +67,7 @@ impl Vms {
         let head = world.head().clone();
         let command = match head.disk_named(&self.disks[at].name) {
             None if head.placement().zones() < 3 => None,
-            None => Some(Command::CreateDisk { name: self.disks[at].name.clone(), size: OBJECT_BYTES }),
+            None => Some(Command::create_disk(&self.disks[at].name, OBJECT_BYTES)),
             Some(disk) => {
                 self.draw_intervention(disk, at).and_then(|chosen| self.make(world, chosen, disk, at))
             }
@@ -164,7 +164,7 @@ impl Vms {
                 self.disks[at].is_being_removed = snapshot.is_some();
                 Some(match snapshot {
                     Some(name) => Command::RemoveSnapshot { disk: disk.id, name },
-                    None => Command::RemoveDisk { disk: disk.id, force: self.rng.one_in(3) },
+                    None => Command::purge(disk.id, self.rng.one_in(3)),
                 })
             }
             Intervention::Snapshot => {
