@@ -84,11 +84,14 @@ impl Command {
     }
 }
 
-fn describe(IssuedAttachment { attachment, export, uri, qemu, libvirt }: &IssuedAttachment) -> String {
+fn describe(
+    IssuedAttachment { attachment, export, uri, qemu, libvirt, nqn, portal, .. }: &IssuedAttachment,
+) -> String {
     let (token, role, host) = (key(attachment), role(attachment), &attachment.host);
     format!(
         "token        {token}\nrole         {role} on {host}\nuri          {uri}\n\
-         vhost-user   {export}, in the gateway's vhost_folder\n\n\
+         vhost-user   {export}, in the gateway's vhost_folder\n\
+         nvme/tcp     {nqn} at {portal}\n\n\
          For QEMU:\n{qemu}\n\nFor libvirt:\n{libvirt}"
     )
 }

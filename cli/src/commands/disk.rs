@@ -7,7 +7,7 @@ use paddock_admin_client::Client;
 use paddock_admin_types::{Attachment, Connection, Disk, Limits, NewDisk, Removal, SnapshotsFate};
 
 use super::labels::{self, Filter, NewLabels};
-use super::{images, snapshots};
+use super::{images, map, snapshots};
 use crate::context::{Confirmation, Context, Outcome};
 use crate::format::{date, list, parse_size, size};
 
@@ -108,6 +108,8 @@ first.")]
     #[command(flatten)]
     Snapshots(snapshots::Command),
     #[command(flatten)]
+    Map(map::Command),
+    #[command(flatten)]
     Images(images::Command),
     /// Move a disk to the trash, or delete a snapshot (NAME@SNAPSHOT); clones go on working
     Remove(Remove),
@@ -139,6 +141,10 @@ pub(crate) struct Remove {
 
 impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
+        // A token can be mapped on a host that has no admin's credential.
+        if let Self::Map(command) = self {
+            return command.run(context);
+        }
         let client = context.client()?;
         let socket_or_default =
             |socket: Option<PathBuf>| socket.as_deref().unwrap_or(client.socket()).display().to_string();
@@ -211,6 +217,7 @@ impl Command {
                 let disk = client.take_over_disk(&name)?;
                 context.show(&disk, who_may_open(&disk));
             }
+            Self::Map(_) => unreachable!("it has been run"),
             Self::Images(command) => command.run(context, &client)?,
             Self::Snapshots(command) => command.run(context, &client)?,
             Self::Remove(command) => command.run(context, &client.as_of_now()?)?,

@@ -13,6 +13,7 @@ mod inspect;
 mod labels;
 mod last_resorts;
 mod maintenance;
+mod map;
 mod node;
 mod recovery;
 mod scrub;

@@ -28,6 +28,18 @@ static BENCH: LazyLock<String> = LazyLock::new(|| {
 });
 
 #[test]
+fn both_transports_carry_every_load() {
+    let results = bench(&Scratch::new(), "transports --nodes 3 --runs 1 --duration 200ms");
+
+    let runs = results.as_array().unwrap();
+    assert_eq!(runs.len(), 8);
+    assert!(
+        runs.iter().all(|run| ["nbd", "nvme"].iter().all(|it| run[it].as_f64().unwrap() > 0.0)),
+        "{results}"
+    );
+}
+
+#[test]
 fn a_small_wave_reports_what_was_missed_and_plots_the_fault() {
     let scratch = Scratch::new();
     let results =

@@ -23,6 +23,7 @@ mod lifecycle;
 mod maintenance;
 mod monitoring;
 mod nbd;
+mod nvme;
 mod operations;
 mod ownership;
 mod package;

@@ -44,7 +44,9 @@ impl Client {
     }
 
     pub fn create_attachment(&self, wanted: &NewAttachment) -> Result<IssuedAttachment> {
-        self.send(&Request::new(Method::POST, "/attachments").with(wanted))
+        let issued: IssuedAttachment = self.send(&Request::new(Method::POST, "/attachments").with(wanted))?;
+        let portal = self.portals.get(&wanted.host).map_or(issued.portal, ToString::to_string);
+        Ok(IssuedAttachment { portal, ..issued })
     }
 
     /// Returns once the token's client can write nothing more.

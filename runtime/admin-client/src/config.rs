@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -30,6 +31,9 @@ pub struct AdminConfig {
     /// The gateways that serve NBD elsewhere, by name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sockets: BTreeMap<String, PathBuf>,
+    /// The gateways that serve NVMe/TCP elsewhere than at 127.0.0.1:4420, by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub portals: BTreeMap<String, SocketAddrV4>,
 }
 
 impl AdminConfig {
@@ -44,6 +48,7 @@ impl AdminConfig {
             remember,
             socket,
             sockets: BTreeMap::new(),
+            portals: BTreeMap::new(),
         }
     }
 

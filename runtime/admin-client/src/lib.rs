@@ -17,6 +17,7 @@ mod snapshots;
 mod transport;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
@@ -58,6 +59,7 @@ pub struct Client {
     contacts: Arc<Contacts>,
     socket: PathBuf,
     sockets: Arc<BTreeMap<String, PathBuf>>,
+    portals: Arc<BTreeMap<String, SocketAddrV4>>,
     credential: Arc<Credential>,
     /// The position by which changes are judged. `None` for the one at which each is asked for.
     seen: Option<u64>,
@@ -109,6 +111,7 @@ impl Client {
             contacts,
             socket: config.socket,
             sockets: Arc::new(config.sockets),
+            portals: Arc::new(config.portals),
             credential,
             seen: None,
         })

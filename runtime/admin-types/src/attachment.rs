@@ -1,5 +1,10 @@
 //! Who may use a disk: its attachments, and the tokens among them.
 
+use paddock_nvme::identity;
+
+/// Where the package has a gateway serve NVMe/TCP.
+pub const DEFAULT_PORTAL: &str = "127.0.0.1:4420";
+
 super::json! {
     /// One client's right to use a disk or a snapshot through one gateway.
     pub struct DiskAttachment {
@@ -67,10 +72,23 @@ super::json! {
         pub qemu: String,
         /// A `disk` element for a libvirt domain.
         pub libvirt: String,
+        /// The NVMe subsystem to which root on that host connects, over TCP, to get a block device.
+        pub nqn: String,
+        /// The UUID of the subsystem's one namespace, as in /dev/disk/by-id/nvme-uuid.UUID.
+        pub uuid: String,
+        /// The IP:PORT on that host at which its gateway serves NVMe/TCP, unless it was given another.
+        pub portal: String,
     }
 
     pub struct RemovedAttachment {
         pub token: String,
+    }
+}
+
+impl NewAttachment {
+    pub fn writer(disk: &str, host: &str, label: &str) -> Self {
+        let [disk, host, label] = [disk, host, label].map(str::to_owned);
+        Self { disk, host, standby: false, read_only: false, label, socket: None }
     }
 }
 
@@ -81,6 +99,9 @@ impl IssuedAttachment {
             &export,
             attachment.role == AttachmentRole::Reader,
         );
-        Self { uri: super::nbd_uri(socket, &export), attachment, export, qemu, libvirt }
+        let token = attachment.token.as_deref().expect("an issued attachment has a token");
+        let (nqn, uuid, portal) =
+            (identity::nqn_of(token), identity::uuid_of(token).to_string(), DEFAULT_PORTAL.into());
+        Self { uri: super::nbd_uri(socket, &export), attachment, export, qemu, libvirt, nqn, uuid, portal }
     }
 }

@@ -17,7 +17,8 @@ mod problem;
 mod status;
 
 pub use attachment::{
-    AttachmentRole, DiskAttachment, IssuedAttachment, KeyKind, NewAttachment, RemovedAttachment,
+    AttachmentRole, DEFAULT_PORTAL, DiskAttachment, IssuedAttachment, KeyKind, NewAttachment,
+    RemovedAttachment,
 };
 pub use audit::{AuditEntry, AuditFilter, AuditLog};
 pub use catalogue::{

@@ -35,7 +35,7 @@ pub use context::ClientContext;
 pub use environment::{Environment, Ordered};
 pub use frontend::{Disconnect, Frontend, PendingClient, ReceiveStatus, is_ready, secondary_token};
 pub use paddock_gateway::{Ending, Export, Extent, Io, IoError, OpenError, Outcome};
-pub use paddock_membership::{BadToken, CopyId, Key, Process, View};
+pub use paddock_membership::{BadToken, CopyId, Key, Process, Token, View};
 pub use paddock_types::{ClusterId, Generation, MAX_REQUEST_BYTES, RequestCost, Time};
 pub use pool::{Settings, WorkerPool};
 pub use read_barrier::ReadBarrier;

@@ -15,6 +15,7 @@ mod systemd;
 
 pub use link::{Link, LogId};
 pub use service::{StartError, run};
+pub use systemd::inherited;
 
 /// Where the package's keeper listens.
 pub const DEFAULT_SOCKET: &str = "/run/paddock-keeper.sock";

@@ -2,13 +2,19 @@
 
 use std::io;
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use sd_notify::NotifyState;
 
-/// The listener of the keeper's socket unit, and the links that an earlier keeper has stored.
+/// The listeners of this process's socket units, and the descriptors that its predecessor has stored. Only the first
+/// call gets them.
 #[expect(unsafe_code, reason = "`sd-notify` gives the descriptors as numbers")]
-pub(crate) fn inherited() -> io::Result<Vec<OwnedFd>> {
-    // SAFETY: systemd has opened these for this process, and the keeper takes them only once.
+pub fn inherited() -> io::Result<Vec<OwnedFd>> {
+    static ARE_TAKEN: AtomicBool = AtomicBool::new(false);
+    if ARE_TAKEN.swap(true, Ordering::Relaxed) {
+        return Ok(Vec::new());
+    }
+    // SAFETY: systemd has opened these for this process, and they are taken only once.
     Ok(sd_notify::listen_fds()?.map(|number| unsafe { OwnedFd::from_raw_fd(number) }).collect())
 }
 

@@ -34,6 +34,8 @@ pub(crate) enum Error {
     WrongContents(String),
     #[error("the load failed while {phase}: {report}")]
     Load { phase: &'static str, report: Box<Report> },
+    #[error("a client of the gateway has failed: {0}")]
+    Transport(#[source] io::Error),
     #[error("cannot handle or send a signal: {0}")]
     Signal(#[source] io::Error),
     #[error("{source}\n  logs:  {}", .logs.display())]

@@ -18,6 +18,7 @@ mod snapshots;
 mod suite;
 mod system;
 mod trace;
+mod transports;
 mod wave;
 
 use std::fmt::Display;
@@ -57,6 +58,7 @@ enum Benchmark {
     Snapshots(snapshots::Args),
     Backups(backups::Args),
     Neighbours(neighbours::Args),
+    Transports(transports::Args),
     Month(month::Args),
     Objects(month::objects::Args),
     Host(hosts::Args),
@@ -102,6 +104,7 @@ impl Cli {
             Benchmark::Snapshots(args) => self.publish(&snapshots::run(args)?),
             Benchmark::Backups(args) => self.publish(&backups::run(args)?),
             Benchmark::Neighbours(args) => self.publish(&neighbours::run(args)?),
+            Benchmark::Transports(args) => self.publish(&transports::run(args)?),
             Benchmark::Month(args) => self.publish(&month::run(args)?),
             Benchmark::Objects(args) => self.publish(&month::objects::run(args)?),
             Benchmark::Host(args) => hosts::run(args),

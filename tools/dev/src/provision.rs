@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::num::NonZeroUsize;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -25,6 +25,8 @@ const KEEPER: &str = "keeper";
 const MAX_CONTACTS: usize = 9;
 const PORT: u16 = 7400;
 const METRICS_PORT: u16 = 7401;
+/// Below 1024, since no service manager holds it while a gateway restarts.
+const NVME_PORT: u16 = 420;
 /// The kernel's limit on the path of a unix socket.
 const MAX_SOCKET_PATH_BYTES: usize = 107;
 
@@ -154,8 +156,14 @@ fn admin_config(manifest: &Manifest) -> AdminConfig {
     AdminConfig {
         node_credential,
         sockets,
+        portals: manifest.processes().filter_map(|it| Some((it.name.clone(), portal(it)?))).collect(),
         ..AdminConfig::new(nodes, manifest.first_gateway().socket.clone())
     }
+}
+
+/// Where a process serves NVMe/TCP, which it does only for root.
+fn portal(process: &Process) -> Option<SocketAddrV4> {
+    rustix::process::geteuid().is_root().then_some(SocketAddrV4::new(process.address, NVME_PORT))
 }
 
 struct Provisioner<'a> {
@@ -218,6 +226,7 @@ impl Provisioner<'_> {
             nbd: GatewayConfig {
                 socket: Some(process.socket.clone()),
                 keeper_socket: Some(self.keeper_socket()),
+                nvme: portal(process),
                 workers,
                 ..GatewayConfig::default()
             },

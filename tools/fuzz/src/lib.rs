@@ -10,7 +10,7 @@ mod values;
 
 use std::collections::BTreeSet;
 
-pub use targets::{consensus, diff, log, membership, nbd, replica, store, virtqueue};
+pub use targets::{consensus, diff, log, membership, nbd, nvme, replica, store, virtqueue};
 
 /// The milestones that one run has reached, deep in the code under test. The tests require each target to reach all
 /// of its `MILESTONES`, so that a target cannot quietly come to test nothing but the first refusal.

@@ -20,6 +20,7 @@ targets! {
     log: 5000,
     membership: 300,
     nbd: 3000,
+    nvme: 3000,
     replica: 300,
     store: 200,
     virtqueue: 1000,

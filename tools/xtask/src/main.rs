@@ -2,6 +2,7 @@
 
 mod fuzz;
 mod lint;
+mod platforms;
 mod test;
 mod tools;
 mod upgrade;
@@ -23,6 +24,8 @@ enum Task {
     Lint,
     /// Install what is missing, and run the tests
     Test(test::Test),
+    /// Install what the slow tests under real kernels and platforms need, and run them
+    Platforms(platforms::Platforms),
     /// Fuzz one target or all of them, guided by coverage
     Fuzz(fuzz::Fuzz),
     /// Build the Debian package, into target/debian
@@ -55,6 +58,7 @@ fn run(task: &Task) -> Result<(), Box<dyn Error>> {
         Task::Deb => deb(&shell),
         Task::Fuzz(fuzz) => return fuzz.run(&shell),
         Task::Lint => tools::install_missing(&shell).and_then(|()| lint::everything(&shell)),
+        Task::Platforms(platforms) => return platforms.run(&shell),
         Task::Test(test) => tools::install_missing(&shell).and_then(|()| test.run(&shell)),
         Task::UpgradeFrom(upgrade) => return upgrade.run(&shell),
     }?;

@@ -40,7 +40,7 @@ const CARGO_TOOLS: [(&str, &str); 2] = [("nextest", "0.9.143"), ("deny", "0.22.3
 const PYTHON_TOOLS: [&str; 2] = ["ruff==0.17.9", "mypy==2.5.0"];
 
 pub(crate) fn install_missing(shell: &Shell) -> xshell::Result<()> {
-    install_packages(shell)?;
+    install_packages(shell, PROGRAMS)?;
     install_rust_tools(shell)?;
     install_s3_tools(shell)?;
     install_python_tools(shell)
@@ -94,8 +94,8 @@ fn install_python_tools(shell: &Shell) -> xshell::Result<()> {
     cmd!(shell, "{pip} install --quiet --disable-pip-version-check {PYTHON_TOOLS...}").quiet().run()
 }
 
-fn install_packages(shell: &Shell) -> xshell::Result<()> {
-    let missing = PROGRAMS.iter().filter(|(program, _)| !is_installed(program));
+pub(crate) fn install_packages(shell: &Shell, programs: &[(&str, &str)]) -> xshell::Result<()> {
+    let missing = programs.iter().filter(|(program, _)| !is_installed(program));
     let mut packages: Vec<&str> = missing.map(|&(_, package)| package).collect();
     packages.dedup();
     if packages.is_empty() {

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 pub(super) use prepare::{Prepare, UnitSettings};
 pub(super) use replace_drive::ReplaceDrive;
 pub(super) use run::{RunGateway, RunKeeper, RunNode};
-pub(super) use setup::{Init, Join};
+pub(super) use setup::{Init, Join, host_name};
 
 use crate::context::{Outcome, failed};
 

@@ -1,7 +1,7 @@
 //! `paddock init` and `paddock join`: founding a cluster, and setting a host up as a part of one.
 
 use std::fs;
-use std::net::{AddrParseError, SocketAddr, UdpSocket};
+use std::net::{AddrParseError, SocketAddr, SocketAddrV4, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -100,6 +100,9 @@ pub(crate) struct Host {
     /// Where to serve NBD
     #[arg(long, default_value = paddock_admin_types::DEFAULT_SOCKET, value_name = "PATH")]
     socket: PathBuf,
+    /// Where to serve block devices, over NVMe/TCP [default: 127.0.0.1:4420, for the package's service on the default socket]
+    #[arg(long, value_name = "IP:PORT")]
+    nvme: Option<SocketAddrV4>,
     /// Where to serve metrics, to anybody, and a node's web page [default: port 7401 of a node on port 7400]
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
@@ -285,11 +288,15 @@ impl Host {
     fn config(&self, role: Role, contacts: Vec<SocketAddr>, node: Option<NodeConfig>) -> Outcome<Config> {
         let is_on_default_port = node.as_ref().is_some_and(|node| node.address.port() == DEFAULT_PORT);
         let usual = is_on_default_port.then_some(MetricsAddress::Port(DEFAULT_METRICS_PORT));
+        // Of a host's two services, only one can have the port, as only one can have the socket.
+        let has_port = self.socket == Path::new(paddock_admin_types::DEFAULT_SOCKET)
+            && Service::of(role, &self.home.dir.join(format!("{role}.toml"))).is_some();
+        let nvme = self.nvme.or(paddock_admin_types::DEFAULT_PORTAL.parse().ok().filter(|_| has_port));
         Ok(Config {
             contacts,
             metrics: self.metrics.map(MetricsAddress::Full).or(usual),
             node,
-            nbd: GatewayConfig { socket: Some(absolute(&self.socket)?), ..GatewayConfig::default() },
+            nbd: GatewayConfig { socket: Some(absolute(&self.socket)?), nvme, ..GatewayConfig::default() },
             ..Config::new(format!("{role}.pem").into())
         })
     }
@@ -344,7 +351,7 @@ fn run_by_hand(role: Role, file: &Path) -> String {
     format!("paddock {role} run {}", file.display())
 }
 
-fn host_name() -> String {
+pub(crate) fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().split('.').next().unwrap_or_default().to_owned()
 }
 

@@ -1,6 +1,6 @@
-//! The `[nbd]` section of the configuration file, which sets up both front ends and their workers.
+//! The `[nbd]` section of the configuration file, which sets up the front ends and their workers.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -27,6 +27,10 @@ pub struct GatewayConfig {
     // matter more than that tail. The figures are from before the fixes for correctness. See journal/vhost-user.md.
     /// A folder in which each empty file becomes a vhost-user-blk socket for the disk of that name.
     pub vhost_folder: Option<PathBuf>,
+    // Off unless set, because it needs a port that only root can listen on; with the package, `init` and `join` set
+    // it. It gives this host block devices. Set it wherever disks are mapped. See journal/nvme-target.md.
+    /// A loopback address for NVMe/TCP. systemd must hold its port, unless that is below 1024.
+    pub nvme: Option<SocketAddrV4>,
     /// Where `paddock gateway keep` listens. By default `/run/paddock-keeper.sock`, as in the package.
     pub keeper_socket: Option<PathBuf>,
     /// The most threads that serve disks. By default half of the cores, and at most 8.
@@ -55,7 +59,7 @@ pub struct GatewayConfig {
 
 impl GatewayConfig {
     pub(crate) fn serves_disks(&self) -> bool {
-        self.socket.is_some() || self.listen.is_some() || self.vhost_folder.is_some()
+        self.socket.is_some() || self.listen.is_some() || self.vhost_folder.is_some() || self.nvme.is_some()
     }
 
     pub(super) fn pool(&self) -> paddock_client::Settings {

@@ -38,6 +38,8 @@ pub enum GatewayError {
     #[error(transparent)]
     Nbd(#[from] paddock_frontend_nbd::StartError),
     #[error(transparent)]
+    Nvme(#[from] paddock_frontend_nvme::StartError),
+    #[error(transparent)]
     Vhost(#[from] paddock_frontend_vhost::StartError),
     #[error("cannot start the gateway's threads: {0}")]
     Start(#[from] io::Error),
@@ -49,6 +51,14 @@ impl Gateways {
         let pool = Arc::new(WorkerPool::new(Arc::new(DaemonEnvironment(handle.clone())), config.pool()));
         handle.metrics().register_collector(pool.metrics());
         let mut servers = Vec::new();
+        // This comes first, because scripts take the NBD socket for the sign that a gateway serves.
+        if let Some(address) = config.nvme {
+            let server =
+                paddock_frontend_nvme::Server::bind(address, paddock_keeper::inherited()?, pool.clone())?;
+            let stopper = server.stopper();
+            let thread = spawn("nvme-server".into(), || server.run())?;
+            servers.push(ServerThread { stop: Box::new(|| stopper.stop()), thread });
+        }
         if let Some(server) = paddock_frontend_nbd::Server::bind(&config.nbd(), pool.clone())? {
             let stopper = server.stopper();
             let thread = spawn("nbd-server".into(), || server.run())?;

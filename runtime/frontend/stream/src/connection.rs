@@ -119,15 +119,21 @@ impl<P: Protocol> Frontend for Connection<P> {
     }
 
     fn receive(&mut self, context: &mut ClientContext<'_>) -> Result<ReceiveStatus, Disconnect> {
-        if self.input == Input::Deferred {
-            self.resume(context)?;
-        } else if self.input == Input::Socket && self.socket.is_readable() {
-            match self.read(context) {
-                Err(Disconnect::Socket(error)) if error.kind() == ErrorKind::UnexpectedEof => {
-                    self.input = Input::Ended
-                }
-                other => other?,
+        let received = match self.input {
+            Input::Deferred => self.resume(context),
+            Input::Socket if self.socket.is_readable() => self.read(context),
+            Input::Socket | Input::Ended => Ok(()),
+        };
+        match received {
+            Err(Disconnect::Socket(error)) if error.kind() == ErrorKind::UnexpectedEof => {
+                self.input = Input::Ended
             }
+            Err(violation @ Disconnect::Protocol(_)) => {
+                // The protocol may have queued its reason.
+                _ = self.send(context);
+                return Err(violation);
+            }
+            other => other?,
         }
         Ok(match self.input {
             Input::Deferred => ReceiveStatus::Deferred,

@@ -23,7 +23,7 @@ pub trait Protocol: Send {
     /// Returns the admitted memory of the requests whose replies have now left entirely.
     fn sent(&mut self, bytes: usize) -> usize;
 
-    /// Whether the client is owed no reply.
+    /// Whether a client that sends no more is owed no reply.
     fn is_idle(&self) -> bool;
 
     /// See [`Frontend::announce_growth`](paddock_client::Frontend::announce_growth).

@@ -2,7 +2,9 @@
 //!
 //! `/proc/net/tcp` has the same, but also every socket in `TIME_WAIT`, and can take half a second to read.
 
+use std::net::SocketAddrV4;
 use std::ops::RangeInclusive;
+use std::os::fd::OwnedFd;
 use std::{fs, io};
 
 use bytes::{Buf, BufMut};
@@ -16,6 +18,7 @@ const MAX_REPLY_BYTES: usize = 32 << 10;
 
 const NLMSG_DONE: u16 = 3;
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const NLM_F_REQUEST: u16 = 1;
 const NLM_F_REQUEST_AND_DUMP: u16 = 0x301;
 const AF_INET: u8 = 2;
 const AF_INET6: u8 = 10;
@@ -45,14 +48,44 @@ pub fn dialing_ports() -> RangeInclusive<u16> {
     ends.next().unwrap_or(32768)..=ends.next().unwrap_or(60999)
 }
 
-fn list_family(family: u8) -> io::Result<Vec<TcpSocket>> {
+/// The user whose socket is connected from `local` to `remote`. `None` if there is none, or it has been closed: the
+/// kernel then names root, whoever had it.
+pub fn owner(local: SocketAddrV4, remote: SocketAddrV4) -> io::Result<Option<u32>> {
+    const ANY_COOKIE: u64 = u64::MAX;
+    let mut id = Vec::new();
+    id.put_u16(local.port());
+    id.put_u16(remote.port());
+    for address in [local, remote] {
+        id.put_slice(&address.ip().octets());
+        id.put_bytes(0, 12);
+    }
+    id.put_u32(0);
+    id.put_u64(ANY_COOKIE);
+    let mut reply = [0; HEADER_BYTES + SOCKET_BYTES];
+    let (received, _) =
+        net::recv(ask(&request(AF_INET, NLM_F_REQUEST, &id))?, &mut reply, RecvFlags::empty())?;
+    if received < reply.len() || (&reply[4..]).get_u16_ne() != SOCK_DIAG_BY_FAMILY {
+        return Ok(None);
+    }
+    let message = &reply[HEADER_BYTES..];
+    let is_open = message[1] == TCP_ESTABLISHED && decode(message).inode != 0;
+    Ok(is_open.then(|| (&message[64..]).get_u32_ne()))
+}
+
+/// Returns the socket on which the answer comes.
+fn ask(request: &[u8]) -> io::Result<OwnedFd> {
     let kernel = net::socket_with(
         AddressFamily::NETLINK,
         SocketType::DGRAM,
         SocketFlags::CLOEXEC,
         Some(netlink::SOCK_DIAG),
     )?;
-    net::send(&kernel, &request(family), SendFlags::empty())?;
+    net::send(&kernel, request, SendFlags::empty())?;
+    Ok(kernel)
+}
+
+fn list_family(family: u8) -> io::Result<Vec<TcpSocket>> {
+    let kernel = ask(&request(family, NLM_F_REQUEST_AND_DUMP, &[]))?;
     let (mut sockets, mut buffer) = (Vec::new(), vec![0; MAX_REPLY_BYTES]);
     loop {
         let (received, _) = net::recv(&kernel, &mut buffer[..], RecvFlags::empty())?;
@@ -70,14 +103,15 @@ fn list_family(family: u8) -> io::Result<Vec<TcpSocket>> {
 }
 
 /// A `nlmsghdr` and an `inet_diag_req_v2`.
-fn request(family: u8) -> Vec<u8> {
+fn request(family: u8, flags: u16, socket_id: &[u8]) -> Vec<u8> {
     let mut request = Vec::new();
     request.put_u32_ne(REQUEST_BYTES);
     request.put_u16_ne(SOCK_DIAG_BY_FAMILY);
-    request.put_u16_ne(NLM_F_REQUEST_AND_DUMP);
+    request.put_u16_ne(flags);
     request.resize(HEADER_BYTES, 0);
     request.put_slice(&[family, IPPROTO_TCP, 0, 0]);
     request.put_u32_ne((1 << TCP_ESTABLISHED) | (1 << TCP_LISTEN));
+    request.put_slice(socket_id);
     request.resize(REQUEST_BYTES as usize, 0);
     request
 }

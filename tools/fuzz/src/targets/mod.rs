@@ -5,6 +5,7 @@ pub mod diff;
 pub mod log;
 pub mod membership;
 pub mod nbd;
+pub mod nvme;
 pub mod replica;
 pub mod store;
 pub mod virtqueue;

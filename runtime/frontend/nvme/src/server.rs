@@ -1,0 +1,234 @@
+//! The thread that accepts connections, answers their Connect commands, and serves the admin queues.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::mem;
+use std::net::SocketAddrV4;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use mio::net::{TcpListener, TcpStream};
+use mio::{Events, Interest, Poll, Token};
+use paddock_client::{Disconnect, Key, ReadBarrier, WorkerPool};
+use paddock_event_loop::Mailbox;
+use paddock_frontend_stream::Socket;
+use paddock_nvme::{Connect, MAX_CONTROLLER_ID, Namespace, Refusal};
+
+use crate::io_queue::{Association, Opening};
+use crate::peer::{Controller, Peer, Role};
+use crate::subsystem::Subsystem;
+use crate::{StartError, listener};
+
+const LISTENER: u16 = MAX_CONTROLLER_ID + 1;
+const MAILBOX: u16 = MAX_CONTROLLER_ID + 2;
+const MAX_PEERS: usize = 16384;
+const MAX_ACCEPTS_PER_TURN: usize = 64;
+/// How often to try again while a Connect waits for the view, or while accepting fails.
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a Connect waits for the view to reach its token, before the host is told to try again.
+const VIEW_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Listens for the host's kernel. The caller gives it a thread, on which to [`run`](Self::run).
+pub struct Server {
+    poll: Poll,
+    listener: TcpListener,
+    pool: Arc<WorkerPool>,
+    barrier: ReadBarrier,
+    mailbox: Arc<Mailbox<ToServer>>,
+    /// A peer's id is its token in the event loop, and for an admin queue also the id of its controller.
+    peers: BTreeMap<u16, Peer>,
+    last_id: u16,
+    /// What gets a step in the next turn. The listener and the mailbox may be among them.
+    runnable: BTreeSet<u16>,
+    /// What gets a step within [`RETRY_INTERVAL`].
+    to_retry: BTreeSet<u16>,
+}
+
+/// Stops a [`Server`] from another thread.
+pub struct Stopper(Arc<Mailbox<ToServer>>);
+
+pub(crate) enum ToServer {
+    /// What a worker knows of the disk of this controller's I/O queue.
+    Namespace(Weak<Association>, Namespace),
+    Stop,
+}
+
+impl Stopper {
+    /// Makes [`Server::run`] return, which ends every controller. Hosts then reconnect.
+    pub fn stop(self) {
+        self.0.post(ToServer::Stop);
+    }
+}
+
+impl Server {
+    /// `inherited` are the sockets that the service manager holds for this process.
+    pub fn bind(
+        address: SocketAddrV4,
+        inherited: Vec<OwnedFd>,
+        pool: Arc<WorkerPool>,
+    ) -> Result<Self, StartError> {
+        let (mut listener, poll) = (listener::bind(address, inherited)?, Poll::new()?);
+        poll.registry().register(&mut listener, Token(LISTENER.into()), Interest::READABLE)?;
+        let mailbox = Arc::new(Mailbox::new(poll.registry(), Token(MAILBOX.into()))?);
+        let (peers, last_id, runnable, to_retry) = Default::default();
+        Ok(Self {
+            poll,
+            listener,
+            barrier: pool.read_barrier(),
+            pool,
+            mailbox,
+            peers,
+            last_id,
+            runnable,
+            to_retry,
+        })
+    }
+
+    pub fn stopper(&self) -> Stopper {
+        Stopper(self.mailbox.clone())
+    }
+
+    /// Returns once it has been [stopped](Stopper::stop).
+    pub fn run(mut self) {
+        let mut events = Events::with_capacity(256);
+        loop {
+            let retry = (!self.to_retry.is_empty()).then_some(RETRY_INTERVAL);
+            let timeout = if self.runnable.is_empty() { retry } else { Some(Duration::ZERO) };
+            paddock_event_loop::wait(&mut self.poll, &mut events, timeout).expect("cannot wait for events");
+            for event in &events {
+                let id = event.token().0.try_into().expect("a token is an id");
+                self.runnable.insert(id);
+                if let Some(peer) = self.peers.get_mut(&id) {
+                    peer.socket.on_event(event);
+                }
+            }
+            // The mailbox comes first, so that a host whose I/O queue is open finds the disk as the worker has.
+            for message in self.mailbox.take() {
+                match message {
+                    ToServer::Namespace(association, namespace) => {
+                        self.set_namespace(&association, namespace)
+                    }
+                    ToServer::Stop => return,
+                }
+            }
+            self.runnable.append(&mut self.to_retry);
+            for id in mem::take(&mut self.runnable) {
+                if id == LISTENER {
+                    self.accept();
+                } else if let Some(peer) = self.peers.remove(&id)
+                    && let Err(reason) = self.step(id, peer)
+                {
+                    reason.log("an NVMe controller");
+                }
+            }
+        }
+    }
+
+    fn set_namespace(&mut self, association: &Weak<Association>, namespace: Namespace) {
+        if let Some(id) = association.upgrade().map(|it| it.controller)
+            && let Some(Peer { role: Role::Admin(controller), .. }) = self.peers.get_mut(&id)
+        {
+            controller.queue.set_namespace(namespace);
+            self.runnable.insert(id);
+        }
+    }
+
+    fn accept(&mut self) {
+        for _ in 0..MAX_ACCEPTS_PER_TURN {
+            match self.listener.accept() {
+                // Any user can cause this, and must not be able to fill the log.
+                Ok((stream, _)) => {
+                    if let Err(error) = self.add(stream) {
+                        tracing::debug!("refused an NVMe/TCP connection: {error}");
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                // The process is most likely out of file descriptors, and no event will come for those that are queued.
+                Err(_) => {
+                    self.to_retry.insert(LISTENER);
+                    return;
+                }
+            }
+        }
+        self.runnable.insert(LISTENER);
+    }
+
+    fn add(&mut self, stream: TcpStream) -> io::Result<()> {
+        if !listener::is_from_root(&stream)? {
+            return Err(io::Error::other("it is not from root on this host, or has been closed"));
+        }
+        if self.peers.len() >= MAX_PEERS {
+            return Err(io::Error::other("there are too many"));
+        }
+        let mut ids = (self.last_id + 1..=MAX_CONTROLLER_ID).chain(1..);
+        self.last_id = ids.find(|id| !self.peers.contains_key(id)).expect("there are more ids than peers");
+        let mut socket = Socket::tcp(stream)?;
+        socket.register(self.poll.registry(), Token(self.last_id.into()))?;
+        self.peers.insert(self.last_id, Peer { socket, role: Role::New(Default::default(), None) });
+        self.runnable.insert(self.last_id);
+        Ok(())
+    }
+
+    /// Puts the peer back, unless it has failed or has gone to a worker.
+    fn step(&mut self, id: u16, mut peer: Peer) -> Result<(), Disconnect> {
+        if peer.step()? {
+            self.runnable.insert(id);
+        }
+        peer.socket.update_interest(self.poll.registry())?;
+        let Role::New(mut handshake, Some((connect, arrived))) = peer.role else {
+            self.peers.insert(id, peer);
+            return Ok(());
+        };
+        let found = self.find(&connect, arrived);
+        peer.role = match found.and_then(|subsystem| Ok((subsystem, self.associate(&connect)?))) {
+            Ok((Subsystem { token, export }, None)) => {
+                let queue = handshake.open_admin_queue(&connect, id, token.to_string(), export.unzip().1);
+                Role::Admin(Controller { queue, connect, association: None })
+            }
+            Ok((Subsystem { export: None, .. }, Some(_))) => {
+                Role::Denied(handshake.open_io_queue(&connect, None))
+            }
+            Ok((Subsystem { token, export: Some((name, _)) }, Some(association))) => {
+                peer.socket.deregister(self.poll.registry())?;
+                let opening = Opening { socket: peer.socket, handshake, connect, association };
+                self.pool.open(name, Key::Token(token), Box::new(opening));
+                return Ok(());
+            }
+            Err(Refusal::Busy) if arrived.elapsed() < VIEW_TIMEOUT => {
+                Role::New(handshake, Some((connect, arrived)))
+            }
+            Err(refusal) => {
+                tracing::info!(nqn = ?connect.subsystem, "refused an NVMe host: {refusal}");
+                handshake.refuse(&connect, refusal);
+                Role::New(handshake, None)
+            }
+        };
+        let is_waiting = matches!(peer.role, Role::New(_, Some(_)));
+        if is_waiting { &mut self.to_retry } else { &mut self.runnable }.insert(id);
+        self.peers.insert(id, peer);
+        Ok(())
+    }
+
+    /// A token that even a current view has not reached was never issued.
+    fn find(&mut self, connect: &Connect, arrived: Instant) -> Result<Subsystem, Refusal> {
+        match Subsystem::find(&connect.subsystem, &self.pool) {
+            Err(Refusal::Busy) if self.barrier.has_passed(arrived) => {
+                Subsystem::find(&connect.subsystem, &self.pool).map_err(|_| Refusal::Subsystem)
+            }
+            found => found,
+        }
+    }
+
+    /// Gives a controller its I/O queue. `None` if the Connect is for an admin queue.
+    fn associate(&mut self, connect: &Connect) -> Result<Option<Weak<Association>>, Refusal> {
+        let Some(id) = connect.controller else { return Ok(None) };
+        match self.peers.get_mut(&id) {
+            Some(Peer { role: Role::Admin(controller), .. }) if controller.awaits(connect) => {
+                let association = Arc::new(Association { controller: id, server: self.mailbox.clone() });
+                Ok(Some(Arc::downgrade(controller.association.insert(association))))
+            }
+            _ => Err(Refusal::Controller),
+        }
+    }
+}

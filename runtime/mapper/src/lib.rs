@@ -1,0 +1,159 @@
+//! Has this host's kernel connect to its gateway over NVMe/TCP, and finds the block device that results.
+//!
+//! The kernel then reconnects by itself, so no process has to stay. All of this needs root, and can be repeated.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::net::SocketAddrV4;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use paddock_nvme::identity;
+
+const FABRICS: &str = "/dev/nvme-fabrics";
+const SUBSYSTEMS: &str = "/sys/class/nvme-subsystem";
+const MULTIPATH: &str = "/sys/module/nvme_core/parameters/multipath";
+/// The kernel looks for the namespace after the connection is made.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
+/// udev opens a device for a moment after every writer's close.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot use {FABRICS}: {0}\n  next:  run this as root, on a kernel that has the module nvme-tcp")]
+    NoDriver(io::Error),
+    #[error(
+        "this kernel's NVMe multipath is off, so a request that has to wait would fail\n  \
+         next:  boot with nvme_core.multipath=Y"
+    )]
+    NoMultipath,
+    #[error(
+        "cannot connect to the gateway at {0}: {1}\n  \
+         next:  check that this host's gateway runs, that the token is for it, and that its configuration has nvme = \"{0}\""
+    )]
+    Connect(SocketAddrV4, io::Error),
+    #[error(
+        "no device has appeared, so the token has probably been removed\n  next:  paddock attachment list"
+    )]
+    NoDevice,
+    #[error("{} is in use\n  next:  unmount it, and stop the programs that have it open", .0.display())]
+    InUse(PathBuf),
+    #[error("cannot disconnect from the gateway: {0}")]
+    Disconnect(io::Error),
+}
+
+/// One attachment to which the kernel is connected, or is reconnecting.
+#[derive(Debug)]
+pub struct Mapping {
+    pub token: String,
+    /// Its subsystem's folder in sysfs.
+    folder: PathBuf,
+}
+
+/// Returns the token's block device, such as `/dev/nvme1n1`.
+pub fn map(token: &str, portal: SocketAddrV4) -> Result<PathBuf, Error> {
+    let is_new = connect(token, portal)?;
+    if let Some(device) =
+        poll(SCAN_TIMEOUT, || Mapping::of_token(token)?.device().filter(|it| File::open(it).is_ok()))
+    {
+        return Ok(device);
+    }
+    if let Some(empty) = Mapping::of_token(token).filter(|_| is_new) {
+        empty.disconnect()?;
+    }
+    Err(Error::NoDevice)
+}
+
+/// Returns false if the kernel has this connection already.
+fn connect(token: &str, portal: SocketAddrV4) -> Result<bool, Error> {
+    // A comma would start another option.
+    if !token.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-') {
+        return Err(Error::Connect(portal, io::Error::other("that is no token")));
+    }
+    if !Path::new(FABRICS).exists() {
+        Command::new("modprobe").arg("nvme-tcp").output().map_err(Error::NoDriver)?;
+    }
+    let mut fabrics = File::options().write(true).open(FABRICS).map_err(Error::NoDriver)?;
+    if !fs::read_to_string(MULTIPATH).is_ok_and(|setting| setting.starts_with('Y')) {
+        return Err(Error::NoMultipath);
+    }
+    let (nqn, ip, port) = (identity::nqn_of(token), portal.ip(), portal.port());
+    let options =
+        format!("transport=tcp,traddr={ip},trsvcid={port},nqn={nqn},reconnect_delay=1,ctrl_loss_tmo=-1");
+    match fabrics.write_all(options.as_bytes()) {
+        Ok(()) => Ok(true),
+        Err(error) if error.raw_os_error() == Some(libc::EALREADY) => Ok(false),
+        Err(error) => Err(Error::Connect(portal, error)),
+    }
+}
+
+impl Mapping {
+    pub fn all() -> impl Iterator<Item = Self> {
+        entries(SUBSYSTEMS).filter_map(|folder| {
+            let nqn = fs::read_to_string(folder.join("subsysnqn")).ok()?;
+            Some(Self { token: identity::token_in(nqn.trim_end())?.to_owned(), folder })
+        })
+    }
+
+    pub fn of_token(token: &str) -> Option<Self> {
+        Self::all().find(|mapping| mapping.token == token)
+    }
+
+    /// `device` may be a link, as in `/dev/disk/by-id`.
+    pub fn of_device(device: &Path) -> Option<Self> {
+        let device = fs::canonicalize(device).ok()?;
+        Self::all().find(|mapping| mapping.device().as_ref() == Some(&device))
+    }
+
+    /// `None` once the kernel has found that the token was removed.
+    pub fn device(&self) -> Option<PathBuf> {
+        let disk = entries(&self.folder).find(|entry| entry.join("size").exists())?;
+        Some(Path::new("/dev").join(disk.file_name()?))
+    }
+
+    /// Removes the device, unless something has it mounted or open.
+    pub fn unmap(&self) -> Result<(), Error> {
+        if let Some(device) = self.device()
+            && poll(BUSY_TIMEOUT, || (!is_in_use(&device)).then_some(())).is_none()
+        {
+            return Err(Error::InUse(device));
+        }
+        self.disconnect()
+    }
+
+    /// Removes the device, whose users then get errors.
+    pub fn disconnect(&self) -> Result<(), Error> {
+        for switch in entries(&self.folder).map(|it| it.join("delete_controller")).filter(|it| it.exists()) {
+            fs::write(switch, "1").map_err(Error::Disconnect)?;
+        }
+        Ok(())
+    }
+}
+
+/// A file system or a volume manager claims its device. A program such as QEMU merely opens it.
+fn is_in_use(device: &Path) -> bool {
+    let claimed = File::options().read(true).custom_flags(libc::O_EXCL).open(device).map(drop);
+    let partition = format!("{}p", device.display());
+    let is_of_device = |file: PathBuf| file == device || file.to_string_lossy().starts_with(&partition);
+    let descriptors = entries("/proc").flat_map(|process| entries(process.join("fd")));
+    claimed.is_err_and(|error| error.kind() == ErrorKind::ResourceBusy)
+        || descriptors.flat_map(fs::read_link).any(is_of_device)
+}
+
+fn entries<P: AsRef<Path>>(folder: P) -> impl Iterator<Item = PathBuf> + use<P> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn poll<T>(timeout: Duration, mut look: impl FnMut() -> Option<T>) -> Option<T> {
+    let started = Instant::now();
+    loop {
+        let found = look();
+        if found.is_some() || started.elapsed() > timeout {
+            return found;
+        }
+        thread::sleep(started.elapsed().clamp(Duration::from_millis(2), Duration::from_millis(100)));
+    }
+}
