@@ -6,22 +6,24 @@
 use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use humantime::{format_duration, format_rfc3339_seconds, parse_duration};
 use paddock_admin_client::{AdminConfig, Client, KnownSerials};
-use paddock_admin_types::{Kind, NewToken, Problem, Revocation};
-use paddock_credentials::{Authority, Credential, Role, Serial, Token, secret};
+use paddock_admin_types::{Kind, ListedCredential, ListedToken, NewToken, Problem, Revocation};
+use paddock_credentials::{Authority, Credential, Role, Scope, Serial, Token, secret};
 use paddock_net::enrolment::{self, EnrolError};
 use serde_json::json;
 
 use crate::context::{Confirmation, Context, Outcome, failed};
+use crate::format::table;
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
 Examples:
   paddock token create | ssh host2 paddock join node --name n2 --address 10.0.0.2:7400 --capacity 10T
-  paddock token create --role gateway --expires 1d")]
+  paddock token create --role gateway --expires 1d
+  paddock token create --role admin --project shop")]
 pub(crate) enum TokenCommand {
     /// Print a token with which hosts can join until it expires
     Create {
@@ -34,7 +36,11 @@ pub(crate) enum TokenCommand {
         /// How long the token lasts
         #[arg(long, default_value = "1h", value_name = "TIME", value_parser = parse_duration)]
         expires: Duration,
+        #[command(flatten)]
+        limits: Limits,
     },
+    /// List the tokens with which hosts can still join
+    List,
     /// End a token before it expires. Hosts that have joined with it stay
     #[command(after_help = "Example:\n  paddock token withdraw --all")]
     Withdraw {
@@ -53,6 +59,8 @@ Examples:
   paddock credential renew /etc/paddock/node.pem --issuer 10.0.0.1:7400
   paddock credential revoke gateway hv-17")]
 pub(crate) enum Command {
+    /// List the credentials that have joined, run or used the API
+    List,
     /// Show whose a credential is, its serial, and when it expires
     Show { file: PathBuf },
     /// Give a credential a new key and a new expiry. A process that uses it needs no restart
@@ -105,7 +113,21 @@ pub(crate) enum Command {
         /// Believe a node that answers alone, for a subject that was once revoked
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        limits: Limits,
     },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Limits {
+    // Off by default, because the first admins must be able to run the cluster. It keeps a mistake or a leak from
+    // changing anything. Use it for monitoring and billing. See journal/projects.md.
+    /// For an admin: let it look, and change nothing
+    #[arg(long)]
+    read_only: bool,
+    /// For an admin: let it see and change only this project's disks
+    #[arg(long, value_name = "NAME")]
+    project: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -148,16 +170,40 @@ impl IssuedCredential {
 impl TokenCommand {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
-            Self::Create { role, name, expires } => {
+            Self::Create { role, name, expires, limits: Limits { read_only, project } } => {
                 let lasts_seconds = expires.as_secs().try_into().unwrap_or(u32::MAX);
-                let token =
-                    context.client()?.create_token(&NewToken { role: role.into(), name, lasts_seconds })?;
+                let token = context.client()?.create_token(&NewToken {
+                    role: role.into(),
+                    name,
+                    lasts_seconds,
+                    read_only,
+                    project,
+                })?;
                 context.show(&token, &token.token);
                 let (lasts, serial) = (format_duration(expires), token.serial);
                 eprintln!(
                     "this token lets hosts in for {lasts}, or until `paddock token withdraw {serial}`\n  \
                      next:  paddock join {role} --help"
                 );
+            }
+            Self::List => {
+                let tokens = context.client()?.tokens()?;
+                let row = |ListedToken { serial, role, name, read_only, project, made_by, expires }| {
+                    let expires =
+                        format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(expires));
+                    let (role, limit) =
+                        (Role::from(role).to_string(), Scope { read_only, project }.to_string());
+                    [
+                        serial.to_string(),
+                        role,
+                        name.unwrap_or("any".to_owned()),
+                        limit,
+                        made_by,
+                        expires.to_string(),
+                    ]
+                };
+                let header = ["SERIAL", "ROLE", "NAME", "LIMIT", "MADE BY", "EXPIRES"];
+                context.show(&tokens, table(header, tokens.iter().cloned().map(row)));
             }
             Self::Withdraw { serial, .. } => {
                 context.client()?.withdraw_tokens(serial)?;
@@ -172,6 +218,7 @@ impl TokenCommand {
 impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
+            Self::List => list(context)?,
             Self::Show { file } => show(context, &load(&file)?),
             Self::Renew { file, issuer } => {
                 save(context, &enrolment::renew(&load(&file)?, issuer).map_err(not_enrolled)?, &file)?;
@@ -224,13 +271,14 @@ impl Command {
                 let lines: String = revocations.iter().map(line).collect();
                 context.show(&revocations, if lines.is_empty() { "nobody has been revoked" } else { &lines });
             }
-            Self::Issue { role, name, file, authority, force } => {
+            Self::Issue { role, name, file, authority, force, limits: Limits { read_only, project } } => {
                 let authority = Authority::load(&authority).map_err(failed("credential"))?;
                 let known = known_serials(context, &authority, &role.subject(&name));
                 let basis = known.map_or(Ok(0), |known| basis_from(known, force))?;
                 // A slow clock must not make the new credential look older than the subject's others.
                 let serial = Serial::now().max(Serial(known.map_or(0, |it| it.highest.saturating_add(1))));
-                let credential = authority.issue_after(role, &name, serial, Serial(basis));
+                let credential =
+                    authority.issue_after(role, &name, serial, Serial(basis), &Scope { read_only, project });
                 let credential = credential.map_err(failed("credential"))?;
                 check_replaceable(&file, &credential)?;
                 save(context, &credential, &file)?;
@@ -337,6 +385,23 @@ fn check_replaceable(file: &Path, new: &Credential) -> Outcome {
     Err(Problem::new(Kind::Conflict, "file_exists", message).next("name a new file"))
 }
 
+fn list(context: &Context) -> Outcome {
+    let credentials = context.client()?.credentials()?;
+    let row = |ListedCredential { role, name, serial, read_only, project, revoked }| {
+        let state = if revoked { "revoked" } else { "valid" }.to_owned();
+        [
+            Role::from(role).to_string(),
+            name,
+            serial.to_string(),
+            Scope { read_only, project }.to_string(),
+            state,
+        ]
+    };
+    let header = ["ROLE", "NAME", "SERIAL", "LIMIT", "STATE"];
+    context.show(&credentials, table(header, credentials.iter().cloned().map(row)));
+    Ok(())
+}
+
 fn load(file: &Path) -> Outcome<Credential> {
     Credential::load(file).map_err(failed("credential"))
 }
@@ -351,8 +416,9 @@ fn show(context: &Context, credential: &Credential) {
     let (identity, cluster) = (credential.identity(), credential.authority().to_string());
     let (serial, expires) = (identity.serial.0, format_rfc3339_seconds(identity.expires).to_string());
     context.show(
-        &json!({ "role": identity.role, "name": identity.name, "serial": serial, "expires": expires, "cluster": cluster }),
-        format!("{identity}\n  serial:   {serial}\n  expires:  {expires}\n  cluster:  {cluster}"),
+        &json!({ "role": identity.role, "name": identity.name, "serial": serial, "expires": expires, "cluster": cluster,
+            "read_only": identity.scope.read_only, "project": identity.scope.project }),
+        format!("{identity}\n  serial:   {serial}\n  expires:  {expires}\n  cluster:  {cluster}\n  limit:    {}", identity.scope),
     );
 }
 

@@ -15,6 +15,7 @@ mod last_resorts;
 mod maintenance;
 mod map;
 mod node;
+mod project;
 mod recovery;
 mod scrub;
 mod snapshot_batches;
@@ -70,12 +71,15 @@ pub(crate) enum Command {
     /// Set this host up as a node, gateway or admin of a cluster, with a token
     #[command(subcommand)]
     Join(host::Join),
-    /// Make and withdraw tokens, with which hosts join
+    /// Make, list and withdraw tokens, with which hosts join
     #[command(subcommand)]
     Token(credential::TokenCommand),
-    /// Show, renew and revoke credentials
+    /// List, renew and revoke credentials
     #[command(subcommand)]
     Credential(credential::Command),
+    /// List projects, and set their quotas
+    #[command(subcommand)]
+    Project(project::Command),
     /// Run a whole cluster on this machine, and break it at will
     #[command(subcommand)]
     Dev(dev::Command),
@@ -115,6 +119,7 @@ impl Command {
             Self::Join(command) => command.run(context),
             Self::Token(command) => command.run(context),
             Self::Credential(command) => command.run(context),
+            Self::Project(command) => command.run(context),
             Self::Dev(command) => command.run(context),
             Self::ForceQuorum(command) => command.run(context),
             Self::AcceptLoss(command) => command.run(context),

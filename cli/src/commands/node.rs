@@ -118,6 +118,8 @@ impl Add {
             return Ok(());
         }
         let token = client.create_token(&NewToken {
+            read_only: false,
+            project: None,
             role: Role::Node,
             name: Some(name.clone()),
             lasts_seconds: 3600,

@@ -27,6 +27,7 @@ mod nvme;
 mod operations;
 mod ownership;
 mod package;
+mod projects;
 mod rig;
 mod scratch;
 mod snapshot_batches;

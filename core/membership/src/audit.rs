@@ -175,7 +175,17 @@ impl State {
             Command::PauseRecovery(false) => "recovery resume".to_owned(),
             Command::CapRecovery(Some(cap)) => format!("recovery cap {cap}"),
             Command::CapRecovery(None) => "recovery cap none".to_owned(),
-            Command::MakeToken { invited, .. } => with("token create".to_owned(), "for", invited.as_ref()),
+            Command::MakeToken { token, .. } => {
+                let read_only = if token.scope.read_only { " --read-only" } else { "" };
+                let text = with(
+                    format!("token create --role {}{read_only}", token.role),
+                    "--name",
+                    token.name.as_ref(),
+                );
+                with(text, "--project", token.scope.project.as_ref())
+            }
+            Command::SetQuota { project, bytes: Some(bytes) } => format!("project quota {project} {bytes}"),
+            Command::SetQuota { project, bytes: None } => format!("project quota {project} none"),
             Command::WithdrawTokens { serial: Some(serial) } => format!("token withdraw {serial}"),
             Command::WithdrawTokens { serial: None } => "token withdraw --all".to_owned(),
             Command::Enrol(it) => format!("join {} with token {}", it.subject.replace('/', " "), it.serial),

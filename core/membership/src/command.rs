@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use paddock_types::{DiskId, GatewayId, NodeId, Position};
+use paddock_types::{DiskId, GatewayId, NodeId, Position, Scope};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, CopyId, Enrolment, Era, Intent, Labels, Limits, Removal, Retention, Role, SnapshotId, Token,
+    Access, CopyId, Enrolment, Era, Intent, JoinToken, Labels, Limits, Removal, Retention, Role, SnapshotId,
+    Token,
 };
 
 /// Who gave a command, and what they knew then (command rule).
@@ -36,6 +37,7 @@ pub struct Caller {
     pub serial: u64,
     /// The highest serial that the log was known to have reached when the credential was made.
     pub basis: u64,
+    pub scope: Scope,
 }
 
 /// What an operator can ask of the cluster.
@@ -149,9 +151,9 @@ pub enum Command {
         disk: DiskId,
         access: Access,
     },
-    /// Draws the serial of a new token, for one subject or for any. `clock` is the least that it may be.
+    /// Draws the serial of a new token. `clock` is the least that it may be.
     MakeToken {
-        invited: Option<String>,
+        token: Box<JoinToken>,
         clock: u64,
     },
     /// The token with this serial admits no more hosts, or with `None`, no token that was made until now.
@@ -191,6 +193,11 @@ pub enum Command {
         force: bool,
     },
     SetHold(Duration),
+    /// See [`State::quota`](crate::State::quota).
+    SetQuota {
+        project: String,
+        bytes: Option<u64>,
+    },
     /// Gives the disk to its migration's destination. Refused while the writer protects the disk.
     FinishMigration {
         disk: DiskId,

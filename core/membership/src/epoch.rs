@@ -18,7 +18,7 @@ pub struct EpochRecord {
 }
 
 /// What one entry has changed so far. If there is anything, the entry makes an epoch.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Causes {
     named: BTreeMap<&'static str, Vec<String>>,
     counted: BTreeMap<(&'static str, &'static str), usize>,

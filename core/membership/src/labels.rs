@@ -95,7 +95,7 @@ impl FromIterator<Label> for Labels {
 impl State {
     /// The disks that have the label, removed ones too, oldest first. This visits no other disk.
     pub fn disks_labelled(&self, label: &Label) -> impl Iterator<Item = &Disk> + use<'_> {
-        self.disks.labels().disks_with(label).filter_map(|disk| self.disk(disk))
+        self.disks.labels().disks_with(label).filter_map(|disk| self.listed_disk(disk))
     }
 
     pub fn label_totals(&self, label: &Label) -> LabelTotals {

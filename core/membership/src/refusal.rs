@@ -30,6 +30,12 @@ pub enum Refusal {
     Revoked { subject: String },
     #[error("no token has that serial\n  next:  paddock token withdraw --all")]
     NoSuchToken,
+    #[error("this credential may not do that; its limit is: {limit}")]
+    Forbidden { limit: paddock_types::Scope },
+    #[error(
+        "the disks of project {project} would have {needed} bytes, and its quota is {quota}\n  next:  paddock project list"
+    )]
+    OverQuota { project: String, quota: u64, needed: u64 },
     /// See [`Command::Refuse`](crate::Command::Refuse).
     #[error("{0}")]
     ByNode(String),

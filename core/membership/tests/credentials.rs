@@ -10,7 +10,7 @@ const NEXT_YEAR: u64 = 1_000_000;
 
 impl Cluster {
     fn make_token(&mut self, clock: u64) -> u64 {
-        self.command(Command::MakeToken { invited: None, clock }).unwrap();
+        self.command(Command::MakeToken { token: Box::default(), clock }).unwrap();
         self.state.highest_serial()
     }
 
@@ -71,7 +71,8 @@ fn a_revocation_or_withdrawal_under_a_fast_clock_covers_no_later_token() {
 fn a_revocation_spares_only_credentials_whose_maker_had_heard_of_it_whatever_their_serials() {
     let mut cluster = Cluster::new(3, 3);
     cluster.make_token(NOW);
-    let ada = |basis| Caller { subject: "admin/ada".into(), serial: NEXT_YEAR, basis };
+    let ada =
+        |basis| Caller { subject: "admin/ada".into(), serial: NEXT_YEAR, basis, scope: Default::default() };
     let before = ada(cluster.state.highest_serial());
 
     cluster.revoke_ada(0);

@@ -261,7 +261,7 @@ fn a_node_that_replaces_its_background_attachment_gets_no_disk_that_was_detached
 fn access_and_withdrawn_tokens_survive_the_state_s_encoding() {
     let mut cluster = Cluster::new(3, 3).with_disks(2);
     set_access(&mut cluster, Access::Nobody).unwrap();
-    cluster.command(Command::MakeToken { invited: None, clock: 7 }).unwrap();
+    cluster.command(Command::MakeToken { token: Box::default(), clock: 7 }).unwrap();
     cluster.command(Command::WithdrawTokens { serial: Some(7) }).unwrap();
 
     let bytes = postcard::to_stdvec(&(&cluster.state, "more")).unwrap();

@@ -208,7 +208,8 @@ fn a_repeat_is_answered_with_its_own_disk_after_that_was_removed_and_its_name_re
 #[test]
 fn a_command_is_refused_if_its_caller_is_revoked_before_it_is_applied() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
-    let caller = Some(Caller { subject: "admin/thief".into(), serial: 7, basis: 7 });
+    let caller =
+        Some(Caller { subject: "admin/thief".into(), serial: 7, basis: 7, scope: Default::default() });
     let removal = Command::purge(cluster.disk("d1").id, true);
     let removal =
         Event::Command(removal, Provenance { seen: cluster.state.position(), era: None, caller, time: 0 });
@@ -233,7 +234,7 @@ fn a_command_from_before_a_forced_quorum_is_refused_since_its_outcome_may_have_b
 #[test]
 fn a_flood_of_commands_does_not_keep_a_revocation_or_the_withdrawal_of_a_token_out() {
     let mut cluster = Cluster::new(3, 3);
-    cluster.command(Command::MakeToken { invited: None, clock: 7 }).unwrap();
+    cluster.command(Command::MakeToken { token: Box::default(), clock: 7 }).unwrap();
     let revocation = cluster.give(Command::RevokeAll { subject: "admin/thief".into(), clock: 0 });
     let withdrawal = cluster.give(Command::WithdrawTokens { serial: Some(7) });
 
@@ -251,7 +252,7 @@ fn a_late_copy_of_a_revocation_or_withdrawal_spares_the_token_that_was_made_afte
         let mut cluster = Cluster::new(3, 3);
         let [first, second] = [(); 2].map(|()| cluster.give(command.clone()));
         cluster.deliver(&second).unwrap();
-        cluster.command(Command::MakeToken { invited: None, clock: 7 }).unwrap();
+        cluster.command(Command::MakeToken { token: Box::default(), clock: 7 }).unwrap();
 
         assert_eq!(cluster.deliver(&first), Err(Refusal::Overtaken));
         cluster.flood();

@@ -13,6 +13,7 @@ mod config;
 mod contacts;
 mod copies;
 mod page;
+mod projects;
 mod snapshots;
 mod transport;
 
@@ -35,9 +36,10 @@ use transport::{Answers, Request, Transport};
 
 use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
-    Boot, Disk, DiskSize, EpochRecord, ForceQuorum, Health, Kind, KnownCredentials, Limits, Location, Loss,
-    MaintenancePlan, MaintenanceReservation, NewDisk, NewNode, NewToken, Node, NodeChange, Preview, Problem,
-    Removal, Revocation, Revoked, Scrub, Settings, SettingsChange, Status, Token, Wave,
+    Boot, Disk, DiskSize, EpochRecord, ForceQuorum, Health, Kind, KnownCredentials, Limits, ListedCredential,
+    ListedToken, Location, Loss, MaintenancePlan, MaintenanceReservation, NewDisk, NewNode, NewToken, Node,
+    NodeChange, Preview, Problem, Removal, Revocation, Revoked, Scrub, Settings, SettingsChange, Status,
+    Token, Wave,
 };
 
 /// Long enough for an election, and for voters to find each other after a restart.
@@ -321,6 +323,15 @@ impl Client {
 
     pub fn end_maintenance(&self, nodes: &[String]) -> Result<()> {
         self.send(&Request::new(Method::POST, "/maintenance/end").with(&Wave { nodes: nodes.to_vec() }))
+    }
+
+    /// The tokens with which hosts can still join.
+    pub fn tokens(&self) -> Result<Vec<ListedToken>> {
+        self.send(&Request::get("/tokens"))
+    }
+
+    pub fn credentials(&self) -> Result<Vec<ListedCredential>> {
+        self.send(&Request::get("/credentials"))
     }
 
     pub fn create_token(&self, token: &NewToken) -> Result<Token> {

@@ -18,6 +18,34 @@ super::json! {
         pub name: Option<String>,
         /// How long hosts can join with the token.
         pub lasts_seconds: u32,
+        /// The admins who join with it can look, and change nothing.
+        #[serde(default)]
+        pub read_only: bool,
+        /// The admins who join with it see and change only this project's disks.
+        pub project: Option<String>,
+    }
+
+    /// A token with which hosts can still join.
+    pub struct ListedToken {
+        pub serial: u64,
+        pub role: Role,
+        pub name: Option<String>,
+        pub read_only: bool,
+        pub project: Option<String>,
+        /// The admin who made it.
+        pub made_by: String,
+        /// In seconds since 1970.
+        pub expires: u64,
+    }
+
+    /// A credential that has joined, run or used the API.
+    pub struct ListedCredential {
+        pub role: Role,
+        pub name: String,
+        pub serial: u64,
+        pub read_only: bool,
+        pub project: Option<String>,
+        pub revoked: bool,
     }
 
     pub struct Token {
@@ -59,6 +87,12 @@ super::json! {
         /// For each `ROLE/NAME` among those, the lowest basis that its credentials may have.
         #[serde(default)]
         pub min_bases: BTreeMap<String, u64>,
+    }
+}
+
+impl NewToken {
+    pub fn new(role: Role, lasts_seconds: u32) -> Self {
+        Self { role, name: None, lasts_seconds, read_only: false, project: None }
     }
 }
 

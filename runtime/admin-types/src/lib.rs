@@ -14,6 +14,7 @@ mod loss;
 mod maintenance;
 mod node;
 mod problem;
+mod project;
 mod status;
 
 pub use attachment::{
@@ -26,7 +27,9 @@ pub use catalogue::{
     SnapshotBatch, SnapshotFilter, SnapshotsFate, TrashedDisk,
 };
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};
-pub use credential::{KnownCredentials, NewToken, Revocation, Revoked, Role, Token};
+pub use credential::{
+    KnownCredentials, ListedCredential, ListedToken, NewToken, Revocation, Revoked, Role, Token,
+};
 pub use disk::{
     Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewClone, NewDiff, NewDisk, NewImport,
     Recovered, Snapshot, SnapshotChecksum, Unfinished,
@@ -38,6 +41,7 @@ pub use node::{
     WebPageAddress,
 };
 pub use problem::{Kind, Problem};
+pub use project::{Project, Quota};
 pub use status::{
     Exception, ForceQuorum, Health, NodeCounts, Settings, SettingsChange, SlotCounts, Status, VoterProcess,
     VoterStatus,

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use paddock_types::DigestKey;
+use paddock_types::{DigestKey, Scope};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
     KeyPair, KeyUsagePurpose, SerialNumber, SubjectPublicKeyInfo,
@@ -14,7 +14,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{BASIS_ATTRIBUTE, check_name};
+use crate::identity::{BASIS_ATTRIBUTE, READ_ONLY_ATTRIBUTE, check_name};
 use crate::{
     CertificateRequest, Credential, CredentialError, IssuedCertificate, NODE_HOST_NAME, Role, Serial, secret,
 };
@@ -86,7 +86,7 @@ impl Authority {
 
     /// Like [`Self::issue`], with this serial.
     pub fn issue_with(&self, role: Role, name: &str, serial: Serial) -> Result<Credential, CredentialError> {
-        self.issue_after(role, name, serial, Serial(0))
+        self.issue_after(role, name, serial, Serial(0), &Scope::default())
     }
 
     /// Like [`Self::issue_with`], for one who has learned that the log has reached the serial `basis`.
@@ -96,9 +96,10 @@ impl Authority {
         name: &str,
         serial: Serial,
         basis: Serial,
+        scope: &Scope,
     ) -> Result<Credential, CredentialError> {
         let request = CertificateRequest::new()?;
-        let grant = self.grant(role, name, serial, basis, &request.public_key())?;
+        let grant = self.grant(role, name, serial, basis, scope, &request.public_key())?;
         request.complete(grant)
     }
 
@@ -109,15 +110,24 @@ impl Authority {
         name: &str,
         serial: Serial,
         basis: Serial,
+        scope: &Scope,
         public_key: &[u8],
     ) -> Result<IssuedCertificate, CredentialError> {
         check_name(name)?;
+        role.check_scope(scope)?;
         let mut params = params_for(name, CREDENTIAL_LIFETIME);
         if let Some(expiry) = self.expiry {
             params.not_after = expiry.into();
         }
         params.distinguished_name.push(DnType::OrganizationalUnitName, role.name());
         params.distinguished_name.push(DnType::from_oid(&BASIS_ATTRIBUTE), basis.0.to_string());
+        if scope.read_only {
+            params.distinguished_name.push(DnType::from_oid(&READ_ONLY_ATTRIBUTE), "read-only");
+        }
+        if let Some(project) = &scope.project {
+            check_name(project)?;
+            params.distinguished_name.push(DnType::OrganizationName, project);
+        }
         // X.509 requires a unique serial number for each certificate, but renewals share their [`Serial`]. So
         // the number is the time of issue followed by that serial.
         let number = [Serial::now().0.to_be_bytes(), serial.0.to_be_bytes()].concat();

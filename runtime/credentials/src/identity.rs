@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
-use paddock_types::{GatewayId, NodeId, Peer, is_plain_name};
+use paddock_types::{GatewayId, NodeId, Peer, Scope, is_plain_name};
 use serde::{Deserialize, Serialize};
 use x509_parser::der_parser::Oid;
 use x509_parser::prelude::{FromDer, X509Certificate};
@@ -12,6 +12,8 @@ use crate::CredentialError;
 
 /// X.520's `generationQualifier`, the part of a certificate's subject that holds [`Identity::basis`].
 pub(crate) const BASIS_ATTRIBUTE: [u64; 4] = [2, 5, 4, 44];
+/// X.520's `title`. A certificate that has it is [read-only](Scope::read_only). Its organization is its project.
+pub(crate) const READ_ONLY_ATTRIBUTE: [u64; 4] = [2, 5, 4, 12];
 const EXPIRY_WARNING: Duration = Duration::from_secs(31 * 24 * 60 * 60);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +25,7 @@ pub struct Identity {
     /// enters into it, so it shows whether the credential is older than a revocation.
     pub basis: Serial,
     pub expires: SystemTime,
+    pub scope: Scope,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,7 +56,10 @@ impl Identity {
             let expires = certificate.validity().not_after.timestamp().try_into().ok()?;
             let attribute = Oid::from(&BASIS_ATTRIBUTE).ok()?;
             let basis = subject.iter_by_oid(&attribute).next();
+            let project = subject.iter_organization().next().map(|it| it.as_str().map(str::to_owned));
+            let read_only = subject.iter_by_oid(&Oid::from(&READ_ONLY_ATTRIBUTE).ok()?).next().is_some();
             Some(Self {
+                scope: Scope { read_only, project: project.transpose().ok()? },
                 basis: Serial(basis.map_or(Some(0), |basis| basis.as_str().ok()?.parse().ok())?),
                 role: Role::named(subject.iter_organizational_unit().next()?.as_str().ok()?)?,
                 name: subject.iter_common_name().next()?.as_str().ok()?.to_owned(),
@@ -97,6 +103,10 @@ impl Role {
             Self::Gateway => "gateway",
             Self::Admin => "admin",
         }
+    }
+
+    pub fn check_scope(self, scope: &Scope) -> Result<(), CredentialError> {
+        if scope.is_limited() && self != Self::Admin { Err(CredentialError::LimitedHost) } else { Ok(()) }
     }
 
     /// See [`Identity::subject`].

@@ -19,6 +19,7 @@ use std::path::PathBuf;
 pub use authority::{Authority, Fingerprint};
 pub use credential::{CertificateRequest, Credential, IssuedCertificate};
 pub use identity::{Identity, Role, Serial, check_name};
+pub use paddock_types::Scope;
 pub use revoked_nodes::{MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNode, RevokedNodes, Testimony};
 pub use tls::{Denied, NODE_HOST_NAME, pinned_client_config, provider};
 pub use token::{Invitation, Token, TokenError};
@@ -36,6 +37,8 @@ pub enum CredentialError {
     Malformed { path: PathBuf, expected: &'static str },
     #[error("the certificate does not name a Paddock role and name")]
     NoIdentity,
+    #[error("only an admin's credential can be read-only, or limited to a project")]
+    LimitedHost,
     #[error(
         "{0:?} is not a valid name\n  \
          next:  use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit"

@@ -160,7 +160,14 @@ mod tests {
 
     fn node(name: &str) -> Identity {
         let (serial, expires) = (Serial(1), SystemTime::UNIX_EPOCH);
-        Identity { role: Role::Node, name: name.to_owned(), serial, basis: serial, expires }
+        Identity {
+            role: Role::Node,
+            name: name.to_owned(),
+            serial,
+            basis: serial,
+            expires,
+            scope: Default::default(),
+        }
     }
 
     /// Each answer is a witness and the node that it calls revoked.

@@ -7,6 +7,7 @@ use std::time::SystemTime;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use paddock_types::Scope;
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,7 @@ pub struct Invitation {
     pub expires: SystemTime,
     /// A node that keeps the authority.
     pub issuer: SocketAddr,
+    pub scope: Scope,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

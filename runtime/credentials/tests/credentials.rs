@@ -14,7 +14,15 @@ const HOUR: Duration = Duration::from_secs(3600);
 fn invitation(role: Role) -> Invitation {
     let (serial, expires) = (Serial::now(), SystemTime::now() + HOUR);
     let maker = (Role::Admin.subject("admin"), Serial::FIRST);
-    Invitation { role, name: None, serial, maker, expires, issuer: ([10, 0, 0, 1], 7400).into() }
+    Invitation {
+        role,
+        name: None,
+        serial,
+        maker,
+        expires,
+        issuer: ([10, 0, 0, 1], 7400).into(),
+        scope: Default::default(),
+    }
 }
 
 #[test]
@@ -60,6 +68,7 @@ fn a_reloaded_authority_grants_what_was_asked_and_only_to_the_key_that_asked() {
         "g1",
         Serial(7),
         Serial(5),
+        &Default::default(),
         &request.public_key(),
     );
 

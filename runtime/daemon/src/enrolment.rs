@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
-use paddock_credentials::{Identity, Invitation, Role};
+use paddock_credentials::{Identity, Invitation, Role, Scope};
 use paddock_event_loop::unix_time;
 use paddock_membership::{
     self as membership, Caller, Command, EnrolledAs, Enrolment, Event, Outcome, ProposalId, Provenance,
@@ -30,14 +30,17 @@ pub(crate) async fn issue(
 ) -> Result<Enrolled, Refusal> {
     let authority = shared.authority.as_ref().ok_or(Refusal::NotAnIssuer)?;
     let view = shared.plane.views.latest().ok_or(Refusal::NotReady)?;
-    let (role, name, serial, basis) = match &proof {
+    let (role, name, serial, basis, scope) = match &proof {
         Proof::Token { token, name, .. } => {
             let invitation = authority.verify_token(token, SystemTime::now())?;
-            (invitation.role, name, invitation.serial, invitation.serial)
+            (invitation.role, name, invitation.serial, invitation.serial, &invitation.scope)
         }
-        Proof::Credential(identity) => (identity.role, &identity.name, identity.serial, identity.basis),
+        Proof::Credential(identity) => {
+            (identity.role, &identity.name, identity.serial, identity.basis, &identity.scope)
+        }
     };
-    let grant = authority.grant(role, name, serial, basis, &public_key).map_err(|_| Refusal::Invalid)?;
+    let grant =
+        authority.grant(role, name, serial, basis, scope, &public_key).map_err(|_| Refusal::Invalid)?;
     match &proof {
         Proof::Token { token, name, replaces } => {
             admit(shared, &view, &token.invitation, name, *replaces).await?
@@ -76,7 +79,8 @@ async fn admit(
     };
     let (maker, serial) = &invitation.maker;
     // The log recorded the maker's serial when it made the token, so a revocation covers that serial.
-    let caller = Some(Caller { subject: maker.clone(), serial: serial.0, basis: serial.0 });
+    let caller =
+        Some(Caller { subject: maker.clone(), serial: serial.0, basis: serial.0, scope: Scope::default() });
     // A token that is known to be dead must not let its bearer add to the log.
     view.check_enrolment(&enrolment)
         .map_err(membership::Refusal::Token)

@@ -131,7 +131,12 @@ impl Directory for Views {
 
 /// How the log names this credential.
 pub fn caller_of(identity: &Identity) -> Caller {
-    Caller { subject: identity.subject(), serial: identity.serial.0, basis: identity.basis.0 }
+    Caller {
+        subject: identity.subject(),
+        serial: identity.serial.0,
+        basis: identity.basis.0,
+        scope: identity.scope.clone(),
+    }
 }
 
 impl Subscription {

@@ -32,14 +32,14 @@ impl Change<'_> {
         }
         self.state.check_remembers(command, from)?;
         if let Some(caller) = &from.caller {
-            self.state.credentials.record(&caller.subject, caller.serial);
+            self.state.credentials.record_with(&caller.subject, caller.serial, &caller.scope);
         }
         self.time = from.time;
         let before = command.disk().and_then(|disk| self.state.disks.share(disk));
         let outcome = if self.state.has_overtaken(command, from.seen) {
             Err(Refusal::Overtaken)
         } else {
-            self.command(command)
+            self.command_within_limits(command, from.caller.as_ref())
         };
         let (command, product) = match outcome {
             Ok(()) => (

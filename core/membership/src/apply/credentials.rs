@@ -10,13 +10,12 @@ impl Change<'_> {
         check_name(&enrolment.name)?;
         self.state.check_enrolment(enrolment)?;
         // A forced quorum has given up this token's making, so no withdrawal could name it.
-        if !self.state.credentials.has_token(enrolment.serial) {
-            return Err(TokenRefusal::Withdrawn.into());
-        }
+        let scope =
+            self.state.credentials.token(enrolment.serial).ok_or(TokenRefusal::Withdrawn)?.scope.clone();
         if enrolment.role == EnrolledAs::Gateway {
             self.reserve_gateway_name(&enrolment.name);
         }
-        self.state.credentials.record(&enrolment.subject, enrolment.serial);
+        self.state.credentials.record_with(&enrolment.subject, enrolment.serial, &scope);
         // A false claim of a lower serial only lets a revocation through that serial pass without `--force`.
         if let Some(replaced) = enrolment.replaces.filter(|&replaced| replaced < enrolment.serial) {
             self.state.credentials.record(&enrolment.subject, replaced);

@@ -7,7 +7,7 @@ use paddock_types::DiskId;
 use serde::{Deserialize, Serialize};
 
 use super::labels::LabelIndex;
-use crate::Disk;
+use crate::{Disk, Label};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Encoded", into = "Encoded")]
@@ -19,6 +19,8 @@ pub(crate) struct Disks {
     with_jobs: OrdSet<DiskId>,
     /// The last number given to a disk, a layer or a lineage.
     last_id: u64,
+    /// Set only in a [project's view](crate::View::within).
+    listed: Option<Label>,
 }
 
 /// The indexes are left out.
@@ -90,17 +92,26 @@ impl Disks {
         self.by_id.get_mut(&disk).map(Arc::make_mut)
     }
 
+    pub(crate) fn list_only(&mut self, label: Label) {
+        self.listed = Some(label);
+    }
+
+    pub(crate) fn listed(&self, disk: DiskId) -> Option<&Disk> {
+        self.get(disk)
+            .filter(|disk| self.listed.as_ref().is_none_or(|only| disk.labels.iter().any(|it| it == only)))
+    }
+
     pub(crate) fn named(&self, name: &str) -> Option<&Disk> {
-        self.get(*self.by_name.get(name)?)
+        self.listed(*self.by_name.get(name)?)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Disk> {
-        self.by_name.values().filter_map(|&disk| self.get(disk))
+        self.by_name.values().filter_map(|&disk| self.listed(disk))
     }
 
     /// In order of name, from `first` on.
     pub(crate) fn starting_at(&self, first: &str) -> impl Iterator<Item = &Disk> + use<'_> {
-        self.by_name.range(Box::<str>::from(first)..).filter_map(|(_, &disk)| self.get(disk))
+        self.by_name.range(Box::<str>::from(first)..).filter_map(|(_, &disk)| self.listed(disk))
     }
 
     pub(crate) fn labels(&self) -> &LabelIndex {

@@ -21,6 +21,12 @@ impl LabelIndex {
         self.totals.get(label).copied().unwrap_or_default()
     }
 
+    /// The values that the key has on disks that are not removed, in order.
+    pub(crate) fn values_of(&self, key: &'static str) -> impl Iterator<Item = &str> {
+        let labels = self.totals.range(Label::new(key, "")..).map(|(label, _)| label);
+        labels.take_while(move |label| label.key() == key).map(Label::value)
+    }
+
     /// The same labels, in the memory that other disks use for them already.
     pub(super) fn shared(&self, labels: &Labels) -> Labels {
         let shared = |label| self.totals.get_key_value(label).map_or(label, |(known, _)| known).clone();

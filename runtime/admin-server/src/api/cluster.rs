@@ -9,9 +9,10 @@ use axum::http::request::Parts;
 use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, Problem, VoterProcess, VoterState};
 use paddock_consensus::{self as consensus, QuorumStatus, fits_an_entry};
+use paddock_credentials::Identity;
 use paddock_daemon::{Handle, unix_time};
 use paddock_membership::{Caller, Command, Disk, Era, Event, Outcome, ProposalId, Provenance, Reports, View};
-use paddock_types::{Generation, NodeId, Position};
+use paddock_types::{Generation, NodeId, Position, Scope};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
@@ -107,7 +108,18 @@ impl Cluster {
             let introduction = Event::Command(Command::Introduce, provenance);
             self.commit(ProposalId(rand::random()), introduction).await.ok_or_else(no_quorum)??;
         }
-        Ok(view)
+        Ok(self.within_scope(view))
+    }
+
+    pub(super) fn scope(&self) -> Scope {
+        self.caller.as_ref().map(|caller| caller.scope.clone()).unwrap_or_default()
+    }
+
+    fn within_scope(&self, view: Arc<View>) -> Arc<View> {
+        match self.scope().project {
+            Some(project) => Arc::new(view.within(&project)),
+            None => view,
+        }
     }
 
     /// Goes only by what this node knows.
@@ -156,7 +168,7 @@ impl Cluster {
         }
         let command = make_command(&view).unwrap_or_else(|ApiError(problem)| self.logged_refusal(problem));
         self.commit_command(key, &view, command).await?;
-        Ok(Committed { view: self.handle.view(), id: key.id })
+        Ok(Committed { view: self.within_scope(self.handle.view()), id: key.id })
     }
 
     /// Waits until no quorum of replicas can serve a host that the command has fenced. Replicas that are cut off
@@ -185,8 +197,11 @@ impl Cluster {
         &self,
         key: IdempotencyKey,
         view: &View,
-        command: Command,
+        mut command: Command,
     ) -> Result<(), ApiError> {
+        if let Some(project) = self.scope().project {
+            command.default_to_project(&project);
+        }
         if key.seen > Some(view.latest_generation()) {
             return Err(bad_position().into());
         }
@@ -345,7 +360,9 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
             seen.to_str().ok().and_then(|seen| seen.parse().ok()).map(Generation).ok_or_else(bad_position)
         });
         let key = Self { id, seen: seen.transpose()? };
-        Ok(key.with(&(parts.method.as_str(), parts.uri.path(), parts.uri.query())))
+        // A limited credential must neither learn the outcome of another's request, nor decide it beforehand.
+        let scope = parts.extensions.get::<Identity>().map(|caller| &caller.scope);
+        Ok(key.with(&(parts.method.as_str(), parts.uri.path(), parts.uri.query(), scope)))
     }
 }
 

@@ -4,9 +4,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use paddock_admin_types::{Kind, KnownCredentials, NewToken, Problem, Revocation, Revoked, Token};
-use paddock_credentials::{Identity, Invitation, Role, Serial, check_name};
-use paddock_membership::{Command, View, store_of};
+use paddock_admin_types::{
+    Kind, KnownCredentials, ListedCredential, ListedToken, NewToken, Problem, Revocation, Revoked, Token,
+};
+use paddock_credentials::{Identity, Invitation, Role, Scope, Serial, check_name};
+use paddock_membership::{Command, JoinToken, View, store_of};
 use paddock_types::{GatewayId, NodeId, Position};
 use serde::Deserialize;
 use tokio::time::sleep;
@@ -35,9 +37,10 @@ pub(super) async fn create_token(
     key: IdempotencyKey,
     Json(request): Json<NewToken>,
 ) -> JsonResult<Token> {
-    if let Some(name) = &request.name {
-        valid_name(name)?;
-    }
+    request.name.iter().chain(&request.project).try_for_each(|name| valid_name(name))?;
+    let role = Role::from(request.role);
+    let scope = Scope { read_only: request.read_only, project: request.project.clone() };
+    role.check_scope(&scope).map_err(|error| Problem::from_error(Kind::Invalid, "bad_request", &error))?;
     let own_address =
         || cluster.handle.view().member(NodeId::of(cluster.handle.name()))?.address.parse().ok();
     let (Some(authority), Some(issuer)) = (cluster.handle.authority(), own_address()) else {
@@ -50,14 +53,57 @@ pub(super) async fn create_token(
         .into());
     };
     let expires = SystemTime::now() + Duration::from_secs(request.lasts_seconds.into());
-    let role = Role::from(request.role);
-    let invited = request.name.as_ref().map(|name| role.subject(name));
-    let make = |_: &View| Ok(Command::MakeToken { invited, clock: Serial::now().0 });
+    let seconds = expires.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    let token = Box::new(JoinToken {
+        role: role.to_string(),
+        name: request.name.clone(),
+        scope: scope.clone(),
+        maker: (maker.name.clone(), maker.serial.0),
+        expires: seconds,
+    });
+    let make = |_: &View| Ok(Command::MakeToken { token, clock: Serial::now().0 });
     let serial = Serial(cluster.command(key.with(&request), make).await?.serial()?);
     let maker = (maker.subject(), maker.serial);
-    let invitation = Invitation { role, name: request.name, serial, maker, expires, issuer };
-    let expires = expires.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-    Ok(Json(Token { token: authority.invite(invitation).reveal(), serial: serial.0, expires }))
+    let invitation = Invitation { role, name: request.name, serial, maker, expires, issuer, scope };
+    Ok(Json(Token { token: authority.invite(invitation).reveal(), serial: serial.0, expires: seconds }))
+}
+
+/// List the tokens with which hosts can still join, oldest first
+#[utoipa::path(get, path = "/tokens", operation_id = "list_tokens", responses((status = OK, body = [ListedToken])))]
+pub(super) async fn tokens(State(cluster): State<Cluster>) -> JsonResult<Vec<ListedToken>> {
+    let (view, now) = (cluster.view().await?, SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+    let describe = |(serial, token): (u64, &JoinToken)| {
+        let JoinToken { role, name, scope: Scope { read_only, project }, maker, expires } = token.clone();
+        let has_ended = expires <= now
+            || view.is_token_withdrawn(serial)
+            || view.is_revoked(&Role::Admin.subject(&maker.0), maker.1);
+        let role = Role::named(&role).filter(|_| !has_ended)?.into();
+        Some(ListedToken { serial, role, name, read_only, project, made_by: maker.0, expires })
+    };
+    Ok(Json(view.join_tokens().filter_map(describe).collect()))
+}
+
+/// List the credentials that have joined, run or used the API
+#[utoipa::path(
+    get, path = "/credentials", operation_id = "list_credentials", responses((status = OK, body = [ListedCredential]))
+)]
+pub(super) async fn list(State(cluster): State<Cluster>) -> JsonResult<Vec<ListedCredential>> {
+    // The caller's own may have become known only after that view.
+    cluster.view().await?;
+    let view = cluster.handle.view();
+    let describe = |(subject, serial, scope): (&str, u64, &Scope)| {
+        let ((role, name), Scope { read_only, project }) = (Role::of_subject(subject)?, scope.clone());
+        let revoked = view.is_revoked(subject, serial);
+        Some(ListedCredential {
+            role: role.into(),
+            name: name.to_owned(),
+            serial,
+            read_only,
+            project,
+            revoked,
+        })
+    };
+    Ok(Json(view.known_credentials().filter_map(describe).collect()))
 }
 
 /// Withdraw one token. Hosts that have joined with it stay

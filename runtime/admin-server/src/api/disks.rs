@@ -235,9 +235,11 @@ fn find_record<'a>(
 ) -> Result<&'a membership::Disk, Problem> {
     let unknown = || Problem::new(Kind::NotFound, "no_such_disk", format!("there is no disk named {name}"));
     let found = match name.split_once(membership::Disk::ID_SEPARATOR) {
-        Some((name, id)) => {
-            id.parse().ok().and_then(|id| view.disk(DiskId(id))).filter(|disk| disk.plain_name() == name)
-        }
+        Some((name, id)) => id
+            .parse()
+            .ok()
+            .and_then(|id| view.listed_disk(DiskId(id)))
+            .filter(|disk| disk.plain_name() == name),
         None => view.disk_named(name),
     };
     found.filter(|disk| counts(disk)).ok_or_else(|| match name.split_once('@') {

@@ -9,6 +9,8 @@ use paddock_daemon::Unavailable;
 use paddock_membership::Refusal;
 use utoipa::openapi::{self, Content, OpenApi, Ref};
 
+const FORBIDDEN: &str = "forbidden";
+
 /// A [`Problem`] on its way to a client. The wrapper lets this crate convert the daemon's and the state's
 /// errors with `?`, while the crate that defines `Problem` knows neither.
 pub(crate) struct ApiError(pub(crate) Problem);
@@ -22,6 +24,7 @@ impl From<Problem> for ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let status = match self.0.kind {
+            Kind::Failed if self.0.code == FORBIDDEN => StatusCode::FORBIDDEN,
             Kind::Failed => StatusCode::UNPROCESSABLE_ENTITY,
             Kind::Invalid => StatusCode::BAD_REQUEST,
             Kind::Unsafe | Kind::Conflict => StatusCode::CONFLICT,
@@ -39,6 +42,8 @@ impl From<Refusal> for ApiError {
             Refusal::Overtaken => (Kind::Conflict, "overtaken"),
             Refusal::Forgotten => (Kind::TimedOut, "outcome_unknown"),
             Refusal::Revoked { .. } => (Kind::Failed, "revoked"),
+            Refusal::Forbidden { .. } => (Kind::Failed, FORBIDDEN),
+            Refusal::OverQuota { .. } => (Kind::Conflict, "over_quota"),
             Refusal::NoSuchToken => (Kind::NotFound, "no_such_token"),
             Refusal::Token(_) => (Kind::Failed, "not_enrolled"),
             Refusal::ByNode(ref problem) => match serde_json::from_str(problem) {

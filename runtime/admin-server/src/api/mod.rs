@@ -16,6 +16,8 @@ mod loss;
 mod maintenance;
 mod nodes;
 mod outages;
+mod projects;
+mod scopes;
 mod snapshot_batches;
 mod snapshots;
 mod status;
@@ -77,6 +79,7 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
         let router = router
             .clone()
             .layer(middleware::from_fn_with_state(cluster.clone(), outages::guard))
+            .layer(middleware::from_fn_with_state(cluster.clone(), scopes::guard))
             .layer(middleware::map_response_with_state(handle.clone(), add_nodes_header))
             .with_state(cluster);
         let service = TowerToHyperService::new(tower::Layer::layer(&Extension(admin.clone()), router));
@@ -159,10 +162,13 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(maintenance::plan))
         .routes(routes!(maintenance::begin))
         .routes(routes!(maintenance::end))
-        .routes(routes!(credentials::create_token, credentials::withdraw_tokens))
+        .routes(routes!(credentials::tokens, credentials::create_token, credentials::withdraw_tokens))
         .routes(routes!(credentials::withdraw_token))
         .routes(routes!(credentials::revocations, credentials::revoke))
         .routes(routes!(credentials::known))
+        .routes(routes!(credentials::list))
+        .routes(routes!(projects::list))
+        .routes(routes!(projects::set_quota))
         .routes(routes!(audit::show))
         .routes(routes!(local::epochs))
         .routes(routes!(local::boot))

@@ -10,7 +10,6 @@ use paddock_admin_types::{Kind, NODE_PROOF_HEADER, Problem};
 use paddock_consensus::{QuorumStatus, VoterState};
 use paddock_membership::View;
 use paddock_membership::words::{list, natural};
-use percent_encoding::percent_decode_str;
 
 use super::ApiError;
 use super::cluster::{Cluster, Freshness, no_quorum};
@@ -23,9 +22,6 @@ pub(super) async fn guard(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    cluster.request.get_or_init(|| {
-        format!("{} {}", request.method(), percent_decode_str(&request.uri().to_string()).decode_utf8_lossy())
-    });
     let path = request.uri().path();
     let asks_for_last_known = Query::<Freshness>::try_from_uri(request.uri()).is_ok_and(|it| it.last_known);
     if asks_for_last_known || path.starts_with("/v1/self/") || path.starts_with("/v1/page/") {

@@ -181,6 +181,8 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
     let expiring = expiry_exception(report, admin);
     let level = if level == Level::Ok && expiring.is_some() { Level::Warning } else { level };
     exceptions.extend(expiring);
+    // They name other projects' disks.
+    exceptions.retain(|_| admin.is_none_or(|admin| admin.scope.project.is_none()));
     let paddock_health::NodeCounts { up, away, catching_up, out } = health.nodes;
     let paddock_health::SlotCounts { in_use, degraded, moving, stalled, lost } = health.slots;
     Status {

@@ -87,6 +87,8 @@ impl Site {
             .map_err(bad_web_token)?;
         if self.handle.is_revoked(&admin) {
             Err(bad_web_token("the admin who made the web token was revoked"))
+        } else if admin.scope.project.is_some() {
+            Err(bad_web_token("the page shows the whole cluster, which a project's credential may not see"))
         } else {
             Ok(())
         }

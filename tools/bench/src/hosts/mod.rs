@@ -182,10 +182,7 @@ impl Host {
         self.launch("node", &self.node_name(1))?;
         let admin = Client::open(&self.admin_config())?;
         for role in [Role::Node, Role::Gateway] {
-            println!(
-                "{}",
-                admin.create_token(&NewToken { role, name: None, lasts_seconds: TOKEN_SECONDS })?.token
-            );
+            println!("{}", admin.create_token(&NewToken::new(role, TOKEN_SECONDS))?.token);
         }
         Ok(())
     }

@@ -1,0 +1,65 @@
+//! `paddock project`.
+
+use paddock_admin_types::Project;
+
+use crate::context::{Context, Outcome};
+use crate::format::{parse_name, parse_size, size, table};
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  paddock project quota shop 10T
+  paddock token create --role admin --project shop    A credential for its disks alone
+
+A disk is in the project that its label `project` names.")]
+pub(crate) enum Command {
+    /// List the projects, with their disks and quotas
+    List,
+    /// Limit the sum of the sizes of a project's disks
+    Quota {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// Such as 10T, or `none`
+        #[arg(value_name = "SIZE", value_parser = parse_quota)]
+        bytes: std::option::Option<u64>,
+    },
+}
+
+impl Command {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        match self {
+            Self::List => {
+                let projects = context.client()?.projects()?;
+                context.show(
+                    &projects,
+                    if projects.is_empty() { "no projects".to_owned() } else { rows(&projects) },
+                );
+            }
+            Self::Quota { name, bytes } => {
+                let project = context.client()?.set_quota(&name, bytes)?;
+                context.show(&project, rows(std::slice::from_ref(&project)));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn rows(projects: &[Project]) -> String {
+    let row = |it: &Project| {
+        [
+            it.name.clone(),
+            it.disks.to_string(),
+            size(it.provisioned_bytes),
+            it.quota_bytes.map_or("none".to_owned(), size),
+        ]
+    };
+    table(["NAME", "DISKS", "PROVISIONED", "QUOTA"], projects.iter().map(row))
+}
+
+fn parse_quota(text: &str) -> Result<Option<u64>, String> {
+    if text == "none" {
+        Ok(None)
+    } else {
+        parse_size(text).map(Some).map_err(|error| format!("{error}; or give `none`"))
+    }
+}

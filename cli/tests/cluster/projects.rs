@@ -1,0 +1,208 @@
+//! Read-only credentials, projects and quotas.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use paddock_admin_types::{AuditEntry, Disk, ListedCredential, ListedToken, Project, Status, Token};
+use paddock_dev::Options;
+use serde::de::DeserializeOwned;
+
+use crate::rig::{self, Rig, succeed};
+
+/// An admin who has joined with a limited token.
+struct Limited<'a> {
+    rig: &'a Rig,
+    config: PathBuf,
+}
+
+impl<'a> Limited<'a> {
+    fn join(rig: &'a Rig, name: &str, limits: &str) -> Self {
+        let this = Self { rig, config: rig.dir().join(name).join("admin.toml") };
+        let mut maker = rig
+            .command(&format!("token create --role admin {limits}"))
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        succeed(
+            this.command(&format!("join admin --name {name} --dir {}", rig.dir().join(name).display()))
+                .stdin(maker.stdout.take().unwrap()),
+        );
+        assert!(maker.wait().unwrap().success());
+        this
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = self.rig.command(line);
+        command.env("PADDOCK_CONFIG", &self.config);
+        command
+    }
+
+    #[track_caller]
+    fn json<T: DeserializeOwned>(&self, line: &str) -> T {
+        serde_json::from_str(&succeed(self.command(line).arg("--json"))).unwrap()
+    }
+
+    #[track_caller]
+    fn run(&self, line: &str) {
+        succeed(&mut self.command(line));
+    }
+
+    #[track_caller]
+    fn is_refused(&self, code: &str, lines: &[&str]) {
+        for line in lines {
+            assert_refused(self.command(line), code);
+        }
+    }
+}
+
+#[track_caller]
+fn assert_refused(mut command: Command, code: &str) {
+    let output = command.arg("--json").output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(!output.status.success() && said.contains(&format!("\"{code}\"")), "{command:?}: {said}");
+}
+
+fn small() -> Rig {
+    Rig::with(&Options { nodes: 3, ..rig::options() })
+}
+
+const CLUSTER_COMMANDS: [&str; 7] = [
+    "recovery pause",
+    "maintenance begin n1",
+    "gateway evict g1 --yes",
+    "token create --role admin",
+    "token withdraw --all",
+    "credential revoke node n1 --yes",
+    "project quota shop none",
+];
+
+#[test]
+fn a_read_only_credential_sees_everything_and_changes_nothing_even_once_renewed() {
+    let rig = small();
+    rig.run("disk create web 16M");
+    let monitor = Limited::join(&rig, "monitor", "--read-only");
+    let file = monitor.config.with_file_name("admin.pem");
+    monitor.run(&format!("credential renew {} --issuer {}", file.display(), rig.member("n1").address));
+
+    for line in
+        ["status", "wait", "disk list", "disk info web", "node list", "gateway list", "audit", "token list"]
+    {
+        monitor.run(line);
+    }
+    monitor.is_refused("forbidden", &CLUSTER_COMMANDS);
+    monitor
+        .is_refused("forbidden", &["disk create other 1M", "disk snapshot web s", "disk remove web --yes"]);
+
+    let last = rig.json::<Vec<AuditEntry>>("audit").pop().unwrap();
+    assert!(
+        last.who == "admin monitor" && last.command.contains("web") && last.outcome.contains("read-only")
+    );
+    assert_eq!(rig.admin().disks().unwrap().len(), 1);
+}
+
+#[test]
+fn a_project_s_credential_has_its_own_disks_and_no_others() {
+    let rig = small();
+    rig.run("disk create secret 16M --label project=bank --label tier=gold");
+    rig.run("disk snapshot secret monday");
+    rig.run("disk create secret-old 16M");
+    rig.run("disk remove secret-old --yes");
+    let token = rig.issue("secret --host g1").attachment.token.unwrap();
+    let by_id = format!("disk info secret:{}", rig.admin().disk("secret").unwrap().id);
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+
+    for line in [
+        "disk create web 16M --label tier=gold",
+        "disk snapshot --all tuesday",
+        "disk clone web@tuesday copy",
+        "disk grow copy 32M",
+        "disk remove copy --yes",
+        "trash restore copy",
+        "attachment create web --host g1",
+    ] {
+        shop.run(line);
+    }
+
+    let disks: Vec<Disk> = shop.json("disk list");
+    assert!(
+        disks.iter().map(|it| (&*it.name, &*it.labels["project"])).eq([("copy", "shop"), ("web", "shop")])
+    );
+    for line in ["disk list --label tier=gold", "attachment list", "trash list", "project list", "status"] {
+        let answer = shop.json::<serde_json::Value>(line).to_string();
+        assert!(!answer.contains("secret") && !answer.contains("bank"), "{line}: {answer}");
+    }
+    shop.is_refused(
+        "no_such_disk",
+        &[&by_id, "disk remove secret --yes", "disk clone secret@monday loot", "trash restore secret-old"],
+    );
+    shop.is_refused("forbidden", &CLUSTER_COMMANDS);
+    shop.is_refused(
+        "forbidden",
+        &[
+            &format!("attachment remove {token}"),
+            "disk create gift 1M --label project=bank",
+            "disk label web project=bank",
+            "gateway list",
+            "audit",
+        ],
+    );
+    assert_eq!(rig.admin().disk("secret").unwrap().snapshots.len(), 1);
+    rig.run("recovery pause");
+    assert!(!rig.status().exceptions.is_empty() && shop.json::<Status>("status").exceptions.is_empty());
+}
+
+#[test]
+fn no_way_of_adding_bytes_passes_a_quota() {
+    let rig = small();
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    shop.run("disk create old 16M");
+    shop.run("disk remove old --yes");
+    shop.run("disk create web 16M");
+    rig.run("disk create stranger 16M");
+    let image = rig.dir().join("image.raw");
+    fs::write(&image, vec![1; 9 << 20]).unwrap();
+
+    rig.run("project quota shop 24M");
+
+    shop.is_refused(
+        "over_quota",
+        &["disk create more 9M", "disk grow web 25M", "disk clone web more", "trash restore old"],
+    );
+    assert_refused(rig.command("disk label stranger project=shop"), "over_quota");
+    assert_refused(
+        rig.command(&format!("disk import {} more --label project=shop", image.display())),
+        "over_quota",
+    );
+    shop.run("disk create fits 8M");
+    let full =
+        Project { name: "shop".into(), disks: 2, provisioned_bytes: 24 << 20, quota_bytes: Some(24 << 20) };
+    assert_eq!(shop.json::<Vec<Project>>("project list"), [full]);
+
+    rig.run("project quota shop 1M");
+    shop.run("disk snapshot web still-works");
+    shop.run("disk remove fits --yes");
+    rig.run("project quota shop none");
+    shop.run("trash restore old");
+}
+
+#[test]
+fn credentials_and_live_tokens_are_listed_with_their_limits() {
+    let rig = small();
+    Limited::join(&rig, "billing", "--project shop --read-only");
+    rig.run("token withdraw --all");
+    let token: Token = rig.json("token create --role gateway --name hv-1");
+    rig.run("credential revoke admin billing --yes");
+
+    let tokens: Vec<ListedToken> = rig.json("token list");
+    let credentials: Vec<ListedCredential> = rig.json("credential list");
+
+    assert!(tokens.iter().map(|it| (it.serial, it.name.as_deref())).eq([(token.serial, Some("hv-1"))]));
+    let limited =
+        Vec::from_iter(credentials.iter().filter(|it| it.revoked || it.read_only || it.project.is_some()));
+    assert!(
+        matches!(limited[..], [it] if it.name == "billing" && it.revoked && it.read_only && it.project.is_some())
+    );
+    assert!(credentials.iter().any(|it| it.name == "n3"));
+    assert_refused(rig.command("token create --role gateway --read-only"), "bad_request");
+}

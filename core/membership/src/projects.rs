@@ -1,0 +1,99 @@
+//! Projects: which commands a limited credential may give, and quotas.
+//!
+//! A disk is in the project that its label `project` names. A project has no record but its quota.
+
+use paddock_types::{DiskId, Scope};
+
+use crate::{Command, Label, LabelTotals, Labels, Outcome, Refusal, State, View};
+
+const KEY: &str = "project";
+
+impl State {
+    /// The most bytes that the sizes of the project's disks may add up to.
+    pub fn quota(&self, project: &str) -> Option<u64> {
+        self.quotas.get(project).copied()
+    }
+
+    pub fn project_totals(&self, project: &str) -> LabelTotals {
+        self.label_totals(&Label::new(KEY, project))
+    }
+
+    /// The projects that have a quota, and then those that have a disk. One may so come twice.
+    pub fn projects(&self) -> impl Iterator<Item = &str> {
+        self.quotas.keys().map(String::as_str).chain(self.disks.labels().values_of(KEY))
+    }
+
+    /// This is checked where the command is applied, since a disk may change its project while a command is on its way.
+    pub(crate) fn check_scope(&self, scope: &Scope, command: &Command) -> Outcome {
+        let is_allowed = match (command, &scope.project) {
+            (Command::Introduce | Command::Refuse { .. }, _) => true,
+            _ if scope.read_only => false,
+            (_, Some(project)) => self.stays_within(project, command),
+            (_, None) => true,
+        };
+        if is_allowed { Ok(()) } else { Err(Refusal::Forbidden { limit: scope.clone() }) }
+    }
+
+    fn stays_within(&self, project: &str, command: &Command) -> bool {
+        let is_inside = |labels: &Labels| labels.get(KEY) == Some(project);
+        // A command for a disk that is gone fails by itself, and with a better reason.
+        let is_own = |disk: DiskId| self.disk(disk).is_none_or(|disk| is_inside(&disk.labels));
+        match command {
+            Command::RemoveToken(token) => self.owners.token(*token).is_none_or(|it| is_own(it.disk)),
+            Command::LabelDisk { set, unset, .. }
+                if unset.iter().any(|key| key == KEY) || set.get(KEY).is_some_and(|it| it != project) =>
+            {
+                false
+            }
+            _ => {
+                let mut copy = command.clone();
+                let new = copy.labels_of_new_disks().into_iter().map(|labels| is_inside(labels));
+                let mut verdicts = command.disks().map(is_own).chain(new).peekable();
+                verdicts.peek().is_some() && verdicts.all(|is_inside| is_inside)
+            }
+        }
+    }
+
+    /// Refuses this state if the command has taken a project from `before` to beyond its quota, or further beyond.
+    pub(crate) fn check_quotas(&self, before: &Self, command: &Command) -> Outcome {
+        let mut copy = command.clone();
+        let old = command.disks().filter_map(|disk| Some(&self.disk(disk)?.labels));
+        let labels = old.chain(copy.labels_of_new_disks().into_iter().map(|labels| &*labels));
+        for project in labels.filter_map(|labels| labels.get(KEY)) {
+            let (had, needed) = (before.project_totals(project).bytes, self.project_totals(project).bytes);
+            if let Some(quota) = self.quota(project).filter(|&quota| needed > had.max(quota.into())) {
+                let needed = needed.try_into().unwrap_or(u64::MAX);
+                return Err(Refusal::OverQuota { project: project.to_owned(), quota, needed });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl View {
+    /// This view as the project's credentials see it: no other disk is listed, or found by its name.
+    #[must_use]
+    pub fn within(&self, project: &str) -> Self {
+        let mut state = self.state().clone();
+        state.disks.list_only(Label::new(KEY, project));
+        Self::new(state)
+    }
+}
+
+impl Command {
+    /// Puts the disks that the command makes into the project, unless it names one for them.
+    pub fn default_to_project(&mut self, project: &str) {
+        for labels in self.labels_of_new_disks() {
+            *labels = labels.iter().cloned().chain([Label::new(KEY, project)]).collect();
+        }
+    }
+
+    fn labels_of_new_disks(&mut self) -> Vec<&mut Labels> {
+        match self {
+            Self::CreateDisk(new) | Self::BeginImport { new, .. } => vec![&mut new.labels],
+            Self::CreateDisks(disks) => disks.iter_mut().map(|new| &mut new.labels).collect(),
+            Self::Clone { labels, .. } => vec![labels],
+            _ => Vec::new(),
+        }
+    }
+}

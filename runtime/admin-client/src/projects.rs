@@ -1,0 +1,21 @@
+//! Projects and their quotas.
+
+use http::Method;
+use paddock_admin_types::{Project, Quota};
+
+use crate::transport::Request;
+use crate::{Client, Result, escaped};
+
+impl Client {
+    pub fn projects(&self) -> Result<Vec<Project>> {
+        self.send(&Request::get("/projects"))
+    }
+
+    /// `None` lifts the quota.
+    pub fn set_quota(&self, project: &str, bytes: Option<u64>) -> Result<Project> {
+        self.send(
+            &Request::new(Method::PUT, format!("/projects/{}/quota", escaped(project)))
+                .with(&Quota { bytes }),
+        )
+    }
+}

@@ -1,0 +1,21 @@
+//! Projects and their quotas.
+
+super::json! {
+    /// The disks whose label `project` has one value.
+    pub struct Project {
+        pub name: String,
+        pub disks: u64,
+        /// The sum of the disks' sizes. Snapshots and the trash do not count.
+        pub provisioned_bytes: u64,
+        /// The most that `provisioned_bytes` may grow to.
+        pub quota_bytes: Option<u64>,
+    }
+
+    #[serde(deny_unknown_fields)]
+    pub struct Quota {
+        /// `null` lifts the quota.
+        #[serde(deserialize_with = "Option::deserialize")]
+        #[schema(required)]
+        pub bytes: Option<u64>,
+    }
+}
