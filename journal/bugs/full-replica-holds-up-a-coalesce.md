@@ -14,7 +14,7 @@ A read that heard B before the copy, and hears U after its resync, then returns 
 
 ## Fix
 
-The replicas prune regardless, and that read is prevented instead ([the pruning rule](../../docs/design.md#the-pruning-rule)):
+The replicas prune regardless, and that read is prevented instead (the pruning rule):
 
 1. **Blocks are pruned only in the epoch in which their copy was acknowledged.** U's rejoin began an epoch. So whatever is pruned under its resync is on a write quorum that was formed after its loss.
    To U that is a write which it has missed, and only an answer from before the copy can be misled.

@@ -12,7 +12,7 @@ so an overwrite of a block that had yet to be copied needed new space too.
 
 ## Fix
 
-- After each step, the replicas prune the copied blocks from the source ([the pruning rule](../../docs/design.md#the-pruning-rule)).
+- After each step, the replicas prune the copied blocks from the source (the pruning rule).
 - A step that finds no space is skipped, since a later one may free some. Further passes take what is left, in smaller steps.
 - A gateway's share of the reserve counts only what is still in use. It had counted every step.
 - An overwrite of blocks that the source still has may use half of the reserve, which the pruning gives back.

@@ -149,7 +149,7 @@ def lost_blocks_outlast_a_coalesce(t):
     with zone_absent(t, "kill"):
         t.run("disk", "remove", "hot-1@coalesced", "--yes")
         t.serves(2)
-    until("the snapshot is coalesced away", lambda: "coalesced a layer" in t.run("epochs", "--node", "n1"))
+    until("the snapshot is coalesced away", lambda: not t.ask("disk", "info", "hot-1")["coalescing"])
     t.settle(has_lost_blocks=True)
     with probe(t) as client:
         t.may_fail([client])

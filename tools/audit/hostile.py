@@ -134,8 +134,7 @@ def hostile_gateway(t):
         t.say(counts, "messages were answered")
         require(sum(counts.values()) > 100, "hardly a message was understood, so this shows nothing")
         require(not stolen.value, "a gateway has read a disk that is attached to another")
-        # The replicas compare a disk after each coalesce, and status is degraded until they have. A removal also makes
-        # epochs, and a replica refuses a write of the epoch before. The honest g1 then owes a hint, and says so.
+        # A replica may refuse a write of the generation before a snapshot. The honest g1 then owes a hint, and says so.
         status = t.ask("status")
         is_honest = all(
             exception["code"] == "WRITES_MISSED"

@@ -102,7 +102,8 @@ fn address(nodes: &[StoppedNode], name: &str, offset: u64) -> Outcome<(Vec<Objec
     let block =
         u16::try_from((offset - index.offset()) / BLOCK_BYTES as u64).expect("an object has few blocks");
     let slot = disk.slot_of(index);
-    Ok((view.chain(disk.top).map(|layer| ObjectId { slot, layer, index }).collect(), block))
+    let ids = view.chain(disk.top).flat_map(|layer| view.ids_of(layer));
+    Ok((ids.map(|layer| ObjectId { slot, layer, index }).collect(), block))
 }
 
 impl StoppedNode {

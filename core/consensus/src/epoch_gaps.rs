@@ -15,8 +15,6 @@ use paddock_types::{Epoch, SlotId, Time};
 const ROUND_TRIPS_PER_GAP: u32 = 2;
 /// The longest ordinary gap before moves and rebuilds.
 const ORDINARY_GAP_LEASES: u32 = 2;
-/// The longest gap before the changes to a disk, for which an operator's command waits.
-const MAX_DISK_GAP: Duration = Duration::from_secs(2);
 /// The least gap before an epoch that only records verified slots, for each member of the cluster. After a blackout
 /// such reports never stop coming, and each epoch wastes the answers of the very resyncs that they report.
 const VERIFICATION_GAP_PER_MEMBER: Duration = Duration::from_millis(5);
@@ -57,10 +55,7 @@ impl EpochGaps {
         let wanted = self.for_resyncs.max(self.for_gateways);
         let ordinary = wanted.min(longest_ordinary(state));
         match event {
-            Event::Arrive(_) | Event::Leave { .. } | Event::CaughtUp { .. } | Event::Quiesced { .. } => {
-                Duration::ZERO
-            }
-            _ if !event.is_recovery() => wanted.min(MAX_DISK_GAP),
+            _ if !event.is_recovery() => Duration::ZERO,
             // Guests wait for these.
             _ if wanted > ordinary && ends_a_stall(event, state) => ordinary,
             _ => {

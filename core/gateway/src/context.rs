@@ -6,6 +6,7 @@ use std::sync::Arc;
 use paddock_membership::{Event, GatewayProcess, MoveKind, View};
 use paddock_types::{DiskId, Generation, ObjectIndex, Stamp, Time};
 
+use crate::jobs::pacer::Pacer;
 use crate::quorum::rollbacks::Rollbacks;
 use crate::{Output, Tuning};
 
@@ -28,6 +29,7 @@ pub(crate) struct Context {
     /// abandons it again.
     pub abandoned: BTreeSet<Stamp>,
     pub rollbacks: Rollbacks,
+    pub transfer_pacer: Pacer,
     /// Until when each disk's reads wait for a levelling, instead of restamping.
     levelling_waits: BTreeMap<DiskId, Time>,
     /// The sequence number of the latest stamp. It is shared by all disks and never reset, so that no order
@@ -48,6 +50,7 @@ impl Context {
             me,
             now: Time::ZERO,
             view,
+            transfer_pacer: Pacer::new(tuning.transfer_bytes_per_second),
             tuning,
             is_stopping: false,
             out: VecDeque::new(),

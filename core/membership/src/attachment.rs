@@ -6,8 +6,6 @@
 //! [`Ownership`](crate::Ownership) decides which host has the right, and this module which process exercises
 //! it.
 
-use std::collections::BTreeSet;
-
 use paddock_types::{DriveId, GatewayId, NodeId, ObjectIndex};
 
 use crate::{Disk, GatewayMember, GatewayProcess, Hold, Role, State, SwitchOverRequest};
@@ -84,18 +82,7 @@ impl State {
         self.has_damaged_top(disk) || disk.ownership.standby().is_some()
     }
 
-    /// The disks that this node's own gateway should attach in the background now.
-    pub fn disks_to_attach_at(&self, node: NodeId) -> impl Iterator<Item = &Disk> {
-        let mut to_check = BTreeSet::from_iter(self.damaged_disks().map(|disk| disk.id));
-        to_check.extend(self.owners.index().disks_with_standby());
-        to_check.retain(|disk| !self.disks.with_jobs().contains(disk));
-        let disks = self.disks.with_jobs().iter().copied().chain(to_check).filter_map(|disk| self.disk(disk));
-        disks.filter(move |disk| {
-            self.needs_background_attachment(disk) && self.background_node(disk) == Some(node)
-        })
-    }
-
-    /// Whether the disk is among [`State::disks_to_attach_at`] the node of which this gateway is a part.
+    /// Whether this gateway, as part of a node, should attach the disk in the background now.
     pub fn is_to_attach_at(&self, disk: &Disk, gateway: GatewayId) -> bool {
         let is_its_node = |node| GatewayId::of(&self.name_of(node)) == gateway;
         self.needs_background_attachment(disk) && self.background_node(disk).is_some_and(is_its_node)
@@ -103,7 +90,7 @@ impl State {
 
     /// The node that makes the disk's background attachment. Any choice would do on which all nodes agree and
     /// that spreads the work.
-    fn background_node(&self, disk: &Disk) -> Option<NodeId> {
+    pub(crate) fn background_node(&self, disk: &Disk) -> Option<NodeId> {
         self.slot(disk.slot_of(ObjectIndex(0)))?
             .homes()
             .into_iter()

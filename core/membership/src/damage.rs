@@ -49,7 +49,20 @@ impl State {
         if blocks.is_empty() {
             self.damage.remove(&drive);
         } else {
-            self.damage.insert(drive, blocks.to_vec());
+            let resolved = |&BlockId { object, block }: &BlockId| BlockId {
+                object: self.resolve_object(object).unwrap_or(object),
+                block,
+            };
+            self.damage.insert(drive, BTreeSet::from_iter(blocks.iter().map(resolved)).into_iter().collect());
+        }
+    }
+
+    /// Follows a coalesce, in which this id has become an alias.
+    pub(crate) fn rename_damaged_layer(&mut self, alias: LayerId) {
+        for (&drive, blocks) in &self.damage.clone() {
+            if blocks.iter().any(|block| block.object.layer == alias) {
+                self.list_damage(drive, blocks);
+            }
         }
     }
 

@@ -27,6 +27,8 @@ pub struct Disk {
     pub generation: Generation,
     /// The process that may write: the owner's gateway, or a node that runs the disk's background jobs.
     pub attachment: Option<GatewayProcess>,
+    /// The generation that the latest attachment began. A snapshot begins another, and keeps the attachment.
+    pub attached_in: Generation,
     /// The host that last attached it for a client.
     pub last_host: Option<GatewayId>,
     /// An attachment ended without quiescing, and no consistency check has finished since. The disk may
@@ -111,14 +113,14 @@ pub struct Layer {
     pub lineage: Lineage,
     /// The sealed layer that shows through where this one is unwritten. A clone's is of another lineage.
     pub parent: Option<LayerId>,
-    /// The generation in which the layer last became its disk's top layer. Every stamp in the layers below
-    /// it, and in a clone's base, is of an earlier generation.
+    /// The generation in which the layer's newest part became its disk's top layer. Every stamp in its older parts,
+    /// in the layers below it and in a clone's base, is of an earlier generation.
     pub writable_since: Generation,
     /// Blocks of this generation and later were sealed because a gateway said that the replicas agree on
     /// them. A gateway may lie, and no node has compared the replicas yet (reconciliation rule).
     pub unreconciled_since: Option<Generation>,
-    /// The generation that began when the layer was last sealed. Only a coalesce brings it later stamps.
-    pub sealed_at: Generation,
+    /// The entry that last gave the layer an alias, or zero.
+    pub coalesced_at: Position,
     /// Who can have made the replicas disagree since they were last compared.
     pub writers: Writers,
 }
@@ -133,7 +135,7 @@ pub enum Writers {
 }
 
 impl Writers {
-    pub(crate) fn has_other_than(self, gateway: GatewayId) -> bool {
+    pub fn has_other_than(self, gateway: GatewayId) -> bool {
         self != Self::None && self != Self::One(gateway)
     }
 
@@ -154,7 +156,7 @@ impl Layer {
             parent,
             writable_since,
             unreconciled_since: None,
-            sealed_at: Generation::default(),
+            coalesced_at: Position(0),
             writers: Writers::None,
         }
     }

@@ -34,13 +34,13 @@ fn a_command_committed_twice_takes_effect_once() {
 }
 
 #[test]
-fn growing_into_new_slots_makes_an_epoch() {
+fn growing_into_new_slots_makes_no_epoch() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (disk, epoch) = (cluster.disk("d1").id, cluster.state.epoch());
     cluster.command(Command::GrowDisk { disk, size: 64 * GIB }).unwrap();
     assert_eq!(cluster.state.epoch(), epoch);
     cluster.command(Command::GrowDisk { disk, size: 65 * GIB }).unwrap();
-    assert_eq!((cluster.state.epoch(), cluster.state.slots().count()), (epoch.next(), 32));
+    assert_eq!((cluster.state.epoch(), cluster.state.slots().count()), (epoch, 32));
     assert!(matches!(cluster.command(Command::GrowDisk { disk, size: GIB }), Err(Refusal::Shrinks { .. })));
 }
 
@@ -339,4 +339,30 @@ fn a_disk_that_is_very_large_or_grows_gets_no_stalled_slot() {
     for name in ["huge", "grown"] {
         assert!(!has_stalled_slot(&cluster, name), "{name} is stalled although it was never written");
     }
+}
+
+#[test]
+fn years_of_nightly_snapshots_leave_a_few_runs_of_aliases_without_what_was_rolled_back() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (disk, first) = (cluster.disk("d1").id, cluster.disk("d1").top);
+    let (mut kept, mut discarded) = (Vec::new(), Vec::new());
+    for night in 0..1100 {
+        kept.push(cluster.disk("d1").top);
+        cluster.command(Command::Snapshot { disk, name: format!("s{night}") }).unwrap();
+        let transfer = cluster.disk("d1").history.reconciliation.unwrap();
+        cluster.order(Event::Transferred { disk, transfer }).unwrap();
+        if night == 500 {
+            discarded.push(cluster.disk("d1").top);
+            cluster.command(Command::RollBack { disk, snapshot: format!("s{night}") }).unwrap();
+        }
+        if night > 0 {
+            cluster.command(Command::RemoveSnapshot { disk, name: format!("s{}", night - 1) }).unwrap();
+        }
+    }
+    assert_eq!(Vec::from_iter(cluster.state.ids_of(first)), kept);
+    assert!(kept.iter().all(|&id| cluster.state.resolve_layer(id) == Some(first)));
+    assert_eq!(
+        (cluster.state.aliases_of(first).count(), cluster.state.resolve_layer(discarded[0])),
+        (2, None)
+    );
 }

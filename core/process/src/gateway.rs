@@ -1,8 +1,8 @@
 //! Where a gateway's outputs go, and which background jobs the gateway inside a node must start.
 
 use paddock_gateway::{ClientId, Export, Gateway, IoError, OpenError, Outcome, Output};
-use paddock_membership::State;
-use paddock_types::{DiskId, DriveId, NodeId, Time};
+use paddock_membership::NodeJob;
+use paddock_types::{DriveId, Time};
 use paddock_wire::Request;
 
 use crate::ControlRequest;
@@ -32,35 +32,25 @@ impl From<Output> for GatewayEffect {
     }
 }
 
-/// Work on a disk that the cluster's state assigns to a node, and that no client asks for.
+/// A [`NodeJob`] on its way to a worker.
 #[derive(Clone, Debug)]
-pub struct BackgroundJob {
-    /// The job belongs on the worker that serves this name: see [`WorkerAssignment`](crate::WorkerAssignment).
-    pub disk_name: String,
-    kind: JobKind,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum JobKind {
-    /// Attach a disk that has no guest, to run its consistency check or to quiesce it for a snapshot.
-    Attach,
-    /// Coalesce, flatten or reconcile the disk's layers.
-    Transfer(DiskId),
-}
+pub struct BackgroundJob(pub NodeJob);
 
 impl BackgroundJob {
-    /// The jobs that `state` assigns to `node`. Start them all after every new view: starting a job twice does no harm.
-    pub fn due_at(node: NodeId, state: &State) -> impl Iterator<Item = Self> {
-        let attachments = state.disks_to_attach_at(node).map(|disk| (disk, JobKind::Attach));
-        let transfers = state.transfers_of(node).map(|disk| (disk, JobKind::Transfer(disk.id)));
-        attachments.chain(transfers).map(|(disk, kind)| Self { disk_name: disk.name.clone(), kind })
+    /// The job belongs on the worker that serves this name: see [`WorkerAssignment`](crate::WorkerAssignment).
+    /// Transfers draw no stamps, so they all go to one worker, which paces them together.
+    pub fn worker_name(&self) -> &str {
+        match &self.0 {
+            NodeJob::Attach(disk) => disk,
+            NodeJob::Transfer(_) => "",
+        }
     }
 
     /// The gateway must have installed the view that the job came from, or a later one.
     pub fn start(&self, now: Time, gateway: &mut Gateway) {
-        match self.kind {
-            JobKind::Attach => gateway.attach_in_background(now, &self.disk_name),
-            JobKind::Transfer(disk) => gateway.transfer(now, disk),
+        match &self.0 {
+            NodeJob::Attach(disk) => gateway.attach_in_background(now, disk),
+            NodeJob::Transfer(disk) => gateway.transfer(now, *disk),
         }
     }
 }

@@ -46,7 +46,7 @@ impl DamageTracker {
     /// Whether a block was found damaged, and has been neither listed nor found sound since.
     pub(crate) fn has_unlisted(&self, cx: &Context<impl BlockStore>) -> bool {
         let listed = cx.view.damage_on(cx.me);
-        // A coalesce may have carried these blocks into a layer for which the list had no room.
+        // The blocks of a deleted layer may have kept others off the list.
         let is_outdated = listed.len() == BlockId::MAX_LISTED
             && listed.iter().any(|block| cx.view.layer(block.object.layer).is_none());
         is_outdated
@@ -104,11 +104,12 @@ impl DamageTracker {
     /// Reads the next object. After the last, proposes the new list if it differs from the cluster's.
     fn check_next_object(&mut self, cx: &mut Context<impl BlockStore>) {
         let Some(recheck) = &mut self.recheck else { return };
-        while let Some(object) = recheck.objects.pop_first() {
+        while let Some(stored) = recheck.objects.pop_first() {
+            let Some(object) = cx.view.resolve_object(stored) else { continue };
             let is_held = cx
                 .assignment(object.slot)
                 .is_some_and(|assignment| cx.store.assignment(object.slot) == Some(assignment));
-            if is_held && cx.view.layer(object.layer).is_some() {
+            if is_held && recheck.found.iter().all(|block| block.object != object) {
                 return cx.submit(Job::Recheck(object), read_one_layer(object, BlockRange::OBJECT, false));
             }
         }
@@ -119,6 +120,7 @@ impl DamageTracker {
             recheck.found.clear();
             return self.check_next_object(cx);
         }
+        recheck.found.sort_unstable();
         (self.found, self.is_final) = (mem::take(&mut recheck.found), recheck.is_final);
         self.recheck = None;
         if !cx.view.lists_damage(cx.me, &self.found) {

@@ -9,12 +9,14 @@
 //! rules in docs/design.md. It does not know how events are ordered, how a gateway forms its quorums, or
 //! which engine is behind the [`BlockStore`](paddock_store_api::BlockStore) trait.
 
+mod aliases;
 mod context;
 mod counters;
 mod damage;
 mod fair_shares;
 mod fencing;
 mod job;
+mod merger;
 mod reclaim;
 mod rejoin;
 mod reliance;

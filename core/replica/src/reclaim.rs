@@ -1,16 +1,20 @@
 //! Frees the space of what this node no longer stores: slots that it has handed over, and deleted layers.
+//! It also finds the aliases for the [`Merger`].
 //!
 //! An *old copy* of a slot may be the last to have some of its data. So it stays until three other drives hold the slot,
 //! running and verified, and it has offered them its data for their damaged blocks (fill rule).
 
+use std::collections::BTreeSet;
+use std::mem;
 use std::time::Duration;
 
-use paddock_membership::Standing;
+use paddock_membership::{Standing, State};
 use paddock_store_api::{BlockStore, Op};
-use paddock_types::{Epoch, LayerId, SlotId, Time, whole_layer, whole_slot};
+use paddock_types::{Epoch, LayerId, SlotId, Time};
 
 use crate::context::Context;
 use crate::job::Job;
+use crate::merger::Merger;
 use crate::resync::Resync;
 
 /// A search runs in slices, with pauses between them so that guest I/O is not held up.
@@ -24,62 +28,102 @@ const MAX_REST: Duration = Duration::from_secs(4);
 pub(crate) struct Reclaim {
     /// The slots that the current search has yet to examine.
     slots: Vec<SlotId>,
-    /// A view has been installed since the current search began.
-    needs_another_search: bool,
+    /// What the next search is to examine: every slot after an epoch, and otherwise those of revised and removed disks.
+    has_new_epoch: bool,
+    changed: BTreeSet<SlotId>,
+    /// The old copies that wait for the slot's holders. Any entry may end that wait.
+    old_copies: BTreeSet<SlotId>,
+    pub merger: Merger,
     due: Option<Time>,
     rest_until: Time,
 }
 
 impl Reclaim {
-    pub(crate) fn install(&mut self, cx: &Context<impl BlockStore>) {
-        self.needs_another_search = true;
-        if self.due.is_none() {
-            self.due = Some(self.next_search(cx));
+    pub(crate) fn install(&mut self, cx: &Context<impl BlockStore>, earlier: &State) {
+        self.has_new_epoch |= earlier.epoch() != cx.view.epoch();
+        self.changed.extend(mem::take(&mut self.old_copies));
+        for id in cx.view.disks_changed_since(earlier) {
+            if let Some(was) = earlier.disk(id)
+                && cx.view.disk(id).is_none_or(|disk| disk.history.revision != was.history.revision)
+            {
+                self.changed
+                    .extend(was.slots().into_iter().filter(|&slot| cx.store.assignment(slot).is_some()));
+            }
         }
+        self.due = self.due.or_else(|| self.next_search(cx));
     }
 
     /// Searches every slot without pausing, for a node that has just rejoined. The writes that waited for the
     /// rejoin come next, and could get `ENOSPC` if what was deleted during the absence still took space.
     pub(crate) fn search_all(&mut self, cx: &mut Context<impl BlockStore>, resync: &mut Resync) {
-        *self = Self::default();
+        *self = Self { merger: mem::take(&mut self.merger), ..Self::default() };
         for slot in Vec::from_iter(cx.store.slots().map(|(slot, _)| slot)) {
-            reclaim(cx, resync, slot);
+            self.examine(cx, resync, slot);
         }
+        self.due = self.next_search(cx);
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        self.due.unwrap_or(Time::NEVER)
+        self.due.unwrap_or(Time::NEVER).min(self.merger.deadline())
     }
 
     /// Call this only after the node has rejoined. An earlier view may be older than the store, and would
     /// make live layers look deleted.
     pub(crate) fn tick(&mut self, cx: &mut Context<impl BlockStore>, resync: &mut Resync) {
-        if self.due.is_none_or(|at| cx.now < at) {
-            return;
+        if self.due.is_some_and(|at| at <= cx.now) {
+            self.search(cx, resync);
         }
+        self.merger.tick(cx);
+    }
+
+    fn search(&mut self, cx: &mut Context<impl BlockStore>, resync: &mut Resync) {
         if self.slots.is_empty() {
-            (self.slots, self.needs_another_search) =
-                (cx.store.slots().map(|(slot, _)| slot).collect(), false);
+            self.slots = mem::take(&mut self.changed).into_iter().collect();
+            if mem::take(&mut self.has_new_epoch) {
+                self.slots = cx.store.slots().map(|(slot, _)| slot).collect();
+            }
             let slots = u32::try_from(self.slots.len()).unwrap_or(u32::MAX);
             self.rest_until = cx.now + MAX_REST.min(REST_PER_SLOT * slots);
         }
-        for slot in self.slots.drain(self.slots.len().saturating_sub(SLOTS_PER_SLICE)..) {
-            reclaim(cx, resync, slot);
+        for slot in self.slots.split_off(self.slots.len().saturating_sub(SLOTS_PER_SLICE)) {
+            self.examine(cx, resync, slot);
         }
-        self.due = if self.slots.is_empty() {
-            self.needs_another_search.then(|| self.next_search(cx))
-        } else {
-            Some(cx.now + SLICE_INTERVAL)
-        };
+        self.due = if self.slots.is_empty() { self.next_search(cx) } else { Some(cx.now + SLICE_INTERVAL) };
     }
 
     pub(crate) fn check_invariants(&self) {
-        let has_work = self.needs_another_search || !self.slots.is_empty();
+        let has_work = self.needs_another_search() || !self.slots.is_empty();
         assert_eq!(self.due.is_some(), has_work, "the timer must run exactly while a search is pending");
     }
 
-    fn next_search(&self, cx: &Context<impl BlockStore>) -> Time {
-        self.rest_until.max(cx.now + cx.tuning.reclaim_delay)
+    fn needs_another_search(&self) -> bool {
+        self.has_new_epoch || !self.changed.is_empty()
+    }
+
+    fn next_search(&self, cx: &Context<impl BlockStore>) -> Option<Time> {
+        self.needs_another_search().then(|| self.rest_until.max(cx.now + cx.tuning.reclaim_delay))
+    }
+
+    fn examine(&mut self, cx: &mut Context<impl BlockStore>, resync: &mut Resync, slot: SlotId) {
+        if cx.view.slot(slot).is_none() {
+            return delete(cx, slot);
+        }
+        if cx.assignment(slot).is_none() {
+            self.old_copies.insert(slot);
+        }
+        if let Some(since) = is_held_by_others_since(cx, slot) {
+            resync.offer(cx, slot, since);
+        }
+        if cx.late_writes().any(|object| object.slot == slot) {
+            self.changed.insert(slot);
+        }
+        for id in Vec::from_iter(cx.stored_layers(slot, LayerId(0)..=LayerId(u64::MAX))) {
+            match cx.view.resolve_layer(id) {
+                None => cx.submit(Job::Ignored, Op::DropLayer { slot, layer: id }),
+                Some(layer) if layer != id => self.merger.add(slot, id),
+                Some(_) => {}
+            }
+        }
     }
 }
 
@@ -95,25 +139,4 @@ pub(crate) fn delete(cx: &mut Context<impl BlockStore>, slot: SlotId) {
     if let Some(assignment) = cx.store.assignment(slot) {
         cx.submit(Job::Ignored, Op::DropSlot { slot, assignment });
     }
-}
-
-fn reclaim(cx: &mut Context<impl BlockStore>, resync: &mut Resync, slot: SlotId) {
-    if cx.view.slot(slot).is_none() {
-        return delete(cx, slot);
-    }
-    if let Some(since) = is_held_by_others_since(cx, slot) {
-        resync.offer(cx, slot, since);
-    }
-    let mut from = LayerId(0);
-    while let Some(layer) = first_layer(cx, slot, from) {
-        if cx.view.layer(layer).is_none() {
-            cx.submit(Job::Ignored, Op::DropLayer { slot, layer });
-        }
-        from = LayerId(layer.0 + 1);
-    }
-}
-
-fn first_layer(cx: &Context<impl BlockStore>, slot: SlotId, from: LayerId) -> Option<LayerId> {
-    let rest = *whole_layer(slot, from).start()..=*whole_slot(slot).end();
-    cx.store.objects(rest).next().map(|(object, _)| object.layer)
 }

@@ -8,7 +8,7 @@
 //! (sealed-layer rule). Writes to a new layer, beyond a disk's old end or to new replicas would vanish.
 
 use paddock_membership::{Disk, Era, Move, Standing, State};
-use paddock_types::{Epoch, Generation, LayerId, Peer, Position, SlotId};
+use paddock_types::{Epoch, LayerId, Peer, Position, SlotId};
 use paddock_wire::WriteKind;
 
 use crate::fencing::Blocked;
@@ -45,21 +45,12 @@ impl Reliance {
         if layer == disk.top && (changed_at > disk.created || !matches!(kind, WriteKind::Transfer(_))) {
             self.require(changed_at)?;
         }
-        self.check_overwrite(state, disk, layer)
+        self.check_overwrite(state, layer)
     }
 
-    /// Whether anything may be stored in the layer, by a resync too, if a snapshot may once have shown it.
-    pub(crate) fn check_overwrite(
-        &mut self,
-        state: &State,
-        disk: &Disk,
-        layer: LayerId,
-    ) -> Result<(), Blocked> {
-        let coalesced = disk.history.transfer.filter(|_| disk.history.coalesced_into(layer).is_some());
-        let reopened =
-            state.layer(layer).filter(|it| layer == disk.top && it.sealed_at != Generation::default());
-        let since = reopened.map(|it| it.writable_since).or(coalesced.map(|it| it.since));
-        since.map_or(Ok(()), |since| self.require(Era::and_position(since).1))
+    /// Whether anything may be stored in the layer, by a resync too, if a removed snapshot has had its id.
+    pub(crate) fn check_overwrite(&mut self, state: &State, layer: LayerId) -> Result<(), Blocked> {
+        state.layer(layer).map_or(Ok(()), |layer| self.require(layer.coalesced_at))
     }
 
     /// Whether a fill or a levelling may resync from this replica. After two handovers, a write need be on none of

@@ -55,6 +55,8 @@ pub struct Tuning {
     pub scrub_rest: Duration,
     /// How soon after an event the store is searched for what can be freed.
     pub reclaim_delay: Duration,
+    /// The pause after merging an object of an alias, while guests are being served and there is ample space.
+    pub merge_gap: Duration,
 }
 
 impl Default for Tuning {
@@ -85,6 +87,7 @@ impl Default for Tuning {
             scrub_period: Duration::from_secs(7 * 24 * 3600),
             scrub_rest: Duration::from_secs(600),
             reclaim_delay: Duration::from_millis(500),
+            merge_gap: Duration::from_millis(3),
         }
     }
 }

@@ -91,8 +91,6 @@ suite! {
     space::a_gateway_that_claims_the_reserve_for_every_write_leaves_a_quarter_of_it,
     space::a_full_store_still_overwrites_writes_back_zeroes_and_deletes,
     space::reserved_space_goes_to_no_other_write_until_it_is_released_or_expires,
-    space::a_full_store_lends_space_to_a_few_copies_of_a_coalesce_until_they_are_pruned,
-    space::a_block_that_is_copied_and_pruned_shows_in_one_of_its_layers_all_the_time,
     space::an_object_shows_in_one_of_its_layers_however_the_steps_of_its_coalesce_interleave,
     space::discarding_a_whole_disk_takes_next_to_no_space,
     merges::a_merge_keeps_each_block_s_higher_version_and_frees_the_other,

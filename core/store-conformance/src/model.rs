@@ -46,16 +46,6 @@ impl SlotModel {
                 self.blocks.retain(|(object, _), _| object.layer != layer);
                 self.beneath.retain(|(object, _), _| object.layer != layer);
             }
-            Op::Prune { object, range, into } => {
-                for block in range.iter() {
-                    let version = self.version(object, block);
-                    if version.has_data()
-                        && version <= self.version(ObjectId { layer: into, ..object }, block)
-                    {
-                        self.blocks.remove(&(object, block));
-                    }
-                }
-            }
             Op::Merge { object, into } if into != object.layer => {
                 let moved =
                     Vec::from_iter(self.blocks.extract_if((object, 0)..=(object, u16::MAX), |_, _| true));

@@ -4,21 +4,21 @@
 pub(crate) const SEEDS_WITH_VARIED_CACHE: u64 = 1_000_000_000;
 /// From this seed up, whole objects are also overwritten sequentially. Such runs take far longer.
 pub(crate) const SEEDS_WITH_STREAMS: u64 = 2_000_000_000;
-/// From this seed up, layers are also pruned, and only one run in four has streams.
-pub(crate) const SEEDS_WITH_PRUNES: u64 = 3_000_000_000;
+/// From this seed up, layers are also merged, and only one run in four has streams.
+pub(crate) const SEEDS_WITH_MERGES: u64 = 3_000_000_000;
 /// From this seed up, blocks are also replaced by lower versions.
 pub(crate) const SEEDS_WITH_REPLACEMENTS: u64 = 4_000_000_000;
-/// From this seed up, layers are also merged.
-pub(crate) const SEEDS_WITH_MERGES: u64 = 5_000_000_000;
+/// These are of the same kind.
+const MORE_SEEDS: u64 = 5_000_000_000;
 
 /// Tries about this many seeds of each kind.
 pub(crate) fn for_each_seed(usual: u64, test: impl Fn(u64)) {
     let usual = (0..usual)
         .chain(SEEDS_WITH_VARIED_CACHE..SEEDS_WITH_VARIED_CACHE + usual)
         .chain(SEEDS_WITH_STREAMS..SEEDS_WITH_STREAMS + usual / 10)
-        .chain(SEEDS_WITH_PRUNES..SEEDS_WITH_PRUNES + usual / 5)
+        .chain(SEEDS_WITH_MERGES..SEEDS_WITH_MERGES + usual / 5)
         .chain(SEEDS_WITH_REPLACEMENTS..SEEDS_WITH_REPLACEMENTS + usual / 3)
-        .chain(SEEDS_WITH_MERGES..SEEDS_WITH_MERGES + usual / 3);
+        .chain(MORE_SEEDS..MORE_SEEDS + usual / 3);
     for_seeds(usual, test);
 }
 

@@ -4,9 +4,7 @@
 use fastrand::Rng;
 use paddock_store_api::{BlockStore, Done, MemoryDevice, Op, OpError, Requester};
 use paddock_types::Content::{Data, Zero};
-use paddock_types::{
-    BlockRange, GatewayId, LayerId, ObjectId, ObjectIndex, Peer, ReserveAccess, SlotId, Time,
-};
+use paddock_types::{BlockRange, GatewayId, LayerId, ObjectIndex, Peer, ReserveAccess, SlotId, Time};
 
 use crate::Engine;
 use crate::bench::{Bench, MIB, settings, version, write};
@@ -42,8 +40,6 @@ pub(crate) fn one_gateway_s_reservations_leave_most_of_the_free_space_to_the_oth
         object: object(0, 0, index),
         versions: build(BlockRange::OBJECT, false, |_| version(1, Data)),
         reserve_access: ReserveAccess::WholeReserve,
-        pruned: None,
-        is_copy: false,
         until: Time::NEVER,
     };
     assert!((0..100).any(|index| attempt_for(&mut bench, "hoarder", reserve(index)).is_err()));
@@ -62,8 +58,6 @@ pub(crate) fn abandoned_writes_reserve_space_for_their_blocks_only_once<E: Engin
                 version(attempt.into(), Data)
             }),
             reserve_access: ReserveAccess::Ordinary,
-            pruned: None,
-            is_copy: false,
             until: Time::NEVER,
         };
         assert_eq!(attempt_for(&mut bench, "gateway", reserve), Ok(Done::Ok), "attempt {attempt}");
@@ -115,8 +109,6 @@ pub(crate) fn reserved_space_goes_to_no_other_write_until_it_is_released_or_expi
         object: object(0, 0, index),
         versions: versions.clone(),
         reserve_access: ReserveAccess::Ordinary,
-        pruned: None,
-        is_copy: false,
         until,
     };
     (0..15).for_each(|index| bench.apply(reserve(index)));
@@ -130,58 +122,7 @@ pub(crate) fn reserved_space_goes_to_no_other_write_until_it_is_released_or_expi
     bench.apply(fill(16));
 }
 
-pub(crate) fn a_full_store_lends_space_to_a_few_copies_of_a_coalesce_until_they_are_pruned<E: Engine>() {
-    let mut bench = Bench::<E>::new(settings::<E>(8 * MIB));
-    let (source, into) = (object(0, 1, 0), object(0, 0, 0));
-    let one = |object: ObjectId, block, reserve_access| {
-        let blocks = build_at(object.index, BlockRange::new(block, block + 1), true, |_| version(1, Data));
-        Op::Write { object, blocks, reserve_access }
-    };
-    bench.apply(write(source, 0..1000, version(1, Data)));
-    let fill =
-        |number: u16| one(object(1, 0, (number / 1024).into()), number % 1024, ReserveAccess::HalfReserve);
-    assert!((0..2048).any(|number| bench.attempt(fill(number)).is_err()));
-    let copy = |bench: &mut Bench<E>, block, is_copy| {
-        bench.attempt(Op::Reserve {
-            object: into,
-            versions: build(BlockRange::new(block, block + 1), false, |_| version(1, Data)),
-            reserve_access: ReserveAccess::HalfReserve,
-            pruned: Some(source.layer),
-            is_copy,
-            until: Time::NEVER,
-        })?;
-        bench.attempt(one(into, block, ReserveAccess::HalfReserve))
-    };
-    assert_eq!(copy(&mut bench, 0, false), Err(OpError::Full), "a guest's write has borrowed");
-    assert_eq!(copy(&mut bench, 1000, true), Err(OpError::Full), "no pruning can repay that");
-
-    let lent = (0..1000).find(|&block| copy(&mut bench, block, true).is_err()).expect("loans are bounded");
-    assert!((1..=16).contains(&lent), "{lent} copies have borrowed");
-    for block in lent..1000 {
-        bench.apply(Op::Prune { object: source, range: BlockRange::new(0, block), into: into.layer });
-        assert_eq!(copy(&mut bench, block, true), Ok(Done::Ok));
-    }
-}
-
-pub(crate) fn a_block_that_is_copied_and_pruned_shows_in_one_of_its_layers_all_the_time<E: Engine>() {
-    let mut bench = Bench::<E>::new(settings::<E>(8 * MIB));
-    let (source, into) = (object(0, 1, 0), object(0, 0, 0));
-    bench.apply(write(source, 0..1, version(1, Data)));
-    let listed =
-        |bench: &Bench<E>| Vec::from_iter(bench.store.objects(into..=source).map(|(object, _)| object));
-
-    bench.store.submit(0, write(into, 0..1, version(1, Data)));
-    bench.store.submit(1, Op::Prune { object: source, range: BlockRange::new(0, 1), into: into.layer });
-    loop {
-        assert_ne!(listed(&bench), [], "a listing would miss the object");
-        if !bench.device.step(Time::ZERO, &mut bench.store).unwrap() {
-            break;
-        }
-    }
-    assert_eq!(listed(&bench), [into]);
-}
-
-/// The steps of a coalesce, a guest's overwrite and the device's work interleave at random, until the power fails.
+/// Merges, repairs, a guest's overwrite and the device's work interleave at random, until the power fails.
 pub(crate) fn an_object_shows_in_one_of_its_layers_however_the_steps_of_its_coalesce_interleave<E: Engine>() {
     for_each_seed(200, |seed| {
         let mut random = Rng::with_seed(seed);
@@ -190,9 +131,8 @@ pub(crate) fn an_object_shows_in_one_of_its_layers_however_the_steps_of_its_coal
         let mut ops = vec![write(into, 0..2, version(2, if random.bool() { Data } else { Zero }))];
         for step in &steps[..random.usize(1..=steps.len())] {
             bench.apply(write(source, step.clone(), version(1, Data)));
-            let prune =
-                Op::Prune { object: source, range: BlockRange::new(step.start, step.end), into: into.layer };
-            ops.extend([write(into, step.clone(), version(1, Data)), prune.clone(), prune]);
+            let merge = Op::Merge { object: source, into: into.layer };
+            ops.extend([write(into, step.clone(), version(1, Data)), merge.clone(), merge]);
         }
         random.shuffle(&mut ops);
         let is_listed = |bench: &Bench<E>| bench.store.objects(into..=source).next().is_some();

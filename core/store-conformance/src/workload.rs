@@ -10,10 +10,7 @@ use paddock_types::{
 use crate::Engine;
 use crate::bench::{Bench, MIB, read, settings, version, write};
 use crate::model::{build_at, object};
-use crate::seeds::{
-    SEEDS_WITH_MERGES, SEEDS_WITH_PRUNES, SEEDS_WITH_REPLACEMENTS, SEEDS_WITH_STREAMS,
-    SEEDS_WITH_VARIED_CACHE,
-};
+use crate::seeds::{SEEDS_WITH_MERGES, SEEDS_WITH_REPLACEMENTS, SEEDS_WITH_STREAMS, SEEDS_WITH_VARIED_CACHE};
 
 pub(crate) const SLOTS: [SlotId; 3] = [SlotId(0), SlotId(1), SlotId(2)];
 
@@ -24,7 +21,6 @@ pub(crate) struct Workload<E: Engine> {
     counter: u64,
     /// For each slot that has a stream, the block that it has come to.
     streams: Vec<u16>,
-    prunes: bool,
     replaces: bool,
     merges: bool,
 }
@@ -41,14 +37,13 @@ impl<E: Engine> Workload<E> {
         if seed >= SEEDS_WITH_VARIED_CACHE {
             settings = E::vary_cache(settings, &mut random);
         }
-        let prunes = seed >= SEEDS_WITH_PRUNES;
-        let has_streams = seed >= SEEDS_WITH_STREAMS && (!prunes || seed.is_multiple_of(4));
+        let merges = seed >= SEEDS_WITH_MERGES;
+        let has_streams = seed >= SEEDS_WITH_STREAMS && (!merges || seed.is_multiple_of(4));
         let streams = vec![0; if has_streams { random.usize(1..=SLOTS.len()) } else { 0 }];
         Self {
             streams,
-            prunes,
             replaces: seed >= SEEDS_WITH_REPLACEMENTS,
-            merges: seed >= SEEDS_WITH_MERGES,
+            merges,
             random,
             bench: Bench::<E>::on(device, settings),
             history: Vec::new(),
@@ -149,10 +144,6 @@ impl<E: Engine> Workload<E> {
                 }
             }
             37..49 if self.merges => Op::Merge { object, into: LayerId(self.random.u64(..4)) },
-            37..52 if self.prunes => {
-                let range = if self.random.bool() { range } else { BlockRange::OBJECT };
-                Op::Prune { object, range, into: LayerId(layer.0 ^ 1) }
-            }
             52..70 if self.replaces => self.replace(object, range),
             _ => self.write(object, range),
         }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub enum ReserveAccess {
     /// A guest's write, which may not use the reserve.
     Ordinary,
-    /// For work of unbounded size, such as a coalesce, which would otherwise use up any reserve.
+    /// For work of unbounded size, such as a flattening, which would otherwise use up any reserve.
     HalfReserve,
     /// For writes that are already on their way to other replicas. There are few of those at any time.
     WholeReserve,

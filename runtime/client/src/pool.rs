@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use paddock_event_loop::{Mailbox, Stopwatch};
+use paddock_membership::NodeJobs;
 use paddock_process::{BackgroundJob, WorkerAssignment};
 use paddock_types::NodeId;
 use prometheus_client::collector::Collector;
@@ -117,12 +118,12 @@ impl WorkerPool {
     }
 
     /// Runs the background work that the cluster assigns to `node`, if this process is that node: the jobs of
-    /// disks that have no guest, and coalescing, flattening and reconciling layers. Never returns.
+    /// disks that have no guest, and flattening and reconciling layers. Never returns.
     pub async fn run_background_jobs(&self, node: NodeId) {
-        let mut view = self.view();
+        let (mut view, mut jobs) = (self.view(), NodeJobs::new(node));
         loop {
-            for job in BackgroundJob::due_at(node, &view) {
-                self.post(job.disk_name.clone(), |_| Command::Job(job));
+            for job in jobs.follow(&view).into_iter().map(BackgroundJob) {
+                self.post(job.worker_name().to_owned(), |_| Command::Job(job));
             }
             view = self.environment.views().reach(view.position().next()).await;
         }

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use paddock_gateway::{self as gateway, ClientId, Gateway, Io, IoError, Outcome};
 use paddock_membership::{
-    self as membership, Access, Arrival, Command, Entry, Event, GatewayProcess, Key, Process, Proposal,
-    ProposalId, Session, State, View,
+    self as membership, Access, Arrival, Command, Entry, Event, GatewayProcess, Key, NodeJob, NodeJobs,
+    Process, Proposal, ProposalId, Session, State, View,
 };
 use paddock_page_store::Store;
 use paddock_replica::{self as replica, Caller, Replica};
@@ -30,7 +30,7 @@ pub(crate) const BYSTANDER: &str = "g2";
 pub(crate) const SECRET: u8 = 0x5e;
 pub(crate) const DISK_BYTES: u64 = OBJECT_BYTES + 8 * BLOCK_BYTES as u64;
 
-/// The two hosts' gateways, and then each node's own, which coalesces and flattens layers.
+/// The two hosts' gateways, and then each node's own, which flattens and reconciles layers.
 const GATEWAYS: [&str; 5] = [ATTACKER, BYSTANDER, NODES[0], NODES[1], NODES[2]];
 const FIRST_NODE_GATEWAY: usize = 2;
 /// The link number of the first gateway. Lower numbers are the nodes' links to each other.
@@ -51,7 +51,7 @@ pub(crate) struct Cluster {
     pub(crate) forged_answer: Option<ReplyBody>,
     /// Gateways' requests to this node are lost.
     pub(crate) unreachable: Option<usize>,
-    /// Whether the nodes' own gateways stand still. A coalesce would otherwise be over before the attacker could
+    /// Whether the nodes' own gateways stand still. A transfer would otherwise be over before the attacker could
     /// interfere with it.
     pub(crate) are_transfers_paused: bool,
     now: Time,
@@ -147,11 +147,11 @@ impl Cluster {
         }
         for (node, gateway) in self.nodes.iter().zip(self.gateways[FIRST_NODE_GATEWAY..].iter_mut().flatten())
         {
-            for disk in self.view.disks_to_attach_at(node.id) {
-                gateway.attach_in_background(self.now, &disk.name);
-            }
-            for disk in self.view.transfers_of(node.id) {
-                gateway.transfer(self.now, disk.id);
+            for job in NodeJobs::new(node.id).follow(&self.view) {
+                match job {
+                    NodeJob::Attach(disk) => gateway.attach_in_background(self.now, &disk),
+                    NodeJob::Transfer(disk) => gateway.transfer(self.now, disk),
+                }
             }
         }
         applied.outcomes.remove(0).1

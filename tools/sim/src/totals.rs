@@ -82,7 +82,7 @@ pub enum Work {
     Snapshots,
     SnapshotsRestored,
     Clones,
-    /// Coalesces and flattenings.
+    /// Flattenings.
     Transfers,
     Migrations,
     /// An operator attached a disk to one gateway, detached it, or freed it.

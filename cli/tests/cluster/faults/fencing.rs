@@ -110,6 +110,7 @@ fn a_write_of_an_older_epoch_on_a_fresh_connection_is_refused_counted_and_change
             id: RequestId(1),
             epoch: Epoch(epoch),
             position: Position(generation.0),
+            revision: Position(0),
             body: ask.clone(),
         };
         rig.ask_as("g1", replica, &request)

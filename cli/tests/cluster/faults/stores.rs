@@ -285,7 +285,9 @@ fn a_block_with_no_good_copy_is_named_by_status_and_outlasts_a_coalesce_until_it
     let is_named = || rig.run("status").contains("no good copy is left of 1 block: probe at byte 8192");
     until("status names the block", is_named);
     rig.run("disk remove probe@daily --yes");
-    until("the snapshot is coalesced away", || rig.run("epochs --node n1").contains("coalesced a layer"));
+    until("the snapshot is coalesced away", || {
+        !rig.json::<paddock_admin_types::Disk>("disk info probe").coalescing
+    });
     until("status names the block again", is_named);
     let mut probe = rig.client("probe");
     let answer = probe.read(8192, 4096).map(|_| "data");

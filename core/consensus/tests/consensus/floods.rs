@@ -200,7 +200,7 @@ fn a_batch_of_the_largest_disks_takes_many_entries_and_other_events_pass_it() {
 }
 
 #[test]
-fn removing_snapshots_or_growing_disks_one_by_one_makes_epochs_no_faster_than_any_other_cause() {
+fn removing_snapshots_or_growing_disks_one_by_one_makes_no_epoch_and_waits_for_no_gap() {
     let mut cluster = Cluster::of(3, 3);
     cluster.create_disk(0, "web-1");
     let disk = cluster.newest.disk_named("web-1").unwrap().id;
@@ -218,8 +218,8 @@ fn removing_snapshots_or_growing_disks_one_by_one_makes_epochs_no_faster_than_an
         for command in commands {
             cluster.order(0, Event::command(command, cluster.newest.position()), seconds(1)).unwrap();
         }
-        assert_eq!(cluster.newest.epoch().0 - first.0, 10);
-        assert!(cluster.now - began >= 9 * cluster.tuning.epoch_gap);
+        assert_eq!(cluster.newest.epoch().0 - first.0, 0);
+        assert!(cluster.now - began < 9 * cluster.tuning.epoch_gap);
     }
 }
 

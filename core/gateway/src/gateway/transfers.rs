@@ -1,6 +1,8 @@
 //! Runs the transfers that fall to the node which this gateway is part of.
 
-use paddock_membership::Transfer;
+use std::mem;
+
+use paddock_membership::{State, Transfer};
 use paddock_types::{DiskId, DriveId};
 use paddock_wire::Reply;
 
@@ -11,6 +13,10 @@ use crate::jobs::transfer::{Copier, Role};
 impl Gateway {
     /// Begins those of the disk's transfers that fall to this node and have not begun.
     pub(super) fn begin_transfers(&mut self, disk: DiskId) {
+        let clone = self.cx.view.disk(disk).filter(|disk| disk.history.flattening);
+        if clone.is_some_and(|clone| Role::of(&self.cx, clone) == Some(Role::Owner)) {
+            self.flattened.insert(disk);
+        }
         for (transfer, role) in self.own_transfers(disk) {
             let copiers = self.copiers.entry(disk).or_default();
             if copiers.iter().all(|copier| copier.transfer != transfer) {
@@ -20,30 +26,32 @@ impl Gateway {
         }
     }
 
-    /// Ends the transfers that the view no longer gives this node, and begins the same disks' next ones.
-    pub(super) fn review_transfers(&mut self, is_new_epoch: bool) {
-        for disk in Vec::from_iter(self.copiers.keys().copied()) {
-            let mut kept = Vec::new();
-            let (own, earlier) = (self.own_transfers(disk), self.copiers.remove(&disk).unwrap_or_default());
-            let count = earlier.len();
-            for mut copier in earlier {
+    /// Ends the transfers that the view no longer gives this node, and begins the same disks' next ones. Within an epoch,
+    /// only a flattening depends on anything but its own disk.
+    pub(super) fn review_transfers(&mut self, earlier: &State) {
+        let is_new_epoch = earlier.epoch() != self.cx.view.epoch();
+        let mut disks = mem::take(&mut self.flattened);
+        if is_new_epoch {
+            disks.extend(self.copiers.keys());
+        } else if !self.copiers.is_empty() {
+            let changed = self.cx.view.disks_changed_since(earlier).into_iter();
+            disks.extend(changed.filter(|disk| self.copiers.contains_key(disk)));
+        }
+        for disk in disks {
+            let starts_again = is_new_epoch || self.cx.view.is_revised_after(disk, earlier.position());
+            let own = self.own_transfers(disk);
+            for mut copier in self.copiers.remove(&disk).unwrap_or_default() {
                 if !own.contains(&(copier.transfer, copier.role)) {
                     copier.end(&mut self.tracker, &mut self.operations);
                     continue;
                 }
-                if is_new_epoch {
+                if starts_again {
                     copier.enter_epoch(&self.cx, &mut self.tracker);
                 }
-                kept.push(copier);
+                self.copiers.entry(disk).or_default().push(copier);
             }
-            let has_ended = kept.len() < count;
-            if !kept.is_empty() {
-                self.copiers.insert(disk, kept);
-            }
-            if has_ended {
-                self.begin_transfers(disk);
-            }
-            if is_new_epoch {
+            self.begin_transfers(disk);
+            if starts_again {
                 self.advance_transfers(disk);
             }
         }

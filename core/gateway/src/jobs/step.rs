@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! Listing, or Surveying
-//! Reading ─► Writing ─► Pruning, in a coalesce
+//! Reading ─► Writing
 //! ```
 //!
 //! A block with no good copy is copied as a mark, and then the data beneath it follows. In the other order, a read of a
@@ -16,19 +16,22 @@ use paddock_membership::{Transfer, TransferSource};
 use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, DiskId, DriveId, LayerId, ObjectIndex, Time, Version,
 };
-use paddock_wire::{FencingToken, Reply, Target};
+use paddock_wire::{FencingToken, IndexPage, Reply, Target};
 
 use super::transfer::{self, Step};
 use crate::context::{Context, OperationId};
 use crate::quorum::call::QuorumCall;
 use crate::quorum::chain::{ChainRead, Halt};
-use crate::quorum::listing::{Listed, Listing};
-use crate::quorum::prune::Prune;
+use crate::quorum::listing::Listing;
 use crate::quorum::read::{ReadLevel, ReadSpec, Wanted};
 use crate::quorum::survey::{Subject, Survey, Unsettled};
 use crate::quorum::tracker::{ReplicaTracker, Turn};
 use crate::quorum::write::{QuorumWrite, Write, WriteCause, Written};
 use crate::{IoError, WaitReason};
+
+/// What a listing or a comparison counts as, and what a copy does beside its data.
+const LOOK_BYTES: u64 = 128 << 10;
+const COPY_OVERHEAD_BYTES: u64 = 8 << 10;
 
 #[derive(Debug)]
 pub(crate) struct RunningStep {
@@ -46,19 +49,19 @@ pub(crate) struct RunningStep {
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "few steps run at a time")]
 enum Phase {
-    /// The step begins at this time.
+    /// The step asks the pacer for its turn at this time.
     Resting(Time),
+    /// It begins at this time.
+    Paced(Time),
     Listing(Listing),
     Reading(ChainRead),
     Surveying(Survey),
     Writing(QuorumWrite),
-    /// A coalesce has copied the blocks, and frees them in its source.
-    Pruning(Prune),
 }
 
 #[derive(Debug)]
 pub(crate) enum StepResult {
-    Objects(Listed),
+    Objects(IndexPage),
     Versions(Blocks),
     Copied,
 }
@@ -71,16 +74,15 @@ impl RunningStep {
 
     pub(super) fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
         match &mut self.phase {
-            Phase::Resting(_) => {}
+            Phase::Resting(_) | Phase::Paced(_) => {}
             Phase::Listing(listing) => listing.accept(cx, drive, reply),
             Phase::Reading(chain) => chain.read.accept(cx, drive, reply),
             Phase::Surveying(survey) => survey.accept(cx, drive, reply),
             Phase::Writing(write) => write.accept(cx, drive, reply),
-            Phase::Pruning(prune) => prune.accept(cx, drive, reply),
         }
     }
 
-    /// Answers of different epochs do not add up, so the step begins again. A copy only repeats its write. A
+    /// Answers of different epochs or revisions do not add up, so the step begins again. A copy only repeats its write. A
     /// reconciliation's write ends with its epoch: it may be of a version that only a levelled drive had, and another
     /// node may have found the layer settled since.
     pub(super) fn enter_epoch(&mut self, cx: &Context, tracker: &mut ReplicaTracker) {
@@ -88,7 +90,7 @@ impl RunningStep {
         call.end(tracker);
         self.turn = call.turn_in_next_epoch();
         match (self.call_to(cx, self.transfer.into), &mut self.phase) {
-            (Ok(new_call), Phase::Writing(QuorumWrite { call, .. }) | Phase::Pruning(Prune { call, .. }))
+            (Ok(new_call), Phase::Writing(QuorumWrite { call, .. }))
                 if !self.transfer.from.is_reconciliation() =>
             {
                 *call = new_call
@@ -115,7 +117,11 @@ impl RunningStep {
     }
 
     pub(super) fn wake_at(&self, now: Time, tracker: &ReplicaTracker) -> Option<Time> {
-        if let Phase::Resting(until) = self.phase { Some(until) } else { self.call()?.wake_at(now, tracker) }
+        if let Phase::Resting(until) | Phase::Paced(until) = self.phase {
+            Some(until)
+        } else {
+            self.call()?.wake_at(now, tracker)
+        }
     }
 
     pub(super) fn end_call(&self, tracker: &mut ReplicaTracker) {
@@ -126,22 +132,24 @@ impl RunningStep {
 
     pub(super) fn call(&self) -> Option<&QuorumCall> {
         match &self.phase {
-            Phase::Resting(_) => None,
+            Phase::Resting(_) | Phase::Paced(_) => None,
             Phase::Reading(chain) => Some(&chain.read.call),
             Phase::Listing(Listing { call, .. })
             | Phase::Surveying(Survey { call, .. })
-            | Phase::Writing(QuorumWrite { call, .. })
-            | Phase::Pruning(Prune { call, .. }) => Some(call),
+            | Phase::Writing(QuorumWrite { call, .. }) => Some(call),
         }
     }
 
     /// Goes through as many phases as the answers allow.
     fn go_on(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Result<Option<StepResult>, Halt> {
-        let (index, range) = self.blocks();
         loop {
             let result = match &mut self.phase {
-                Phase::Resting(until) if cx.now < *until => return Ok(None),
-                Phase::Resting(_) => self.begin(cx).map(|()| None)?,
+                Phase::Resting(until) | Phase::Paced(until) if cx.now < *until => return Ok(None),
+                Phase::Resting(_) => {
+                    self.phase = Phase::Paced(self.book_turn(cx));
+                    None
+                }
+                Phase::Paced(_) => self.begin(cx).map(|()| None)?,
                 Phase::Listing(listing) => return Ok(listing.advance(cx, tracker).map(StepResult::Objects)),
                 Phase::Reading(chain) => {
                     let Some(found) = chain.advance(cx, tracker)? else { return Ok(None) };
@@ -149,7 +157,7 @@ impl RunningStep {
                 }
                 Phase::Surveying(survey) => {
                     return Ok(survey.advance(cx, tracker).map(|unsettled| match unsettled {
-                        Unsettled::Objects(page) => StepResult::Objects(Listed { page, is_partial: false }),
+                        Unsettled::Objects(page) => StepResult::Objects(page),
                         Unsettled::Blocks(versions) => StepResult::Versions(versions),
                     }));
                 }
@@ -161,24 +169,29 @@ impl RunningStep {
                             self.phase = self.read(cx, Wanted::Beneath)?;
                             None
                         }
-                        Written::OnQuorum if matches!(self.transfer.from, TransferSource::Layer(_)) => {
-                            let (token, into, epoch) =
-                                (write.write.token, self.transfer.into, cx.view.epoch());
-                            let call = self.call_to(cx, into)?;
-                            self.phase = Phase::Pruning(Prune { call, epoch, token, index, range, into });
-                            None
-                        }
                         Written::OnQuorum => Some(StepResult::Copied),
                         Written::Corrupt => return Err(Halt::Wait(WaitReason::SoundCopy)),
                         Written::Nowhere | Written::PerhapsOnMinority => return Err(IoError::NoSpace.into()),
                     }
                 }
-                Phase::Pruning(prune) => return Ok(prune.advance(cx, tracker).then_some(StepResult::Copied)),
             };
             if result.is_some() {
                 return Ok(result);
             }
         }
+    }
+
+    /// A step is charged to the drives that it lists, or else to those that it may write.
+    fn book_turn(&self, cx: &mut Context) -> Time {
+        let slot_of = |index| cx.view.disk(self.disk).map(|disk| disk.slot_of(index));
+        let (slot, bytes) = match self.step {
+            Step::List { slot, .. } => (Some(slot), LOOK_BYTES),
+            Step::FindBlocks { index } => (slot_of(index), LOOK_BYTES),
+            Step::Copy { index, range } => (slot_of(index), COPY_OVERHEAD_BYTES + range.bytes() as u64),
+        };
+        let drives =
+            slot.and_then(|slot| cx.view.slot(slot)).into_iter().flat_map(|slot| slot.all_replicas());
+        cx.transfer_pacer.book(cx.now, &Vec::from_iter(drives), bytes)
     }
 
     fn begin(&mut self, cx: &Context) -> Result<(), Halt> {
@@ -192,14 +205,9 @@ impl RunningStep {
                 (TransferSource::Replicas(layer), Step::FindBlocks { index }) => Phase::Surveying(
                     Survey::new(self.call_to(cx, layer)?, Target::OwnCopy(layer), Subject::Blocks(index)),
                 ),
-                (source, Step::List { lineage, slot, from }) => {
+                (_, Step::List { lineage, slot, from }) => {
                     let layer = transfer::source(&cx.view, self.transfer, lineage).ok_or(IoError::Fenced)?;
-                    let target = if let TransferSource::Base(_) = source {
-                        Target::Sealed(layer)
-                    } else {
-                        Target::Layer(layer)
-                    };
-                    Phase::Listing(Listing::new(call(slot)?, target, from))
+                    Phase::Listing(Listing::new(call(slot)?, Target::Sealed(layer), from))
                 }
                 (TransferSource::Replicas(_), Step::Copy { .. }) => self.read(cx, Wanted::Data)?,
                 (_, Step::FindBlocks { .. }) => self.read(cx, Wanted::Versions)?,
@@ -225,7 +233,6 @@ impl RunningStep {
 
     fn read(&self, cx: &Context, wanted: Wanted) -> Result<Phase, Halt> {
         let (target, layer, read_level) = match self.transfer.from {
-            TransferSource::Layer(layer) => (Target::Layer(layer), layer, ReadLevel::Quorum),
             TransferSource::Base(base) => (Target::Sealed(base), base, ReadLevel::Quorum),
             TransferSource::Replicas(layer) => (Target::OwnCopy(layer), layer, ReadLevel::Every),
         };

@@ -1,18 +1,14 @@
-//! Carries out a transfer: the copying by which a layer is coalesced into another, or a clone is flattened,
-//! or a sealed layer is reconciled.
+//! Carries out a transfer: the copying by which a clone is flattened, or a sealed layer is reconciled.
 //!
 //! Only the gateway inside a node does this, because a transfer writes into layers that snapshots show.
 //!
 //! Blocks keep their stamps, so a copy never changes what any read returns. It needs no lock and no
 //! attachment, and may be given up at any point. A block with no good copy is copied as a
-//! mark. But the transfer waits while a copy is only unreadable, because its end deletes the source.
+//! mark. But the transfer waits while a copy is only unreadable, because its end lets the source go.
 //!
 //! The work goes from coarse to fine, so that its cost follows the data that is stored: it lists the objects
 //! in each slot, finds the written blocks of each object, and copies those. A reconciliation copies within its layer,
 //! and only the blocks that a [survey](crate::quorum::survey) finds unsettled. After an honest gateway there are none.
-//!
-//! A coalesce frees its source as it goes, so it needs space only for the steps that are running. If even that is
-//! lacking, it goes on with the other steps, which may free some, and then makes another pass over what is left.
 
 use std::collections::BTreeSet;
 use std::iter;
@@ -27,14 +23,12 @@ use crate::IoError;
 use crate::context::{Context, OperationId};
 use crate::jobs::step::{RunningStep, StepResult};
 use crate::operation::table::{Job, Operations};
-use crate::quorum::listing::Listed;
 use crate::quorum::tracker::ReplicaTracker;
 
 /// Steps are few and small, because they share the connections and the drives with guests' I/O.
 const MAX_RUNNING_STEPS: usize = 4;
-/// The most blocks that one step copies, in successive passes. A single block fits where a page does not, and needs no
-/// space at all if it replaces another.
-const PAGE_BLOCKS: [u16; 3] = [64, 8, 1];
+/// The most blocks that one step copies.
+const PAGE_BLOCKS: u16 = 64;
 /// A listing moves no data, and most slots of a thin disk are empty.
 const MAX_RUNNING_LISTINGS: usize = 16;
 
@@ -74,10 +68,6 @@ pub(crate) struct Copier {
     /// The objects that earlier lineages have listed. An object is copied through all lineages at once.
     listed: BTreeSet<ObjectIndex>,
     running: Vec<RunningStep>,
-    /// How many passes came before this one.
-    passes: usize,
-    /// A step of this pass was skipped for lack of space, or a listing was partial.
-    has_skipped: bool,
     /// When to start the next step, or to propose the end again.
     resume_at: Time,
 }
@@ -101,8 +91,6 @@ impl Copier {
             steps,
             listed,
             running: Vec::new(),
-            passes: 0,
-            has_skipped: false,
             resume_at: if role == Role::Helper {
                 cx.now + cx.tuning.reconciliation_help_delay
             } else {
@@ -175,10 +163,6 @@ impl Copier {
 
     /// The next step to run, if one may start now. Its result goes to [`Copier::ended`].
     fn next(&mut self, cx: &Context) -> Option<Step> {
-        if self.has_skipped && self.is_pass_over() {
-            let (passes, resume_at) = (self.passes + 1, cx.now + cx.tuning.repropose);
-            *self = Self { passes, resume_at, ..Self::new(cx, self.disk, self.transfer, self.role) };
-        }
         while self.running.is_empty() && self.steps.is_empty() {
             let lineage = self.lineages.pop()?;
             let slots = cx.view.disk_of(lineage).map(Disk::slots).unwrap_or_default();
@@ -198,8 +182,7 @@ impl Copier {
 
     fn ended(&mut self, cx: &Context, step: Step, result: Result<StepResult, IoError>) {
         match (step, result) {
-            (Step::List { lineage, slot, .. }, Ok(StepResult::Objects(Listed { page, is_partial }))) => {
-                self.has_skipped |= is_partial;
+            (Step::List { lineage, slot, .. }, Ok(StepResult::Objects(page))) => {
                 if let Some(from) = page.next {
                     self.steps.push(Step::List { lineage, slot, from });
                 }
@@ -211,17 +194,13 @@ impl Copier {
             }
             (Step::FindBlocks { index }, Ok(StepResult::Versions(versions))) => {
                 let written = versions.iter().filter(|&(_, version, _)| version != Version::UNWRITTEN);
-                let page_blocks = PAGE_BLOCKS[self.passes % PAGE_BLOCKS.len()];
-                let ranges = BlockRange::covering(written.map(|(block, ..)| block), page_blocks);
+                let ranges = BlockRange::covering(written.map(|(block, ..)| block), PAGE_BLOCKS);
                 self.steps.extend(ranges.map(|range| Step::Copy { index, range }));
             }
             (Step::Copy { .. }, Ok(_)) => {}
             (_, Ok(other)) => unreachable!("{step:?} ended with {other:?}"),
             // The lineage was cut off by a flattening, and the one above it now has its objects.
             (Step::List { lineage, .. }, Err(_)) if source(&cx.view, self.transfer, lineage).is_none() => {}
-            (_, Err(IoError::NoSpace)) if matches!(self.transfer.from, TransferSource::Layer(_)) => {
-                self.has_skipped = true
-            }
             (_, Err(_)) => {
                 self.steps.push(step);
                 self.resume_at = cx.now + cx.tuning.repropose;
@@ -231,13 +210,13 @@ impl Copier {
 
     /// Proposes the end of the transfer once everything is copied, and again until the view shows it.
     fn announce(&mut self, cx: &mut Context) {
-        if self.is_pass_over() && !self.has_skipped && cx.now >= self.resume_at {
+        if self.is_complete() && cx.now >= self.resume_at {
             cx.propose(Event::Transferred { disk: self.disk, transfer: self.transfer });
             self.resume_at = cx.now + cx.tuning.repropose;
         }
     }
 
-    fn is_pass_over(&self) -> bool {
+    fn is_complete(&self) -> bool {
         self.running.is_empty() && self.steps.is_empty() && self.lineages.is_empty()
     }
 }
@@ -250,7 +229,7 @@ pub(crate) fn source(state: &State, transfer: Transfer, lineage: Lineage) -> Opt
 /// The layers that the transfer copies from, one for each lineage, from the top down.
 fn sources(state: &State, transfer: Transfer) -> impl Iterator<Item = (Lineage, LayerId)> {
     let (first, most) = match transfer.from {
-        TransferSource::Layer(layer) | TransferSource::Replicas(layer) => (layer, 1),
+        TransferSource::Replicas(layer) => (layer, 1),
         TransferSource::Base(base) => (base, usize::MAX),
     };
     let layers = iter::successors(Some(first), |&layer| state.base(layer)).take(most);

@@ -44,7 +44,7 @@ impl IoTarget {
         cx.view.disk(disk).is_some_and(|disk| !cx.view.may_read(cx.me.gateway, disk))
     }
 
-    /// What to ask the replicas for, and the layer that this means. Both can change with an epoch.
+    /// What to ask the replicas for, and the layer that this means. Both can change with a revision.
     pub(crate) fn resolve(self, state: &State) -> Result<(Target, LayerId), IoError> {
         let disk = state.disk(self.disk()).ok_or(IoError::Fenced)?;
         match self {

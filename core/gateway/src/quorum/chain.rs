@@ -103,12 +103,10 @@ impl ChainRead {
     }
 
     /// The base to read next, if the layer is a clone's and some of these blocks are unwritten or damaged in
-    /// it. A coalesce or a reconciliation reads one layer alone.
+    /// it. A reconciliation reads one layer alone.
     fn base_showing_through(&self, cx: &Context, blocks: &Blocks) -> Option<LayerId> {
         let is_unwritten = blocks.spans.iter().any(|span| span.version == Version::UNWRITTEN);
-        if matches!(self.spec.target, Target::Layer(_) | Target::OwnCopy(_))
-            || !(is_unwritten || blocks.has_damage())
-        {
+        if matches!(self.spec.target, Target::OwnCopy(_)) || !(is_unwritten || blocks.has_damage()) {
             return None;
         }
         // A clone that has grown has objects beyond the end of its base, for which the base has no slots.
@@ -129,7 +127,7 @@ fn read_lineage(
     let awaits_reconciliation = match spec.target {
         Target::Sealed(_) => cx.view.awaits_reconciliation(layer, cx.me.gateway),
         Target::Disk(token) => cx.view.awaits_reconciliation_of_rollback(token.disk, cx.me.gateway),
-        Target::Layer(_) | Target::Base { .. } | Target::OwnCopy(_) => false,
+        Target::Base { .. } | Target::OwnCopy(_) => false,
     };
     if awaits_reconciliation {
         return Err(Halt::Wait(WaitReason::Reconciliation));

@@ -21,15 +21,6 @@ pub(crate) struct Listing {
     answers: BTreeMap<DriveId, ReplicaList>,
 }
 
-/// The result of a listing.
-#[derive(Debug)]
-pub(crate) struct Listed {
-    pub page: IndexPage,
-    /// An absent replica may have further objects. A coalesce can free the space of those that are listed, but must
-    /// not end on this list.
-    pub is_partial: bool,
-}
-
 /// One replica's latest answer.
 #[derive(Debug)]
 struct ReplicaList {
@@ -56,13 +47,9 @@ impl Listing {
 
     /// Sends whatever requests are needed now, and returns one page of the list once enough replicas have
     /// answered.
-    pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<Listed> {
+    pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<IndexPage> {
         if self.has_heard_enough(cx) {
-            return Some(Listed { page: self.union(), is_partial: false });
-        }
-        let is_coalesce = matches!(self.target, Target::Layer(_));
-        if is_coalesce && self.has_heard_all_but(|drive| !cx.view.is_present(drive)) {
-            return Some(Listed { page: self.union(), is_partial: true });
+            return Some(self.union());
         }
         // A replica that was still catching up may have finished by the time that it is asked again.
         for (&drive, _) in self.answers.iter().filter(|(_, list)| !list.caught_up) {
@@ -76,16 +63,16 @@ impl Listing {
 
     /// A replica that has not caught up may lack a write that it once acknowledged (catch-up rule), so its
     /// list counts only when no other replica is left to hear. It must count then, because a full replica may
-    /// need the space that this very coalesce frees in order to catch up. An unverified replica counts only
+    /// never catch up. An unverified replica counts only
     /// together with every other holder (rejoin rule).
     fn has_heard_enough(&self, cx: &Context) -> bool {
         let has_caught_up = |drive| self.answers.get(&drive).is_some_and(|list| list.caught_up);
-        let is_out = |drive| cx.view.drive(drive).is_none_or(|record| record.state == MemberState::Out);
-        self.call.replicas().is_read_quorum(has_caught_up) || self.has_heard_all_but(is_out)
+        self.call.replicas().is_read_quorum(has_caught_up) || self.has_heard_all_that_remain(cx)
     }
 
-    /// Whether a read quorum has answered, and every other replica too unless it is excused.
-    fn has_heard_all_but(&self, is_excused: impl Fn(DriveId) -> bool) -> bool {
+    /// Whether a read quorum has answered, and every other replica too unless it is out.
+    fn has_heard_all_that_remain(&self, cx: &Context) -> bool {
+        let is_out = |drive| cx.view.drive(drive).is_none_or(|record| record.state == MemberState::Out);
         let is_backed = |drive| {
             self.answers.contains_key(&drive)
                 && self.call.replicas().is_backed(drive, |it| self.answers.contains_key(&it))
@@ -95,7 +82,7 @@ impl Listing {
                 .call
                 .replicas()
                 .every_replica()
-                .all(|drive| self.answers.contains_key(&drive) || is_excused(drive))
+                .all(|drive| self.answers.contains_key(&drive) || is_out(drive))
     }
 
     /// The union of the replicas' pages, cut off where the shortest ends. Beyond that, one replica's objects

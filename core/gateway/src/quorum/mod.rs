@@ -1,7 +1,7 @@
 //! I/O to the replicas of one slot.
 //!
 //! A [`call`] puts one question to the replicas under one epoch. A [`read`], a [`write`](mod@write), a
-//! [`listing`], a [`prune`] and a [`survey`] each decide whom to ask in such a call, and when enough have answered.
+//! [`listing`] and a [`survey`] each decide whom to ask in such a call, and when enough have answered.
 //! A [`chain`] of reads looks through a clone to its bases.
 //! All requests go through the [`tracker`], which knows how each replica has been behaving. Which sets of
 //! replicas are enough for what is the business of [`ReplicaSet`](paddock_membership::ReplicaSet).
@@ -10,7 +10,6 @@ pub(crate) mod call;
 pub(crate) mod chain;
 mod health;
 pub(crate) mod listing;
-pub(crate) mod prune;
 mod ranking;
 pub(crate) mod read;
 pub(crate) mod resolver;

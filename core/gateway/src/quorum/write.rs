@@ -21,8 +21,6 @@ pub(crate) struct QuorumWrite {
     pub call: QuorumCall,
     pub write: Write,
     stage: Stage,
-    /// A replica has refused the write only because it is ahead of a coalesce (pruning rule).
-    pub is_ahead_of_coalesce: bool,
     /// The replicas that have found the data corrupt. Each is sent it again, since the fault may have been its own.
     found_corrupt: SmallVec<[DriveId; 2]>,
 }
@@ -76,13 +74,10 @@ impl QuorumWrite {
     pub(crate) fn new(call: QuorumCall, write: Write) -> Self {
         // Zeroes need a reservation too, because their stamps may need a new record or a new page of a table.
         let stage = Stage::Reserving(ReserveAccess::Ordinary);
-        Self { call, write, stage, is_ahead_of_coalesce: false, found_corrupt: SmallVec::new() }
+        Self { call, write, stage, found_corrupt: SmallVec::new() }
     }
 
-    pub(crate) fn accept(&mut self, cx: &Context, drive: DriveId, mut reply: Reply) {
-        if reply.body == ReplyBody::Refused(Refusal::FullUntilPruned) {
-            (self.is_ahead_of_coalesce, reply.body) = (true, ReplyBody::Refused(Refusal::Full));
-        }
+    pub(crate) fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
         if reply.body == ReplyBody::Refused(Refusal::Corrupt) && !self.found_corrupt.contains(&drive) {
             self.found_corrupt.push(drive);
         }

@@ -40,7 +40,8 @@ impl Change<'_> {
         }
         let disk = self.disk_mut(id);
         disk.unclean |= disk.attachment.is_some();
-        (disk.generation, disk.attachment) = (generation, Some(to));
+        (disk.generation, disk.attached_in) = (generation, generation);
+        self.state.disks.set_attachment(id, Some(to));
         self.note_writer(id);
         self.displace_lapsed(id);
         Ok(())
@@ -51,7 +52,7 @@ impl Change<'_> {
         if owes_hints {
             self.give_up_hints(id);
         }
-        self.disk_mut(id).attachment = None;
+        self.state.disks.set_attachment(id, None);
         self.review_layers(id);
         Ok(())
     }
@@ -71,14 +72,7 @@ impl Change<'_> {
 
     /// The same for every disk of a host whose process has ended, or is no longer heard.
     pub(super) fn give_up_hints_of(&mut self, host: GatewayId) {
-        let state = &*self.state;
-        let in_background =
-            state.disks.with_jobs().iter().copied().chain(state.damaged_disks().map(|it| it.id));
-        let is_attached = |&id: &DiskId| {
-            state.disk(id).and_then(|disk| disk.attachment).is_some_and(|it| it.gateway == host)
-        };
-        for id in Vec::from_iter(state.owners.index().of_host(host).chain(in_background).filter(is_attached))
-        {
+        for id in Vec::from_iter(self.state.disks.attached_to(host)) {
             self.give_up_hints(id);
         }
     }
@@ -96,7 +90,8 @@ impl Change<'_> {
         self.give_up_hints(id);
         let generation = self.generation();
         let disk = self.disk_mut(id);
-        (disk.generation, disk.attachment, disk.unclean) = (generation, None, true);
+        (disk.generation, disk.unclean) = (generation, true);
+        self.state.disks.set_attachment(id, None);
     }
 
     /// Applies what the attached gateway reports about the disk, unless its attachment is over.

@@ -50,5 +50,6 @@ impl Change<'_> {
             });
         }
         self.disk_mut(id).history.rolled_back = Some(now);
+        self.note_rewrite(id);
     }
 }

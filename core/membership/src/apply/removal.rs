@@ -67,7 +67,7 @@ impl Change<'_> {
     pub(super) fn purge(&mut self, id: DiskId) {
         if !self.disk_mut(id).shows_snapshots() && !self.disk_mut(id).history.snapshots.is_empty() {
             self.disk_mut(id).history.snapshots.clear();
-            self.let_layers_change(id);
+            self.revise(id);
         }
         let top = self.disk_mut(id).top;
         let base = self.state.base(top);
@@ -109,13 +109,7 @@ impl Change<'_> {
     /// The disk that has this former base, and its own base, unless something else keeps the layer.
     fn released_origin(&mut self, base: LayerId) -> Option<(DiskId, Option<LayerId>)> {
         let origin = self.state.disk_of_layer(base).filter(|disk| !self.state.is_kept(disk, base))?.id;
-        self.let_layers_change(origin);
+        self.revise(origin);
         Some((origin, self.state.base(base)))
-    }
-
-    /// Ends the reads that are under way in a layer which nothing keeps any more (sealed-layer rule).
-    fn let_layers_change(&mut self, id: DiskId) {
-        let name = self.disk_mut(id).name.clone();
-        self.causes.name(name, "released a layer");
     }
 }

@@ -1,13 +1,14 @@
-//! The disks, by id, by name and by label, and the numbers that name them and their layers.
+//! The disks, by id, by name and by label, and the numbers that name them.
 
 use std::sync::Arc;
 
+use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, OrdSet};
-use paddock_types::DiskId;
+use paddock_types::{DiskId, GatewayId, ObjectIndex, SlotId};
 use serde::{Deserialize, Serialize};
 
 use super::labels::LabelIndex;
-use crate::{Disk, Label};
+use crate::{Disk, GatewayProcess, Label};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Encoded", into = "Encoded")]
@@ -15,9 +16,10 @@ pub(crate) struct Disks {
     by_id: OrdMap<DiskId, Arc<Disk>>,
     by_name: OrdMap<Box<str>, DiskId>,
     labels: LabelIndex,
-    /// The disks that wait for a seal, or have a transfer.
-    with_jobs: OrdSet<DiskId>,
-    /// The last number given to a disk, a layer or a lineage.
+    /// The disks that wait for a seal or have a transfer, each after its first slot, whose replicas do that work.
+    with_jobs: OrdSet<(SlotId, DiskId)>,
+    attached: OrdSet<(GatewayId, DiskId)>,
+    /// The last number given to a disk and its lineage.
     last_id: u64,
     /// Set only in a [project's view](crate::View::within).
     listed: Option<Label>,
@@ -37,12 +39,13 @@ impl Disks {
         for (id, disk) in &self.by_id {
             labels.insert(disk);
             assert_eq!(self.by_name.get(disk.name.as_str()), Some(id), "{} is not found by name", disk.name);
-            assert!(id.0.max(disk.top.0) <= self.last_id, "an id of {} could be given out again", disk.name);
+            assert!(id.0 <= self.last_id, "an id of {} could be given out again", disk.name);
             assert!(disk.probes_answered <= disk.probes, "{} has more answers than probes", disk.name);
         }
         assert_eq!(labels, self.labels, "the index of labels is wrong");
-        let with_jobs = self.by_id.values().filter(|disk| disk.history.needs_background_job());
-        assert!(with_jobs.map(|disk| &disk.id).eq(&self.with_jobs), "the index of background jobs is wrong");
+        let anew = Self::from(Encoded::from(self.clone()));
+        assert_eq!(self.with_jobs, anew.with_jobs, "the index of background jobs is wrong");
+        assert_eq!(self.attached, anew.attached, "the index of attached disks is wrong");
     }
 
     pub(crate) fn draw_id(&mut self) -> u64 {
@@ -54,16 +57,35 @@ impl Disks {
         self.last_id = self.last_id.max(id);
     }
 
-    pub(crate) fn with_jobs(&self) -> &OrdSet<DiskId> {
-        &self.with_jobs
+    pub(crate) fn with_jobs_in(&self, slot: SlotId) -> impl Iterator<Item = DiskId> {
+        self.with_jobs.range((slot, DiskId(0))..=(slot, DiskId(u64::MAX))).map(|&(_, disk)| disk)
+    }
+
+    pub(crate) fn attached_to(&self, host: GatewayId) -> impl Iterator<Item = DiskId> {
+        self.attached.range((host, DiskId(0))..=(host, DiskId(u64::MAX))).map(|&(_, disk)| disk)
+    }
+
+    pub(crate) fn set_attachment(&mut self, id: DiskId, attachment: Option<GatewayProcess>) {
+        let disk = self.get_mut(id).expect("the disk exists");
+        if let Some(earlier) = std::mem::replace(&mut disk.attachment, attachment) {
+            self.attached.remove(&(earlier.gateway, id));
+        }
+        self.attached.extend(attachment.map(|it| (it.gateway, id)));
+    }
+
+    pub(crate) fn changed_since(&self, earlier: &Self) -> Vec<DiskId> {
+        let id =
+            |(DiffItem::Add(&id, _) | DiffItem::Update { new: (&id, _), .. } | DiffItem::Remove(&id, _))| id;
+        earlier.by_id.diff(&self.by_id).map(id).collect()
     }
 
     /// Call this after a change to the disk's history.
     pub(crate) fn review_job(&mut self, id: DiskId) {
-        if self.get(id).is_some_and(|disk| disk.history.needs_background_job()) {
-            self.with_jobs.insert(id);
+        let Some(disk) = self.by_id.get(&id) else { return };
+        if disk.history.needs_background_job() {
+            self.with_jobs.insert(job_key(disk));
         } else {
-            self.with_jobs.remove(&id);
+            self.with_jobs.remove(&job_key(disk));
         }
     }
 
@@ -87,7 +109,7 @@ impl Disks {
         self.by_name.insert(disk.name.as_str().into(), id);
     }
 
-    /// For the changes that need no [`Self::update`].
+    /// For the changes that need neither [`Self::update`] nor [`Self::set_attachment`].
     pub(crate) fn get_mut(&mut self, disk: DiskId) -> Option<&mut Disk> {
         self.by_id.get_mut(&disk).map(Arc::make_mut)
     }
@@ -123,16 +145,23 @@ impl Disks {
         self.labels.insert(&disk);
         self.by_name.insert(disk.name.as_str().into(), disk.id);
         let id = disk.id;
+        self.attached.extend(disk.attachment.map(|it| (it.gateway, id)));
         self.by_id.insert(id, disk);
         self.review_job(id);
     }
 
     pub(crate) fn remove(&mut self, disk: DiskId) -> Option<Arc<Disk>> {
+        self.get(disk)?;
+        self.set_attachment(disk, None);
         let disk = self.by_id.remove(&disk)?;
         self.by_name.remove(disk.name.as_str());
-        self.with_jobs.remove(&disk.id);
+        self.with_jobs.remove(&job_key(&disk));
         Some(disk)
     }
+}
+
+fn job_key(disk: &Disk) -> (SlotId, DiskId) {
+    (disk.slot_of(ObjectIndex(0)), disk.id)
 }
 
 impl From<Encoded> for Disks {

@@ -192,7 +192,7 @@ impl BlockStore for Store {
             Op::Reserve { ref versions, .. } => {
                 assert!(versions.is_valid(), "a space reservation was not validated")
             }
-            Op::Read { range, .. } | Op::ReadBeneath { range, .. } | Op::Prune { range, .. } => {
+            Op::Read { range, .. } | Op::ReadBeneath { range, .. } => {
                 assert!(range.is_valid(), "a range was not validated");
             }
             Op::BeginAssignment { slot, assignment } => _ = self.assignments.insert(slot, assignment),

@@ -5,8 +5,7 @@ use std::ops::RangeInclusive;
 
 use paddock_store_api::{Done, Op, OpError, Requester};
 use paddock_types::{
-    BlockRange, Content, Epoch, HistoryMark, LayerId, Losses, ObjectId, ReserveAccess, SlotId, Time, Version,
-    whole_layer, whole_slot,
+    BlockRange, Epoch, HistoryMark, LayerId, Losses, ObjectId, SlotId, Time, Version, whole_layer, whole_slot,
 };
 
 use super::plan::{Plan, Winner, merged};
@@ -19,7 +18,7 @@ use super::upkeep::{Upkeep, tidy};
 use crate::index::Status;
 use crate::index::cache::Obstacle;
 use crate::index::change::Change;
-use crate::index::group::{Entry, whole_groups};
+use crate::index::group::Entry;
 use crate::index::map::Lookup;
 
 /// What operations work on.
@@ -118,21 +117,14 @@ impl Operations<'_> {
             Op::Replace { object, ref blocks, reserve_access } => {
                 self.write(Claim { requester, reserve_access, object, blocks }, Winner::Given)
             }
-            Op::Reserve { object, ref versions, reserve_access, pruned, is_copy, until } => {
-                let pruned = pruned.filter(|_| is_copy || reserve_access == ReserveAccess::Ordinary);
-                self.reserve(
-                    Claim { requester, reserve_access, object, blocks: versions },
-                    pruned,
-                    is_copy,
-                    until,
-                )
+            Op::Reserve { object, ref versions, reserve_access, until } => {
+                self.reserve(Claim { requester, reserve_access, object, blocks: versions }, until)
             }
             Op::Release { object, ref versions } => {
                 self.space.release(requester, object, versions);
                 Ok(0)
             }
             Op::Merge { object, into } => self.merge(object, into),
-            Op::Prune { object, range, into } => self.prune(object, range, into),
             Op::Barrier => Ok(self.state.awaited()),
             Op::Read { .. } | Op::ReadBeneath { .. } => {
                 unreachable!("reads change nothing")
@@ -186,25 +178,12 @@ impl Operations<'_> {
         }
     }
 
-    fn reserve(&mut self, mut claim: Claim, pruned: Option<LayerId>, is_copy: bool, until: Time) -> Step {
+    fn reserve(&mut self, claim: Claim, until: Time) -> Step {
         let plan = Plan::new(self.state, claim.object, claim.blocks, Winner::Higher)?;
-        let (mut copied_from, mut refusal) = (None, OpError::Full);
-        if let Some(layer) = pruned {
-            let source =
-                self.state.map.live_entries(ObjectId { layer, ..claim.object }, claim.blocks.range());
-            if source.obstacle == Some(Obstacle::Loading) {
-                return Err(Stop::Later);
-            }
-            if plan.only_replaces(&source) {
-                claim.reserve_access = ReserveAccess::HalfReserve;
-                (copied_from, refusal) =
-                    if is_copy { (pruned, refusal) } else { (None, OpError::FullUntilPruned) };
-            }
-        }
         let added = plan.added(self.space.is_overdrawn(self.state));
-        match self.space.reserve(self.state, claim, added, (copied_from, until)) {
+        match self.space.reserve(self.state, claim, added, until) {
             Admission::Later => Err(Stop::Later),
-            Admission::Refused => Err(Stop::Failed(refusal)),
+            Admission::Refused => Err(Stop::Failed(OpError::Full)),
             _ => Ok(0),
         }
     }
@@ -224,30 +203,6 @@ impl Operations<'_> {
         edit.set((target_id, index.object(target_id)), range, &target.entries, &new);
         edit.set((id, index.object(id)), range, &source.entries, &vec![Entry::default(); new.len()]);
         Ok(self.commit_relying(range, edit.finish()))
-    }
-
-    fn prune(&mut self, id: ObjectId, pruned: BlockRange, into: LayerId) -> Step {
-        let range = whole_groups(pruned);
-        let [source, target] = self.both([id, ObjectId { layer: into, ..id }], range)?;
-        let new = Vec::from_iter(range.iter().zip(source.iter()).zip(target.iter()).map(
-            |((block, own), other)| {
-                // Rotten bytes go only if the other layer can stand in for them when they are sound again.
-                let sound = Version { content: Content::Data, ..own.stored };
-                let is_freed = pruned.iter().contains(&block)
-                    && own.page.is_some()
-                    && own.mark.is_none()
-                    && sound <= other.version();
-                if is_freed { Entry::default() } else { own }
-            },
-        ));
-        self.space.repay(id, pruned);
-        if source.iter().eq(new.iter().copied()) {
-            return Ok(self.state.awaited());
-        }
-        self.await_room()?;
-        let mut edit = self.state.edit();
-        edit.set((id, self.state.map.index.object(id)), range, &source.entries, &new);
-        Ok(self.commit_relying(pruned, edit.finish()))
     }
 
     /// Records what a read has found of some blocks' bytes, unless those blocks have changed since.
@@ -343,7 +298,6 @@ fn needs(op: &Op) -> impl Iterator<Item = (ObjectId, BlockRange)> {
         Op::Merge { object, into } => {
             (Some(object), BlockRange::OBJECT, Some(ObjectId { layer: into, ..object }))
         }
-        Op::Prune { object, range, into } => (Some(object), range, Some(ObjectId { layer: into, ..object })),
         _ => (None, BlockRange::OBJECT, None),
     };
     let read = request(op).into_iter().flat_map(|read| read.objects().map(move |id| (id, read.range)));

@@ -112,13 +112,6 @@ impl Plan {
         }
     }
 
-    /// Whether each block to which it adds a page has data among these entries of another layer.
-    pub(super) fn only_replaces(&self, other: &Lookup) -> bool {
-        let has_data = |entry: Option<Entry>| entry.is_some_and(|entry| entry.version().has_data());
-        let has_page = |entry: Option<Entry>| entry.is_some_and(|entry| entry.page.is_some());
-        self.pending.iter().all(|&(at, _)| has_page(self.old.entries[at]) || has_data(other.entries[at]))
-    }
-
     /// Adds the write to the open commit, whose number it returns.
     pub(super) fn carry_out(mut self, state: &mut State, data: &Bytes) -> u64 {
         let mut pending = &self.pending[..];

@@ -22,16 +22,35 @@ pub(super) struct Listed {
 
 /// What the store has of the group, in ascending order, without the layers that have been deleted.
 pub(super) fn objects(cx: &Context<impl BlockStore>, slot: SlotId, group: Group) -> Vec<Listed> {
-    let listed = |(object, digest)| Some(Listed { object, whole: cx.whole_object(object)?, digest });
     let Group::Object(WholeObject { lineage, index }) = group else {
-        let all = cx.store.objects(whole_slot(slot)).filter_map(listed);
-        return all.filter(|it| group.contains(it.whole)).collect();
+        let mut all = list(cx, cx.store.objects(whole_slot(slot)));
+        all.retain(|it| group.contains(it.whole));
+        return all;
     };
     let disk = cx.view.disk_of(lineage).into_iter();
-    let mut layers = Vec::from_iter(disk.flat_map(|it| it.history.sealed.iter().copied().chain([it.top])));
-    layers.sort_unstable();
-    let ids = layers.into_iter().map(|layer| ObjectId { slot, layer, index });
-    ids.flat_map(|id| cx.store.objects(id..=id)).filter_map(listed).collect()
+    let layers = disk.flat_map(|it| it.history.sealed.iter().copied().chain([it.top]));
+    let ids = layers.map(|layer| ObjectId { slot, layer, index });
+    list(cx, ids.filter_map(|id| Some((id, cx.digest_of(id)?))))
+}
+
+/// Sorts what a drive has stored, and adds each part under an alias to its object (coalescing rule).
+pub(super) fn list(
+    cx: &Context<impl BlockStore>,
+    parts: impl Iterator<Item = (ObjectId, Digest)>,
+) -> Vec<Listed> {
+    let mut list = Vec::new();
+    for parts in Vec::from_iter(parts).chunk_by(|(one, _), (next, _)| one.layer == next.layer) {
+        let Some(layer) = cx.view.resolve_layer(parts[0].0.layer) else { continue };
+        let lineage = cx.view.layer(layer).expect("the layer was just found").lineage;
+        list.extend(parts.iter().map(|&(ObjectId { slot, index, .. }, digest)| Listed {
+            object: ObjectId { slot, layer, index },
+            whole: WholeObject { lineage, index },
+            digest,
+        }));
+    }
+    list.sort_by_key(|it| it.object);
+    let joined = |parts: &[Listed]| Listed { digest: parts.iter().map(|it| it.digest).sum(), ..parts[0] };
+    list.chunk_by(|one, next| one.object == next.object).map(joined).collect()
 }
 
 /// Nearly every comparison ends with the digest of the whole slot, so that one visits no object.

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use paddock_membership::Slot;
 use paddock_store_api::{BlockStore, Done, Op, OpError};
-use paddock_types::{BlockRange, Blocks, Digest, DriveId, Epoch, LayerId, ObjectId, whole_slot};
+use paddock_types::{BlockRange, Blocks, Digest, DriveId, Epoch, ObjectId, Version, whole_slot};
 use paddock_wire::{Group, Part, Query, RUN_BLOCKS, RUNS, ReplyBody, Summary};
 
 use super::compare::{self, Listed};
@@ -32,10 +32,9 @@ pub(super) struct Scene<'a, S> {
 
 #[derive(Debug)]
 pub(super) enum Step {
-    /// Finds the objects of a group that differ, in all layers or in those older than one.
+    /// Finds the objects of a group that differ.
     Summary {
         group: Group,
-        older_than: Option<LayerId>,
     },
     /// Finds the runs of an object that differ.
     Runs {
@@ -67,6 +66,12 @@ pub(super) enum Step {
         blocks: Blocks,
         epoch: Epoch,
         then: Option<Box<Step>>,
+    },
+    /// Empties these blocks in a part that the drive has failed to merge, once a fill has replaced them in its layer.
+    Clear {
+        object: ObjectId,
+        part: ObjectId,
+        range: BlockRange,
     },
     /// Looks for blocks that the drive cannot read, in this object of an old copy and then in the next.
     Inspect(ObjectId),
@@ -162,7 +167,11 @@ impl<S: BlockStore> Scene<'_, S> {
     }
 
     fn unreadable(&self) -> impl Iterator<Item = ObjectId> {
-        let objects = self.cx.store.unreadable(self.goal.scope.slot()).map(|(object, _)| object);
+        let objects = self
+            .cx
+            .store
+            .unreadable(self.goal.scope.slot())
+            .filter_map(|(part, _)| self.cx.view.resolve_object(part));
         objects.filter(|&object| self.may_lower(object))
     }
 }
@@ -173,8 +182,8 @@ impl Step {
     pub(super) fn inspect_from(cx: &Context<impl BlockStore>, first: Option<ObjectId>) -> Self {
         let mut objects =
             first.into_iter().flat_map(|first| cx.store.objects(first..=*whole_slot(first.slot).end()));
-        let next = objects.find(|&(it, _)| cx.view.layer(it.layer).is_some());
-        next.map_or(Self::Summary { group: Group::ALL, older_than: None }, |(it, _)| Self::Inspect(it))
+        let next = objects.find(|&(it, _)| cx.view.resolve_layer(it.layer).is_some());
+        next.map_or(Self::Summary { group: Group::ALL }, |(it, _)| Self::Inspect(it))
     }
 
     pub(super) fn compare_again(object: ObjectId, range: BlockRange) -> Self {
@@ -194,6 +203,7 @@ impl Step {
             | Self::Fetch { object, .. }
             | Self::Beneath { object, .. }
             | Self::Store { object, .. }
+            | Self::Clear { object, .. }
             | Self::Read { object, .. }
             | Self::Offer { object, .. } => Some(object),
         }
@@ -202,21 +212,18 @@ impl Step {
     /// Whether the step, or one that follows from it, may take data away from this drive.
     pub(super) fn may_free_space(&self, cx: &Context<impl BlockStore>) -> bool {
         match *self {
-            Self::Summary { .. } => true,
+            Self::Summary { .. } | Self::Clear { .. } => true,
             Self::Runs { object, .. } | Self::Versions { object, .. } | Self::Store { object, .. } => {
-                cx.store.objects(object..=object).next().is_some()
+                cx.digest_of(object).is_some()
             }
             _ => false,
         }
     }
 
     pub(super) fn open(&self, scene: &mut Scene<impl BlockStore>) -> Opening {
-        let (cx, slot) = (&*scene.cx, scene.goal.scope.slot());
-        if self.object().is_some_and(|object| cx.view.layer(object.layer).is_none()) {
-            return Opening::Instead(Next::default());
-        }
+        let slot = scene.goal.scope.slot();
         match *self {
-            Self::Summary { group, .. } => {
+            Self::Summary { group } => {
                 let digest = scene.own_digest(group);
                 Opening::Ask(Query::Summary { slot, group, digest }, Audience::Enough)
             }
@@ -235,6 +242,15 @@ impl Step {
                 // What is to lie beneath a mark is no pick, so it must not replace the mark of another task.
                 let may_lower = then.is_none() && scene.may_lower(object);
                 store(scene, (object, blocks), epoch, may_lower)
+            }
+            Self::Clear { object, .. } if !scene.may_lower(object) => Opening::Instead(Next::default()),
+            Self::Clear { part, range, .. } => {
+                let blocks = Blocks::uniform(range, Version::UNWRITTEN, Default::default());
+                Opening::Submit(Op::Replace {
+                    object: part,
+                    blocks,
+                    reserve_access: scene.goal.reserve_access(),
+                })
             }
             Self::Inspect(object) => Opening::Submit(read_one_layer(object, BlockRange::OBJECT, false)),
             Self::Read { object, ref damaged, .. } => {
@@ -260,7 +276,7 @@ impl Step {
     /// Ends a step that has only asked the sources.
     pub(super) fn heard(self, scene: &Scene<impl BlockStore>, mut hearing: Hearing) -> Next {
         match self {
-            Self::Summary { group, older_than } => narrow(scene, group, older_than, &hearing),
+            Self::Summary { group } => narrow(scene, group, &hearing),
             Self::Fetch { object, wanted, rewrite, .. } => {
                 let Some((_, ReplyBody::Blocks(blocks))) = hearing.answers.pop() else {
                     unreachable!("answers are checked against their queries");
@@ -323,14 +339,23 @@ impl Step {
         match (self, result) {
             (Self::Inspect(object), result) => {
                 let is_readable = matches!(result, Ok(Done::Blocks(own)) if !own.has_unreadable);
+                let unreadable = scene.cx.view.resolve_object(object).filter(|_| !is_readable);
                 std::iter::once(Self::inspect_from(scene.cx, after(object)))
-                    .chain((!is_readable).then(|| Self::compare_again(object, BlockRange::OBJECT)))
+                    .chain(unreadable.map(|object| Self::compare_again(object, BlockRange::OBJECT)))
                     .collect()
             }
             (Self::Read { object, damaged, to }, Ok(Done::Blocks(own))) => {
                 offer::send(object, &damaged, own, to)
             }
             (Self::Store { then: Some(step), .. }, Ok(_)) => (*step).into(),
+            (Self::Store { object, blocks, .. }, Ok(_)) => {
+                let parts = scene.cx.unmerged_parts(object);
+                // What is to lie beneath a mark may be in one of them.
+                if !parts.is_empty() && blocks.has_damage() && scene.may_lower(object) {
+                    return Failure::Unfinished.into();
+                }
+                parts.into_iter().map(|part| Self::Clear { object, part, range: blocks.range() }).collect()
+            }
             (_, Ok(_)) => Next::default(),
             (_, Err(OpError::Unreadable)) => Failure::Unfinished.into(),
             (_, Err(error)) => Failure::Store(error).into(),
@@ -361,12 +386,12 @@ fn store(
 ) -> Opening {
     let again = Opening::Instead(Step::compare_again(object, blocks.range()).into());
     let cx = &mut *scene.cx;
-    let disk = cx.view.disk_of_layer(object.layer).expect("the layer exists");
+
     if epoch != cx.view.epoch() {
         return again;
     }
     // The store must first record an entry. See `crate::reliance`.
-    if cx.reliance.check_overwrite(&cx.view, disk, object.layer).is_err() {
+    if cx.reliance.check_overwrite(&cx.view, object.layer).is_err() {
         return again;
     }
     let (blocks, reserve_access) = (blocks.clone(), scene.goal.reserve_access());
@@ -378,22 +403,14 @@ fn store(
 }
 
 /// The steps for those parts of a group that differ from any source's summary.
-fn narrow(
-    scene: &Scene<impl BlockStore>,
-    group: Group,
-    older_than: Option<LayerId>,
-    hearing: &Hearing,
-) -> Next {
+fn narrow(scene: &Scene<impl BlockStore>, group: Group, hearing: &Hearing) -> Next {
     let (cx, slot) = (&*scene.cx, scene.goal.scope.slot());
-    let listed = |&Part { layer, index, digest }: &Part| {
-        let object = ObjectId { slot, layer, index };
-        Some(Listed { object, whole: cx.whole_object(object)?, digest })
-    };
+    let stored = |&Part { layer, index, digest }: &Part| (ObjectId { slot, layer, index }, digest);
     let (mut lists, mut groups) = (Vec::new(), Vec::new());
     for (_, answer) in &hearing.answers {
         match answer {
             ReplyBody::Summary(Summary::Objects(parts)) => {
-                lists.push(Vec::from_iter(parts.iter().filter_map(listed)))
+                lists.push(compare::list(cx, parts.iter().map(stored)))
             }
             ReplyBody::Summary(Summary::Groups(digests)) => groups.push(**digests),
             _ => {}
@@ -407,10 +424,7 @@ fn narrow(
         groups.extend(lists.iter().map(|list| compare::parts(group, list)));
         let own = compare::parts(group, &own);
         let differs = |&nth: &usize| groups.iter().any(|theirs| scene.differs(own[nth], theirs[nth]));
-        return (0..Group::PARTS)
-            .filter(differs)
-            .map(|nth| Step::Summary { group: parts[nth], older_than })
-            .collect();
+        return (0..Group::PARTS).filter(differs).map(|nth| Step::Summary { group: parts[nth] }).collect();
     }
     let digest_in = |list: &[Listed], object| {
         list.binary_search_by_key(&object, |it| it.object).map_or(Digest::EMPTY, |at| list[at].digest)
@@ -425,8 +439,7 @@ fn narrow(
             _ => Step::Runs { object, audience },
         })
     };
-    let is_wanted = |object: &ObjectId| older_than.is_none_or(|layer| object.layer < layer);
-    objects.into_iter().rev().filter(is_wanted).filter_map(step).collect()
+    objects.into_iter().rev().filter_map(step).collect()
 }
 
 /// The steps for those runs of an object that differ from any source's.

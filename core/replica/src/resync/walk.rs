@@ -3,18 +3,16 @@
 //! When it ends without a failure, this drive durably has everything that its sources had when it began. It does not
 //! wait for the digests to become equal, because under live writes they never would.
 //!
-//! A coalesce moves blocks from a newer layer to an older one, which the walk may have passed. So it looks at an object
-//! again if that can have happened: at all of it if the disk's layers have changed, and at its older layers while one is
-//! hidden.
+//! A coalesce changes what a layer's id means. So if a disk is revised, the walk drops the steps for its objects, and looks
+//! at each of those anew.
 //!
 //! Once the store is full, the walk fetches nothing more. It goes on with the discards, which may make room for the next.
 
 use std::collections::BTreeMap;
 use std::mem;
 
-use paddock_membership::Disk;
 use paddock_store_api::{BlockStore, OpError};
-use paddock_types::{DriveId, LayerId, Time, whole_slot};
+use paddock_types::{DriveId, Position, Time, whole_slot};
 use paddock_wire::{Group, WholeObject};
 
 use super::goal::Scope;
@@ -55,16 +53,12 @@ enum Stage {
 #[derive(Debug)]
 struct OpenObject {
     steps: usize,
-    /// The newest of its layers that differed.
-    newest: LayerId,
-    layers: Option<Layers>,
+    /// That of its disk, when the first of those steps was planned.
+    revision: Option<Position>,
 }
 
-/// Changes whenever a disk gains or loses a layer, or another becomes its top.
-type Layers = (LayerId, usize);
-
-fn layers(disk: &Disk) -> Layers {
-    (disk.top, disk.history.sealed.len())
+fn revision(scene: &Scene<impl BlockStore>, whole: WholeObject) -> Option<Position> {
+    scene.cx.view.disk_of(whole.lineage).map(|disk| disk.history.revision)
 }
 
 impl Walk {
@@ -73,8 +67,8 @@ impl Walk {
             Scope::Slot(slot) if scene.goal.reason.is_offer() => {
                 Step::inspect_from(scene.cx, Some(*whole_slot(slot).start()))
             }
-            Scope::Slot(_) => Step::Summary { group: Group::ALL, older_than: None },
-            Scope::Object(_, whole) => Step::Summary { group: Group::Object(whole), older_than: None },
+            Scope::Slot(_) => Step::Summary { group: Group::ALL },
+            Scope::Object(_, whole) => Step::Summary { group: Group::Object(whole) },
         };
         let mut walk = Self::default();
         walk.follow(scene, None, first.into());
@@ -91,11 +85,18 @@ impl Walk {
         self.failure == Some(Failure::Store(OpError::Full))
     }
 
+    fn is_outdated(&self, scene: &Scene<impl BlockStore>, todo: &Todo) -> bool {
+        todo.whole.is_some_and(|whole| self.open[&whole].revision != revision(scene, whole))
+    }
+
     /// Ends the steps that have heard enough, and begins others.
     pub(super) fn advance(&mut self, scene: &mut Scene<impl BlockStore>) {
         self.is_late = false;
         for (id, (todo, stage)) in mem::take(&mut self.active) {
             match stage {
+                Stage::Asking(_) if self.is_outdated(scene, &todo) => {
+                    self.follow(scene, todo.whole, Next::default())
+                }
                 Stage::Asking(hearing) => self.review(scene, id, todo, hearing),
                 stage => _ = self.active.insert(id, (todo, stage)),
             }
@@ -104,7 +105,7 @@ impl Walk {
             && !self.is_over()
             && let Some(todo) = self.todo.pop()
         {
-            if self.is_full() && !todo.step.may_free_space(scene.cx) {
+            if self.is_outdated(scene, &todo) || (self.is_full() && !todo.step.may_free_space(scene.cx)) {
                 self.follow(scene, todo.whole, Next::default());
                 continue;
             }
@@ -191,17 +192,16 @@ impl Walk {
 
     /// Ends a step, which was for the object `parent`, and queues those that follow from it.
     fn follow(&mut self, scene: &Scene<impl BlockStore>, parent: Option<WholeObject>, next: Next) {
-        let view = &scene.cx.view;
         if self.failure.is_none_or(|it| it == Failure::Unfinished) {
             self.failure = next.failure.or(self.failure);
         }
         for step in next.steps {
             let whole = step.object().and_then(|object| parent.or(scene.cx.whole_object(object)));
-            if let Some((whole, object)) = whole.zip(step.object()) {
-                let layers = view.disk_of(whole.lineage).map(layers);
-                let open =
-                    self.open.entry(whole).or_insert(OpenObject { steps: 0, newest: object.layer, layers });
-                (open.steps, open.newest) = (open.steps + 1, open.newest.max(object.layer));
+            if let Some(whole) = whole {
+                self.open
+                    .entry(whole)
+                    .or_insert(OpenObject { steps: 0, revision: revision(scene, whole) })
+                    .steps += 1;
             }
             self.todo.push(Todo { step, whole });
         }
@@ -211,13 +211,8 @@ impl Walk {
         if open.steps > 0 {
             return;
         }
-        let OpenObject { newest, layers: before, .. } =
-            self.open.remove(&whole).expect("it was just looked at");
-        let older_than = match view.disk_of(whole.lineage) {
-            Some(disk) if Some(layers(disk)) != before => None,
-            Some(disk) if disk.history.has_hidden_layer() => Some(newest),
-            _ => return,
-        };
-        self.todo.push(Todo { step: Step::Summary { group: Group::Object(whole), older_than }, whole: None });
+        if self.open.remove(&whole).is_some_and(|open| open.revision != revision(scene, whole)) {
+            self.todo.push(Todo { step: Step::Summary { group: Group::Object(whole) }, whole: None });
+        }
     }
 }

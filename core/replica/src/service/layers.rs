@@ -15,12 +15,7 @@ pub(super) fn resolve(view: &View, target: Target, sender: Position) -> Result<(
     let is_behind = sender > view.position();
     match target {
         Target::Disk(token) => check_generation(view, token).map(|disk| (disk, disk.top)),
-        // The layer may have been reopened since, and sealed again.
-        Target::OwnCopy(_) if is_behind => Err(Blocked::Behind),
-        Target::Sealed(layer)
-        | Target::Layer(layer)
-        | Target::Base { layer, .. }
-        | Target::OwnCopy(layer) => {
+        Target::Sealed(layer) | Target::Base { layer, .. } | Target::OwnCopy(layer) => {
             let disk = view.disk_of_layer(layer).filter(|disk| disk.top != layer);
             disk.map(|disk| (disk, layer)).ok_or(if is_behind { Blocked::Behind } else { Blocked::Stale })
         }
@@ -30,7 +25,7 @@ pub(super) fn resolve(view: &View, target: Target, sender: Position) -> Result<(
 /// `top` and, if the target includes them, the layers below it.
 pub(super) fn shown(view: &View, target: Target, top: LayerId) -> SmallVec<[LayerId; 2]> {
     let most = match target {
-        Target::Layer(_) | Target::OwnCopy(_) => 1,
+        Target::OwnCopy(_) => 1,
         Target::Disk(_) | Target::Sealed(_) | Target::Base { .. } => usize::MAX,
     };
     view.chain(top).take(most).collect()

@@ -4,13 +4,14 @@
 //! Such a link has carried nothing since the snapshot, so the writes that the node has forgotten came from someone
 //! else. A reader is owed those only after an entry of the log, such as the one that gave it the disk, and the node
 //! can have installed that entry only after the revert. So a read waits until a majority of the voters has answered a
-//! heartbeat that was sent after the entries on which it depends.
+//! heartbeat that was sent after the entries on which it depends. A guest's reads depend on no snapshot, no reconciliation of its own
+//! writes and no coalesce.
 
 use std::sync::Arc;
 
-use paddock_membership::{Seat, Standing, View};
+use paddock_membership::{Disk, Seat, Standing, View};
 use paddock_store_api::BlockStore;
-use paddock_types::{DriveId, LayerId, Peer, SlotId, Time};
+use paddock_types::{DriveId, GatewayId, LayerId, Peer, SlotId, Time};
 use paddock_wire::{Request, RequestBody, Target};
 
 use crate::Output;
@@ -74,7 +75,7 @@ struct Views<'a> {
     me: DriveId,
 }
 
-impl<'a> Views<'a> {
+impl Views<'_> {
     fn agree_on(&self, peer: Peer, request: &RequestBody) -> bool {
         match *request {
             RequestBody::Read { target, index, .. } | RequestBody::ReadBeneath { target, index, .. } => {
@@ -121,21 +122,39 @@ impl<'a> Views<'a> {
         self.layer_of(target).is_none_or(|layer| self.agree_on_layer(peer, layer)) && self.agree_on_copy(slot)
     }
 
-    /// A sealed layer's chain changes when a node has written to it. A top
-    /// layer's writer knows of its own writes within a generation. Anyone else is owed a write to a top layer only
-    /// after some change of the disk.
     fn agree_on_layer(&self, peer: Peer, layer: LayerId) -> bool {
-        let chain = |view: &'a View| view.chain(layer).map(move |id| (id, view.layer(id)));
-        let disk_with_it_on_top = |view: &'a View| {
-            view.layer(layer).and_then(|it| view.disk_of(it.lineage)).filter(|disk| disk.top == layer)
+        let Some(is) = self.now.disk_of_layer(layer) else { return true };
+        let Some(was) = self.earlier.disk(is.id) else { return false };
+        self.agree_on_writers(peer, layer, [was, is]) && self.agree_on_nodes_writes(peer, layer, [was, is])
+    }
+
+    /// A writer knows of its own writes for as long as it stays attached. Anyone else is owed a write to a top layer only
+    /// after some change of the disk, and one to a sealed layer once that is sealed.
+    fn agree_on_writers(&self, peer: Peer, layer: LayerId, [was, is]: [&Disk; 2]) -> bool {
+        if layer != is.top {
+            let top_since = self.earlier.oldest_writable_generation(was);
+            top_since == self.now.oldest_writable_generation(is)
+                || self.now.layer(layer).is_some_and(|layer| layer.writable_since < top_since)
+        } else if check_writer(self.now, is, peer).is_ok() {
+            was.attached_in == is.attached_in
+        } else {
+            was == is
+        }
+    }
+
+    /// A reader is owed what a flattening has written, and what a reconciliation has made of another host's writes.
+    fn agree_on_nodes_writes(&self, peer: Peer, layer: LayerId, [was, is]: [&Disk; 2]) -> bool {
+        let reader = || match peer {
+            Peer::Gateway(gateway) => gateway,
+            Peer::Node(node) => GatewayId::of(&self.now.name_of(node)),
         };
-        chain(self.earlier).eq(chain(self.now))
-            && match (disk_with_it_on_top(self.earlier), disk_with_it_on_top(self.now)) {
-                (Some(was), Some(is)) if check_writer(self.now, is, peer).is_ok() => {
-                    was.generation == is.generation
-                }
-                (was, is) => was == is,
-            }
+        let is_newly_settled = |&id: &LayerId| {
+            self.earlier.layer(id).is_some_and(|it| it.writers.has_other_than(reader()))
+                && self.now.unreconciled_since([id]).is_none()
+                && self.now.chain(layer).any(|shown| Some(shown) == self.now.resolve_layer(id))
+        };
+        was.history.rewritten_at == is.history.rewritten_at
+            && (was.history.reconciliation.is_none() || !was.history.sealed.iter().any(is_newly_settled))
     }
 
     /// A fill, a levelling and a verification each end in an entry that makes this node's copy count for more.

@@ -293,7 +293,7 @@ pub(super) fn describe(view: &View, disk: &membership::Disk) -> Disk {
         pending_snapshot: history.pending.clone(),
         clone_of,
         flattening: history.flattening,
-        coalescing: history.is_coalescing(),
+        coalescing: view.is_coalescing(disk),
         recovering: history.pending_recovery().is_some(),
         recovered: history.recovery.and_then(|it| it.outcome).map(|it| Recovered {
             restored_blocks: it.restored,

@@ -131,7 +131,7 @@ pub fn run(bytes: &[u8]) -> Reached {
             if cause.contains("handed over") {
                 reached.insert("a slot is handed over");
             }
-            if cause.contains("coalesced") {
+            if state.disks().any(|disk| has_aliases(&state, disk)) {
                 reached.insert("a layer is coalesced");
             }
         }
@@ -206,4 +206,8 @@ fn may_use(state: &State, disk: &Disk, host: GatewayId) -> bool {
     let is_let_in = disk.is_open_to(host) && !state.owners().is_barred(&disk.name, host);
     ownership.records().iter().any(|it| it.host == host)
         || (is_let_in && (is_free || ownership.is_destination(host)))
+}
+
+pub(super) fn has_aliases(state: &State, disk: &Disk) -> bool {
+    state.chain(disk.top).any(|layer| state.aliases_of(layer).next().is_some())
 }

@@ -90,11 +90,17 @@ impl Inspection {
     }
 
     /// `None` if the store has lost stamps of the block's slot.
-    pub(crate) fn read_block(&mut self, disk: &Disk, block: u64) -> Option<Blocks> {
+    pub(crate) fn read_block(
+        &mut self,
+        state: &paddock_membership::State,
+        disk: &Disk,
+        block: u64,
+    ) -> Option<Blocks> {
         let (object, range) = locate(disk, block);
         let ObjectId { slot, layer, index } = object;
         // These disks are never rolled back, so all their layers are in one chain.
-        let layers = disk.history.sealed.iter().copied().chain([layer]).collect();
+        let layers =
+            disk.history.sealed.iter().copied().chain([layer]).flat_map(|it| state.ids_of(it)).collect();
         self.store.submit(0, Op::Read { slot, layers, index, range, with_data: true });
         self.device.run(Time::ZERO, &mut self.store).expect("a copy's syncs do not fail");
         // A page of stamps that cannot be read is tried again and again.

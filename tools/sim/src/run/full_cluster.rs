@@ -78,9 +78,8 @@ fn cannot_recover_from_loss(world: &World, operation: &Operation, disk: &Disk, b
 /// overwrites take none.
 fn cannot_catch_up(world: &World, drive: DriveId, id: SlotId) -> bool {
     let versions_on = |drive: DriveId| {
-        let blocks = world.host(world.host_of(drive.host())).media.blocks().into_iter().flatten();
-        let blocks = blocks.filter(|(it, _)| it.slot == id && world.head().layer(it.layer).is_some());
-        blocks.map(|(object, it)| ((object, it.block), it.version))
+        let blocks = world.layered_blocks(world.host_of(drive.host())).into_iter().flatten();
+        blocks.filter(|(place, _)| place.object.slot == id).map(|(place, it)| (place, it.version))
     };
     let own = BTreeMap::from_iter(versions_on(drive));
     let theirs = world.head().slot(id).into_iter().flat_map(|slot| slot.holders()).flat_map(versions_on);
@@ -116,7 +115,7 @@ fn lacks_space(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
     let version = |drive: DriveId| {
         let answers = head.is_present(drive);
         let mut copy = world.inspect(world.host_of(drive.host())).ok().filter(|_| answers)?;
-        Some(copy.read_block(disk, block)?.spans[0].version)
+        Some(copy.read_block(head, disk, block)?.spans[0].version)
     };
     let versions = Vec::from_iter(slot.all_replicas().map(version));
     let highest = versions.iter().max();

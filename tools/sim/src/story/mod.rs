@@ -237,6 +237,22 @@ impl Cluster {
         store.slots().map(|(slot, _)| store.objects(whole_slot(slot)).count()).sum()
     }
 
+    /// Whether the block's disk waits for a coalesce, or a running node has yet to merge an alias of any disk.
+    pub fn is_coalescing(&self, block: Block) -> bool {
+        self.state().is_coalescing(self.disk(block))
+            || self.nodes().into_iter().any(|node| self.unmerged_on(node) > 0)
+    }
+
+    /// How many objects the node stores under aliases, if it runs.
+    pub fn unmerged_on(&self, node: HostId) -> usize {
+        let Some(replica) = self.world.host(node).process.as_ref().and_then(|process| process.replica())
+        else {
+            return 0;
+        };
+        let objects = replica.store().slots().flat_map(|(slot, _)| replica.store().objects(whole_slot(slot)));
+        objects.filter(|&(part, _)| self.state().resolve_object(part).is_some_and(|it| it != part)).count()
+    }
+
     /// Whether a running node has found that its drive cannot read some stamps of the block's slot.
     pub fn has_unreadable_stamps(&self, node: HostId, block: Block) -> bool {
         let process = self.world.host(node).process.as_ref();

@@ -4,7 +4,10 @@
 //! audit then checks that claim. [`super::fault_model`] says what open harms excuse.
 
 use bytes::Bytes;
+use std::collections::BTreeMap;
+
 use paddock_membership::{BlockId, Member, State};
+use paddock_page_store::InspectedBlock;
 use paddock_store_api::{BlockStore, MemoryDevice};
 use paddock_types::{Content, Losses, Time, Watermark};
 
@@ -156,10 +159,19 @@ impl World {
     /// The node's blocks that cannot be read back, in any layer that still exists. `None` if even some of its
     /// stamps cannot be read.
     pub(crate) fn bad_blocks(&self, host: HostId) -> Option<Vec<BlockId>> {
-        let blocks = self.host(host).media.blocks()?.into_iter();
+        let blocks = self.layered_blocks(host)?.into_iter();
         let bad = blocks.filter(|(_, block)| !block.intact || block.version.content == Content::Damaged);
-        let bad = bad.map(|(object, it)| BlockId { object, block: it.block });
-        Some(bad.filter(|it| self.head().layer(it.object.layer).is_some()).collect())
+        Some(bad.map(|(id, _)| id).collect())
+    }
+
+    /// What the node would have of each layer that still exists, if it had merged every alias.
+    pub(crate) fn layered_blocks(&self, host: HostId) -> Option<BTreeMap<BlockId, InspectedBlock>> {
+        let mut blocks = self.host(host).media.blocks()?;
+        blocks.sort_by_key(|(_, block)| block.version);
+        let resolved = |(object, it): (_, InspectedBlock)| {
+            Some((BlockId { object: self.head().resolve_object(object)?, block: it.block }, it))
+        };
+        Some(blocks.into_iter().filter_map(resolved).collect())
     }
 
     /// Whether the node has lost no seat, and everything in its store reads back.

@@ -278,7 +278,7 @@ fn an_orphan_write_that_is_ruled_out_does_not_pass_for_a_flattening_s_copy() {
     assert!(!cluster.comes_within(minutes(1), is_flat), "monday has one copy");
 }
 
-/// When a coalesce ends that has taken an orphan write for a block's second copy.
+/// When a coalesce comes that merges an orphan write over one copy of a block.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum CoalesceEnds {
     BeforeTheLevelling,
@@ -288,7 +288,7 @@ enum CoalesceEnds {
     AfterAnotherRemoval,
 }
 
-/// The coalesce has copied "sunday" to `first`. The third replica has it only in the source.
+/// The coalesce destroys the copy of "sunday" that the drive with the orphan write had.
 #[test]
 fn an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce() {
     use CoalesceEnds::{AfterAnotherRemoval, AfterIt, BeforeItsReports, BeforeTheLevelling};
@@ -305,31 +305,27 @@ fn an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce() {
         cluster.write(old, other, "sunday");
         cluster.settle();
 
-        let nodes = cluster.nodes();
-        let missed_copies = cluster.intercept(Traffic::Writes, &nodes, &[behind]);
         let lagging = cluster.intercept(Traffic::Resyncs, &[behind], &[first, lucky]);
-        let copies = cluster.intercept(Traffic::Writes, &nodes, &[first, lucky]);
-        let rest = cluster.intercept(Traffic::Writes, &nodes, &cluster.nodes_but(&[first, behind, lucky]));
-        cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
-        cluster.wait_until(|cluster| cluster.has_intercepted(copies));
-        cluster.run_for(MOMENT);
+        take_snapshot(&mut cluster, block, "hourly");
+        remove_snapshot(&mut cluster, block, "daily");
         orphan_tuesday(&mut cluster, old, block, &[lucky]);
-        cluster.release(copies);
-        cluster.run_for(MOMENT);
         let reports = cluster.intercept_all(Traffic::ResyncReports);
         cluster.stop(lucky, Ending::Goodbye);
         let guest = cluster.take_over(cluster.gateway(2), block);
 
         let order = match end {
-            BeforeTheLevelling => [rest, lagging, reports],
-            BeforeItsReports => [lagging, rest, reports],
-            AfterIt | AfterAnotherRemoval => [lagging, reports, rest],
+            BeforeTheLevelling => [None, Some(lagging), Some(reports)],
+            BeforeItsReports => [Some(lagging), None, Some(reports)],
+            AfterIt | AfterAnotherRemoval => [Some(lagging), Some(reports), None],
         };
         if end == AfterAnotherRemoval {
             cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "weekly".into() });
         }
-        for interception in order {
-            cluster.release(interception);
+        for step in order {
+            match step {
+                Some(interception) => cluster.release(interception),
+                None => remove_snapshot(&mut cluster, block, "hourly"),
+            }
             cluster.run_for(cluster.lease());
         }
         start_unchecked(&mut cluster, lucky, block);
@@ -338,7 +334,6 @@ fn an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce() {
             cluster.start(first);
         }
         assert_eq!(cluster.read_from(&[behind, lucky], guest, block), "sunday", "{end:?}");
-        cluster.release(missed_copies);
         cluster.settle();
     }
 }
@@ -399,7 +394,7 @@ fn undoing_an_orphan_write_restores_a_sealed_block_that_another_orphan_has_hidde
 }
 
 #[test]
-fn undoing_an_orphan_write_restores_a_sealed_block_that_a_coalesce_prunes_during_the_read() {
+fn undoing_an_orphan_write_restores_a_sealed_block_that_a_coalesce_frees_during_the_read() {
     let mut cluster = seven_nodes().gateways(3).start();
     let block = cluster.create_disk_of("web-1", 16 * OBJECT_BYTES);
     let old = cluster.open(cluster.gateway(1), block);
@@ -411,11 +406,6 @@ fn undoing_an_orphan_write_restores_a_sealed_block_that_a_coalesce_prunes_during
     cluster.write_to(&[first, lucky], old, block, "sunday");
     cluster.write(old, other, "sunday");
     let nodes = cluster.nodes();
-    let copies = cluster.intercept(Traffic::Writes, &nodes, &[first, behind, lucky]);
-    // The other object keeps the coalesce from ending.
-    cluster.intercept(Traffic::Writes, &nodes, &cluster.nodes_but(&[first, behind, lucky]));
-    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
-    cluster.wait_until(|cluster| cluster.has_intercepted(copies));
     let guest = leave_two_orphans(&mut cluster, old, block, Some(lagging));
     assert_eq!(cluster.read(guest, block.plus(1)), "");
 
@@ -430,8 +420,8 @@ fn undoing_an_orphan_write_restores_a_sealed_block_that_a_coalesce_prunes_during
     cluster.release(request);
     cluster.run_for(MOMENT / 10);
     let late = cluster.intercept(Traffic::Io, &[guest.gateway], &[lucky]);
-    cluster.release(copies);
-    cluster.wait_for_copy(behind, block, "sunday");
+    remove_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| !cluster.is_coalescing(block));
     cluster.run_for(MOMENT / 10);
     cluster.release(answers);
     cluster.run_for(MOMENT);
@@ -799,21 +789,19 @@ fn a_gateway_that_never_ends_its_check_does_not_hold_up_the_drain_of_a_node_with
 }
 
 #[test]
-fn a_drive_that_returns_during_a_coalesce_does_not_prune_the_source_on_account_of_its_orphan_write() {
+fn a_drive_that_returns_during_a_coalesce_loses_no_block_to_its_orphan_write() {
     let (mut cluster, old, block) = monday(Sim::new());
     let [.., lucky] = cluster.replicas(block);
     snapshot(&mut cluster, block);
     cluster.write(old, block, "sunday");
     cluster.settle();
-    let nodes = cluster.nodes();
-    let copies = cluster.intercept(Traffic::Writes, &nodes, &nodes);
-    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
-    cluster.wait_until(|cluster| cluster.has_intercepted(copies));
+    take_snapshot(&mut cluster, block, "hourly");
+    remove_snapshot(&mut cluster, block, "daily");
     let guest = take_over_without(lucky, &mut cluster, old, block);
     let fill = start_unfilled(&mut cluster, lucky, block);
 
-    cluster.release(copies);
-    cluster.run_for(MOMENT);
+    remove_snapshot(&mut cluster, block, "hourly");
+    cluster.wait_until(|cluster| !cluster.is_coalescing(block));
     cluster.release(fill);
     cluster.wait_for_copy(lucky, block, "sunday");
     reads_from_every_quorum(&mut cluster, guest, block, "sunday");

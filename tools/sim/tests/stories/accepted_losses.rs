@@ -288,16 +288,16 @@ fn a_dead_drive_is_replaced_beside_one_whose_fill_does_not_fit() {
 }
 
 #[test]
-fn a_coalesce_does_not_delete_the_last_copy_of_a_block_that_it_had_copied_before_a_loss() {
-    end_a_coalesce_after_a_loss(true);
+fn a_flattening_does_not_let_go_of_the_last_copy_of_a_block_that_it_had_copied_before_a_loss() {
+    end_a_flattening_after_a_loss(true);
 }
 
 #[test]
-fn a_coalesce_does_not_delete_the_last_copy_of_a_block_while_its_loss_has_yet_to_be_accepted() {
-    end_a_coalesce_after_a_loss(false);
+fn a_flattening_does_not_let_go_of_the_last_copy_of_a_block_while_its_loss_has_yet_to_be_accepted() {
+    end_a_flattening_after_a_loss(false);
 }
 
-fn end_a_coalesce_after_a_loss(is_accepted: bool) {
+fn end_a_flattening_after_a_loss(is_accepted: bool) {
     let (mut cluster, guest, block) = monday(seven_nodes());
     take_snapshot(&mut cluster, block, "first");
     cluster.write(guest, block, "tuesday");
@@ -305,10 +305,19 @@ fn end_a_coalesce_after_a_loss(is_accepted: bool) {
     finish_transfers(&mut cluster);
     cluster.close(guest);
     cluster.settle();
-    // The story speaks for the coalesce, which has copied the block to the other two replicas only.
-    let [survivor, others @ ..] = cluster.replicas(block);
-    let transfers = hold_transfers(&mut cluster);
     remove_snapshot(&mut cluster, block, "first");
+    let [survivor, ..] = cluster.replicas(block);
+    let block = (2..)
+        .find_map(|number| {
+            let clone = cluster.clone_disk(block, "second", &format!("web-{number}"));
+            cluster.replicas(clone).contains(&survivor).then_some(clone)
+        })
+        .unwrap();
+    // The story speaks for the flattening, which has copied the block to the other two replicas only.
+    let others = Vec::from_iter(cluster.replicas(block).into_iter().filter(|&node| node != survivor));
+    let transfers = hold_transfers(&mut cluster);
+    cluster.command(Command::Flatten { disk: block.disk });
+    cluster.wait_until(|cluster| cluster.disk(block).history.transfer.is_some());
     let transfer = cluster.disk(block).history.transfer.unwrap();
 
     replace_drives(&mut cluster, &others);

@@ -45,9 +45,7 @@ fn reads_are_not_sent_again_while_a_slow_replica_refuses_those_of_an_older_epoch
     let before = served(&cluster);
     let reads = Vec::from_iter((0..READS).map(|number| cluster.begin_read(guest, block.plus(number))));
     cluster.run_for(Duration::from_millis(100));
-    let epoch = cluster.state().epoch();
-    cluster.command(Command::GrowDisk { disk: cluster.disk(block).id, size: cluster.disk(block).size * 2 });
-    cluster.wait_until(|cluster| cluster.state().epoch() > epoch);
+    crate::make_epoch(&mut cluster);
     let unanswered = reads.iter().filter(|&&read| !cluster.has_ended(read)).count();
     assert!(unanswered > reads.len() / 2, "only {unanswered} reads span the two epochs");
     for read in reads {
@@ -108,16 +106,14 @@ fn a_lost_write_is_repeated_although_no_request_follows_it() {
 fn a_slow_start_holds_up_no_read_while_the_replicas_have_no_space_for_an_earlier_write() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [hung, ..] = cluster.replicas(block);
-    let disk = cluster.create_disk("other").disk;
+    cluster.create_disk("other");
     cluster.pause(hung, &[Thread::Data]);
     for node in cluster.nodes_but(&[hung]) {
         cluster.fill_drive(node);
     }
     cluster.begin_long_write(guest, block.plus(1), 64, "tuesday");
     cluster.run_for(Tuning::default().resend * 3 / 5);
-    let epoch = cluster.state().epoch();
-    cluster.command(Command::GrowDisk { disk, size: cluster.disk(block).size * 2 });
-    cluster.wait_until(|cluster| cluster.state().epoch() > epoch);
+    crate::make_epoch(&mut cluster);
 
     let read = cluster.begin_read(guest, block);
     assert!(!cluster.stalls(read));

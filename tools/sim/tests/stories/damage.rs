@@ -125,7 +125,8 @@ fn a_coalesce_gives_up_no_block_while_a_replica_that_is_out_may_have_it() {
     cluster.wait_until(|cluster| cluster.member(sound).state == MemberState::Out);
 
     remove_snapshot(&mut cluster, block);
-    assert!(!cluster.comes_within(minutes(1), |cluster| has_no_background_jobs(cluster, block)));
+    cluster.run_for(minutes(1));
+    assert!(!cluster.is_coalescing(block));
     cluster.start(sound);
     cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
     assert_eq!(cluster.read(guest, block), "tuesday");
@@ -280,7 +281,8 @@ fn a_coalesce_gives_up_no_block_while_an_incoming_replica_may_have_it() {
 
     let silence = cluster.intercept(Traffic::Io, &cluster.nodes(), &[moving.incoming_replica]);
     remove_snapshot(&mut cluster, block);
-    assert!(!cluster.comes_within(minutes(1), |cluster| !cluster.disk(block).history.is_coalescing()));
+    cluster.run_for(minutes(1));
+    assert!(!cluster.is_coalescing(block));
     cluster.lose(silence);
     cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
     assert_eq!(cluster.read(guest, block), "tuesday");
@@ -483,7 +485,7 @@ fn a_block_that_no_drive_could_read_during_a_coalesce_comes_back_too() {
 }
 
 #[test]
-fn a_coalesce_that_waits_for_an_unreadable_block_ends_once_the_drive_is_replaced() {
+fn a_coalesced_block_that_no_drive_could_read_is_lost_once_the_drive_is_replaced() {
     let (mut cluster, guest, block) = monday(Sim::new());
     take_snapshot(&mut cluster, block);
     cluster.write(guest, block, "tuesday");
@@ -491,7 +493,8 @@ fn a_coalesce_that_waits_for_an_unreadable_block_ends_once_the_drive_is_replaced
     let replicas @ [.., failing] = cluster.replicas(block);
     corrupt(&mut cluster, &replicas, block, |cluster| cluster.fail_reads_of(failing, block));
     remove_snapshot(&mut cluster, block);
-    assert!(!cluster.comes_within(minutes(1), |cluster| has_no_background_jobs(cluster, block)));
+    cluster.run_for(minutes(1));
+    assert!(!cluster.is_coalescing(block));
 
     cluster.wipe(failing);
     cluster.start(failing);
@@ -501,7 +504,7 @@ fn a_coalesce_that_waits_for_an_unreadable_block_ends_once_the_drive_is_replaced
 }
 
 #[test]
-fn a_coalesce_that_waits_for_an_unreadable_block_keeps_no_host_from_a_new_snapshot() {
+fn a_coalesce_of_an_unreadable_block_keeps_no_host_from_a_new_snapshot() {
     let (mut cluster, guest, block) = monday(Sim::new());
     take_snapshot(&mut cluster, block);
     cluster.write(guest, block, "tuesday");

@@ -1,19 +1,19 @@
-//! Removing a snapshot gets a full cluster out of trouble, because a coalesce frees its source as it goes.
+//! Removing a snapshot gets a full cluster out of trouble, because a merge needs no space.
 
-use paddock_gateway::{IoError, Tuning, WaitReason};
+use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim};
 use paddock_types::{BLOCK_BYTES, OBJECT_BYTES};
 
 use crate::full_cluster::{SMALL_BYTES, fill};
 use crate::layers::take_snapshot;
-use crate::{minutes, monday, seven_nodes};
+use crate::{MOMENT, minutes, monday, seven_nodes};
 
 /// Three stores of 64 blocks are full. A snapshot has the first 30 blocks, and the guest has since written those from
 /// `first` on. Also returns the block that was refused.
-pub(crate) fn full_after_a_snapshot(first: u64) -> (Cluster, Guest, Block, Block) {
-    let (mut cluster, guest, block) = monday(Sim::new());
+pub(crate) fn full_after_a_snapshot(sim: Sim, first: u64) -> (Cluster, Guest, Block, Block) {
+    let (mut cluster, guest, block) = monday(sim);
     for node in cluster.nodes() {
         cluster.set_capacity(node, SMALL_BYTES);
         cluster.settle();
@@ -28,6 +28,16 @@ pub(crate) fn full_after_a_snapshot(first: u64) -> (Cluster, Guest, Block, Block
     (cluster, guest, block, refused)
 }
 
+/// The same after the snapshot's removal, which the drives take a minute to look at.
+pub(crate) fn ahead_of_the_merges() -> (Cluster, Guest, Block, Block) {
+    let sim = Sim::new().tune(|it| it.replica.reclaim_delay = minutes(1));
+    let (mut cluster, guest, block, refused) = full_after_a_snapshot(sim, 30);
+    remove_snapshot(&mut cluster, block);
+    cluster.run_for(MOMENT);
+    assert!(cluster.nodes().into_iter().all(|node| cluster.unmerged_on(node) > 0));
+    (cluster, guest, block, refused)
+}
+
 fn remove_snapshot(cluster: &mut Cluster, block: Block) {
     cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_none());
@@ -35,7 +45,7 @@ fn remove_snapshot(cluster: &mut Cluster, block: Block) {
 
 #[test]
 fn a_full_cluster_overwrites_a_block_that_a_snapshot_holds() {
-    let (mut cluster, guest, block, _) = full_after_a_snapshot(30);
+    let (mut cluster, guest, block, _) = full_after_a_snapshot(Sim::new(), 30);
     let write = cluster.begin_write(guest, block, "wednesday");
     let outcome = cluster.finish(write);
     expect_failure("an overwrite is refused", || assert_eq!(outcome, Ok(""), "an overwrite is refused"));
@@ -44,14 +54,13 @@ fn a_full_cluster_overwrites_a_block_that_a_snapshot_holds() {
 #[test]
 fn removing_a_snapshot_frees_its_space_in_a_full_cluster() {
     // The guest overwrites half of what the snapshot has, and then writes new blocks.
-    let (mut cluster, guest, block, refused) = full_after_a_snapshot(15);
+    let (mut cluster, guest, block, refused) = full_after_a_snapshot(Sim::new(), 15);
     remove_snapshot(&mut cluster, block);
     cluster.run_for(minutes(1));
     let write = cluster.begin_write(guest, refused, "wednesday");
     assert_eq!(cluster.finish(write), Ok(""), "the removal freed nothing");
 }
 
-/// Each block takes a step of its own, so there are more steps than a store lends space for.
 #[test]
 fn removing_a_snapshot_frees_its_space_in_a_full_cluster_whose_blocks_are_scattered() {
     let mut cluster = Sim::new().start();
@@ -74,18 +83,18 @@ fn removing_a_snapshot_frees_its_space_in_a_full_cluster_whose_blocks_are_scatte
     let refused = blocks.find(is_refused).unwrap();
 
     remove_snapshot(&mut cluster, block);
-    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    cluster.wait_until(|cluster| !cluster.is_coalescing(block));
     cluster.write(guest, refused, "wednesday");
 }
 
 #[test]
 fn a_coalesce_that_frees_nothing_ends_in_a_full_cluster_although_a_replica_is_away() {
-    let (mut cluster, guest, block, _) = full_after_a_snapshot(30);
+    let (mut cluster, guest, block, _) = full_after_a_snapshot(Sim::new(), 30);
     cluster.settle();
     let [away, ..] = cluster.replicas(block);
     cluster.stop(away, Ending::Goodbye);
     remove_snapshot(&mut cluster, block);
-    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    cluster.wait_until(|cluster| !cluster.is_coalescing(block));
 
     cluster.start(away);
     cluster.settle();
@@ -95,74 +104,52 @@ fn a_coalesce_that_frees_nothing_ends_in_a_full_cluster_although_a_replica_is_aw
 }
 
 #[test]
-fn a_full_cluster_overwrites_a_block_that_a_coalesce_has_yet_to_copy_and_takes_no_new_one() {
-    let (mut cluster, guest, block, refused) = full_after_a_snapshot(30);
-    let nodes = cluster.nodes();
-    let coalesce = cluster.intercept(Traffic::Io, &nodes, &nodes);
-    remove_snapshot(&mut cluster, block);
-    cluster.wait_until(|cluster| cluster.has_intercepted(coalesce));
+fn a_full_cluster_overwrites_a_block_that_a_coalesce_has_yet_to_merge_and_takes_no_new_one() {
+    let (mut cluster, guest, block, refused) = ahead_of_the_merges();
 
     let write = cluster.begin_write(guest, refused, "wednesday");
     assert_eq!(cluster.finish(write), Err(IoError::NoSpace));
     cluster.write(guest, block.plus(40), "wednesday");
 
-    // That has taken all the space that the coalesce had.
-    cluster.release(coalesce);
-    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    cluster.wait_until(|cluster| !cluster.is_coalescing(block));
     assert_eq!(cluster.read(guest, block.plus(40)), "wednesday");
 }
 
 #[test]
-fn an_overwrite_that_is_ahead_of_a_coalesce_waits_for_it_and_is_not_overtaken() {
-    let (mut cluster, guest, block, refused) = full_after_a_snapshot(30);
-    let nodes = cluster.nodes();
-    let coalesce = cluster.intercept(Traffic::Io, &nodes, &nodes);
-    remove_snapshot(&mut cluster, block);
-    cluster.wait_until(|cluster| cluster.has_intercepted(coalesce));
+fn an_overwrite_that_is_ahead_of_a_coalesce_is_not_overtaken() {
+    let (mut cluster, guest, block, refused) = ahead_of_the_merges();
 
     // The reserve has space for the second write, but not for the first.
     let first = cluster.begin_long_write(guest, block.plus(40), 8, "wednesday");
     let second = cluster.begin_write(guest, block.plus(40), "thursday");
-    assert!(cluster.stalls(first), "an overwrite is refused");
-    cluster.wait_until(|cluster| cluster.wait_reason(first) == Some(WaitReason::Coalesce));
     let new = cluster.begin_write(guest, refused, "wednesday");
     assert!(!cluster.stalls(new), "a new block waits, although the coalesce frees nothing");
     assert_eq!(cluster.finish(new), Err(IoError::NoSpace));
     assert_eq!(cluster.read(guest, block.plus(50)), "tuesday");
 
-    cluster.release(coalesce);
     assert_eq!([first, second].map(|write| cluster.finish(write)), [Ok(""); 2]);
-    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    cluster.wait_until(|cluster| !cluster.is_coalescing(block));
     assert_eq!([40, 41].map(|number| cluster.read(guest, block.plus(number))), ["thursday", "wednesday"]);
     cluster.settle();
 }
 
 #[test]
-fn a_coalesce_that_is_held_up_keeps_overlapping_overwrites_and_their_reads_for_only_one_wait() {
-    let (mut cluster, guest, block, _) = full_after_a_snapshot(30);
-    let nodes = cluster.nodes();
-    let coalesce = cluster.intercept(Traffic::Io, &nodes, &nodes);
-    remove_snapshot(&mut cluster, block);
-    cluster.wait_until(|cluster| cluster.has_intercepted(coalesce));
+fn a_coalesce_holds_up_neither_overlapping_overwrites_nor_their_reads() {
+    let (mut cluster, guest, block, _) = ahead_of_the_merges();
 
     let writes = [40, 41, 42].map(|first| cluster.begin_long_write(guest, block.plus(first), 8, "wednesday"));
     let read = cluster.begin_read(guest, block.plus(44));
     let have_ended = |cluster: &Cluster| writes.iter().chain([&read]).all(|&it| cluster.has_ended(it));
-    assert!(cluster.comes_within(Tuning::default().coalesce_wait + cluster.lease(), have_ended));
-    assert_eq!(cluster.finish(read), Ok("tuesday"));
+    assert!(cluster.comes_within(MOMENT, have_ended));
+    assert_eq!(cluster.finish(read), Ok("wednesday"));
 }
 
 #[test]
 fn a_full_cluster_takes_any_number_of_overwrites_ahead_of_a_coalesce() {
-    let (mut cluster, guest, block, _) = full_after_a_snapshot(30);
-    let nodes = cluster.nodes();
-    let coalesce = cluster.intercept(Traffic::Io, &nodes, &nodes);
-    remove_snapshot(&mut cluster, block);
-    cluster.wait_until(|cluster| cluster.has_intercepted(coalesce));
+    let (mut cluster, guest, block, _) = ahead_of_the_merges();
 
     let write = cluster.begin_long_write(guest, block.plus(40), 8, "wednesday");
-    let outcome = cluster.finish(write);
-    expect_failure("an overwrite is refused", || assert_eq!(outcome, Ok(""), "an overwrite is refused"));
+    assert_eq!(cluster.finish(write), Ok(""));
 }
 
 #[test]
@@ -204,7 +191,7 @@ fn remove_a_snapshot_beside_a_full_replica(is_wiped: bool) {
 
 #[test]
 fn a_coalesce_that_needs_no_space_in_the_end_gets_on_although_over_half_of_the_reserve_is_gone() {
-    let (mut cluster, guest, block, _) = full_after_a_snapshot(30);
+    let (mut cluster, guest, block, _) = full_after_a_snapshot(Sim::new(), 30);
     // What the stores hold now reaches into the second half of their reserves, as after many repairs by reads.
     for node in cluster.nodes() {
         cluster.set_capacity(node, SMALL_BYTES / 64 * 62);
@@ -212,13 +199,13 @@ fn a_coalesce_that_needs_no_space_in_the_end_gets_on_although_over_half_of_the_r
     }
     remove_snapshot(&mut cluster, block);
     cluster.run_for(minutes(2));
-    let has_ended = !cluster.disk(block).history.is_coalescing();
+    let has_ended = !cluster.is_coalescing(block);
     assert_eq!(cluster.read(guest, block.plus(40)), "tuesday");
 
     for node in cluster.nodes() {
         cluster.set_capacity(node, SMALL_BYTES);
     }
-    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    cluster.wait_until(|cluster| !cluster.is_coalescing(block));
     assert!(has_ended, "the coalesce is stalled");
 }
 
@@ -239,26 +226,24 @@ fn many_coalesces_at_once_end_with_three_copies_although_over_half_of_the_reserv
         cluster.set_capacity(node, 120 * BLOCK_BYTES as u64);
     }
     cluster.settle();
-    let coalesces = cluster.intercept(Traffic::Io, &nodes, &nodes);
     for &block in &blocks {
         cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
     }
-    cluster.wait_until(|cluster| blocks.iter().all(|&block| cluster.disk(block).history.is_coalescing()));
+    cluster
+        .wait_until(|cluster| blocks.iter().all(|&block| cluster.disk(block).history.snapshots.len() == 1));
 
-    cluster.release(coalesces);
-    cluster.wait_until(|cluster| blocks.iter().all(|&block| !cluster.disk(block).history.is_coalescing()));
+    cluster.wait_until(|cluster| blocks.iter().all(|&block| !cluster.is_coalescing(block)));
     cluster.settle();
 }
 
 #[test]
-fn a_coalesce_frees_what_it_can_and_waits_for_a_second_copy_while_one_replica_is_away_and_another_is_too_full()
- {
+fn a_coalesce_frees_its_space_while_one_replica_is_away_and_another_is_too_full() {
     coalesce_beside_a_full_replica(|cluster, [away, ..]| cluster.start(away));
     coalesce_beside_a_full_replica(|cluster, [.., full]| cluster.set_capacity(full, 64 << 20));
 }
 
 #[test]
-fn a_coalesce_that_has_pruned_on_a_partial_listing_loses_nothing_with_the_drive_of_either_running_replica() {
+fn a_coalesce_beside_a_full_replica_loses_nothing_with_the_drive_of_either_running_replica() {
     for lost in [1, 2] {
         coalesce_beside_a_full_replica(|cluster, replicas @ [away, _, full]| {
             cluster.wipe(replicas[lost]);
@@ -287,8 +272,9 @@ fn coalesce_beside_a_full_replica(way_out: impl Fn(&mut Cluster, [HostId; 3])) {
     cluster.stop(away, Ending::Goodbye);
 
     remove_snapshot(&mut cluster, block);
-    let has_ended = |cluster: &Cluster| !cluster.disk(block).history.is_coalescing();
-    assert!(!cluster.comes_within(minutes(1), has_ended), "a block is left on one drive");
+    let has_ended = |cluster: &Cluster| !cluster.is_coalescing(block);
+    cluster.run_for(minutes(1));
+    assert_eq!(cluster.objects_on(running), 1);
     assert_eq!(cluster.layer_at(running, into, block).1, "tuesday", "the overwritten block is not freed");
 
     way_out(&mut cluster, [away, running, full]);
@@ -299,9 +285,8 @@ fn coalesce_beside_a_full_replica(way_out: impl Fn(&mut Cluster, [HostId; 3])) {
     }
 }
 
-/// The full replica may lack an object that it has acknowledged, and that only the absent one could list.
 #[test]
-fn a_coalesce_does_not_end_without_an_absent_replica_while_another_is_too_full_to_catch_up_on_other_layers() {
+fn a_coalesce_ends_without_an_absent_replica_while_another_is_too_full_to_catch_up_on_other_layers() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [away, _, full] = cluster.replicas(block);
     take_snapshot(&mut cluster, block, "daily");
@@ -318,8 +303,9 @@ fn a_coalesce_does_not_end_without_an_absent_replica_while_another_is_too_full_t
     cluster.stop(away, Ending::Goodbye);
 
     remove_snapshot(&mut cluster, block);
-    let has_ended = |cluster: &Cluster| !cluster.disk(block).history.is_coalescing();
-    assert!(!cluster.comes_within(minutes(1), has_ended), "the absent replica was not heard");
+    let has_ended = |cluster: &Cluster| !cluster.is_coalescing(block);
+    cluster.wait_until(has_ended);
     cluster.start(away);
     cluster.wait_until(has_ended);
+    assert_eq!([0, 1].map(|number| cluster.read(guest, block.plus(number))), ["tuesday", "wednesday"]);
 }

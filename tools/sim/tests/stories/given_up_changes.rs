@@ -5,7 +5,7 @@ use paddock_health::Code;
 use paddock_known_issue::assert_limit;
 use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Interception, Sim, Traffic};
-use paddock_types::{LayerId, OBJECT_BLOCKS, OBJECT_BYTES};
+use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::RequestBody;
 
 use crate::forced_quorums::go_back_to;
@@ -42,12 +42,13 @@ fn is_reported_lost(cluster: &mut Cluster, block: Block) -> bool {
         && cluster.state().plan_loss(&[]).unwrap().disks.contains(&block.disk)
 }
 
-/// A voter misses the removal of a snapshot that says "monday", and the writes into its layer. Only the first
-/// `writers` replicas get those. Returns that voter and the interceptions. Resyncs are held too.
-fn remove_and_overwrite(is_reopened: bool, writers: usize) -> (Cluster, Block, HostId, [Interception; 3]) {
-    let (mut cluster, guest, block) = monday(Sim::new().nodes(6));
+/// A voter misses the removal of a snapshot that says "monday", and the writes into its layer: a guest's if that is the top
+/// one now, and otherwise a merge's. Only the first `writers` replicas make those. Returns that voter and the
+/// interceptions. Resyncs are held too.
+fn remove_and_overwrite(is_top: bool, writers: usize) -> (Cluster, Block, HostId, [Interception; 3]) {
+    let (mut cluster, guest, block) = monday(six_nodes());
     let layer = take_snapshot(&mut cluster, block, "first");
-    if !is_reopened {
+    if !is_top {
         cluster.write(guest, block, "tuesday");
         take_snapshot(&mut cluster, block, "second");
     }
@@ -56,9 +57,13 @@ fn remove_and_overwrite(is_reopened: bool, writers: usize) -> (Cluster, Block, H
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     let writes = cluster.intercept(Traffic::Writes, &cluster.everyone(), &cluster.replicas(block)[writers..]);
     remove_snapshot(&mut cluster, block, "first");
-    if is_reopened {
+    if is_top {
         cluster.wait_until(|cluster| cluster.disk(block).top == layer);
         cluster.begin_write(guest, block, "tuesday");
+    } else {
+        for &node in &cluster.replicas(block)[..writers] {
+            crate::layers::merge_on(&mut cluster, node);
+        }
     }
     cluster.run_for(MOMENT);
     (cluster, block, stale, [entries, writes, resyncs])
@@ -74,8 +79,8 @@ fn first_snapshot(cluster: &mut Cluster, block: Block) -> ([&'static str; 3], bo
 
 #[test]
 fn a_store_that_wrote_into_a_snapshot_whose_removal_was_given_up_loses_its_seats() {
-    for (is_reopened, writers) in [(true, 3), (true, 1), (false, 1)] {
-        let (mut cluster, block, stale, [entries, writes, _]) = remove_and_overwrite(is_reopened, writers);
+    for (is_top, writers) in [(true, 3), (true, 1), (false, 1)] {
+        let (mut cluster, block, stale, [entries, writes, _]) = remove_and_overwrite(is_top, writers);
         force_back_to(&mut cluster, stale, &[entries, writes]);
         assert!(cluster.disk(block).history.snapshot_named("first").is_some());
         for &node in &cluster.replicas(block)[..writers] {
@@ -86,8 +91,8 @@ fn a_store_that_wrote_into_a_snapshot_whose_removal_was_given_up_loses_its_seats
 
 #[test]
 fn a_snapshot_whose_removal_was_given_up_is_reported_lost_although_a_write_reached_only_one_replica() {
-    for is_reopened in [false, true] {
-        let (mut cluster, block, stale, held) = remove_and_overwrite(is_reopened, 1);
+    for is_top in [false, true] {
+        let (mut cluster, block, stale, held) = remove_and_overwrite(is_top, 1);
         force_back_to(&mut cluster, stale, &held);
         assert!(is_reported_lost(&mut cluster, block), "the snapshot will change unannounced");
 
@@ -100,12 +105,12 @@ fn a_snapshot_whose_removal_was_given_up_is_reported_lost_although_a_write_reach
 
 #[test]
 fn a_snapshot_whose_removal_was_given_up_is_reported_lost_although_only_a_resync_s_copy_of_a_write_is_left() {
-    let (mut cluster, block, stale, [entries, writes, resyncs]) = remove_and_overwrite(false, 1);
+    let (mut cluster, block, stale, [entries, writes, resyncs]) = remove_and_overwrite(true, 1);
     let [writer, copier, _] = cluster.replicas(block);
     cluster.release(resyncs);
     cluster.ask_as(writer, copier, RequestBody::Hint { slots: vec![cluster.slot_id(block)] });
     cluster.run_for(MOMENT);
-    assert_eq!(cluster.layer_at(copier, LayerId(block.disk.0), block).1, "tuesday");
+    assert_eq!(cluster.copy_on(copier, block), Some("tuesday"));
     cluster.wipe(writer);
     force_back_to(&mut cluster, stale, &[entries, writes]);
 

@@ -3,7 +3,9 @@
 use paddock_gateway::WaitReason;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event, MemberState, Transfer, TransferSource};
-use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, Interception, Sim, Thread, Traffic};
+use paddock_sim::story::{
+    Block, Cluster, Ending, Forgery, Guest, HostId, Interception, Sim, Thread, Traffic,
+};
 use paddock_types::{
     BLOCK_BYTES, BlockRange, Content, GatewayId, Generation, LayerId, OBJECT_BYTES, ObjectIndex, Stamp,
     Version,
@@ -15,8 +17,8 @@ use crate::{MOMENT, minutes, monday, seven_nodes};
 const OBJECT: u64 = OBJECT_BYTES / BLOCK_BYTES as u64;
 
 #[test]
-fn a_gateway_cannot_write_into_the_layer_that_a_coalesce_writes() {
-    let Coalesce { mut cluster, guest, block, clone, transfer, copying } = Coalesce::begin();
+fn a_gateway_cannot_write_into_the_layer_that_a_flattening_writes() {
+    let Flattening { mut cluster, guest, block, clone, transfer, copying } = Flattening::begin();
     let destination = cluster.gateway(2);
     cluster.command(Command::Migrate { disk: block.disk, to: Some(GatewayId::of("g2")) });
     cluster.run_for(MOMENT);
@@ -44,8 +46,8 @@ fn a_gateway_cannot_write_into_the_layer_that_a_coalesce_writes() {
 }
 
 #[test]
-fn a_gateway_cannot_end_a_coalesce_before_its_blocks_are_copied() {
-    let Coalesce { mut cluster, guest, block, clone, transfer, copying } = Coalesce::begin();
+fn a_gateway_cannot_end_a_flattening_before_its_blocks_are_copied() {
+    let Flattening { mut cluster, guest, block, clone, transfer, copying } = Flattening::begin();
 
     cluster.propose_as(guest.gateway, Event::Transferred { disk: block.disk, transfer });
     cluster.run_for(MOMENT);
@@ -57,8 +59,8 @@ fn a_gateway_cannot_end_a_coalesce_before_its_blocks_are_copied() {
 }
 
 #[test]
-fn a_coalesce_ends_although_the_disk_s_gateway_hangs_and_the_node_that_began_it_dies() {
-    let Coalesce { mut cluster, guest, block, copying, .. } = Coalesce::begin();
+fn a_flattening_ends_although_the_disk_s_gateway_hangs_and_the_node_that_began_it_dies() {
+    let Flattening { mut cluster, guest, block, copying, .. } = Flattening::begin();
     let first = cluster.state().transfer_node(cluster.state().disk(block.disk).unwrap());
     let first = cluster.nodes().into_iter().find(|&node| Some(cluster.id(node)) == first).unwrap();
     let attachment = cluster.state().disk(block.disk).unwrap().attachment;
@@ -244,7 +246,7 @@ fn a_snapshot_is_usable_on_every_host_while_a_replica_is_away() {
     let other = cluster.open(cluster.gateway(2), clone);
     assert_eq!(cluster.read(other, clone), "tuesday");
     remove_snapshot(&mut cluster, block, "first");
-    cluster.wait_until(|cluster| !cluster.state().disk(block.disk).unwrap().history.is_coalescing());
+    cluster.wait_until(|cluster| !cluster.is_coalescing(block));
 
     let layer = cluster.state().snapshot_named("web-1@second").unwrap().1.layer;
     assert!(cluster.state().is_reconciled(layer));
@@ -403,8 +405,9 @@ fn a_coalesce_waits_until_its_source_is_reconciled() {
 
     let ready = Vec::from_iter(cluster.state().ready_transfers(cluster.disk(block)).map(|it| it.from));
     assert_eq!(ready, [TransferSource::Replicas(second)]);
+    assert!(cluster.is_coalescing(block));
     cluster.release(transfers);
-    finish_transfers(&mut cluster);
+    cluster.wait_until(|cluster| !cluster.is_coalescing(block));
 }
 
 #[test]
@@ -421,7 +424,7 @@ fn a_read_writes_nothing_back_to_a_replica_that_lacks_a_sealed_block() {
 }
 
 #[test]
-fn a_coalesce_copies_an_object_that_one_replica_has_never_heard_of() {
+fn a_coalesce_and_a_flattening_keep_an_object_that_one_replica_has_never_heard_of() {
     let mut cluster = Sim::new().tune(|tunings| tunings.replica.max_objects_per_page = 1).start();
     let block = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), block);
@@ -435,10 +438,15 @@ fn a_coalesce_copies_an_object_that_one_replica_has_never_heard_of() {
     take_snapshot(&mut cluster, block, "second");
 
     remove_snapshot(&mut cluster, block, "first");
-    finish_transfers(&mut cluster);
+    let clone = cluster.clone_disk(blocks[2], "second", "web-2");
+    cluster.command(Command::Flatten { disk: clone.disk });
+    cluster.wait_until(|cluster| cluster.state().base(cluster.disk(clone).top).is_none());
     cluster.release(resyncs);
 
     assert_eq!(blocks.map(|block| cluster.read(guest, block)), ["monday"; 3]);
+    for block in blocks {
+        cluster.wait_for_copy(cluster.nodes()[0], Block { disk: clone.disk, ..block }, "monday");
+    }
 }
 
 #[test]
@@ -526,9 +534,9 @@ fn snapshot_of_forgeries_reads_the_same_for_ever(forge: impl FnOnce(&mut Cluster
     }
 }
 
-/// A coalesce that has begun and can copy nothing until `copying` ends. It is to bring "tuesday" into the layer
-/// that has "monday", under a snapshot of which `clone` is a clone.
-struct Coalesce {
+/// A flattening that has begun and can copy nothing until `copying` ends. It is to bring "tuesday" into the layer
+/// of a snapshot, of which `clone` is a clone.
+struct Flattening {
     cluster: Cluster,
     guest: Guest,
     block: Block,
@@ -537,19 +545,32 @@ struct Coalesce {
     copying: Interception,
 }
 
-impl Coalesce {
+impl Flattening {
     fn begin() -> Self {
-        let (mut cluster, guest, block) = monday(Sim::new());
-        take_snapshot(&mut cluster, block, "first");
-        cluster.write(guest, block, "tuesday");
-        take_snapshot(&mut cluster, block, "second");
-        let clone = cluster.clone_disk(block, "second", "web-2");
+        let (mut cluster, guest, image) = monday(Sim::new());
+        cluster.write(guest, image, "tuesday");
+        take_snapshot(&mut cluster, image, "image");
+        let block = cluster.clone_disk(image, "image", "web-2");
+        let guest = cluster.open(guest.gateway, block);
+        take_snapshot(&mut cluster, block, "daily");
+        let clone = cluster.clone_disk(block, "daily", "web-3");
         let copying = cluster.intercept(Traffic::Writes, &cluster.nodes(), &cluster.nodes());
-        remove_snapshot(&mut cluster, block, "first");
+        cluster.command(Command::Flatten { disk: block.disk });
         cluster.wait_until(|cluster| cluster.has_intercepted(copying));
         let transfer = cluster.state().disk(block.disk).unwrap().history.transfer.unwrap();
         Self { cluster, guest, block, clone, transfer, copying }
     }
+}
+
+/// A drive merges its aliases only when it [restarts](merge_on), or when a fill needs that.
+pub(crate) fn without_merges(sim: Sim) -> Sim {
+    sim.tune(|it| (it.replica.reclaim_delay, it.replica.low_space_bytes) = (minutes(600), 0))
+}
+
+pub(crate) fn merge_on(cluster: &mut Cluster, node: HostId) {
+    cluster.stop(node, Ending::Kill);
+    cluster.launch(node);
+    cluster.wait_until(|cluster| cluster.takes_requests(node) && cluster.unmerged_on(node) == 0);
 }
 
 /// Keeps every transfer from getting anywhere, until the interception is released.

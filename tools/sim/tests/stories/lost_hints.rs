@@ -91,23 +91,23 @@ fn the_replicas_compare_a_disk_that_was_taken_from_its_gateway() {
 }
 
 #[test]
-fn the_replicas_compare_a_disk_whose_coalesce_has_ended() {
-    let (mut cluster, guest, block) =
+fn the_replicas_compare_a_disk_whose_flattening_has_ended() {
+    let (mut cluster, guest, image) =
         monday(Sim::new().tune(|it| it.replica.anti_entropy_rest = minutes(600)));
-    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
-    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
-    cluster.write(guest, block, "tuesday");
+    cluster.write(guest, image, "tuesday");
+    crate::layers::take_snapshot(&mut cluster, image, "daily");
+    let block = cluster.clone_disk(image, "daily", "web-2");
     cluster.settle();
     let nodes = cluster.nodes();
     let copies = cluster.intercept(Traffic::Writes, &nodes, &nodes);
-    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    cluster.command(Command::Flatten { disk: block.disk });
     cluster.wait_until(|cluster| cluster.has_intercepted(copies));
     let copier = cluster.state().transfer_node(cluster.disk(block));
     let missing = nodes.iter().copied().find(|&node| Some(cluster.id(node)) != copier).unwrap();
     cluster.intercept(Traffic::Io, &nodes, &[missing]);
     cluster.lose(copies);
 
-    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    cluster.wait_until(|cluster| !cluster.disk(block).history.flattening);
     cluster.run_for(cluster.lease());
     assert_eq!(cluster.copy_on(missing, block), Some("tuesday"));
 }

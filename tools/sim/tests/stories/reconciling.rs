@@ -284,14 +284,12 @@ fn a_levelled_drive_has_the_last_copy_after_an_accepted_loss() {
     }
 }
 
-/// A layer that is reopened before its reconciliation gets none while it is the top.
 #[test]
-fn a_disk_does_not_wait_for_its_reopened_layer_after_an_accepted_loss() {
+fn a_disk_is_read_after_an_accepted_loss_although_it_has_a_removed_snapshot_that_is_not_reconciled() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let transfers = hold_transfers(&mut cluster);
-    let layer = take_snapshot(&mut cluster, block, "daily");
+    take_snapshot(&mut cluster, block, "daily");
     remove_snapshot(&mut cluster, block, "daily");
-    cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().top == layer);
     cluster.close(guest);
     let [_, others @ ..] = cluster.replicas(block);
     for node in others {
@@ -431,7 +429,7 @@ fn a_snapshot_has_one_content_after_an_accepted_loss_has_taken_a_replica_back() 
 }
 
 #[test]
-fn a_coalesce_into_a_reopened_layer_waits_for_the_only_good_copy_on_a_levelled_drive() {
+fn a_coalesce_with_the_top_layer_keeps_the_only_good_copy_on_a_levelled_drive() {
     for has_good_copy in [true, false] {
         let (mut cluster, guest, block) = monday(seven_nodes());
         let (replicas @ [away, ..], damaged) = (cluster.replicas(block), block.plus(200));
@@ -448,7 +446,12 @@ fn a_coalesce_into_a_reopened_layer_waits_for_the_only_good_copy_on_a_levelled_d
             cluster.corrupt_block_unnoticed(away, damaged);
         }
         remove_snapshot(&mut cluster, block, "daily");
-        assert!(!cluster.comes_within(minutes(1), |cluster| cluster.disk(block).history.sealed.is_empty()));
+        // A merge reads no data, so something else must find the damage.
+        for &node in &replicas[1..] {
+            cluster.scrub(node);
+        }
+        cluster.run_for(minutes(1));
+        assert!(!cluster.is_coalescing(block));
 
         cluster.start(away);
 

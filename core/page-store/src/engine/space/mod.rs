@@ -6,17 +6,15 @@
 
 mod growth;
 pub(super) mod limits;
-mod loans;
 mod reservations;
 
 use std::collections::BTreeMap;
 
 use paddock_store_api::{Action, Outcome, Requester};
-use paddock_types::{BlockRange, Blocks, LayerId, ObjectId, ReserveAccess, Time, Utilization};
+use paddock_types::{BlockRange, Blocks, ObjectId, ReserveAccess, Time, Utilization};
 
 use self::growth::Growth;
 use self::limits::{Amount, Limits, capacity_for, pages_for};
-use self::loans::Loans;
 use self::reservations::{Reservation, Reservations};
 use super::Settings;
 use super::state::{Cause, State};
@@ -46,7 +44,6 @@ pub(super) struct Space {
     growth_bytes: u64,
     growth: Growth,
     reservations: Reservations,
-    loans: Loans,
     /// The bytes that each requester has taken from the reserve, and may still have.
     reserve_used: BTreeMap<Requester, u64>,
 }
@@ -67,10 +64,6 @@ pub(super) enum Admission {
     Reserve {
         bytes: u64,
     },
-    /// See [`loans`].
-    Loan {
-        source: LayerId,
-    },
     /// The file has yet to grow.
     Later,
     Refused,
@@ -88,7 +81,6 @@ impl Space {
             growth_bytes: settings.growth_bytes,
             growth: Growth::default(),
             reservations: Reservations::default(),
-            loans: Loans::default(),
             reserve_used: BTreeMap::new(),
         }
     }
@@ -96,42 +88,31 @@ impl Space {
     /// Ends the write's space reservation, and takes its space if it is admitted.
     pub(super) fn admit_write(&mut self, state: &State, claim: Claim, added: Amount) -> Admission {
         let Claim { requester, object, blocks, .. } = claim;
-        let copied_from = self.reservations.copied_from(requester, object, blocks.range());
         self.release(requester, object, blocks);
-        let admission = self.admit(state, claim, added, copied_from);
-        match admission {
-            Admission::Reserve { bytes } => *self.reserve_used.entry(requester).or_default() += bytes,
-            Admission::Loan { source } => {
-                self.loans.lend(ObjectId { layer: source, ..object }, blocks.range())
-            }
-            Admission::Ordinary | Admission::Later | Admission::Refused => {}
+        let admission = self.admit(state, claim, added);
+        if let Admission::Reserve { bytes } = admission {
+            *self.reserve_used.entry(requester).or_default() += bytes;
         }
         admission
     }
 
-    /// Sets the space for a write aside, if it is admitted. `copied_from` is the source, if the write is a coalesce's
-    /// copy of data that this store has there.
+    /// Sets the space for a write aside, if it is admitted.
     pub(super) fn reserve(
         &mut self,
         state: &State,
         claim @ Claim { requester, object, blocks, .. }: Claim,
         amount: Amount,
-        (copied_from, until): (Option<LayerId>, Time),
+        until: Time,
     ) -> Admission {
         self.reservations.end_all(requester, object, blocks.range());
         if self.reservations.has_too_many(requester) {
             return Admission::Refused;
         }
-        let admission = self.admit(state, claim, amount, copied_from);
+        let admission = self.admit(state, claim, amount);
         if !matches!(admission, Admission::Later | Admission::Refused) {
-            self.reservations.make(object, blocks, Reservation { requester, amount, copied_from, until });
+            self.reservations.make(object, blocks, Reservation { requester, amount, until });
         }
         admission
-    }
-
-    /// These blocks of a coalesce's source have been pruned.
-    pub(super) fn repay(&mut self, source: ObjectId, pruned: BlockRange) {
-        self.loans.repay(source, pruned);
     }
 
     /// Ends the space reservation for this write.
@@ -225,13 +206,7 @@ impl Space {
         self.reservations.check_invariants();
     }
 
-    fn admit(
-        &mut self,
-        state: &State,
-        claim: Claim,
-        added: Amount,
-        copied_from: Option<LayerId>,
-    ) -> Admission {
+    fn admit(&mut self, state: &State, claim: Claim, added: Amount) -> Admission {
         let Claim { requester, reserve_access, .. } = claim;
         if added == Amount::default() {
             return Admission::Ordinary;
@@ -249,12 +224,7 @@ impl Space {
         let is_lenient = is_catching_up && !self.granted().is_overdrawn(taken + added);
         let counted = if is_lenient { taken - Amount::loose(state) } else { taken };
         if !is_within_share || !limits.admits(counted, added, reserve_access) {
-            let may_borrow = |&source: &LayerId| {
-                !self.granted().is_overdrawn(taken + added) && self.loans.may_lend(&state.map.index, source)
-            };
-            return copied_from
-                .filter(may_borrow)
-                .map_or(Admission::Refused, |source| Admission::Loan { source });
+            return Admission::Refused;
         }
         if self.granted_bytes < limits.bytes && !self.granted().admits(taken, added, ReserveAccess::Ordinary)
         {

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_store_api::Requester;
-use paddock_types::{BlockRange, Blocks, LayerId, ObjectId, Stamp, Time};
+use paddock_types::{BlockRange, Blocks, ObjectId, Stamp, Time};
 
 use super::limits::Amount;
 
@@ -36,8 +36,6 @@ type Key = (Requester, ObjectId, u16);
 pub(super) struct Reservation {
     pub(super) requester: Requester,
     pub(super) amount: Amount,
-    /// The write is a coalesce's copy of data that this layer has here.
-    pub(super) copied_from: Option<LayerId>,
     pub(super) until: Time,
 }
 
@@ -88,20 +86,6 @@ impl Reservations {
         self.by_expiry.insert((reservation.until, key));
         let total = self.totals.entry(reservation.requester).or_default();
         *total = Total { reservations: total.reservations + 1, amount: total.amount + reservation.amount };
-    }
-
-    /// See [`Reservation::copied_from`], of the reservation for just these blocks.
-    pub(super) fn copied_from(
-        &self,
-        requester: Requester,
-        object: ObjectId,
-        range: BlockRange,
-    ) -> Option<LayerId> {
-        self.open
-            .get(&(requester, object, range.start))
-            .filter(|open| open.end == range.end)?
-            .reservation
-            .copied_from
     }
 
     /// Ends the reservation for this write, and those for older writes that it overlaps. A newer write keeps

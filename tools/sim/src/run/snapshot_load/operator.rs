@@ -162,7 +162,7 @@ impl SnapshotLoad {
             }
             Event::Command(Command::SetAccess { .. }, _) => world.totals.add_work(Work::AccessChanges, 1),
             // Reconciliations are not counted. Every snapshot has one, so they would hide it if no seed ever
-            // coalesced or flattened.
+            // flattened.
             Event::Transferred { transfer, .. } if transfer.from.is_reconciliation() => {}
             Event::Transferred { .. } => world.totals.add_work(Work::Transfers, 1),
             Event::SwitchOver(_) => world.totals.add_work(Work::Migrations, 1),

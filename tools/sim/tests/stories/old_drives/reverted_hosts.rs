@@ -7,6 +7,7 @@ use paddock_wire::RequestBody;
 
 use super::holds_seat;
 use super::proofs::awaits;
+use crate::layers::{hold_transfers, remove_snapshot, take_snapshot};
 use crate::{MOMENT, monday, seven_nodes};
 
 /// Reverts a replica, with its memory, to before a write that `behind` missed. `partner` then hangs.
@@ -490,20 +491,76 @@ fn the_first_read_after_a_snapshot_does_not_wait_for_a_dead_leader_or_replica_to
 
 /// A reconciliation may have written to the node.
 #[test]
-fn the_first_read_after_a_reconciliation_waits_for_a_round_trip_to_the_voters() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
-    let [node, _, other] = cluster.replicas(block);
-    let transfers = crate::layers::hold_transfers(&mut cluster);
-    let layer = crate::layers::take_snapshot(&mut cluster, block, "daily");
-    assert_eq!(cluster.read(guest, block), "monday");
-    cluster.release(transfers);
-    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+fn another_host_s_first_read_after_a_reconciliation_waits_for_a_round_trip_to_the_voters() {
+    for is_coalesced in [false, true] {
+        let (mut cluster, writer, block) = monday(seven_nodes());
+        let transfers = hold_transfers(&mut cluster);
+        let layer = take_snapshot(&mut cluster, block, "daily");
+        if is_coalesced {
+            remove_snapshot(&mut cluster, block, "daily");
+        }
+        cluster.close(writer);
+        let guest = cluster.open(cluster.gateway(2), block);
+        assert_eq!(cluster.read(guest, block), "monday");
+        awaits_the_voters(&mut cluster, (guest, block), |cluster| {
+            cluster.release(transfers);
+            cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+        });
+    }
+}
 
+#[test]
+fn the_first_read_after_a_flattening_waits_for_a_round_trip_to_the_voters() {
+    let (mut cluster, writer, image) = monday(seven_nodes());
+    take_snapshot(&mut cluster, image, "daily");
+    let clone = cluster.clone_disk(image, "daily", "web-2");
+    let guest = cluster.open(writer.gateway, clone);
+    assert_eq!(cluster.read(guest, clone), "monday");
+    awaits_the_voters(&mut cluster, (guest, clone), |cluster| {
+        cluster.command(Command::Flatten { disk: clone.disk });
+        cluster.wait_until(|cluster| cluster.state().base(cluster.disk(clone).top).is_none());
+    });
+}
+
+/// After the change, a read needs a replica whose heartbeats are held up.
+fn awaits_the_voters(
+    cluster: &mut Cluster,
+    (guest, block): (Guest, Block),
+    change: impl FnOnce(&mut Cluster),
+) {
+    let [node, _, other] = cluster.replicas(block);
+    cluster.run_for(cluster.lease() / 2);
     let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.everyone());
+    change(cluster);
     cluster.run_for(MOMENT);
     cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[node, other]));
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
     cluster.release(heartbeats);
     assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
+#[test]
+fn a_guest_s_reads_wait_for_no_heartbeat_after_snapshots_of_its_disk_or_its_image_are_taken_and_removed() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    take_snapshot(&mut cluster, block, "first");
+    take_snapshot(&mut cluster, block, "image");
+    let clone = cluster.clone_disk(block, "image", "web-2");
+    let other = cluster.open(cluster.gateway(2), clone);
+    let read_both = |cluster: &mut Cluster| {
+        for (guest, block) in [(guest, block), (other, clone)] {
+            let read = cluster.begin_read(guest, block);
+            assert!(cluster.comes_within(MOMENT / 10, |cluster| cluster.has_ended(read)));
+            assert_eq!(cluster.finish(read), Ok("monday"));
+        }
+    };
+    assert_eq!(cluster.read(other, clone), "monday");
+    cluster.run_for(cluster.lease() / 2);
+    cluster.intercept_all(Traffic::Heartbeats);
+
+    take_snapshot(&mut cluster, block, "last");
+    read_both(&mut cluster);
+    remove_snapshot(&mut cluster, block, "first");
+    cluster.run_for(MOMENT);
+    read_both(&mut cluster);
 }
