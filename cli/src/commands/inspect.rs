@@ -118,9 +118,9 @@ impl StoppedNode {
         // Reading the log would create the folder.
         fs::read_dir(folder).map_err(|error| failed("bad_log")(format!("{}: {error}", folder.display())))?;
         let view = paddock_daemon::recorded_view(folder).map_err(failed("bad_log"))?;
-        let node = store.identity().drive.host();
-        let name = view.as_ref().map_or_else(|| node.to_string(), |view| view.name_of(node));
-        let logged = view.as_ref().and_then(|view| view.member(node)).map(|it| it.watermark);
+        let drive = store.identity().drive;
+        let name = view.as_ref().map_or_else(|| drive.host().to_string(), |view| view.name_of(drive.host()));
+        let logged = view.as_ref().and_then(|view| view.drive(drive)).map(|it| it.watermark);
         let own = store.watermark();
         if device.is_none() && logged.is_some_and(|it| it.store != own.store && it.boot > own.boot) {
             let message = format!("{name} has used another store since {}", path.display());

@@ -3,22 +3,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_membership::{Drive, MAX_MOVES_INTO_NODE, PlannedMove, Rebalance, SpaceEstimate, State};
-use paddock_types::{DriveId, SlotId};
+use paddock_membership::{MAX_MOVES_INTO_NODE, PlannedMove, Rebalance, SpaceEstimate, State};
+use paddock_placement::tie_break;
+use paddock_types::{DriveId, NodeId, SlotId};
 
 use crate::Tuning;
 use crate::scan::NeededMove;
 
-/// Roughly what may be in flight to one node. Large slots move a few at a time, so that each is
+/// Roughly what may be in flight to one drive. Large slots move a few at a time, so that each is
 /// finished, and a copy gained, soon after it is begun.
-const BYTES_INTO_NODE: u64 = 32 << 30;
-const MIN_MOVES_INTO_NODE: usize = 4;
+const BYTES_INTO_DRIVE: u64 = 32 << 30;
+const MIN_MOVES_INTO_DRIVE: usize = 4;
 /// I/O waits until the slowest of its nodes has applied an epoch, and every node applies every step. So the
 /// more nodes there are, the fewer moves one batch opens or hands over: at most this, divided by their
 /// number.
 const MOVES_TIMES_MEMBERS: usize = 1 << 16;
 const MIN_MOVES_IN_BATCH: usize = 256;
-/// How many nodes may get their first move in one batch. A node's first move makes it connect to its sources,
+/// How many drives may get their first move in one batch. A drive's first move makes it connect to its sources,
 /// and the gateways connect to it. Guests would feel the TLS handshakes of a whole join storm at once.
 const MAX_FIRST_MOVES: usize = 3;
 
@@ -35,6 +36,8 @@ pub(crate) struct Batch {
     oversized: BTreeSet<SlotId>,
     max_steps: usize,
     first_moves: usize,
+    /// The nodes that can take no further routine move in this batch, or no urgent one.
+    busy: BTreeSet<(NodeId, bool)>,
 }
 
 impl Batch {
@@ -64,7 +67,17 @@ impl Batch {
                 open += 1;
             }
         }
-        Self { steps, next: 0, incoming, open, opened: BTreeSet::new(), oversized, max_steps, first_moves: 0 }
+        Self {
+            steps,
+            next: 0,
+            incoming,
+            open,
+            opened: BTreeSet::new(),
+            oversized,
+            max_steps,
+            first_moves: 0,
+            busy: BTreeSet::new(),
+        }
     }
 
     /// Puts the slots that did not fit behind the others of their urgency, which they would otherwise keep from ever
@@ -84,31 +97,21 @@ impl Batch {
         needed_moves: &mut Vec<NeededMove>,
         tuning: &Tuning,
     ) -> bool {
-        let by_size = usize::try_from(BYTES_INTO_NODE / space.slot_bytes.max(1)).unwrap_or(usize::MAX);
-        let per_node = by_size.max(MIN_MOVES_INTO_NODE).min(tuning.max_moves_into_node);
         let (mut kept, mut budget) = (self.next, tuning.slots_per_poll);
         while budget > 0 && self.next < needed_moves.len() {
             let needed = needed_moves[self.next];
             self.next += 1;
-            let limit_factor = if needed.urgent { 2 } else { 1 };
-            let incoming = self.incoming.get(&needed.incoming_replica).copied().unwrap_or(0);
-            // Most needed moves wait for a busy incoming replica. Skipping one is too cheap to count against
-            // the budget.
-            if self.open < tuning.max_moves * limit_factor
-                && self.opened.len() < self.max_steps
-                && incoming < MAX_MOVES_INTO_NODE
-                && incoming < per_node * limit_factor
-            {
+            // Most needed moves wait for a busy node. Skipping one is too cheap to count against the budget.
+            if self.has_room(needed.urgent, tuning) && !self.busy.contains(&(needed.to, needed.urgent)) {
                 budget -= 1;
-                let unmet = state
-                    .replicas_of(needed.slot)
-                    .filter(|replicas| !replicas.contains(&needed.incoming_replica));
-                let Some(replicas) = unmet else { continue };
-                if space
-                    .free_slots_on(needed.incoming_replica)
-                    .is_some_and(|free_slots| incoming < free_slots)
-                {
-                    self.try_open(state, space, needed, replicas);
+                let is_met = |&drive: &DriveId| drive.host() == needed.to && state.is_target(drive);
+                let Some(replicas) = state.replicas_of(needed.slot).filter(|it| !it.iter().any(is_met))
+                else {
+                    continue;
+                };
+                match self.choose_drive(state, space, needed, tuning) {
+                    Some(drive) => self.try_open(state, space, needed, drive, replicas),
+                    None => _ = self.busy.insert((needed.to, needed.urgent)),
                 }
             }
             needed_moves[kept] = needed;
@@ -129,23 +132,99 @@ impl Batch {
         );
     }
 
+    /// Opens a move between two drives of one node, if the limits allow it. Returns whether it did.
+    pub(crate) fn try_shift(
+        &mut self,
+        state: &State,
+        space: &SpaceEstimate,
+        step: PlannedMove,
+        tuning: &Tuning,
+    ) -> bool {
+        self.can_take(space, step.incoming_replica, false, tuning)
+            && state.move_in(step.slot).is_none()
+            && state.is_source(step.outgoing_replica, step.slot)
+            && state.replicas_of(step.slot).is_some_and(|replicas| state.may_open(replicas, step))
+            && state.is_wanted(step)
+            && self.add(state, step)
+    }
+
+    /// Whether the limits and the drive's space allow a further move into it.
+    pub(crate) fn can_take(
+        &self,
+        space: &SpaceEstimate,
+        drive: DriveId,
+        is_urgent: bool,
+        tuning: &Tuning,
+    ) -> bool {
+        let by_size = usize::try_from(BYTES_INTO_DRIVE / space.slot_bytes.max(1)).unwrap_or(usize::MAX);
+        let limit =
+            by_size.max(MIN_MOVES_INTO_DRIVE).min(tuning.max_moves_into_node) * limit_factor(is_urgent);
+        self.has_room(is_urgent, tuning)
+            && self.moves_into(drive) < limit.min(MAX_MOVES_INTO_NODE)
+            && self.fits(space, drive)
+    }
+
+    fn has_room(&self, is_urgent: bool, tuning: &Tuning) -> bool {
+        self.open < tuning.max_moves * limit_factor(is_urgent) && self.opened.len() < self.max_steps
+    }
+
+    fn fits(&self, space: &SpaceEstimate, drive: DriveId) -> bool {
+        space.free_slots_on(drive).is_some_and(|free_slots| self.moves_into(drive) < free_slots)
+    }
+
+    fn moves_into(&self, drive: DriveId) -> usize {
+        self.incoming.get(&drive).copied().unwrap_or(0)
+    }
+
+    /// A routine move waits for the node's least crowded drive. An urgent one takes the least busy, so that a lost copy is
+    /// made anew by as many drives as there are.
+    fn choose_drive(
+        &self,
+        state: &State,
+        space: &SpaceEstimate,
+        needed: NeededMove,
+        tuning: &Tuning,
+    ) -> Option<DriveId> {
+        let fit = state
+            .drives_of(needed.to)
+            .filter(|&(drive, it)| it.state.is_present() && it.is_in_service() && self.fits(space, drive));
+        let best = fit.map(|(drive, _)| drive).min_by_key(|&drive| {
+            let moves = self.moves_into(drive);
+            (
+                needed.urgent.then_some(moves),
+                state.crowding(drive, i64::try_from(moves + 1).expect("moves are bounded")),
+                tie_break(needed.slot, drive),
+            )
+        });
+        best.filter(|&drive| self.can_take(space, drive, needed.urgent, tuning))
+    }
+
+    /// Returns whether the batch had room for the step.
+    fn add(&mut self, state: &State, step: PlannedMove) -> bool {
+        let is_first_move = state.slot_count(step.incoming_replica) == 0
+            && !self.incoming.contains_key(&step.incoming_replica);
+        if (is_first_move && self.first_moves == MAX_FIRST_MOVES) || !self.opened.insert(step.slot) {
+            return false;
+        }
+        self.steps.open.push(step);
+        *self.incoming.entry(step.incoming_replica).or_default() += 1;
+        self.open += 1;
+        self.first_moves += usize::from(is_first_move);
+        true
+    }
+
     fn try_open(
         &mut self,
         state: &State,
         space: &SpaceEstimate,
-        needed: NeededMove,
+        NeededMove { slot, target, .. }: NeededMove,
+        incoming_replica: DriveId,
         mut replicas: [DriveId; 3],
     ) {
-        let NeededMove { slot, incoming_replica, target, .. } = needed;
-        let is_first_move =
-            state.slot_count(incoming_replica) == 0 && !self.incoming.contains_key(&incoming_replica);
         // A running home drive gets its seat back first, if it stays and has room.
         let home = state.move_in(slot).map(|moving| replicas[moving.seat]).filter(|&it| state.is_present(it));
-        let stays = |home| state.drive(home).is_some_and(Drive::is_target);
-        if home.is_some_and(|home| stays(home) && space.free_slots_on(home) != Some(0))
-            || self.opened.contains(&slot)
-            || (is_first_move && self.first_moves == MAX_FIRST_MOVES)
-        {
+
+        if home.is_some_and(|home| state.is_target(home) && space.free_slots_on(home) != Some(0)) {
             return;
         }
         // Prefer to replace a replica that is absent or has no seat, which gains the slot a copy.
@@ -160,11 +239,12 @@ impl Batch {
                     && !space.must_keep_slots(step.outgoing_replica)
             });
         if let Some(step) = step {
-            self.steps.open.push(step);
-            self.opened.insert(slot);
-            *self.incoming.entry(incoming_replica).or_default() += 1;
-            self.open += 1;
-            self.first_moves += usize::from(is_first_move);
+            self.add(state, step);
         }
     }
+}
+
+/// Slots that lack a copy may go beyond the limits.
+fn limit_factor(is_urgent: bool) -> usize {
+    if is_urgent { 2 } else { 1 }
 }

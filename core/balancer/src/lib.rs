@@ -7,6 +7,7 @@
 //! needs.
 
 mod batch;
+mod evening;
 mod leveller;
 mod move_planner;
 mod scan;
@@ -16,9 +17,9 @@ mod trash;
 use std::time::Duration;
 
 use paddock_membership::{
-    Drive, Elapsed, Event, GroupId, HoldElapsed, MemberState, Reports, State, store_of,
+    Absence, Drive, Elapsed, Event, GroupId, HoldElapsed, MemberState, Reports, State, store_of,
 };
-use paddock_types::{Epoch, NodeId, Position, Time};
+use paddock_types::{DriveId, Epoch, NodeId, Position, Time};
 
 use self::leveller::Leveller;
 use self::move_planner::MovePlanner;
@@ -31,6 +32,7 @@ use self::trash::TrashKeeper;
 pub struct Balancer {
     tuning: Tuning,
     absences: Stopwatches<NodeId, Epoch>,
+    outages: Stopwatches<DriveId, Epoch>,
     reservations: Stopwatches<NodeId, Position>,
     holds: Stopwatches<Position, ()>,
     pauses: Stopwatches<GroupId, ()>,
@@ -84,6 +86,7 @@ impl Balancer {
         Self {
             tuning,
             absences: Stopwatches::new(tuning.tick),
+            outages: Stopwatches::new(tuning.tick),
             reservations: Stopwatches::new(tuning.tick),
             holds: Stopwatches::new(tuning.tick),
             pauses: Stopwatches::new(tuning.tick),
@@ -107,6 +110,16 @@ impl Balancer {
                 since: absence.since,
                 logged: absence.elapsed,
                 limit: state.grace_of(member),
+                run: Some(Epoch::default()),
+            })
+        });
+        let outages = state.drives_needing_care().filter_map(|(drive, record)| {
+            let absence = record.outage.as_ref().filter(|_| record.state == MemberState::Away)?.absence;
+            Some(Wait {
+                key: drive,
+                since: absence.since,
+                logged: absence.elapsed,
+                limit: state.grace_of_drive(drive),
                 run: Some(Epoch::default()),
             })
         });
@@ -135,6 +148,11 @@ impl Balancer {
             events.push(Event::GraceElapsed(readings));
         }
         if let Some(readings) =
+            self.outages.read(now, outages, |drive, since, elapsed| (drive, Absence { since, elapsed }))
+        {
+            events.push(Event::OutagesElapsed(readings));
+        }
+        if let Some(readings) =
             self.reservations.read(now, reservations, |node, since, elapsed| Elapsed { node, since, elapsed })
         {
             events.push(Event::MaintenanceElapsed(readings));
@@ -159,6 +177,7 @@ impl Balancer {
         self.absences
             .deadline()
             .min(self.reservations.deadline())
+            .min(self.outages.deadline())
             .min(self.holds.deadline())
             .min(self.pauses.deadline())
             .min(self.trash.deadline())
@@ -172,6 +191,7 @@ impl Balancer {
     pub fn check_invariants(&self) {
         self.absences.check_invariants();
         self.reservations.check_invariants();
+        self.outages.check_invariants();
         self.holds.check_invariants();
         self.move_planner.check_invariants();
     }

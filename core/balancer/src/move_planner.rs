@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use paddock_membership::{Event, Reports, SpaceEstimate, State, store_of};
 use paddock_placement::Placement;
-use paddock_types::{Peer, Position, Time};
+use paddock_types::{DriveId, Peer, Position, Time};
 
 use crate::Tuning;
 use crate::batch::Batch;
+use crate::evening::Evening;
 use crate::scan::{NeededMove, Scan};
 
 /// The pause between two slices of work, in which the control thread does its other duties.
@@ -24,6 +25,7 @@ pub(crate) struct MovePlanner {
     phase: Phase,
     /// A batch that takes several polls to put together.
     batch: Option<Batch>,
+    evening: Evening,
     last_batch_finished: Time,
     /// The position of the state from which the last batch was begun.
     last_batch_position: Position,
@@ -45,6 +47,7 @@ impl MovePlanner {
             last_detour: Position(0),
             phase: Phase::Moving(Vec::new()),
             batch: None,
+            evening: Evening::default(),
             last_batch_finished: Time::ZERO,
             last_batch_position: Position(0),
             next_batch: Time::NEVER,
@@ -70,25 +73,37 @@ impl MovePlanner {
         });
         if let Phase::Moving(needed_moves) = &mut self.phase
             && !state.settings().recovery.paused
-            && !batch.advance(state, &space, needed_moves, &self.tuning)
         {
-            self.next_batch = now + SLICE_GAP;
-            return Vec::new();
+            if !batch.advance(state, &space, needed_moves, &self.tuning) {
+                self.next_batch = now + SLICE_GAP;
+                return Vec::new();
+            }
+            if has_nodes_with_several_drives(state) {
+                self.evening.add_moves(now, (state, reports, &space), needed_moves, batch, &self.tuning);
+            }
         }
         let steps = self.batch.take().map(|batch| batch.steps).filter(|steps| !steps.is_empty());
         self.last_batch_finished = now;
         self.next_batch = self.schedule(state);
         // An old copy may still have the last good copy of a block.
-        let is_empty = |node| {
-            reports.contains_key(&Peer::Node(node))
-                && state
-                    .drives_of(node)
-                    .all(|(drive, _)| store_of(reports, drive).is_none_or(|it| !it.has_copies))
+        let is_empty = |drive: DriveId| {
+            reports.contains_key(&Peer::Node(drive.host()))
+                && store_of(reports, drive).is_none_or(|it| !it.has_copies)
         };
-        let retiring = state
-            .members()
-            .filter(|&(node, member)| state.may_retire(node) && (member.is_given_up || is_empty(node)));
-        retiring.map(|(node, _)| Event::Retire { node }).chain(steps.map(Event::Rebalance)).collect()
+        let has_offered_all = |drive| state.is_out(drive) || (state.is_present(drive) && is_empty(drive));
+        let nodes = state.members().filter(|&(node, member)| {
+            state.may_retire(node)
+                && (member.is_given_up || state.drives_of(node).all(|(drive, _)| has_offered_all(drive)))
+        });
+        let drives = state.drives_to_retire().filter(|&drive| has_offered_all(drive));
+        let drives = drives.filter_map(|drive| {
+            Some(Event::RetireDrive { drive, rejoin_epoch: state.drive(drive)?.rejoin_epoch })
+        });
+        nodes
+            .map(|(node, _)| Event::Retire { node })
+            .chain(drives)
+            .chain(steps.map(Event::Rebalance))
+            .collect()
     }
 
     pub(crate) fn deadline(&self) -> Time {
@@ -145,13 +160,16 @@ impl MovePlanner {
         }
     }
 
-    /// When to begin the next batch: never if there is nothing to do, and soon if the state has changed.
+    /// When to begin the next batch: never if there can be nothing to do, and soon if the state has changed.
     /// Otherwise it is after a tick, because space comes free and proposals get lost without any event.
     fn schedule(&self, state: &State) -> Time {
         let has_work = matches!(&self.phase, Phase::Moving(needed_moves) if !needed_moves.is_empty())
             || state.moves().next().is_some()
-            || state.members().any(|(node, _)| state.may_retire(node));
-        if !has_work {
+            || state.members().any(|(node, _)| state.may_retire(node))
+            || state.drives_to_retire().next().is_some();
+        if !has_work && has_nodes_with_several_drives(state) {
+            self.last_batch_finished + self.tuning.tick
+        } else if !has_work {
             Time::NEVER
         } else if self.last_batch_position == state.position() {
             self.last_batch_finished + self.tuning.tick
@@ -159,4 +177,8 @@ impl MovePlanner {
             self.last_batch_finished + self.tuning.batch_interval
         }
     }
+}
+
+fn has_nodes_with_several_drives(state: &State) -> bool {
+    state.drives().len() > state.members().len()
 }

@@ -4,7 +4,7 @@
 //! the target.
 
 use paddock_membership::State;
-use paddock_types::{DriveId, SlotId};
+use paddock_types::{DriveId, NodeId, SlotId};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Scan {
@@ -13,33 +13,37 @@ pub(crate) struct Scan {
     routine: Vec<NeededMove>,
 }
 
-/// A node of a slot's target that does not hold the slot.
+/// A node of a slot's target that has the slot on no drive in service. The drive is chosen when the move opens.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct NeededMove {
     pub(crate) slot: SlotId,
-    pub(crate) incoming_replica: DriveId,
+    pub(crate) to: NodeId,
     pub(crate) target: [DriveId; 3],
     /// The slot is short of a copy.
     pub(crate) urgent: bool,
 }
 
 impl Scan {
-    /// Scans the next slice. After the last one it returns all the needed moves, the urgent ones first.
+    /// Scans the next slice. After the last one it returns all the needed moves, those of the slots with
+    /// the fewest copies first.
     pub(crate) fn advance(&mut self, state: &State, slice: usize) -> Option<Vec<NeededMove>> {
         let mut slots = state.slots_from(self.next);
         for (slot, replicas) in slots.by_ref().take(slice) {
             let Some(target) = state.target(slot) else { return Some(Vec::new()) };
-            for incoming_replica in target.into_iter().filter(|drive| !replicas.contains(drive)) {
+            for to in target.into_iter().filter(|drive| !replicas.contains(drive)).map(DriveId::host) {
                 let urgent =
                     replicas.iter().any(|&drive| state.is_out(drive) || !state.is_holder(drive, slot));
                 let needed_moves = if urgent { &mut self.urgent } else { &mut self.routine };
-                needed_moves.push(NeededMove { slot, incoming_replica, target, urgent });
+                needed_moves.push(NeededMove { slot, to, target, urgent });
             }
         }
         if let Some((next, _)) = slots.next() {
             self.next = next;
             return None;
         }
+        self.urgent.sort_by_cached_key(|needed| {
+            state.slot(needed.slot).map(|slot| slot.holders().filter(|&drive| !state.is_out(drive)).count())
+        });
         Some([&self.urgent[..], &self.routine].concat())
     }
 }

@@ -37,7 +37,8 @@ impl EpochGaps {
             let longest = recent.map(|received| round_trip(&received.report)).max();
             longest.unwrap_or_default().saturating_mul(ROUND_TRIPS_PER_GAP)
         };
-        self.for_resyncs = gap(|report| report.store.map_or(Duration::ZERO, |it| it.overtaken_round_trip));
+        self.for_resyncs =
+            gap(|report| report.stores.values().map(|it| it.overtaken_round_trip).max().unwrap_or_default());
         self.for_gateways = gap(|report| report.gateway.overtaken_round_trip);
     }
 

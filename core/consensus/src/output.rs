@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use paddock_learner::Output as LearnerOutput;
-use paddock_membership::{AuditRecord, Outcome, ProposalId, View};
-use paddock_types::{Epoch, Peer, Position};
+use paddock_membership::{AuditRecord, Outcome, ProposalId, Session, View};
+use paddock_types::{DriveId, Epoch, Peer, Position};
 
 use crate::{ControlUpdate, Exit, Message, QuorumStatus, Unencoded, Write};
 
@@ -28,7 +28,7 @@ pub enum Output {
     Ordered { id: ProposalId, position: Position, outcome: Outcome },
     /// Answers [`Control::request_rejoin`](crate::Control::request_rejoin). Follows the `Install` that
     /// contains the epoch.
-    Rejoined { epoch: Epoch },
+    Rejoined { drive: DriveId, opening: Session, epoch: Epoch },
     /// Answers [`Control::request_quorum_status`](crate::Control::request_quorum_status).
     QuorumStatus(Arc<QuorumStatus>),
     /// Pass the update to [`Liveness::control_update`](crate::Liveness::control_update).
@@ -44,7 +44,7 @@ impl From<LearnerOutput> for Output {
             LearnerOutput::Contact { address, message } => Self::Contact { address, message },
             LearnerOutput::Install(view) => Self::Install(view),
             LearnerOutput::Ordered { id, position, outcome } => Self::Ordered { id, position, outcome },
-            LearnerOutput::Rejoined { epoch } => Self::Rejoined { epoch },
+            LearnerOutput::Rejoined { drive, opening, epoch } => Self::Rejoined { drive, opening, epoch },
             LearnerOutput::QuorumStatus(status) => Self::QuorumStatus(status),
             LearnerOutput::Liveness(update) => Self::Liveness(update),
             LearnerOutput::Exit(exit) => Self::Exit(exit),

@@ -6,7 +6,8 @@ use std::fmt;
 
 use paddock_membership::words::{count, list, natural, span};
 use paddock_membership::{
-    BlockId, Disk, Drive, Intent, Member, MemberState, Reports, Seat, SpaceEstimate, State, store_of,
+    BlockId, Disk, Drive, DriveInfo, Intent, Member, MemberState, Outage, Reports, Seat, SpaceEstimate,
+    State, Trouble, store_of,
 };
 use paddock_types::{DriveId, NodeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -59,11 +60,13 @@ codes! {
     RollbackSeen = "ROLLBACK_SEEN", Degraded, "unless that node stops by itself, stop it, and start it again with an empty data folder";
     NodesOut = "NODES_OUT", Degraded, "start them if you can; otherwise paddock wait, while their copies are made anew";
     NodesAway = "NODES_AWAY", Degraded, "start them before their grace ends, and nothing is copied";
+    DrivesAway = "DRIVES_AWAY", Degraded, "look at their cables and their node's log; if they return before their grace ends, nothing is copied";
     NodesFlapping = "NODES_FLAPPING", Degraded, "look at their logs and drives; their copies are made anew until they catch up";
     Rebuilding = "REBUILDING", Degraded, "paddock wait; stop no node in another zone until then";
     CatchingUp = "CATCHING_UP", Degraded, "paddock wait";
     WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
     BlocksLost = "BLOCKS_LOST", Degraded, "start any absent replica; otherwise restore the files there from a backup, or see paddock disk recover";
+    DrivesFailed = "DRIVES_FAILED", Warning, "paddock drive replace, or paddock drive remove; their copies are made anew meanwhile";
     RecoveryHeld = "RECOVERY_HELD", Warning, "add nodes, or remove disks";
     NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks";
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
@@ -95,6 +98,7 @@ pub(crate) fn find(
     found.in_slots(reports, health, findings);
     found.in_unverified_seats();
     found.in_drives(reports);
+    found.in_outages();
     found.in_blocks();
     found.in_guests(reports, health);
     found.in_ownership();
@@ -205,6 +209,30 @@ impl ExceptionList<'_> {
         self.drives(Code::RollbackSeen, &prefix, |drive, _| rolled_back.contains(&drive));
     }
 
+    /// Names the drives that their nodes do without, each with all that helps to find it.
+    fn in_outages(&mut self) {
+        let state = self.state;
+        for (code, prefix, is_failed) in
+            [(Code::DrivesFailed, "failed", true), (Code::DrivesAway, "away", false)]
+        {
+            let concerned = state
+                .drives_needing_care()
+                .filter(|&(drive, it)| it.is_failed() == is_failed && !state.is_host_out(drive.host()));
+            let mut drives =
+                Vec::from_iter(concerned.filter_map(|(drive, it)| {
+                    Some((state.drive_label(drive), &it.info, it.outage.as_ref()?))
+                }));
+            drives.sort_by(|a, b| natural(&a.0).cmp(&natural(&b.0)));
+            let described =
+                Vec::from_iter(drives.iter().map(|(label, info, outage)| describe(label, info, outage)));
+            if !drives.is_empty() {
+                let (message, names) =
+                    (format!("{prefix}: {}", list(&described)), drives.into_iter().map(|it| it.0).collect());
+                self.list.push(Exception { code, message, next: code.next_step().into(), names });
+            }
+        }
+    }
+
     fn in_blocks(&mut self) {
         let place = |(disk, block): (&Disk, BlockId)| {
             let snapshot = disk.history.snapshots.iter().find(|it| it.layer == block.object.layer);
@@ -254,7 +282,7 @@ impl ExceptionList<'_> {
         });
         let awaited = state.drives().filter(|&(drive, record)| {
             record.state == MemberState::Out
-                && !record.is_given_up
+                && !state.is_given_up(drive)
                 && (state.backs_damaged_copies(drive) || state.damage_in_slots_of(drive).next().is_some())
         });
         let awaited = Vec::from_iter(awaited.map(|(drive, _)| state.drive_name(drive)));
@@ -357,4 +385,15 @@ impl ExceptionList<'_> {
             self.list.push(Exception { code, message, next: code.next_step().into(), names: nodes });
         }
     }
+}
+
+/// As in `n2/3 (/dev/sdc, serial S4X1, hangs)`.
+fn describe(label: &str, info: &DriveInfo, outage: &Outage) -> String {
+    let serial = if info.serial.is_empty() { String::new() } else { format!(", serial {}", info.serial) };
+    let trouble = match outage.trouble {
+        Trouble::Missing => "missing",
+        Trouble::Hung => "hangs",
+        Trouble::Errors => "I/O errors",
+    };
+    format!("{label} ({}{serial}, {trouble})", info.path).replace(char::is_control, "?")
 }

@@ -27,11 +27,13 @@ pub(crate) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
 /// without having said so yet.
 pub(crate) fn unreported(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let present = state.members().filter(|(_, member)| member.state.is_present());
-    let of_nodes = Vec::from_iter(present.filter_map(|(node, _)| reports.get(&Peer::Node(node))));
-    let installed = of_nodes.iter().filter_map(|it| Some(it.report.store?.installed)).min();
+    let of_nodes =
+        Vec::from_iter(present.filter_map(|(node, _)| Some((node, reports.get(&Peer::Node(node))?))));
+    let stores = || of_nodes.iter().flat_map(|&(node, it)| state.running_stores(node, &it.report));
+    let installed = stores().map(|store| store.installed).min();
     let lost = installed.into_iter().flat_map(|position| state.lost_hints_after(position));
 
-    let oldest = of_nodes.iter().map(|it| it.greatest_age()).max().unwrap_or_default();
+    let oldest = of_nodes.iter().map(|(_, it)| it.greatest_age()).max().unwrap_or_default();
     let has_just_hinted = |peer| {
         let Some(ReceivedReport { age, report, .. }) = reports.get(&peer) else { return false };
         report.gateway.last_hint_age.is_some_and(|it| it.saturating_add(*age) < oldest)
@@ -40,8 +42,7 @@ pub(crate) fn unreported(state: &State, reports: &Reports) -> BTreeSet<GatewayId
 
     // A node makes up for what a rejoined one knew of gone gateways, but only once it has heard of the rejoin.
     let last_rejoin = state.last_rejoin();
-    let is_rejoin_unheard =
-        of_nodes.iter().any(|it| it.report.store.is_some_and(|it| it.epoch < last_rejoin));
+    let is_rejoin_unheard = stores().any(|it| it.epoch < last_rejoin);
     let attached = is_rejoin_unheard.then(|| state.disks().filter_map(|disk| disk.attachment));
     let writers = attached.into_iter().flatten().map(|it| it.gateway);
     let gone = writers.filter(|&id| state.gateway(id).is_some_and(|it| !it.live));
@@ -110,15 +111,18 @@ pub(crate) fn are_overruled(
 ) -> bool {
     // A report is a little older than the heartbeat that carries it.
     let margin = state.settings().lease;
-    let confirms = |received: &ReceivedReport| {
-        let (age, report) = (received.greatest_age(), received.report);
-        let compared_within = report.store.and_then(|store| store.compared_within);
-        let age = compared_within.map(|within| within.saturating_add(age).saturating_add(margin));
+    let confirms = |node, received: &ReceivedReport| {
+        let (age, report) = (received.greatest_age(), &received.report);
+        let has_compared = |(drive, _)| {
+            let compared_within = report.stores.get(drive).and_then(|store| store.compared_within);
+            compared_within.is_some_and(|within| within.saturating_add(age).saturating_add(margin) <= waited)
+        };
         // A node's own gateway is trusted like the node.
-        report.gateway.hints_owed == 0 && age.is_some_and(|age| age <= waited)
+        report.gateway.hints_owed == 0
+            && state.drives_of(node).filter(|(_, it)| it.state.is_present()).all(has_compared)
     };
     let mut nodes = state.members().filter(|(_, member)| member.state.is_present());
-    if !nodes.all(|(node, _)| reports.get(&Peer::Node(node)).is_some_and(confirms)) {
+    if !nodes.all(|(node, _)| reports.get(&Peer::Node(node)).is_some_and(|it| confirms(node, it))) {
         return false;
     }
     let senders = &(&senders(state, reports) | &unheard(state, reports)) | unaccounted;

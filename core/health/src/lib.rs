@@ -27,6 +27,7 @@ pub struct Health {
     /// One sentence.
     pub verdict: String,
     pub nodes: NodeCounts,
+    pub drives: DriveCounts,
     pub slots: SlotCounts,
     pub disks: usize,
     /// In order of name.
@@ -66,6 +67,14 @@ pub struct NodeCounts {
     pub away: usize,
     pub catching_up: usize,
     pub out: usize,
+}
+
+/// A drive that is absent with its node, or missing within its grace period, is neither.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveCounts {
+    /// Those that are catching up included.
+    pub up: usize,
+    pub failed: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +136,11 @@ impl Health {
         let space = SpaceEstimate::of(state, reports);
         health.count_nodes(state, &mut findings);
         health.count_slots(state, &mut findings);
+        let owed: usize =
+            state.members().flat_map(|(node, _)| space.owed_seats(node)).map(|(_, seats)| seats).sum();
+        // The slots that move between nodes may pay that debt.
+        health.slots.moving = health.slots.moving.max(owed.min(health.slots.in_use));
+        findings.copies_left = findings.copies_left.max(owed as u64);
         health.add_reports(state, reports, &mut findings);
         findings.behind += hints::unheard(state, reports).union(&findings.unaccounted).count();
         findings.behind += hints::unreported(state, reports).len();
@@ -179,7 +193,10 @@ impl Health {
             }
             self.removals_pending |= state.may_retire(node);
         }
+        self.removals_pending |= state.drives_to_retire().next().is_some();
         for (drive, record) in state.drives() {
+            self.drives.up += usize::from(record.state.is_present());
+            self.drives.failed += usize::from(record.is_failed() && !state.is_host_out(drive.host()));
             if record.state.is_present() && state.has_lost_data_on(drive) {
                 findings.copies_left += state.unheld_slots(drive).count() as u64;
             }
@@ -240,12 +257,15 @@ impl Health {
             };
             let silence = age.map(|age| age.saturating_add(lag));
             self.longest_silence = self.longest_silence.zip(silence).map(|(longest, it)| longest.max(it));
-            let Some(&ReceivedReport { report, .. }) = received else { continue };
-            let store = report.store.unwrap_or_default();
-            findings.behind += store.slots_behind as usize + report.gateway.hints_owed as usize;
-            self.used_bytes = self.used_bytes.saturating_add(store.used_bytes);
-            self.capacity_bytes = self.capacity_bytes.saturating_add(store.capacity_bytes);
+            let Some(ReceivedReport { report, .. }) = received else { continue };
+            findings.behind += report.gateway.hints_owed as usize;
             self.rates.add(report.rates);
+            let Peer::Node(node) = peer else { continue };
+            for store in state.running_stores(node, report) {
+                findings.behind += store.slots_behind as usize;
+                self.used_bytes = self.used_bytes.saturating_add(store.used_bytes);
+                self.capacity_bytes = self.capacity_bytes.saturating_add(store.capacity_bytes);
+            }
         }
     }
 

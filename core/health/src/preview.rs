@@ -1,7 +1,11 @@
 //! Tells an operator how much data a command would move, before the command is given.
 
-use paddock_membership::{Arrival, Command, Refusal, Reports, Session, SpaceEstimate, State};
-use paddock_types::{Losses, StoreId, Watermark};
+use std::collections::BTreeMap;
+
+use paddock_membership::{
+    Arrival, Command, Drive, DriveArrival, DriveInfo, Member, Refusal, Reports, Session, SpaceEstimate, State,
+};
+use paddock_types::{DriveId, NodeId, StoreId, Watermark};
 use serde::{Deserialize, Serialize};
 
 /// What a command would set moving, beyond what is to move anyway.
@@ -21,7 +25,8 @@ impl Preview {
         Ok(Self::between(state, &state.dry_run_command(command)?, reports))
     }
 
-    /// The same for the join of a node that the cluster does not know yet, or has removed.
+    /// The same for the join of a node that the cluster does not know yet, or has removed. Its size is
+    /// taken to be the mean of the others'.
     pub fn of_join(
         state: &State,
         reports: &Reports,
@@ -29,6 +34,10 @@ impl Preview {
         zone: &str,
         weight: u32,
     ) -> Result<Self, Refusal> {
+        let targets = Vec::from_iter(
+            state.members().filter(|(_, it)| it.is_target()).map(|(_, it)| it.stock.capacity_bytes),
+        );
+        let mean_bytes = targets.iter().sum::<u64>() / targets.len().max(1) as u64;
         let mut arrival = Arrival {
             name: name.into(),
             zone: zone.into(),
@@ -37,28 +46,70 @@ impl Preview {
             session: Session(0),
             serial: 0,
             previous_rejoin: None,
-            drive_watermark: Watermark::default(),
-            heard_watermark: None,
-            losses: Losses::None,
-            proof: Default::default(),
+            drives: vec![blank_drive(state, NodeId::of(name).drive(1), mean_bytes)],
         };
         if let Some((_, removed)) = state.member_named(name) {
             // It comes back with a new credential and a new store.
             arrival.previous_rejoin = Some(removed.rejoin_epoch);
             arrival.serial = removed.serial.max(removed.removed_serial).saturating_add(1);
-            arrival.drive_watermark.store = StoreId(!removed.watermark.store.0);
         }
         Ok(Self::between(state, &state.dry_run_join(&arrival)?, reports))
     }
 
+    /// The same for a blank drive of a running node.
+    pub fn of_drive(
+        state: &State,
+        reports: &Reports,
+        node: NodeId,
+        size_bytes: u64,
+    ) -> Result<Self, Refusal> {
+        let mut drives = (1..=DriveId::MAX_NUMBER).map(|number| node.drive(number));
+        let drive =
+            drives.find(|&it| state.drive(it).is_none_or(Drive::is_removed)).ok_or(Refusal::NoSuchDrive)?;
+        let member = state.member(node).ok_or(Refusal::NoSuchNode)?;
+        let Member { name, zone, weight, address, session, serial, rejoin_epoch, .. } = member.clone();
+        let (previous_rejoin, drives) = (Some(rejoin_epoch), vec![blank_drive(state, drive, size_bytes)]);
+        let arrival = Arrival { name, zone, weight, address, session, previous_rejoin, serial, drives };
+        Ok(Self::between(state, &state.dry_run_join(&arrival)?, reports))
+    }
+
     fn between(state: &State, after: &State, reports: &Reports) -> Self {
-        let mut copies = 0;
+        let mut arriving = BTreeMap::<NodeId, usize>::new();
         for (slot, replicas) in state.slots() {
-            let target = |state: &State| state.target(slot).unwrap_or(replicas);
-            let incoming_replicas = target(after).into_iter().filter(|node| !replicas.contains(node));
-            copies += incoming_replicas.filter(|node| !target(state).contains(node)).count() as u64;
+            let receivers = |state: &State| {
+                state
+                    .target(slot)
+                    .into_iter()
+                    .flatten()
+                    .filter(|it| !replicas.contains(it))
+                    .map(DriveId::host)
+            };
+            for node in receivers(after).filter(|&node| receivers(state).all(|it| it != node)) {
+                *arriving.entry(node).or_default() += 1;
+            }
         }
-        let space = SpaceEstimate::of(after, reports);
+        let (earlier, space) = (SpaceEstimate::of(state, reports), SpaceEstimate::of(after, reports));
+        // What a node's new drive does not get from other nodes, it takes from its own.
+        for (node, _) in state.members() {
+            let owed = |space: &SpaceEstimate| space.owed_seats(node).map(|(_, seats)| seats).sum::<usize>();
+            let copies = arriving.entry(node).or_default();
+            *copies = owed(&space).saturating_sub(owed(&earlier)).max(*copies);
+        }
+        let copies = arriving.into_values().sum::<usize>() as u64;
         Self { copies, bytes: copies.saturating_mul(space.slot_bytes), fits: !space.overcommitted }
+    }
+}
+
+fn blank_drive(state: &State, drive: DriveId, size_bytes: u64) -> DriveArrival {
+    let known = state.drive(drive);
+    DriveArrival {
+        number: drive.number(),
+        info: DriveInfo { size_bytes, ..DriveInfo::default() },
+        previous_rejoin: known.map(|it| it.rejoin_epoch),
+        watermark: Watermark {
+            store: StoreId(known.map_or(0, |it| !it.watermark.store.0)),
+            ..Watermark::default()
+        },
+        ..DriveArrival::default()
     }
 }

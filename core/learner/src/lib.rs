@@ -31,6 +31,7 @@
 pub mod applied;
 pub mod codec;
 mod config;
+mod drives;
 mod fetcher;
 mod fork;
 mod gateway;
@@ -45,6 +46,7 @@ mod registration;
 
 pub use codec::{FormatError, MAX_MESSAGE_BYTES, fits_an_entry};
 pub use config::{Config, Role, Tuning};
+pub use drives::{Condition, Diagnosis, DriveStatus, RejoinRequest};
 pub use gateway::GatewayControl;
 pub use learner::Learner;
 pub use liveness::{

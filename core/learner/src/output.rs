@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use paddock_membership::{Outcome, ProposalId, Refusal, View};
-use paddock_types::{Epoch, NodeId, Peer, Position};
+use paddock_membership::{Outcome, ProposalId, Refusal, Session, View};
+use paddock_types::{DriveId, Epoch, NodeId, Peer, Position};
 
 use crate::{ControlUpdate, Message, QuorumStatus};
 
@@ -20,7 +20,7 @@ pub enum Output {
     Ordered { id: ProposalId, position: Position, outcome: Outcome },
     /// Answers a node's [`request_rejoin`](crate::Learner::request_rejoin). Follows the `Install` that
     /// contains the epoch.
-    Rejoined { epoch: Epoch },
+    Rejoined { drive: DriveId, opening: Session, epoch: Epoch },
     /// Answers [`request_quorum_status`](crate::GatewayControl::request_quorum_status).
     QuorumStatus(Arc<QuorumStatus>),
     /// Pass the update to [`Liveness::control_update`](crate::Liveness::control_update).

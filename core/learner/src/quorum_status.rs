@@ -56,7 +56,7 @@ pub struct RunningVoter {
 }
 
 /// A process's latest heartbeat.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Heard {
     pub peer: Peer,
     /// A voter heard the heartbeat at this time or later, by the clock of the process that asked.
@@ -68,7 +68,7 @@ pub struct Heard {
 
 impl Heard {
     pub fn as_of(&self, now: Time) -> ReceivedReport {
-        ReceivedReport { age: now - self.at, transit: self.transit, report: self.report }
+        ReceivedReport { age: now - self.at, transit: self.transit, report: self.report.clone() }
     }
 }
 
@@ -177,11 +177,11 @@ impl StatusRequest {
 
     /// The voter replied after it was asked, so counting an age back from the request errs on the early side.
     fn heard(&self, report: &QuorumReport) -> Vec<Heard> {
-        let heard = |&(peer, received): &(Peer, ReceivedReport)| {
+        let heard = |&(peer, ref received): &(Peer, ReceivedReport)| {
             // This process's clock cannot name a time before its start.
             let age = received.age.min(self.asked - Time::ZERO);
             let at = Time::ZERO + ((self.asked - Time::ZERO) - age);
-            Heard { peer, at, transit: received.greatest_age() - age, report: received.report }
+            Heard { peer, at, transit: received.greatest_age() - age, report: received.report.clone() }
         };
         report.heard.iter().map(heard).collect()
     }

@@ -164,6 +164,8 @@ impl State {
             Command::RemoveNode { node, force, .. } => {
                 format!("node remove {}{}", node_named(node), forced(force))
             }
+            Command::RemoveDrive { drive } => format!("drive remove {}", self.drive_label(*drive)),
+            Command::KeepDrive { drive } => format!("drive keep {}", self.drive_label(*drive)),
             Command::SetWeight { node, weight } => format!("node weight {} {weight}", node_named(node)),
             Command::SetZone { node, zone } => format!("node zone {} {zone}", node_named(node)),
             Command::BeginMaintenance { nodes, .. } => format!("maintenance begin {}", all_named(nodes)),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_types::{DiskId, GatewayId, NodeId, Position, Scope};
+use paddock_types::{DiskId, DriveId, GatewayId, NodeId, Position, Scope};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -63,6 +63,14 @@ pub enum Command {
     SetIntent {
         node: NodeId,
         intent: Intent,
+    },
+    /// Moves the drive's seats to other drives, and then does without it.
+    RemoveDrive {
+        drive: DriveId,
+    },
+    /// Calls off a removal that has not ended.
+    KeepDrive {
+        drive: DriveId,
     },
     SetWeight {
         node: NodeId,

@@ -69,9 +69,8 @@ impl State {
     /// Whether another replica lists damage in a block of which this drive may have a good copy. A full list may
     /// leave out any block.
     pub fn backs_damaged_copies(&self, drive: DriveId) -> bool {
-        let may_share_slots = |other| {
-            self.slot_count(drive) > 0 && self.expect_drive(other).zone != self.expect_drive(drive).zone
-        };
+        let may_share_slots =
+            |other| self.slot_count(drive) > 0 && self.host_of(other).zone != self.host_of(drive).zone;
         self.damage_in_slots_of(drive).any(|block| !self.damage_on(drive).contains(&block))
             || self.may_have_lost_block(drive)
             || self
@@ -82,7 +81,7 @@ impl State {
     /// Whether a block is lost, and the drive has gone `Out` without offering its old copies. The state does not know which
     /// slots those are.
     pub(crate) fn may_have_lost_block(&self, drive: DriveId) -> bool {
-        self.is_out(drive) && !self.expect_drive(drive).is_given_up && self.lost_blocks().next().is_some()
+        self.is_out(drive) && !self.is_given_up(drive) && self.lost_blocks().next().is_some()
     }
 
     pub(crate) fn has_full_list(&self, drive: DriveId) -> bool {

@@ -171,7 +171,7 @@ pub struct GatewayProcess {
 
 /// Identifies one run of a process. It is drawn at random at each start, so that a process never mistakes an
 /// event of its predecessor for its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Session(pub u64);
 
 /// A gateway, as the cluster knows it. Its coming and going makes no epoch.

@@ -33,9 +33,9 @@ impl LostHints {
 }
 
 impl State {
-    /// The last epoch in which a node rejoined. That node has forgotten which gateways wrote to it unheard.
+    /// The last epoch in which a drive rejoined. That drive has forgotten which gateways wrote to it unheard.
     pub fn last_rejoin(&self) -> Epoch {
-        self.members().map(|(_, member)| member.rejoin_epoch).max().unwrap_or_default()
+        self.members.last_rejoin()
     }
 
     /// The disks whose hints may have been lost after this position, each with the gateway that had them, the

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_types::{Epoch, NodeId, Position, Watermark};
+use paddock_types::{Epoch, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{HeartbeatId, Session, State};
@@ -22,14 +22,15 @@ pub struct VoterBoot {
 pub struct Member {
     pub name: String,
     pub zone: String,
+    /// Its share of the data is in proportion to this, times the size of its drives.
     pub weight: u32,
+    pub stock: Stock,
     /// Where peers reach it, as `host:port`.
     pub address: String,
+    /// A running node is `CatchingUp` while any of its drives is.
     pub state: MemberState,
-    /// The epoch of its join or latest rejoin. It answers no request under an earlier one (rejoin rule).
+    /// The epoch of its join or latest rejoin.
     pub rejoin_epoch: Epoch,
-    /// The highest watermark of its store that the log has recorded.
-    pub watermark: Watermark,
     /// The process that made that join or rejoin.
     pub session: Session,
     /// The highest serial with which it has arrived.
@@ -41,37 +42,32 @@ pub struct Member {
     /// The latest boot in which it has asked to vote, and the entry that says so.
     pub voter_boot: (VoterBoot, Position),
     pub intent: Intent,
-    /// Nothing on its drive is wanted any more: since it last rejoined, it has retired or been removed by force.
+    /// Nothing on its drives is wanted any more: since it last rejoined, it has retired or been removed by force.
     pub is_given_up: bool,
     /// Lasts from when the node leaves until it rejoins. Each absence has a grace period of its own.
     pub absence: Option<Absence>,
-    /// How often it has rejoined since it was last `Up`.
-    pub rejoins_while_behind: u8,
+
     pub maintenance: Option<MaintenanceReservation>,
-    /// The epoch in which it last left.
-    pub left_at: Epoch,
-    /// The last epoch in which it stopped serving with data that it has lost since.
-    pub lost_at: Epoch,
+
     /// The last heartbeat that was logged, and the process that sent it.
     pub heartbeat: Option<(Session, HeartbeatId)>,
 }
 
-/// A drive, as the cluster knows it. A node has one, which shares its record.
-pub type Drive = Member;
+/// What placement needs to know of a node's drives.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stock {
+    /// A failed drive counts until it is removed, so that its replacement gets the same slots back.
+    pub capacity_bytes: u64,
+    /// Some drive is in service.
+    pub can_store: bool,
+    /// Some drive that counts is out of service. The node is then given slots only where no other can take them.
+    pub is_impaired: bool,
+}
 
 impl Member {
-    /// A node that rejoins this often without catching up once is flapping.
-    pub const FLAPPING_REJOINS: u8 = 6;
-
     /// Whether placement may give it slots.
     pub fn is_target(&self) -> bool {
-        self.state != MemberState::Out && self.intent == Intent::Serve && !self.is_flapping()
-    }
-
-    /// Whether it keeps coming back without ever catching up, as when its drive fails some writes. No absence
-    /// of such a node need last for a grace period, so its slots move away until it has caught up.
-    pub fn is_flapping(&self) -> bool {
-        self.rejoins_while_behind >= Self::FLAPPING_REJOINS
+        self.state != MemberState::Out && self.intent == Intent::Serve && self.stock.can_store
     }
 
     /// Whether the node may still serve. One that retires is `Out` at once, but may not have heard of that, and
@@ -84,37 +80,20 @@ impl Member {
     pub fn host(&self) -> Option<&str> {
         host_of(&self.address)
     }
-
-    /// Whether the log has a watermark of the latest rejoin. Until it has, the node answers no read and stores no
-    /// gateway's write (rejoin rule).
-    pub fn is_boot_logged(&self) -> bool {
-        self.watermark.boot == self.rejoin_epoch
-    }
-
-    /// Records that the store has got as far as its latest rejoin, as it has before it resyncs anything. With that
-    /// in the log, a copy of the drive from before the rejoin is noticed even after a cold start.
-    pub(crate) fn log_boot(&mut self) {
-        self.watermark =
-            self.watermark.max(Watermark { boot: self.rejoin_epoch, commits: 0, ..self.watermark });
-    }
-
-    /// Whether the watermark is worth logging. One from before the latest rejoin is not, because the drive
-    /// may have been rolled back since it was heard.
-    pub fn is_newer_watermark(&self, watermark: Watermark) -> bool {
-        watermark.boot == self.rejoin_epoch && watermark != self.watermark && watermark.covers(self.watermark)
-    }
 }
 
 impl State {
+    /// Whether this process of the node need not rejoin, so that its drives may arrive one by one.
+    pub fn has_arrived(&self, node: NodeId, session: Session) -> bool {
+        self.member(node).is_some_and(|it| {
+            it.state.is_present() && it.session == session && it.rejoin_epoch >= self.forced_at()
+        })
+    }
+
     /// A heartbeat that this process of the node has sent, and so must remember.
     pub fn logged_heartbeat(&self, node: NodeId, session: Session) -> Option<HeartbeatId> {
         let (sender, id) = self.member(node)?.heartbeat?;
         (sender == session).then_some(id)
-    }
-
-    /// The last epoch in which a node left or rejoined. Every node records that epoch on its drive.
-    pub fn last_departure(&self) -> Epoch {
-        self.members().map(|(_, it)| it.left_at.max(it.rejoin_epoch)).max().unwrap_or_default()
     }
 }
 

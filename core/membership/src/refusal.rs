@@ -43,6 +43,10 @@ pub enum Refusal {
     Token(#[from] TokenRefusal),
     #[error("no such node\n  next:  paddock node list")]
     NoSuchNode,
+    #[error("there is no such drive")]
+    NoSuchDrive,
+    #[error("{node} has no other drive in service\n  next:  add one first, or paddock node remove {node}")]
+    LastDrive { node: String },
     #[error("no such disk\n  next:  paddock disk list")]
     NoSuchDisk,
     #[error(

@@ -1,4 +1,4 @@
-//! Judges the drive with which a node rejoins (rejoin rule).
+//! Judges a drive that rejoins (rejoin rule).
 //!
 //! Evidence that a drive has gone back can always be missing, so it only raises the alarm. Safety rests on this: a
 //! drive counts at once only if it proves that it is complete.
@@ -6,7 +6,7 @@
 use paddock_types::{Epoch, Losses, Watermark};
 use serde::{Deserialize, Serialize};
 
-use crate::{Arrival, Member, State};
+use crate::{Drive, DriveArrival, State};
 
 /// What a rejoin finds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,40 +33,40 @@ pub(crate) struct FormerStore {
 impl State {
     /// Even if the process is the same, the drive is checked: the host may have been reverted together with its
     /// memory.
-    pub(crate) fn judge(&self, arrival: &Arrival, member: &Member) -> Verdict {
-        let found = arrival.drive_watermark;
+    pub(crate) fn judge(&self, arrival: &DriveArrival, record: &Drive) -> Verdict {
+        let found = arrival.watermark;
         // The store has recorded an earlier rejoin that the store of the last rejoin had not, so it is another copy.
-        let is_other_image = member.watermark.boot < found.boot && found.boot < member.rejoin_epoch;
-        if self.is_of_other_history(arrival, member)
+        let is_other_image = record.watermark.boot < found.boot && found.boot < record.rejoin_epoch;
+        if self.is_of_other_history(arrival, record)
             || is_other_image
-            || !known_watermarks(arrival, member).all(|known| found.covers(known))
+            || !known_watermarks(arrival, record).all(|known| found.covers(known))
             || arrival.losses == Losses::All
         {
             return Verdict::Behind;
         }
-        // The process that made the last rejoin is this one, or its last watermark is known, or it never served. In
+        // The store has been open since the last rejoin, or its last watermark is known, or it never served. In
         // the last case the drive needs no more than it had at that rejoin, which is the logged watermark.
-        let has_proof = arrival.session == member.session
-            || arrival.proof.last.is_some_and(|last| last.boot == member.rejoin_epoch)
-            || !member.is_boot_logged();
+        let has_proof = arrival.opening == record.opening
+            || arrival.proof.last.is_some_and(|last| last.boot == record.rejoin_epoch)
+            || !record.is_boot_logged();
         // A forced quorum may have given up a later rejoin, of any drive or host, and uses the numbers of epochs again.
-        if has_proof && member.rejoin_epoch >= self.forced_at() { Verdict::Proven } else { Verdict::Unproven }
+        if has_proof && record.rejoin_epoch >= self.forced_at() { Verdict::Proven } else { Verdict::Unproven }
     }
 
     /// What to remember of the store that the node had before it arrived with one that is behind.
     pub(crate) fn former_store(
         &self,
-        arrival: &Arrival,
-        member: &Member,
+        arrival: &DriveArrival,
+        record: &Drive,
         was_verified: bool,
     ) -> Option<FormerStore> {
-        let own = known_watermarks(arrival, member).filter(|it| it.store == member.watermark.store);
-        Some(FormerStore { watermark: own.max()?, rejoin_epoch: member.rejoin_epoch, was_verified })
+        let own = known_watermarks(arrival, record).filter(|it| it.store == record.watermark.store);
+        Some(FormerStore { watermark: own.max()?, rejoin_epoch: record.rejoin_epoch, was_verified })
     }
 
     /// Judges the arrival as if the node had last run with the former store.
-    pub(crate) fn judge_former(&self, arrival: &Arrival, former: FormerStore) -> Verdict {
-        let found = arrival.drive_watermark;
+    pub(crate) fn judge_former(&self, arrival: &DriveArrival, former: FormerStore) -> Verdict {
+        let found = arrival.watermark;
         // The note of a later rejoin is a replacement's, even if that was a copy of this store. It proves nothing, and
         // refutes nothing. A note of the store's own rejoin can do both.
         let last = arrival.proof.last.filter(|last| last.boot == former.rejoin_epoch);
@@ -86,22 +86,22 @@ impl State {
 
     /// Whether the store has recorded an entry, a rejoin or an epoch that this log has not had. It has then served, or
     /// deleted data, under entries that a forced quorum gave up.
-    fn is_of_other_history(&self, arrival: &Arrival, member: &Member) -> bool {
-        let served_until = if member.state.is_present() { self.epoch().next() } else { member.left_at };
+    fn is_of_other_history(&self, arrival: &DriveArrival, record: &Drive) -> bool {
+        let served_until = if record.state.is_present() { self.epoch().next() } else { record.left_at };
         !self.has_had(arrival.proof.relies_on)
-            || arrival.drive_watermark.boot > member.rejoin_epoch
+            || arrival.watermark.boot > record.rejoin_epoch
             || arrival.proof.complete_before > served_until
     }
 }
 
 /// The watermarks that the node's store is known to have had: from the log, its own proof, and the voters.
-fn known_watermarks(arrival: &Arrival, member: &Member) -> impl Iterator<Item = Watermark> + use<> {
+fn known_watermarks(arrival: &DriveArrival, record: &Drive) -> impl Iterator<Item = Watermark> + use<> {
     // A store serves only after its arrival is logged, so a watermark of any other store says nothing. A
     // watermark from before the latest rejoin was judged then, and must not count against the node twice.
     let heard = arrival
         .heard_watermark
-        .filter(|heard| heard.store == member.watermark.store && heard.boot == member.rejoin_epoch);
+        .filter(|heard| heard.store == record.watermark.store && heard.boot == record.rejoin_epoch);
     // A note may also be of a later rejoin, which a forced quorum has given up.
-    let last = arrival.proof.last.filter(|last| last.boot >= member.rejoin_epoch);
-    [Some(member.watermark), last, heard].into_iter().flatten()
+    let last = arrival.proof.last.filter(|last| last.boot >= record.rejoin_epoch);
+    [Some(record.watermark), last, heard].into_iter().flatten()
 }

@@ -7,16 +7,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use paddock_types::{
-    DiskId, DriveId, Epoch, GatewayId, Peer, Position, SlotId, Time, Utilization, Watermark,
+    DiskId, DriveId, Epoch, GatewayId, NodeId, Peer, Position, SlotId, Time, Utilization, Watermark,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, State, Traffic};
+use crate::{Format, PerDrive, State, Traffic};
 
 /// The latest report that the voters have received from each process.
 pub type Reports = BTreeMap<Peer, ReceivedReport>;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceivedReport {
     /// The report was received this long ago, or more recently.
     pub age: Duration,
@@ -38,37 +38,54 @@ pub struct HeartbeatId {
     pub number: u64,
     /// By the sender's clock.
     pub sent: Time,
-    /// How many commits of its store the heartbeat reported.
+    /// How many commits of its stores the heartbeat reported.
     pub commits: u64,
 }
 
 pub fn store_of(reports: &Reports, drive: DriveId) -> Option<StoreReport> {
-    reports.get(&Peer::Node(drive.host()))?.report.store
+    reports.get(&Peer::Node(drive.host()))?.report.stores.get(drive)
 }
 
 impl State {
     /// Whether a quorum of some slot may still serve requests that the entry at `position` has fenced. One node
     /// is no quorum, and a node that has been reported gone has lost its lease (lease rule).
     pub fn may_ignore_fence(&self, position: Position, reports: &Reports) -> bool {
-        let has_installed = |drive| store_of(reports, drive).is_some_and(|store| store.installed >= position);
-        self.drives().filter(|&(drive, record)| record.may_have_lease() && !has_installed(drive)).count() > 1
+        let has_installed = |node| self.installed_by(node, reports).0 >= position;
+        self.members().filter(|&(node, member)| member.may_have_lease() && !has_installed(node)).count() > 1
     }
 
     /// The latest epoch under which no node can serve any more, since each has left it or lost its lease.
     pub fn retired_epoch(&self, reports: &Reports) -> Epoch {
-        let leased = self.drives().filter(|(_, record)| record.may_have_lease());
-        let installed = leased.map(|(drive, record)| {
-            store_of(reports, drive).map_or(record.rejoin_epoch, |store| store.epoch.max(record.rejoin_epoch))
-        });
+        let leased = self.members().filter(|(_, member)| member.may_have_lease());
+        let installed =
+            leased.map(|(node, member)| self.installed_by(node, reports).1.max(member.rejoin_epoch));
         Epoch(installed.fold(self.epoch(), Epoch::min).0.saturating_sub(1))
+    }
+
+    /// How far all of the node's drives are known to have installed the log, for the purpose of refusing requests.
+    pub fn installed_by(&self, node: NodeId, reports: &Reports) -> (Position, Epoch) {
+        let Some(ReceivedReport { report, .. }) = reports.get(&Peer::Node(node)) else {
+            return Default::default();
+        };
+        let present = self.drives_of(node).filter(|(_, record)| record.state.is_present());
+        let stores = present.map(|(drive, _)| report.stores.get(drive).unwrap_or_default());
+        stores.map(|store| (store.installed, store.epoch)).min().unwrap_or(report.published)
+    }
+
+    /// The reports of the node's drives that are present.
+    pub fn running_stores(&self, node: NodeId, report: &Report) -> impl Iterator<Item = StoreReport> {
+        let present = self.drives_of(node).filter(|(_, record)| record.state.is_present());
+        present.filter_map(|(drive, _)| report.stores.get(drive))
     }
 }
 
 /// What a process says about itself in each heartbeat.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// `None` from a standalone gateway.
-    pub store: Option<StoreReport>,
+    /// Of the drives that a node has open.
+    pub stores: PerDrive<StoreReport>,
+    /// How far a node has handed the log to its drives. One that hangs takes no further request under less.
+    pub published: (Position, Epoch),
     pub gateway: GatewayReport,
     pub rates: Rates,
     /// The latest format that the process understands, or a lower one if `hold_format` is set.
@@ -95,7 +112,8 @@ impl Report {
             ..traffic
         });
         Self {
-            store: None,
+            stores: PerDrive::default(),
+            published: Default::default(),
             gateway: GatewayReport { traffic, ..self.gateway },
             rates: Rates { operations_per_second: self.rates.operations_per_second, ..Rates::default() },
             // A lie about a future format would make status say that every node is waiting to be upgraded.

@@ -4,7 +4,7 @@
 //! moves back by this estimate, and `paddock status` explains that by the same one. Where it errs, the incoming
 //! replica's store stops the fill, and the drive reports the slot as oversized.
 
-use paddock_types::{DriveId, ReserveAccess, SlotId};
+use paddock_types::{DriveId, NodeId, ReserveAccess, SlotId};
 
 use crate::report::store_of;
 use crate::{Reports, State, StoreReport};
@@ -24,7 +24,7 @@ impl<'a> SpaceEstimate<'a> {
         let (mut used, mut copies, mut usable, mut all_heard) = (0, 0, 0, true);
         for (drive, record) in state.drives() {
             let Some(store) = store_of(reports, drive) else {
-                all_heard &= !record.is_target();
+                all_heard &= !state.is_target(drive);
                 continue;
             };
             // A drive that has lost its data has less data than its slots contain, and would lower the mean.
@@ -32,7 +32,7 @@ impl<'a> SpaceEstimate<'a> {
                 used += u128::from(store.used_bytes);
                 copies += u128::from(state.slot_count(drive));
             }
-            usable += if record.is_target() { u128::from(usable_bytes(store)) } else { 0 };
+            usable += if state.is_target(drive) { u128::from(usable_bytes(store)) } else { 0 };
         }
         let slot_bytes = used.checked_div(copies).unwrap_or(0);
         let overcommitted = all_heard && slot_bytes * 3 * state.slots.len() as u128 > usable;
@@ -55,6 +55,14 @@ impl<'a> SpaceEstimate<'a> {
         Some(slots.try_into().unwrap_or(usize::MAX))
     }
 
+    /// How many seats the node's drives have yet to take over from its others, as far as they fit.
+    pub fn owed_seats(&self, node: NodeId) -> impl Iterator<Item = (DriveId, usize)> {
+        self.state.spare_seats(node).into_iter().filter_map(|(drive, spare)| {
+            let owed = usize::try_from(-spare).ok()?.min(self.free_slots_on(drive).unwrap_or(usize::MAX));
+            (owed > 0).then_some((drive, owed))
+        })
+    }
+
     /// Whether the drive reports that this slot did not fit.
     pub fn is_oversized(&self, slot: SlotId, drive: DriveId) -> bool {
         store_of(self.reports, drive).is_some_and(|store| store.oversized_slot == Some(slot))
@@ -62,7 +70,7 @@ impl<'a> SpaceEstimate<'a> {
 
     /// Whether the outgoing replica's copies must stay where they are.
     pub fn must_keep_slots(&self, outgoing_replica: DriveId) -> bool {
-        self.overcommitted && !self.state.expect_drive(outgoing_replica).is_target()
+        self.overcommitted && !self.state.is_target(outgoing_replica)
     }
 }
 

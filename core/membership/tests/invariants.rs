@@ -86,7 +86,7 @@ impl History {
         }
         if roll < 20 {
             let mut arrival = self.cluster.arrival(name, &zone);
-            arrival.proof.last.take_if(|_| self.rng.u8(..4) == 0);
+            arrival.drives[0].proof.last.take_if(|_| self.rng.u8(..4) == 0);
             return Some(Event::Arrive(Box::new(arrival)));
         }
         let state = &self.cluster.state;
@@ -99,7 +99,7 @@ impl History {
                 rejoin_epoch,
                 as_of: state.epoch(),
                 except: state.slots_of(node.drive(1)).filter(|_| self.rng.u8(..8) == 0).collect(),
-                watermark: Watermark { boot: rejoin_epoch, ..state.member(node)?.watermark },
+                watermark: Watermark { boot: rejoin_epoch, ..state.drive(node.drive(1))?.watermark },
             },
             60..62 => Event::Unreadable {
                 drive: node.drive(1),
@@ -212,7 +212,7 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
                 "{node} has no data of slot {id}"
             );
 
-            let store = |state: &State| state.member(node).map(|member| member.watermark.store);
+            let store = |state: &State| state.drive(node.drive(1)).map(|it| it.watermark.store);
             let is_other_store = was.standing.is_held() && is_kept && store(before) != store(after);
             assert!(!(is_other_store && is.standing.is_held()), "{node} keeps its seat with another store");
             let verifies = |event: &Event| matches!(event, Event::Verified { drive: n, except, .. } if *n == node.drive(1) && !except.contains(&id));

@@ -62,7 +62,7 @@ fn no_levelling_opens_beside_a_seat_that_is_unverified() {
     let (mut cluster, slot) = levelling();
     let mut arrival = cluster.arrival("n2", "");
     cluster.log_boots();
-    arrival.proof.last = None;
+    arrival.drives[0].proof.last = None;
     cluster.arrive(arrival).unwrap();
 
     assert_eq!(standing(&cluster, "n2", slot), Standing::Unverified);

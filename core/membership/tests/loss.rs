@@ -23,7 +23,7 @@ fn black_out(cluster: &mut Cluster, dead: &[&str]) {
     let names = Vec::from_iter(cluster.state.members().map(|(_, member)| member.name.clone()));
     let proof = DriveProof { complete_before: cluster.state.epoch(), last: None, ..DriveProof::default() };
     for name in names.iter().filter(|name| !dead.contains(&name.as_str())) {
-        let arrival = Arrival { proof, ..cluster.arrival(name, "") };
+        let arrival = cluster.arrival_with(name, |it| it.proof = proof);
         cluster.arrive(arrival).unwrap();
     }
     for name in dead {
@@ -158,7 +158,7 @@ fn a_loss_in_an_image_changes_its_snapshots_and_their_clones_to_any_depth() {
     cluster.command(Command::clone_snapshot(disk, "clean", "grandchild")).unwrap();
     let mut arrivals = ["n1", "n3"].map(|name| cluster.arrival(name, ""));
     for arrival in &mut arrivals {
-        arrival.losses = Losses::Slots([cluster.disk("d1").slots()[0]].into());
+        arrival.drives[0].losses = Losses::Slots([cluster.disk("d1").slots()[0]].into());
         cluster.arrive(arrival.clone()).unwrap();
     }
     assert_eq!(cluster.health().stalled_disks, ["child", "d1", "grandchild"]);
@@ -263,7 +263,7 @@ fn lost_stamps_that_are_reported_again_after_a_restart_of_every_node_are_not_los
         let mut cluster = Cluster::new(3, 3).with_disks(1);
         let losses = Losses::Slots([cluster.disk("d1").slots()[0]].into());
         cluster.stop("n3");
-        let first = Arrival { losses: losses.clone(), ..cluster.arrival("n2", "") };
+        let first = cluster.arrival_with("n2", |it| it.losses = losses.clone());
         cluster.arrive(first).unwrap();
         cluster.log_boots();
         let recorded = cluster.state.epoch();
@@ -272,10 +272,11 @@ fn lost_stamps_that_are_reported_again_after_a_restart_of_every_node_are_not_los
             let complete_before = if name == "n3" { Epoch(1) } else { recorded };
             let proof = DriveProof {
                 complete_before,
-                last: arrival.proof.last.filter(|_| !has_lost_power),
+                last: arrival.drives[0].proof.last.filter(|_| !has_lost_power),
                 ..DriveProof::default()
             };
-            cluster.arrive(Arrival { losses, proof, ..arrival }).unwrap();
+            let drives = vec![DriveArrival { losses, proof, ..arrival.drives[0].clone() }];
+            cluster.arrive(Arrival { drives, ..arrival }).unwrap();
         }
 
         // After a blackout, the second report could also mean that the store has lost a later write.

@@ -303,7 +303,7 @@ fn wait_never_takes_a_report_from_before_it_began_however_slow_the_link_of_a_gat
     let lease = cluster.state.settings().lease;
     for (age, transit) in [(lease / 8, lease * 3), (lease, lease * 3 / 2)] {
         let heard = ReceivedReport { age, transit, report: Report::default() };
-        cluster.reports.insert(Peer::Gateway(gateway.gateway), heard);
+        cluster.reports.insert(Peer::Gateway(gateway.gateway), heard.clone());
         assert!(!cluster.health().is_settled(age + transit - lease / 8), "{heard:?}");
     }
 }
@@ -443,7 +443,7 @@ fn a_wiped_drive_that_rejoins_in_one_entry_with_an_unproven_one_loses_the_slot_i
         cluster.log_boots();
         cluster.stop("n3");
         cluster.wipe("n2");
-        let unchecked = Arrival { proof: DriveProof::default(), ..cluster.arrival("n1", "") };
+        let unchecked = cluster.arrival_with("n1", |it| it.proof = DriveProof::default());
         let arrivals = [unchecked, cluster.arrival("n2", "")];
         cluster.order_all(order.map(|at| Event::Arrive(Box::new(arrivals[at].clone()))).to_vec());
         let slot = cluster.disk("d1").slots()[0];
@@ -559,7 +559,7 @@ fn a_store_is_refused_if_it_has_served_in_an_era_that_this_history_has_neither_s
         (term_of(3, 7), true),
     ] {
         let mut arrival = cluster.arrival("n1", "");
-        arrival.proof.relies_on = HistoryMark { era_term, term: era_term, position };
+        arrival.drives[0].proof.relies_on = HistoryMark { era_term, term: era_term, position };
         let expected = if is_refused { Err(Refusal::OtherHistory { name: "n1".into() }) } else { Ok(()) };
         assert_eq!(cluster.arrive(arrival), expected, "term {era_term}");
     }
@@ -585,7 +585,7 @@ fn a_store_loses_its_seats_if_the_forced_log_has_another_entry_in_the_place_of_t
         }
 
         let mut arrival = forced.arrival("n1", "");
-        arrival.proof.relies_on = abandoned.state.mark();
+        arrival.drives[0].proof.relies_on = abandoned.state.mark();
         forced.arrive(arrival).unwrap();
         let slot = forced.state.slots_of(id("n1").drive(1)).next().unwrap();
         assert_eq!(forced.state.is_holder(id("n1").drive(1), slot), !has_deleted);
@@ -604,7 +604,7 @@ fn a_store_loses_its_seats_if_the_forced_log_ends_in_other_events_at_the_positio
         forced.state.apply(&Entry { position, term, proposals: Vec::new() });
 
         let mut arrival = forced.arrival("n1", "");
-        arrival.proof.relies_on = abandoned.state.mark();
+        arrival.drives[0].proof.relies_on = abandoned.state.mark();
         forced.arrive(arrival).unwrap();
         let slot = forced.state.slots_of(id("n1").drive(1)).next().unwrap();
         assert_eq!(forced.state.is_holder(id("n1").drive(1), slot), abandoned_term == 1);

@@ -32,7 +32,7 @@ fn standings(cluster: &Cluster) -> [Standing; 3] {
 
 fn lose_power(cluster: &mut Cluster, name: &str) {
     let mut arrival = cluster.arrival(name, "");
-    arrival.proof.last = None;
+    arrival.drives[0].proof.last = None;
     cluster.arrive(arrival).unwrap();
 }
 
@@ -60,22 +60,26 @@ fn a_rejoin_has_three_outcomes() {
     type Change = fn(&mut Arrival);
     let table: [(&str, Change, Standing); 9] = [
         ("as it was left", |_| {}, Verified),
-        ("no proof", |it| it.proof.last = None, Unverified),
-        ("a note of an earlier rejoin", |it| it.proof.last = Some(Watermark::default()), Unverified),
-        ("behind the log", |it| (it.drive_watermark.commits, it.proof.last) = (99, None), Lost),
+        ("no proof", |it| it.drives[0].proof.last = None, Unverified),
+        (
+            "a note of an earlier rejoin",
+            |it| it.drives[0].proof.last = Some(Watermark::default()),
+            Unverified,
+        ),
+        ("behind the log", |it| (it.drives[0].watermark.commits, it.drives[0].proof.last) = (99, None), Lost),
         (
             "behind its note",
-            |it| it.proof.last = Some(Watermark { commits: 101, ..it.drive_watermark }),
+            |it| it.drives[0].proof.last = Some(Watermark { commits: 101, ..it.drives[0].watermark }),
             Lost,
         ),
         (
             "behind what was heard",
-            |it| it.heard_watermark = Some(Watermark { commits: 101, ..it.drive_watermark }),
+            |it| it.drives[0].heard_watermark = Some(Watermark { commits: 101, ..it.drives[0].watermark }),
             Lost,
         ),
-        ("another store", |it| it.drive_watermark.store = StoreId(9), Lost),
-        ("ahead of the log", |it| it.drive_watermark.boot = Epoch(99), Lost),
-        ("has lost everything", |it| it.losses = Losses::All, Lost),
+        ("another store", |it| it.drives[0].watermark.store = StoreId(9), Lost),
+        ("ahead of the log", |it| it.drives[0].watermark.boot = Epoch(99), Lost),
+        ("has lost everything", |it| it.drives[0].losses = Losses::All, Lost),
     ];
     for (name, change, expected) in table {
         let mut cluster = served();
@@ -91,7 +95,7 @@ fn a_rejoin_has_three_outcomes() {
 fn a_store_that_has_lost_stamps_loses_only_their_seats() {
     let mut cluster = served();
     let slot = cluster.disk("d1").slots()[0];
-    let arrival = Arrival { losses: Losses::Slots(vec![slot, SlotId(1 << 30)]), ..cluster.arrival("n1", "") };
+    let arrival = cluster.arrival_with("n1", |it| it.losses = Losses::Slots(vec![slot, SlotId(1 << 30)]));
     cluster.arrive(arrival).unwrap();
     assert!(cluster.state.unheld_slots(id("n1").drive(1)).eq([slot]));
 }
@@ -187,7 +191,8 @@ fn a_store_that_is_put_back_regains_the_seats_that_are_still_lost() {
         replace_drive(&mut cluster, "n1");
 
         let mut arrival = cluster.arrival("n1", "");
-        (arrival.drive_watermark, arrival.proof.is_closed) = (Watermark { commits, ..former }, is_closed);
+        (arrival.drives[0].watermark, arrival.drives[0].proof.is_closed) =
+            (Watermark { commits, ..former }, is_closed);
         cluster.arrive(arrival).unwrap();
         assert_eq!(standings(&cluster), [expected, Lost, Verified]);
         assert_eq!(cluster.state.lost_slots().is_empty(), expected == Verified);

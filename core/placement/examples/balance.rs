@@ -21,7 +21,7 @@ fn main() {
         Placement::new((0..NODES).map(|i| Candidate {
             node: NodeId::of(&format!("c{cluster}-n{i}")),
             zone: &zones[i as usize % 20],
-            weight: 1 + i / 20 % weights,
+            weight: (1 + i / 20 % weights).into(),
         }))
     };
 

@@ -4,7 +4,7 @@
 //! node has exactly as many low draws as every other. That removes two thirds of the variance in the nodes'
 //! shares.
 
-use paddock_types::{NodeId, SlotId};
+use paddock_types::{DriveId, NodeId, SlotId};
 
 pub(crate) const SLOT_BITS: u32 = 18;
 const SPARE_BITS: u32 = u32::BITS - SLOT_BITS;
@@ -38,6 +38,9 @@ pub(crate) fn cost(draw: u32, weight: u32) -> u64 {
     (((32 << 32) - log) << 24) / u64::from(weight)
 }
 
+/// The mean [`cost`] at weight 1: 2⁵⁶ / ln 2.
+pub(crate) const MEAN_COST: u64 = (1 << 56) / 693 * 1000;
+
 /// log₂(1 + i / 256) with 32 fractional bits. Each squaring yields the next bit.
 const LOG2: [u64; 257] = {
     let mut table = [1 << 32; 257];
@@ -57,6 +60,11 @@ const LOG2: [u64; 257] = {
     }
     table
 };
+
+/// Orders drives that are equally fit for the slot.
+pub fn tie_break(slot: SlotId, drive: DriveId) -> u64 {
+    mix(mix(drive.to_bits()) ^ u64::from(slot.0))
+}
 
 /// The SplitMix64 step: a permutation in which every input bit reaches every output bit.
 pub(crate) fn mix(x: u64) -> u64 {

@@ -7,6 +7,8 @@
 mod draw;
 mod rendezvous;
 mod stripe;
+mod weights;
 
+pub use draw::tie_break;
 pub use rendezvous::{Candidate, Placement};
 pub use stripe::{SLOT_COUNT, STRIPE_WIDTH, Salts, max_slots, objects_in, slot_of, slots_of};

@@ -9,7 +9,7 @@ fn cluster(nodes: u32, zones: u32, weight: impl Fn(u32) -> u32) -> Placement {
     Placement::new((0..nodes).zip(&names).map(|(i, zone)| Candidate {
         node: node(i),
         zone,
-        weight: weight(i),
+        weight: weight(i).into(),
     }))
 }
 

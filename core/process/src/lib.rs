@@ -1,6 +1,7 @@
 //! How the state machines of one process are connected, and the safety rules that span several of them.
 //!
-//! A process runs up to four kinds of machine, each on its own thread. This crate says which output of one becomes
+//! A process runs up to four kinds of machine, each on its own thread. A node has a replica for each drive,
+//! and those share nothing. This crate says which output of one becomes
 //! which input of another, and in what order. It has no I/O. A *driver* supplies the threads, sockets, files and
 //! clock: the daemon with real ones, and the simulator with simulated ones. So the simulator tests the wiring that
 //! production uses.
@@ -41,8 +42,9 @@ pub use liveness::{HEARD_SAVE_INTERVAL, LinkLoss, LivenessEffect, LivenessTask, 
 pub use machine::ControlMachine;
 #[cfg(feature = "node")]
 pub use node_control::{RecoveryError, StorageEffect, ToNodeControl};
+pub use paddock_learner::{Condition, DriveStatus, RejoinRequest};
 #[cfg(feature = "node")]
-pub use replica::{CLOSE_TIMEOUT, ReplicaEffect, ReplicaTask, ToReplica, Unsent};
+pub use replica::{CLOSE_TIMEOUT, DriveReport, ReplicaEffect, ReplicaTask, ToReplica, Unsent};
 pub use reports::Reports;
 pub use request::ControlRequest;
 pub use workers::WorkerAssignment;

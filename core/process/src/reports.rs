@@ -2,35 +2,20 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Format, GatewayReport, Rates, Report, StoreReport, Traffic};
+use paddock_membership::{Format, GatewayReport, Rates, Report, Traffic};
 use paddock_types::Time;
 
 const RATE_WINDOW: Duration = Duration::from_secs(3);
 
-/// The latest report of each thread. The driver shares one of these among them.
+/// The latest report of each gateway worker. The driver shares one of these among them.
 #[derive(Debug, Default)]
 pub struct Reports {
-    /// Only the replica's task writes this, before it lets replies leave.
-    pub(crate) store: Option<StoreReport>,
-    #[cfg(feature = "node")]
-    pub(crate) counters: paddock_replica::Counters,
     /// Each with the time since which its worker may have acknowledged further writes.
     gateway_workers: Vec<(GatewayReport, Time)>,
     credential_expires_soon: bool,
 }
 
 impl Reports {
-    /// `None` in a process with no store, and until the replica has started.
-    pub fn store(&self) -> Option<StoreReport> {
-        self.store
-    }
-
-    /// The replica's counters, for metrics. They are published together with the store's report.
-    #[cfg(feature = "node")]
-    pub fn counters(&self) -> paddock_replica::Counters {
-        self.counters
-    }
-
     /// `as_of` is when the report was made, or `Time::NEVER` if the worker will report again before it acknowledges
     /// another write.
     pub fn set_gateway(&mut self, worker: usize, report: GatewayReport, as_of: Time) {
@@ -61,11 +46,10 @@ impl Reports {
         }
     }
 
-    /// The report of the whole process, without rates. `format` is the newest that the process admits to understanding.
+    /// The report of the whole process, without its stores and rates. `format` is the newest that the process admits to understanding.
     pub fn total(&self, now: Time, format: Format) -> Report {
         let lags = self.gateway_workers.iter().map(|&(report, as_of)| report.lag + (now - as_of));
         Report {
-            store: self.store,
             gateway: GatewayReport { lag: lags.max().unwrap_or_default(), ..self.gateway() },
             format,
             rates: Rates::default(),
@@ -95,13 +79,13 @@ impl RateMeter {
             self.rates = Rates {
                 operations_per_second: rate(|report| report.gateway.operations),
                 resynced_bytes_per_second: rate(|report| {
-                    report.store.map_or(0, |store| store.resynced_bytes)
+                    report.stores.values().map(|store| store.resynced_bytes).sum()
                 }),
                 catch_up_bytes_per_second: rate(|report| {
-                    report.store.map_or(0, |store| store.catch_up_bytes)
+                    report.stores.values().map(|store| store.catch_up_bytes).sum()
                 }),
             };
-            (self.window_began, self.totals_at_start) = (now, totals);
+            (self.window_began, self.totals_at_start) = (now, totals.clone());
         }
         Report { rates: self.rates, ..totals }
     }

@@ -148,7 +148,8 @@ impl<M: ControlMachine> ControlThread<M> {
             ToControl::Goodbye => debug!("asks for an epoch, to leave"),
             _ => {}
         }
-        self.task.handle(now, input, || self.plane.reports().store());
+        self.task
+            .handle(now, input, || self.plane.node.as_ref().map(|node| node.drives(now)).unwrap_or_default());
     }
 
     /// Returns `None` once the task has nothing more to do.
@@ -176,7 +177,9 @@ impl<M: ControlMachine> ControlThread<M> {
                         _ = answer.send((position, outcome.clone()));
                     }
                 }
-                ControlEffect::Rejoined { epoch } => self.node().rejoined(epoch),
+                ControlEffect::Rejoined { drive, opening, epoch } => {
+                    self.node().rejoined(drive, opening, epoch)
+                }
                 ControlEffect::QuorumStatus(status) => {
                     for answer in self.quorum_status.drain(..) {
                         _ = answer.send(status.clone());

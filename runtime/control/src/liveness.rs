@@ -79,9 +79,9 @@ impl<M: ControlMachine> LivenessThread<M> {
     }
 
     fn begin_turn(&mut self, now: Time) {
-        let stalled_for = self.plane.node.as_ref().map_or(Duration::ZERO, |node| node.store_stalled_for(now));
+        let drives = self.plane.node.as_ref().map(|node| node.drives(now)).unwrap_or_default();
         let view = self.plane.views.latest();
-        self.task.begin_turn(now, &self.plane.reports(), stalled_for, view.as_deref());
+        self.task.begin_turn(now, &self.plane.reports(), &drives, view.as_deref());
     }
 
     fn handle_link_event(&mut self, event: LinkEvent) {

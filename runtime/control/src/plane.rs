@@ -11,8 +11,10 @@ use paddock_event_loop::{Clock, EventLoop, LoopHandle, Views};
 use paddock_learner::{Config, HeardNote, HeartbeatNote, QuorumStatus};
 use paddock_membership::{Event, Format, GatewayProcess, GatewayReport, Outcome, ProposalId, Session};
 use paddock_net::{Accepted, Endpoint};
-use paddock_process::{ControlMachine, ControlRequest, ControlTask, LivenessTask, Reports, ToControl};
-use paddock_types::{Epoch, GatewayId, Position, Time};
+use paddock_process::{
+    ControlMachine, ControlRequest, ControlTask, DriveStatus, LivenessTask, Reports, ToControl,
+};
+use paddock_types::{DriveId, Epoch, GatewayId, Position, Time};
 use tokio::sync::oneshot;
 
 use crate::control::ControlInput;
@@ -55,7 +57,7 @@ pub trait NodeDriver<M: ControlMachine>: Send + Sync {
 
     fn save_seed_peers(&self, addresses: &[String]);
 
-    fn rejoined(&self, epoch: Epoch);
+    fn rejoined(&self, drive: DriveId, opening: Session, epoch: Epoch);
 
     fn set_lease(&self, until: Time);
 
@@ -77,8 +79,8 @@ pub trait NodeDriver<M: ControlMachine>: Send + Sync {
     /// calls this between reading its messages and sending any.
     fn halt_if_reverted(&self);
 
-    /// How long the drive, or a data thread, has had work and completed none.
-    fn store_stalled_for(&self, now: Time) -> Duration;
+    /// Every drive that the node should have.
+    fn drives(&self, now: Time) -> Vec<DriveStatus>;
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]

@@ -53,7 +53,7 @@ mod tests {
 
     use paddock_credentials::{Authority, Role};
     use paddock_membership::{Arrival, Entry, Event, Proposal, ProposalId, Settings, State, View};
-    use paddock_types::{DriveProof, Losses, NodeId, Watermark};
+    use paddock_types::NodeId;
 
     use super::*;
 
@@ -65,11 +65,8 @@ mod tests {
             address: address.to_owned(),
             session: Session(9),
             previous_rejoin: None,
-            drive_watermark: Watermark::default(),
-            heard_watermark: None,
-            losses: Losses::None,
+            drives: Vec::new(),
             serial: 1,
-            proof: DriveProof::default(),
         }
     }
 

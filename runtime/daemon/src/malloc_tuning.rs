@@ -18,8 +18,8 @@ const CHECKS_BETWEEN_RELEASES: u64 = 20;
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     let served = || {
-        let reports = shared.plane.reports();
-        (reports.counters().reads, reports.counters().writes, reports.gateway().operations)
+        let counters = shared.data.as_ref().map(|data| data.report().counters()).unwrap_or_default();
+        (counters.reads, counters.writes, shared.plane.reports().gateway().operations)
     };
     let (mut last, mut idle_checks, mut keeps_spare) = (served(), 0, false);
     heap::keep_spare(false);

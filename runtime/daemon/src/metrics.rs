@@ -127,7 +127,7 @@ impl Collector for ProcessCollector {
         let timings = data.device_timings().by_kind().map(|(kind, it)| (kind, it.total(), it.buckets()));
         let help = "Time from handing the store's device an operation to seeing it end";
         out.histograms("device_operation_seconds", help, "kind", timings)?;
-        let reports = shared.plane.reports();
+        let reports = data.report();
         let (store, counters) = (reports.store().unwrap_or_default(), reports.counters());
         drop(reports);
         encode_replica(&mut out, store, counters)

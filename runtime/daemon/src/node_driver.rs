@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
 
 use paddock_consensus::{Control, HeardNote, HeartbeatNote};
 use paddock_control::{ControlPlane, NodeDriver};
-use paddock_process::{StorageEffect, ToNodeControl, ToReplica};
-use paddock_types::{Epoch, Time};
+use paddock_membership::Session;
+use paddock_process::{DriveStatus, StorageEffect, ToNodeControl, ToReplica};
+use paddock_types::{DriveId, Epoch, Time};
 
 use crate::log_thread::LogJob;
 use crate::notes::{ClockGuard, HeardNotes, TrailNote};
@@ -53,8 +53,8 @@ impl NodeDriver<Control> for Node {
         });
     }
 
-    fn rejoined(&self, epoch: Epoch) {
-        self.data.mailbox().post(DataInput::Task(ToReplica::Rejoined { epoch }));
+    fn rejoined(&self, drive: DriveId, opening: Session, epoch: Epoch) {
+        self.data.mailbox().post(DataInput::Task(ToReplica::Rejoined { drive, opening, epoch }));
     }
 
     fn heartbeat_answered(&self, sent: Time) {
@@ -91,8 +91,8 @@ impl NodeDriver<Control> for Node {
         }
     }
 
-    fn store_stalled_for(&self, now: Time) -> Duration {
-        self.data.stalled_for(now)
+    fn drives(&self, now: Time) -> Vec<DriveStatus> {
+        vec![self.data.status(now)]
     }
 }
 

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use paddock_gateway::{self as gateway, ClientId, Gateway, Io, IoError, Outcome};
 use paddock_membership::{
-    self as membership, Access, Arrival, Command, Entry, Event, GatewayProcess, Key, NodeJob, NodeJobs,
-    Process, Proposal, ProposalId, Session, State, View,
+    self as membership, Access, Arrival, Command, DriveArrival, Entry, Event, GatewayProcess, Key, NodeJob,
+    NodeJobs, Process, Proposal, ProposalId, Session, State, View,
 };
 use paddock_page_store::Store;
 use paddock_replica::{self as replica, Caller, Replica};
@@ -411,10 +411,15 @@ pub(crate) fn arrival(
         session,
         serial: 0,
         previous_rejoin: follows,
-        drive_watermark: found,
-        heard_watermark: None,
-        proof,
-        losses: lost,
+        drives: vec![DriveArrival {
+            number: 1,
+            opening: session,
+            previous_rejoin: follows,
+            watermark: found,
+            losses: lost,
+            proof,
+            ..DriveArrival::default()
+        }],
     }))
 }
 

@@ -133,7 +133,12 @@ fn the_voters_believe_a_gateway_about_no_store_no_resync_and_no_other_host_s_dis
     let traffic = Traffic { waiting: [(own, 5), (private, 9)].into_iter().collect(), ..Traffic::default() };
     let lies = Report {
         credential_expires_soon: false,
-        store: Some(StoreReport { used_bytes: u64::MAX, slots_behind: 32, ..StoreReport::default() }),
+        stores: [(
+            paddock_types::NodeId(0).drive(1),
+            StoreReport { used_bytes: u64::MAX, slots_behind: 32, ..StoreReport::default() },
+        )]
+        .into_iter()
+        .collect(),
         gateway: GatewayReport { traffic: Some(traffic), ..GatewayReport::default() },
         rates: Rates { resynced_bytes_per_second: u64::MAX, ..Rates::default() },
         format: Format(u16::MAX),
@@ -144,8 +149,11 @@ fn the_voters_believe_a_gateway_about_no_store_no_resync_and_no_other_host_s_dis
     cluster.run_for(LEASE);
 
     let (quorum_status, peer) = (cluster.quorum_status(0), cluster.process(liar).peer);
-    let report = quorum_status.heard.iter().find(|heard| heard.peer == peer).unwrap().report;
-    assert_eq!((report.store, report.rates, report.format), (None, Rates::default(), Format::NEWEST));
+    let report = &quorum_status.heard.iter().find(|heard| heard.peer == peer).unwrap().report;
+    assert_eq!(
+        (report.stores.values().next(), report.rates, report.format),
+        (None, Rates::default(), Format::NEWEST)
+    );
     assert_eq!(Vec::from_iter(report.gateway.traffic.unwrap().waiting.iter()), [(own, 5)]);
 }
 

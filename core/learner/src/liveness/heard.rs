@@ -23,7 +23,7 @@ pub struct HeardNote {
 
 impl HeardNote {
     /// No encoding is longer.
-    pub const MAX_BYTES: usize = 192;
+    pub const MAX_BYTES: usize = 4096;
 
     /// The note replaces any earlier one about this node.
     pub fn node(&self) -> NodeId {
@@ -43,15 +43,16 @@ impl HeardNote {
 #[cfg(test)]
 mod tests {
     use paddock_membership::HeartbeatId;
-    use paddock_types::{Epoch, StoreId, Time, Watermark};
+    use paddock_types::{DriveId, Epoch, StoreId, Time, Watermark};
 
     use super::*;
 
     #[test]
     fn the_longest_note_fits_and_is_refused_if_it_is_damaged() {
+        let highest = Watermark { boot: Epoch(u64::MAX), commits: u64::MAX, store: StoreId(u64::MAX) };
         let progress = Progress {
             heartbeats: u64::MAX,
-            watermark: Some(Watermark { boot: Epoch(u64::MAX), commits: u64::MAX, store: StoreId(u64::MAX) }),
+            watermarks: (1..=DriveId::MAX_NUMBER).map(|number| (NodeId(0).drive(number), highest)).collect(),
             last: HeartbeatId { number: u64::MAX, sent: Time::NEVER, commits: u64::MAX },
         };
         let note = HeardNote { node: NodeId(u32::MAX), processes: vec![(Session(u64::MAX), progress); 2] };

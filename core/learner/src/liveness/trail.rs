@@ -11,8 +11,8 @@
 //! The leader logs an id with each watermark that it has heard, and with each change of the voters, so that new voters
 //! have one too. A voter that restarts also has its notes (see `heard`).
 
-use paddock_membership::{HeartbeatId, Session};
-use paddock_types::{Time, Watermark};
+use paddock_membership::{HeartbeatId, Session, Watermarks};
+use paddock_types::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, FormatError};
@@ -62,7 +62,7 @@ pub struct HeartbeatNote {
     pub(super) session: Session,
     pub(super) trail: Trail,
     /// The highest that its heartbeats have reported.
-    pub(super) watermark: Option<Watermark>,
+    pub(super) watermarks: Watermarks,
 }
 
 impl HeartbeatNote {
@@ -95,7 +95,8 @@ mod tests {
 
     #[test]
     fn a_damaged_note_is_refused() {
-        let mut note = HeartbeatNote { session: Session(7), trail: Trail::default(), watermark: None };
+        let mut note =
+            HeartbeatNote { session: Session(7), trail: Trail::default(), watermarks: Watermarks::default() };
         note.trail.extend(at(1), 10, Time::NEVER);
         let mut bytes = Vec::new();
         note.encode(&mut bytes);

@@ -214,6 +214,10 @@ impl Command {
         use Command::*;
         match (self, late) {
             (
+                RemoveDrive { drive } | KeepDrive { drive },
+                RemoveDrive { drive: other } | KeepDrive { drive: other },
+            ) => drive == other,
+            (
                 SetIntent { node, .. } | RemoveNode { node, .. },
                 SetIntent { node: other, .. } | RemoveNode { node: other, .. },
             )

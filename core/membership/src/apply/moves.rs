@@ -94,7 +94,7 @@ impl Change<'_> {
             let home = self.state.expect_drive(seat.drive);
             !seat.standing.is_held()
                 && home.state.is_present()
-                && slot.moving.is_none_or(|moving| gives_way(moving) && home.is_target())
+                && slot.moving.is_none_or(|moving| gives_way(moving) && self.state.is_target(seat.drive))
         };
         // A vacant seat comes first, since its drive has most of the data.
         let due = (0..slot.seats.len()).filter(|&seat| is_back(slot.seats[seat]));

@@ -7,12 +7,12 @@ use paddock_types::{DriveId, Epoch, Losses, SlotId, Watermark};
 
 use super::{Change, Outcome, require};
 use crate::rejoin::Verdict;
-use crate::{Arrival, Refusal, SeatChange};
+use crate::{DriveArrival, SeatChange};
 
 impl Change<'_> {
     /// Gives the drive's seats the standing that its drive has earned. Call this before the member is updated. Returns
     /// whether the drive has lost data.
-    pub(super) fn review_seats(&mut self, drive: DriveId, arrival: &Arrival) -> bool {
+    pub(super) fn review_seats(&mut self, drive: DriveId, arrival: &DriveArrival) -> bool {
         let record = self.state.expect_drive(drive);
         let verdict = self.state.judge(arrival, record);
         if verdict == Verdict::Behind {
@@ -36,7 +36,7 @@ impl Change<'_> {
 
     /// The drive has come with another store, or one that has gone back. It loses every seat. If that store is the one
     /// that it had before, it regains those that are still lost.
-    fn replace_store(&mut self, drive: DriveId, arrival: &Arrival) {
+    fn replace_store(&mut self, drive: DriveId, arrival: &DriveArrival) {
         let (drive, record) = (drive, self.state.expect_drive(drive));
         let replaced = self.state.former_store(arrival, record, self.state.doubted_at(drive).is_none());
         let former = self.state.slots.former_store(drive).cloned();
@@ -80,7 +80,7 @@ impl Change<'_> {
         require(self.state.slots.would_verify(drive, as_of, &except))?;
         self.state.slots.verify_drive(drive, as_of, &except);
         // The cluster now relies on what the drive has resynced, so a copy of it from before must be noticed.
-        _ = self.watermark(drive.host(), watermark);
+        _ = self.watermark(drive, watermark);
         self.causes.count("drive", "verified");
         Ok(())
     }
@@ -88,7 +88,7 @@ impl Change<'_> {
     /// Refuses a report unless it is of the drive's latest rejoin, and no quorum has been forced since. A forced quorum
     /// uses the numbers of epochs again, so a report from before it could pass for one of a later move or mark.
     pub(super) fn reporter(&self, drive: DriveId, rejoin_epoch: Epoch) -> Outcome {
-        require(self.state.drive(drive).ok_or(Refusal::NoSuchNode)?.rejoin_epoch == rejoin_epoch)?;
+        self.current_drive(drive, rejoin_epoch)?;
         require(rejoin_epoch >= self.state.forced_at())
     }
 

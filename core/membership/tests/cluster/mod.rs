@@ -7,8 +7,8 @@ use std::time::Duration;
 use paddock_balancer::{Balancer, Tuning};
 use paddock_health::{Code, Health};
 use paddock_membership::*;
+use paddock_types::DriveId;
 use paddock_types::*;
-use paddock_types::{DriveId, Losses};
 
 pub const GIB: u64 = 1 << 30;
 
@@ -18,6 +18,12 @@ pub fn seconds(seconds: u64) -> Duration {
 
 pub fn id(name: &str) -> NodeId {
     NodeId::of(name)
+}
+
+/// From a label such as `n2/3`. A node's name stands for its first drive.
+pub fn drive(name: &str) -> DriveId {
+    let (node, number) = name.split_once('/').unwrap_or((name, "1"));
+    id(node).drive(number.parse().unwrap())
 }
 
 pub struct Cluster {
@@ -95,21 +101,32 @@ impl Cluster {
         self.state.disk_named(name).unwrap()
     }
 
+    pub fn drive(&self, name: &str) -> &Drive {
+        self.state.drive(drive(name)).unwrap()
+    }
+
     pub fn store(&mut self, name: &str) -> &mut StoreReport {
-        let fresh = StoreReport { capacity_bytes: 1000 * GIB, ..StoreReport::default() };
-        self.report(name).store.get_or_insert(fresh)
+        let stores = &mut self.reports.entry(Peer::Node(drive(name).host())).or_default().report.stores;
+        if stores.get(drive(name)).is_none() {
+            stores.entry(drive(name)).capacity_bytes = 1000 * GIB;
+        }
+        stores.entry(drive(name))
     }
 
     pub fn report(&mut self, name: &str) -> &mut Report {
         &mut self.reports.entry(Peer::Node(id(name))).or_default().report
     }
 
-    /// What a new process of the node would say, with its store as it left it.
+    /// What a new process of the node would say, with its stores as it left them.
     pub fn arrival(&mut self, name: &str, zone: &str) -> Arrival {
         self.proposals += 1;
-        // A store records no epoch while its node is away.
-        let absent = self.state.member(id(name)).filter(|member| !member.state.is_present());
-        let complete_before = absent.map_or(self.state.epoch(), |member| member.left_at);
+        self.store(name);
+        let numbers =
+            (1..=DriveId::MAX_NUMBER).filter(|&it| store_of(&self.reports, id(name).drive(it)).is_some());
+        let drives = Vec::from_iter(numbers)
+            .into_iter()
+            .map(|it| self.drive_arrival(&format!("{name}/{it}")))
+            .collect();
         Arrival {
             name: name.into(),
             zone: zone.into(),
@@ -118,21 +135,42 @@ impl Cluster {
             session: Session(self.proposals.try_into().unwrap()),
             serial: 0,
             previous_rejoin: self.state.member(id(name)).map(|member| member.rejoin_epoch),
-            drive_watermark: self.store(name).watermark,
-            heard_watermark: None,
-            losses: Losses::None,
-            proof: DriveProof {
-                complete_before,
-                last: Some(self.store(name).watermark),
-                ..DriveProof::default()
-            },
+            drives,
         }
     }
 
+    /// What the node would say of the drive, once it has opened it anew.
+    pub fn drive_arrival(&mut self, name: &str) -> DriveArrival {
+        self.proposals += 1;
+        let (StoreReport { watermark, capacity_bytes, .. }, known) =
+            (*self.store(name), self.state.drive(drive(name)));
+        // A store records no epoch while it is away.
+        let complete_before =
+            known.filter(|it| !it.state.is_present()).map_or(self.state.epoch(), |it| it.left_at);
+        DriveArrival {
+            number: drive(name).number(),
+            info: DriveInfo { size_bytes: capacity_bytes, path: format!("/dev/{name}"), serial: "S1".into() },
+            opening: Session(self.proposals.try_into().unwrap()),
+            previous_rejoin: known.map(|it| it.rejoin_epoch),
+            watermark,
+            proof: DriveProof { complete_before, last: Some(watermark), ..DriveProof::default() },
+            ..DriveArrival::default()
+        }
+    }
+
+    /// The arrival of a member, with a change in what it says of its first drive.
+    pub fn arrival_with(&mut self, name: &str, change: impl FnOnce(&mut DriveArrival)) -> Arrival {
+        let mut arrival = self.arrival(name, "");
+        change(&mut arrival.drives[0]);
+        arrival
+    }
+
     pub fn arrive(&mut self, arrival: Arrival) -> Outcome {
-        let name = arrival.name.clone();
+        let names = Vec::from_iter(arrival.drives.iter().map(|it| format!("{}/{}", arrival.name, it.number)));
         self.order(Event::Arrive(Box::new(arrival)))?;
-        self.store(&name).watermark.boot = self.state.epoch();
+        for name in names {
+            self.store(&name).watermark.boot = self.state.epoch();
+        }
         Ok(())
     }
 
@@ -160,7 +198,12 @@ impl Cluster {
 
     pub fn departure(&self, name: &str) -> Event {
         let rejoin_epoch = self.member(name).rejoin_epoch;
-        Event::Leave { node: id(name), rejoin_epoch, cause: Departure::Gone, watermark: None }
+        Event::Leave {
+            node: id(name),
+            rejoin_epoch,
+            cause: Departure::Gone,
+            watermarks: Watermarks::default(),
+        }
     }
 
     pub fn stop(&mut self, name: &str) {
@@ -168,19 +211,16 @@ impl Cluster {
     }
 
     pub fn catch_up(&mut self, name: &str) {
-        self.order(Event::CaughtUp {
-            drive: id(name).drive(1),
-            rejoin_epoch: self.member(name).rejoin_epoch,
-        })
-        .unwrap();
+        self.order(Event::CaughtUp { drive: drive(name), rejoin_epoch: self.drive(name).rejoin_epoch })
+            .unwrap();
     }
 
     /// The node's report that it has verified all its seats.
     pub fn verification(&self, name: &str) -> Event {
-        let Member { rejoin_epoch, watermark, .. } = *self.member(name);
+        let Drive { rejoin_epoch, watermark, .. } = *self.drive(name);
         let watermark = Watermark { boot: rejoin_epoch, ..watermark };
         Event::Verified {
-            drive: id(name).drive(1),
+            drive: drive(name),
             rejoin_epoch,
             as_of: self.state.epoch(),
             except: Vec::new(),

@@ -8,7 +8,7 @@ use paddock_admin_types::{
     Kind, KnownCredentials, ListedCredential, ListedToken, NewToken, Problem, Revocation, Revoked, Token,
 };
 use paddock_credentials::{Identity, Invitation, Role, Scope, Serial, check_name};
-use paddock_membership::{Command, JoinToken, View, store_of};
+use paddock_membership::{Command, JoinToken, View};
 use paddock_types::{GatewayId, NodeId, Position};
 use serde::Deserialize;
 use tokio::time::sleep;
@@ -196,11 +196,9 @@ async fn await_nodes(cluster: &Cluster, position: Position, revoked: &str) -> Re
     let began = Instant::now();
     loop {
         let report = cluster.report(Freshness { last_known: true }).await?;
-        let has_heard =
-            |node| store_of(&report.reports, node).is_some_and(|store| store.installed >= position);
+        let has_heard = |node| report.view.installed_by(node, &report.reports).0 >= position;
         let others = report.view.members().filter(|(_, member)| member.name != revoked);
-        let unaware =
-            Vec::from_iter(others.filter(|&(node, _)| !has_heard(node.drive(1))).map(|(_, member)| member));
+        let unaware = Vec::from_iter(others.filter(|&(node, _)| !has_heard(node)).map(|(_, member)| member));
         if began.elapsed() >= report.heartbeat_wait() || !unaware.iter().any(|it| it.state.is_present()) {
             return Ok(unaware.into_iter().map(|member| member.name.clone()).collect());
         }

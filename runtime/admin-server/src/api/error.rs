@@ -51,6 +51,8 @@ impl From<Refusal> for ApiError {
                 Err(_) => (Kind::Failed, "refused"),
             },
             Refusal::NoSuchNode => (Kind::NotFound, "no_such_node"),
+            Refusal::NoSuchDrive => (Kind::NotFound, "no_such_drive"),
+            Refusal::LastDrive { .. } => (Kind::Conflict, "last_drive"),
             Refusal::NoSuchDisk => (Kind::NotFound, "no_such_disk"),
             Refusal::BadName { .. } => (Kind::Invalid, "bad_name"),
             Refusal::BadSize { .. } => (Kind::Invalid, "bad_size"),

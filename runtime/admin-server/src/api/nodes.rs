@@ -103,9 +103,9 @@ pub(super) async fn preview_join(
     let is_removed = |node, member: &Member| {
         member.intent == membership::Intent::Remove
             && member.state == MemberState::Out
-            && view.slot_count(node) == 0
+            && view.host_slot_count(node) == 0
     };
-    if view.member_named(&name).is_some_and(|(node, member)| !is_removed(node.drive(1), member)) {
+    if view.member_named(&name).is_some_and(|(node, member)| !is_removed(node, member)) {
         let problem =
             Problem::new(Kind::Conflict, "node_exists", format!("there is a node named {name} already"));
         return Err(problem
@@ -138,7 +138,8 @@ fn command(node: NodeId, change: NodeChange, force: bool) -> Command {
 }
 
 fn describe(report: &ClusterReport, node: NodeId, member: &Member) -> Node {
-    let store = report.reports.get(&Peer::Node(node)).and_then(|heard| heard.report.store);
+    let store =
+        report.reports.get(&Peer::Node(node)).and_then(|heard| heard.report.stores.get(node.drive(1)));
     Node {
         name: member.name.clone(),
         zone: member.zone.clone(),

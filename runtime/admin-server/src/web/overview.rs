@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use paddock_admin_types::{Node, Status};
 use paddock_daemon::Handle;
-use paddock_membership::{EpochRecord, Ranking, Rate, Report, Traffic, View};
+use paddock_membership::{EpochRecord, Ranking, Rate, Traffic, View};
 use paddock_types::{NodeId, Peer};
 use serde::Serialize;
 
@@ -95,8 +95,11 @@ impl Overview {
 impl NodeOverview {
     fn of(report: &ClusterReport, node: Node) -> Self {
         let id = NodeId::of(&node.name);
-        let store =
-            report.reports.get(&Peer::Node(id)).and_then(|heard| heard.report.store).unwrap_or_default();
+        let store = report
+            .reports
+            .get(&Peer::Node(id))
+            .and_then(|heard| heard.report.stores.get(id.drive(1)))
+            .unwrap_or_default();
         let grace = report.view.member(id).map(|member| report.view.grace_of(member));
         Self { node, grace_seconds: grace.unwrap_or_default().as_secs(), slots_behind: store.slots_behind }
     }
@@ -106,7 +109,7 @@ impl Guests {
     fn of(report: &ClusterReport) -> Self {
         // The voters keep the last heartbeat of a gateway that has died. Its traffic must not count.
         let recent = report.reports.values().filter(|heard| heard.age < report.view.settings().lease);
-        let traffic = recent.map(|heard| heard.report).filter_map(|sent: Report| sent.gateway.traffic);
+        let traffic = recent.filter_map(|heard| heard.report.gateway.traffic);
         let Traffic { reads, writes, latencies, busiest, waiting } =
             traffic.reduce(Traffic::plus).unwrap_or_default();
         Self {

@@ -54,8 +54,14 @@ impl DriveThread {
         let links = Links::new(handle.0.plane.endpoint.clone(), Lane::Data, event_loop.registry())?;
         let noted = note.read(store.watermark().store);
         let me = NodeId::of(handle.name());
-        let mut replica =
-            ReplicaTask::new(me.drive(1), store, handle.view(), handle.now(), Tuning::default());
+        let mut replica = ReplicaTask::new(
+            me.drive(1),
+            paddock_membership::Session(rand::random()),
+            store,
+            handle.view(),
+            handle.now(),
+            Tuning::default(),
+        );
         replica.set_note(noted);
         let thread = event_loop.handle();
         let views = handle.0.plane.views.subscribe(move || thread.mailbox.wake());
@@ -120,7 +126,7 @@ impl DriveThread {
             rounds += 1;
         }
         self.write_note();
-        self.replica.release(&mut self.handle.0.plane.reports(), &mut self.unsent, &mut self.sendable);
+        self.replica.release(&mut self.data.report(), &mut self.unsent, &mut self.sendable);
         for item in self.sendable.drain(..) {
             match item {
                 Outgoing::Reply(link, reply) => self.links.reply(link, |head| reply.encode(head)),

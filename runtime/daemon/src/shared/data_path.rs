@@ -1,16 +1,17 @@
 //! What other threads can see of a node's data threads. Nothing here waits for the replica or its drive.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
 use paddock_device::{Driver, Progress, StoreFile, Timings};
 use paddock_event_loop::{LoopHandle, Mailbox, Stopwatch};
+use paddock_membership::DriveInfo;
 use paddock_net::Accepted;
-use paddock_process::{CLOSE_TIMEOUT, ToReplica};
+use paddock_process::{CLOSE_TIMEOUT, Condition, DriveReport, DriveStatus, ToReplica};
 use paddock_replica::{Closing, ScrubProgress};
-use paddock_types::Time;
+use paddock_types::{DriveId, Time};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 use tracing::warn;
@@ -30,6 +31,9 @@ pub(crate) enum DataInput {
 pub(crate) struct DataPath {
     thread: Arc<LoopHandle<DataInput>>,
     device: Progress,
+    id: DriveId,
+    info: DriveInfo,
+    report: Mutex<DriveReport>,
     pub(crate) file: Arc<StoreFile>,
     is_frozen: AtomicBool,
     /// Runs while the event log is being written, which may be on another drive.
@@ -39,15 +43,37 @@ pub(crate) struct DataPath {
 }
 
 impl DataPath {
-    pub(crate) fn new(thread: Arc<LoopHandle<DataInput>>, driver: &Driver) -> Self {
+    pub(crate) fn new(
+        thread: Arc<LoopHandle<DataInput>>,
+        driver: &Driver,
+        id: DriveId,
+        info: DriveInfo,
+    ) -> Self {
         Self {
             thread,
+            id,
+            info,
+            report: Mutex::default(),
             device: driver.progress(),
             file: Arc::clone(driver.file()),
             is_frozen: false.into(),
             log_write: Stopwatch::default(),
             lease_micros: 0.into(),
             closed: Notify::new(),
+        }
+    }
+
+    pub(crate) fn report(&self) -> MutexGuard<'_, DriveReport> {
+        self.report.lock().expect("nothing panics under this lock")
+    }
+
+    pub(crate) fn status(&self, now: Time) -> DriveStatus {
+        DriveStatus {
+            id: self.id,
+            info: self.info.clone(),
+            report: self.report().store(),
+            condition: Condition::Serving { stalled_for: self.stalled_for(now) },
+            problem: String::new(),
         }
     }
 

@@ -23,7 +23,7 @@ pub const MILESTONES: &[&str] = &[
     "a forgery is refused",
 ];
 
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 const DEVICE_PAGES: u64 = 4096;
 
 /// The two places of a page of the journal, and its checksum.

@@ -11,8 +11,8 @@ use std::time::Duration;
 use paddock_balancer::{Balancer, Tuning};
 use paddock_health::{Health, Preview};
 use paddock_membership::{
-    Command, Disk, Entry, Event, Member, Proposal, ProposalId, ReceivedReport, Report, Reports, Role,
-    Session, State, StoreReport, Traffic,
+    Command, Disk, Entry, Event, Proposal, ProposalId, ReceivedReport, Report, Reports, Role, Session, State,
+    StoreReport, Traffic,
 };
 use paddock_types::{DriveProof, GatewayId, Losses, Peer, StoreId, Time, Watermark};
 
@@ -57,7 +57,8 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
     // One move has been reported, and waits for the balancer.
     let (slot, filled) = state.moves().next().expect("slots move to the new nodes");
     let (node, moves) = (filled.incoming().expect("a fill"), vec![(slot, filled.epoch)]);
-    let &Member { rejoin_epoch, watermark, .. } = state.member(node.host()).expect("it has joined");
+    let &paddock_membership::Drive { rejoin_epoch, watermark, .. } =
+        state.drive(node).expect("it has joined");
     assert!(apply(&mut state, [Event::Backfilled { drive: node, rejoin_epoch, moves, watermark }]));
     let (moving, disk) = (state.clone(), state.disk_named("own").expect("the fixture has it").id);
     apply(
@@ -71,9 +72,10 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
 });
 
 fn honest_reports(state: &State) -> Reports {
-    let store = Some(StoreReport { capacity_bytes: 1 << 40, ..StoreReport::default() });
-    let heard = ReceivedReport { report: Report { store, ..Report::default() }, ..ReceivedReport::default() };
-    state.members().map(|(node, _)| (Peer::Node(node), heard)).collect()
+    let store = StoreReport { capacity_bytes: 1 << 40, ..StoreReport::default() };
+    let report = |drive| Report { stores: [(drive, store)].into_iter().collect(), ..Report::default() };
+    let heard = |drive| ReceivedReport { report: report(drive), ..ReceivedReport::default() };
+    state.drives().map(|(drive, _)| (Peer::Node(drive.host()), heard(drive))).collect()
 }
 
 pub fn run(bytes: &[u8]) -> Reached {

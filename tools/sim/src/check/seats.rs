@@ -56,7 +56,7 @@ impl World {
     fn may_be_unproven(&self, drive: DriveId, earlier: &State, head: &State, events: &[&Event]) -> bool {
         let Some((was, is)) = earlier.drive(drive).zip(head.drive(drive)) else { return false };
         let has_rejoined_twice = events.iter().any(|event| {
-            matches!(event, Event::Arrive(it) if it.name == head.host_of(drive).name && it.previous_rejoin > Some(was.rejoin_epoch))
+            matches!(event, Event::Arrive(it) if it.listed().any(|(id, it)| id == drive && it.previous_rejoin > Some(was.rejoin_epoch)))
         });
         let host = self.host_of(drive.host());
         // A process that died in the moment of its rejoin has left the drive as provable as it found it.
@@ -66,7 +66,7 @@ impl World {
             .provable
             .is_none_or(|boot| boot != was.rejoin_epoch && was.is_boot_logged());
         was.rejoin_epoch < head.forced_at()
-            || (was.session != is.session && (has_no_proof || has_rejoined_twice || self.is_harmed(host)))
+            || (was.opening != is.opening && (has_no_proof || has_rejoined_twice || self.is_harmed(host)))
     }
 
     /// Notes whether the cluster has noticed an old drive, and checks that it has if it could.
@@ -77,7 +77,7 @@ impl World {
             .host(id)
             .sessions
             .iter()
-            .position(|&it| it == is.session)
+            .position(|&it| it == is.opening)
             .expect("sessions are recorded");
         let held = Vec::from_iter(head.slots_of(drive).filter(|&slot| head.is_holder(drive, slot)));
         // A lost seat that goes back to the store that had it is not kept, and has no assignment before.

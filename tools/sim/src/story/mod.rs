@@ -27,7 +27,7 @@ use clap::ValueEnum;
 use paddock_consensus::QuorumStatus;
 use paddock_gateway::{ClientId, IoError, OpenError};
 use paddock_health::Health;
-use paddock_membership::{Command, Disk, Member, ReceivedReport, Reports, Slot, Standing, State};
+use paddock_membership::{Command, Disk, Drive, Member, ReceivedReport, Reports, Slot, Standing, State};
 use paddock_replica::{Counters, ScrubProgress};
 use paddock_store_api::BlockStore;
 use paddock_types::{
@@ -197,6 +197,10 @@ impl Cluster {
     /// The node's first drive.
     pub fn drive(&self, node: HostId) -> DriveId {
         self.id(node).drive(1)
+    }
+
+    pub fn drive_record(&self, node: HostId) -> &Drive {
+        self.state().drive(self.drive(node)).expect("the drive has joined")
     }
 
     pub fn member(&self, node: HostId) -> &Member {

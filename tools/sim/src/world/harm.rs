@@ -4,12 +4,11 @@
 //! audit then checks that claim. [`super::fault_model`] says what open harms excuse.
 
 use bytes::Bytes;
-use std::collections::BTreeMap;
-
-use paddock_membership::{BlockId, Member, State};
+use paddock_membership::{BlockId, State};
 use paddock_page_store::InspectedBlock;
 use paddock_store_api::{BlockStore, MemoryDevice};
 use paddock_types::{Content, Losses, Time, Watermark};
+use std::collections::BTreeMap;
 
 use super::World;
 use crate::host::HostId;
@@ -114,7 +113,8 @@ impl World {
 
     /// The harm that it would do to give the node a store with the watermark `found`. `None` unless it is a member.
     pub(super) fn erasure(&self, host: HostId, found: Watermark) -> Option<HarmKind> {
-        let &Member { watermark: logged, rejoin_epoch, .. } = self.head().member(self.host(host).node()?)?;
+        let &paddock_membership::Drive { watermark: logged, rejoin_epoch, .. } =
+            self.head().drive(self.host(host).node()?.drive(1))?;
         let heard = self.host(host).process.as_ref().and_then(|process| process.watermark_heard);
         let shows_it = |heard: Watermark| {
             heard.store == logged.store && heard.boot == rejoin_epoch && !found.covers(heard)

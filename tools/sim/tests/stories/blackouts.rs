@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Event, Intent, Member, Proposal};
+use paddock_membership::{Drive, Event, Intent, Proposal};
 use paddock_sim::story::{Cluster, Ending, HostId, Interception, Sim, Traffic};
 
 use crate::{monday, set_intent};
@@ -127,8 +127,8 @@ fn verification_leaves_long_gaps_between_epochs_in_a_large_cluster() {
     cluster.intercept_all(Traffic::Notices);
     cluster.lose(resyncs);
     cluster.run_for(5 * SECOND);
-    let (id, as_of, &Member { rejoin_epoch, watermark, .. }) =
-        (cluster.id(node), cluster.state().epoch(), cluster.member(node));
+    let (id, as_of, &Drive { rejoin_epoch, watermark, .. }) =
+        (cluster.id(node), cluster.state().epoch(), cluster.drive_record(node));
     let slots = Vec::from_iter(cluster.state().slots_of(id.drive(1)));
 
     // One node's reports come in three seconds as those of many would.

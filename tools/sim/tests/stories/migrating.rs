@@ -464,8 +464,13 @@ fn read_beside_a_repair_that_undoes_a_spread_orphan(is_checked_meanwhile: bool) 
     cluster.wait_for_copy(reached, block, "tuesday");
     cluster.stop(crashed.gateway, Ending::PowerLoss);
     cluster.lose(unreached);
+    let session =
+        |cluster: &Cluster| cluster.state().gateway(cluster.gateway_id(crashed.gateway)).unwrap().session;
+    let of_crashed = session(&cluster);
     cluster.launch(crashed.gateway);
     let source = cluster.open(crashed.gateway, block);
+    // A hello that is logged later would overtake the operator's command.
+    cluster.wait_until(|cluster| session(cluster) != of_crashed);
     let destination = open_at_destination(&mut cluster, block);
 
     let repair = cluster.intercept(Traffic::Writes, &[source.gateway], &replicas);

@@ -99,7 +99,9 @@ fn the_voters_hear_at_once_that_a_node_has_caught_up() {
     let is_behind = |cluster: &mut Cluster| {
         let peer = Peer::Node(cluster.id(sleeper));
         let heard = cluster.quorum_status(other).heard.into_iter().find(|heard| heard.peer == peer);
-        heard.and_then(|heard| heard.report.store).is_some_and(|store| store.slots_behind > 0)
+        heard
+            .and_then(|heard| heard.report.stores.values().next().copied())
+            .is_some_and(|store| store.slots_behind > 0)
     };
     cluster.run_for(cluster.lease() / 3);
     assert!(is_behind(&mut cluster));

@@ -11,7 +11,19 @@ use crate::host::{Effect, Input, Packet, ToControl, ToData, ToNodeControl, ToRep
 
 impl Process {
     pub(super) fn handle_control(&mut self, now: Time, input: ToControl) {
-        self.control.handle(now, input, || self.reports.store());
+        let drives =
+            if matches!(input, ToControl::Goodbye) { self.statuses(Duration::ZERO) } else { Vec::new() };
+        self.control.handle(now, input, || drives);
+    }
+
+    fn statuses(&self, stalled_for: Duration) -> Vec<paddock_process::DriveStatus> {
+        Vec::from_iter(self.node.map(|node| paddock_process::DriveStatus {
+            id: node.drive(1),
+            info: paddock_membership::DriveInfo { size_bytes: self.size_bytes, ..Default::default() },
+            report: self.published.store(),
+            condition: paddock_process::Condition::Serving { stalled_for },
+            problem: String::new(),
+        }))
     }
 
     pub(super) fn poll_control(&mut self, now: Time, out: &mut Vec<Effect>) -> Time {
@@ -27,8 +39,8 @@ impl Process {
                 ControlEffect::Install(view) => Effect::Install(view),
                 ControlEffect::SaveSeedPeers(addresses) => Effect::SaveSeedPeers(addresses),
                 ControlEffect::Committed { .. } => continue,
-                ControlEffect::Rejoined { epoch } => {
-                    Effect::Enqueue(Input::replica(ToReplica::Rejoined { epoch }))
+                ControlEffect::Rejoined { drive, opening, epoch } => {
+                    Effect::Enqueue(Input::replica(ToReplica::Rejoined { drive, opening, epoch }))
                 }
                 ControlEffect::QuorumStatus(status) => Effect::QuorumStatus(status),
                 ControlEffect::ToLiveness(input) => Effect::Enqueue(Input::Liveness(input)),
@@ -48,7 +60,7 @@ impl Process {
         for (worker, gateway) in self.gateways.iter().enumerate() {
             self.reports.set_gateway(worker, gateway.report(local_now), local_now);
         }
-        if let Some(store) = self.reports.store()
+        if let Some(store) = self.published.store()
             && self.watermarks_sent.back().is_none_or(|&(.., last)| last != store.watermark)
         {
             self.watermarks_sent.push_back((local_now, now, store.watermark));
@@ -56,7 +68,7 @@ impl Process {
         // A hang is noticed at once here, whether or not the drive has work.
         let stalled_for = if now < self.drive_hung_until { Duration::MAX } else { Duration::ZERO };
         let view = self.control.machine().view().map(Arc::as_ref);
-        self.liveness.begin_turn(local_now, &self.reports, stalled_for, view);
+        self.liveness.begin_turn(local_now, &self.reports, &self.statuses(stalled_for), view);
         if local_now >= self.lease {
             self.last_without_lease = now;
         }

@@ -162,7 +162,7 @@ fn a_drive_that_is_put_back_before_an_acceptance_that_loses_no_data_brings_no_or
     // A drive that is put back counts only if its last rejoin came after the acceptance.
     cluster.stop(other, Ending::Goodbye);
     cluster.start(other);
-    cluster.wait_until(|cluster| cluster.member(other).is_boot_logged());
+    cluster.wait_until(|cluster| cluster.drive_record(other).is_boot_logged());
     cluster.wait_until(|cluster| !cluster.state().has_incomplete_copies(cluster.drive(other)));
 
     start_during_a_fill(&mut cluster, block, late, other);

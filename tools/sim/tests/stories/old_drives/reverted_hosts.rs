@@ -157,8 +157,8 @@ fn a_new_link_hastens_a_heartbeat_although_the_log_has_not_changed() {
 #[test]
 fn a_reverted_node_stops_when_the_log_shows_what_it_has_forgotten() {
     let (mut cluster, _, _, [reverted, _]) = revert_a_replica(|cluster, node| {
-        let logged = cluster.member(node).watermark;
-        cluster.wait_until(|cluster| cluster.member(node).watermark > logged);
+        let logged = cluster.drive_record(node).watermark;
+        cluster.wait_until(|cluster| cluster.drive_record(node).watermark > logged);
     });
     cluster.pause(reverted, &[Thread::Liveness]);
     cluster.create_disk("web-2");
@@ -322,11 +322,11 @@ fn a_revert_counts_against_a_drive_only_once() {
     cluster.start(reverted);
     assert!(!holds_seat(&cluster, reverted, block));
     cluster.run_for(cluster.lease());
-    let lost_at = cluster.member(reverted).lost_at;
+    let lost_at = cluster.drive_record(reverted).lost_at;
 
     cluster.stop(reverted, Ending::PowerLoss);
     cluster.start(reverted);
-    assert_eq!(cluster.member(reverted).lost_at, lost_at);
+    assert_eq!(cluster.drive_record(reverted).lost_at, lost_at);
 }
 
 #[derive(Clone, Copy)]
@@ -367,8 +367,8 @@ fn send_a_heartbeat(cluster: &mut Cluster, _: HostId) {
 
 fn log_a_watermark(cluster: &mut Cluster, node: HostId) {
     cluster.run_for(cluster.lease() / 8);
-    let logged = cluster.member(node).watermark;
-    cluster.wait_until(|cluster| cluster.member(node).watermark > logged);
+    let logged = cluster.drive_record(node).watermark;
+    cluster.wait_until(|cluster| cluster.drive_record(node).watermark > logged);
 }
 
 #[test]

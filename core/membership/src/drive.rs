@@ -1,0 +1,216 @@
+//! The record of a drive. A drive has the four states of a member. It leaves with its node, and can also leave alone.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use paddock_types::{DriveId, Epoch, NodeId, Watermark};
+use serde::{Deserialize, Serialize};
+
+use crate::{Absence, Member, MemberState, Session, State};
+
+/// A drive that has failed a write goes `Out` after this many leases. Its node tries to open it again meanwhile.
+const LEASES_AFTER_ERRORS: u32 = 2;
+/// The same for a drive that hangs. It had hung for a further lease before it left.
+const LEASES_AFTER_HANG: u32 = 5;
+
+/// A drive, as the cluster knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drive {
+    pub info: Arc<DriveInfo>,
+    pub state: MemberState,
+    /// The epoch of its join or latest rejoin. It answers no request under an earlier one (rejoin rule).
+    pub rejoin_epoch: Epoch,
+    /// The highest watermark of its store that the log has recorded.
+    pub watermark: Watermark,
+    /// The replica that made that rejoin. A process draws a new one each time that it opens a store.
+    pub opening: Session,
+    /// Lasts from when its running node is found without it, until it rejoins.
+    pub outage: Option<Outage>,
+    pub removal: Option<DriveRemoval>,
+    /// How often it has rejoined since it was last `Up`.
+    pub rejoins_while_behind: u8,
+    /// The epoch in which it last left.
+    pub left_at: Epoch,
+    /// The last epoch in which it stopped serving with data that it has lost since.
+    pub lost_at: Epoch,
+}
+
+/// What a node has found out about a drive. The texts are only shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveInfo {
+    pub size_bytes: u64,
+    pub path: String,
+    /// Empty if it has none.
+    pub serial: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outage {
+    pub trouble: Trouble,
+    /// In its node's words, if that has any.
+    pub problem: String,
+    pub absence: Absence,
+}
+
+/// Why a running node does without a drive. Each later one is better evidence that the drive will not come back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Trouble {
+    /// The node has not found it, or has yet to open it.
+    Missing,
+    /// It has had work and completed none for a lease.
+    Hung,
+    /// A write or a sync has failed.
+    Errors,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DriveRemoval {
+    /// Its seats are moving to other drives.
+    Draining,
+    Done,
+}
+
+impl Drive {
+    /// A drive that rejoins this often without catching up once is flapping.
+    pub const FLAPPING_REJOINS: u8 = 6;
+
+    /// Whether it may be given seats, if its node may. See [`State::is_target`].
+    pub fn is_in_service(&self) -> bool {
+        self.state != MemberState::Out && self.removal.is_none() && !self.is_flapping()
+    }
+
+    /// Whether it keeps coming back without ever catching up, as when it fails some writes. No absence of such a
+    /// drive need last for a grace period, so its slots move away until it has caught up.
+    pub fn is_flapping(&self) -> bool {
+        self.rejoins_while_behind >= Self::FLAPPING_REJOINS
+    }
+
+    /// Whether the operator should replace it.
+    pub fn is_failed(&self) -> bool {
+        let is_grave = |outage: &Outage| outage.trouble == Trouble::Errors || self.state == MemberState::Out;
+        self.outage.as_ref().is_some_and(is_grave) && !self.is_removed()
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.removal == Some(DriveRemoval::Done)
+    }
+
+    /// Whether a report of this trouble would add to what is known. None is taken back, so a reboot does not give a
+    /// failed drive a new grace period.
+    pub fn is_news(&self, trouble: Trouble, problem: &str) -> bool {
+        self.outage
+            .as_ref()
+            .is_none_or(|known| (trouble, !problem.is_empty()) > (known.trouble, !known.problem.is_empty()))
+    }
+
+    /// Whether the log has a watermark of the latest rejoin. Until it has, the drive answers no read and stores no
+    /// gateway's write (rejoin rule).
+    pub fn is_boot_logged(&self) -> bool {
+        self.watermark.boot == self.rejoin_epoch
+    }
+
+    /// Records that the store has got as far as its latest rejoin, as it has before it resyncs anything. With that
+    /// in the log, a copy of the drive from before the rejoin is noticed even after a cold start.
+    pub(crate) fn log_boot(&mut self) {
+        self.watermark =
+            self.watermark.max(Watermark { boot: self.rejoin_epoch, commits: 0, ..self.watermark });
+    }
+
+    /// Whether the watermark is worth logging. One from before the latest rejoin is not, because the drive
+    /// may have been rolled back since it was heard.
+    pub fn is_newer_watermark(&self, watermark: Watermark) -> bool {
+        watermark.boot == self.rejoin_epoch && watermark != self.watermark && watermark.covers(self.watermark)
+    }
+}
+
+impl State {
+    pub fn drive(&self, drive: DriveId) -> Option<&Drive> {
+        self.members.drive(drive)
+    }
+
+    /// In order of id, and with those that were removed.
+    pub fn drives(&self) -> impl ExactSizeIterator<Item = (DriveId, &Drive)> {
+        self.members.drives()
+    }
+
+    pub fn drives_of(&self, node: NodeId) -> impl Iterator<Item = (DriveId, &Drive)> {
+        self.members.drives_of(node)
+    }
+
+    /// The drive's node.
+    pub fn host_of(&self, drive: DriveId) -> &Member {
+        self.expect_member(drive.host())
+    }
+
+    /// As in `n2/3`.
+    pub fn drive_label(&self, drive: DriveId) -> String {
+        format!("{}/{}", self.name_of(drive.host()), drive.number())
+    }
+
+    /// For messages: the drive's label, or its node's name if that has no other.
+    pub fn drive_name(&self, drive: DriveId) -> String {
+        let is_alone = self.drives_of(drive.host()).all(|(other, _)| other == drive);
+        if is_alone { self.name_of(drive.host()) } else { self.drive_label(drive) }
+    }
+
+    pub fn is_present(&self, drive: DriveId) -> bool {
+        self.drive(drive).is_some_and(|record| record.state.is_present())
+    }
+
+    pub fn is_out(&self, drive: DriveId) -> bool {
+        self.expect_drive(drive).state == MemberState::Out
+    }
+
+    /// Whether placement may give the drive seats.
+    pub fn is_target(&self, drive: DriveId) -> bool {
+        self.drive(drive).is_some_and(Drive::is_in_service) && self.host_of(drive).is_target()
+    }
+
+    /// Whether nothing on the drive is wanted any more.
+    pub fn is_given_up(&self, drive: DriveId) -> bool {
+        self.host_of(drive).is_given_up || self.expect_drive(drive).is_removed()
+    }
+
+    /// Whether the drive is being removed, and has handed over its last seat.
+    pub fn may_retire_drive(&self, drive: DriveId) -> bool {
+        self.drive(drive).is_some_and(|record| record.removal == Some(DriveRemoval::Draining))
+            && self.slot_count(drive) == 0
+            && !self.may_have_lost_block(drive)
+    }
+
+    /// The drives that [may retire](Self::may_retire_drive).
+    pub fn drives_to_retire(&self) -> impl Iterator<Item = DriveId> {
+        self.drives_needing_care().map(|(drive, _)| drive).filter(|&drive| self.may_retire_drive(drive))
+    }
+
+    /// The drives that have an outage, or are being removed. This does not visit the others.
+    pub fn drives_needing_care(&self) -> impl Iterator<Item = (DriveId, &Drive)> {
+        self.members.needing_care().map(|drive| (drive, self.expect_drive(drive)))
+    }
+
+    /// How long the drive's outage may last before it goes `Out`.
+    ///
+    /// If most of a node's drives are away, the likely cause is a cable or a controller, and copying them all would
+    /// cost as much as the loss of the node. They then get the node's grace period, as a missing drive does.
+    pub fn grace_of_drive(&self, drive: DriveId) -> Duration {
+        let states = || self.drives_of(drive.host()).map(|(_, record)| record.state);
+        let are_most_away = states().filter(|&it| it == MemberState::Away).count()
+            > states().filter(|it| it.is_present()).count();
+        let of_host = self.grace_of(self.host_of(drive));
+        match self.expect_drive(drive).outage.as_ref().map(|outage| outage.trouble).filter(|_| !are_most_away)
+        {
+            Some(Trouble::Errors) => of_host.min(self.settings.lease * LEASES_AFTER_ERRORS),
+            Some(Trouble::Hung) => of_host.min(self.settings.lease * LEASES_AFTER_HANG),
+            Some(Trouble::Missing) | None => of_host,
+        }
+    }
+
+    /// The last epoch in which a drive left or rejoined. Every drive records that epoch.
+    pub fn last_departure(&self) -> Epoch {
+        self.members.last_departure()
+    }
+
+    pub(crate) fn expect_drive(&self, drive: DriveId) -> &Drive {
+        self.drive(drive).expect("replicas are known drives, and drives are never forgotten")
+    }
+}
