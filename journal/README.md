@@ -39,6 +39,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Notes and pace](notes.md) | Must a small write cost a table page, and a commit wait behind a checkpoint? |
 | [Shadows](shadows.md) | Must a large overwrite be written twice? |
 | [Stalls on a disk](disk-stalls.md) | When a guest waits for over 100 ms, is it the store or the device? |
+| [The catalogue](catalogue.md) | How can disks be renamed, removed under their clones, restored, and snapshotted together? |
 | [Snapshots](snapshots.md) | How do snapshots, clones and migration avoid new ways to lose a write? |
 | [Backups through pipes](backup-streams.md) | How does a diff know its base without reading it, and who undoes a killed restore? |
 | [Sealed layers](sealed-layers.md) | How is a snapshot kept from the hypervisor that wrote it? |

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use paddock_admin_client::Client;
-use paddock_admin_types::DiskFilter;
+use paddock_admin_types::{DiskFilter, LabelChange};
 
 use crate::context::{Context, Outcome};
 
@@ -49,9 +49,8 @@ pub(crate) struct Label {
 
 impl Label {
     pub(super) fn run(self, context: &Context, client: &Client) -> Outcome {
-        let set = self.set.into_iter().map(|(key, value)| (key, Some(value)));
-        let changes = BTreeMap::from_iter(self.remove.into_iter().map(|key| (key, None)).chain(set));
-        let disk = if changes.is_empty() {
+        let changes = LabelChange { set: self.set.into_iter().collect(), remove: self.remove };
+        let disk = if changes.set.is_empty() && changes.remove.is_empty() {
             client.disk(&self.name)?
         } else {
             client.label_disk(&self.name, &changes)?

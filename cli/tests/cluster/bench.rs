@@ -75,6 +75,15 @@ fn fio_measures_paddock_and_counts_its_cpu() {
 }
 
 #[test]
+fn the_catalogue_s_commands_are_timed_and_their_answers_counted() {
+    let results = bench(&Scratch::new(), "catalogue --disks 150 --volumes 3");
+
+    let items =
+        Vec::from_iter(results["steps"].as_array().unwrap().iter().map(|it| it["items"].as_u64().unwrap()));
+    assert_eq!(items, [150, 150, 150, 2, 100, 1, 3, 150, 150, 150, 150, 1]);
+}
+
+#[test]
 fn a_chain_is_read_beside_a_plain_disk_and_every_clone_s_reads_are_counted() {
     let line = "snapshots --snapshots 2 --clones 4 --nodes 6 --images 1 --runs 1 --disk-size 8M";
     let results = bench(&Scratch::new(), line);

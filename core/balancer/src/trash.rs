@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Event, Reports, State, store_of};
-use paddock_types::{Epoch, Time, Utilization};
+use paddock_membership::{Event, Reports, State, StoreReport, store_of};
+use paddock_types::{Epoch, Time};
 
 use crate::stopwatches::{Stopwatches, Wait};
 
 /// The trash gives way when a store is fuller than this. Status warns five points later.
 const CROWDED_PERCENT: u8 = 75;
-/// A store that has used less of its capacity is not what fills its file system, and purging would not help.
-const NEGLIGIBLE_PERCENT: u8 = 5;
 /// How long the stores get to free a purged disk's space and to report that, in ticks.
 const FREEING_TICKS: u32 = 2;
 /// Bounds the [work](State::work_of) of one event.
@@ -69,10 +67,12 @@ impl TrashKeeper {
 }
 
 fn needs_space(state: &State, reports: &Reports) -> bool {
-    let is_crowded = |Utilization { capacity, file_system, objects }| {
-        capacity.max(objects) > CROWDED_PERCENT
-            || (file_system > CROWDED_PERCENT && capacity > NEGLIGIBLE_PERCENT)
+    // The reported capacity is no more than the file system can give. How full that is by itself does not count, since
+    // other programs' files would then empty the trash beside a store that has room to grow many times over.
+    let is_crowded = |StoreReport { utilization, used_bytes, capacity_bytes, .. }| {
+        utilization.capacity.max(utilization.objects) > CROWDED_PERCENT
+            || used_bytes > capacity_bytes / 100 * u64::from(CROWDED_PERCENT)
     };
     let present = state.drives().filter(|(_, record)| record.state.is_present());
-    present.filter_map(|(drive, _)| store_of(reports, drive)).any(|store| is_crowded(store.utilization))
+    present.filter_map(|(drive, _)| store_of(reports, drive)).any(is_crowded)
 }

@@ -1,11 +1,9 @@
 //! Requests that find, label, rename, remove and restore disks.
 
-use std::collections::BTreeMap;
-
 use http::Method;
 use paddock_admin_types::{
-    Disk, DiskFilter, ListedSnapshot, Name, NewDisk, Removal, RemovedDisk, Restoration, SnapshotFilter,
-    TrashedDisk,
+    Disk, DiskFilter, LabelChange, ListedSnapshot, Name, NewDisk, Removal, RemovedDisk, Restoration,
+    SnapshotFilter, TrashedDisk,
 };
 use serde::Serialize;
 
@@ -26,7 +24,7 @@ impl Client {
     }
 
     /// Sets the labels that have a value, and removes those that have none.
-    pub fn label_disk(&self, name: &str, changes: &BTreeMap<String, Option<String>>) -> Result<Disk> {
+    pub fn label_disk(&self, name: &str, changes: &LabelChange) -> Result<Disk> {
         self.send(&Request::new(Method::PATCH, format!("/disks/{}/labels", escaped(name))).with(changes))
     }
 

@@ -44,6 +44,15 @@ super::json! {
         pub snapshot: Snapshot,
     }
 
+    #[serde(deny_unknown_fields)]
+    pub struct LabelChange {
+        #[serde(default)]
+        pub set: BTreeMap<String, String>,
+        /// Keys.
+        #[serde(default)]
+        pub remove: Vec<String>,
+    }
+
     /// How to remove a disk. Its clones go on working in any case.
     #[derive(Copy, Default, IntoParams)]
     #[into_params(parameter_in = Query)]

@@ -23,7 +23,7 @@ pub use attachment::{
 };
 pub use audit::{AuditEntry, AuditFilter, AuditLog};
 pub use catalogue::{
-    BatchProgress, DiskFilter, ListedSnapshot, RefusedGroup, Removal, RemovedDisk, Restoration,
+    BatchProgress, DiskFilter, LabelChange, ListedSnapshot, RefusedGroup, Removal, RemovedDisk, Restoration,
     SnapshotBatch, SnapshotFilter, SnapshotsFate, TrashedDisk,
 };
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};

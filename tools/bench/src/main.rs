@@ -4,6 +4,7 @@
 //! benchmark runs on different builds of Paddock and on Ceph. This program is not part of the package.
 
 mod backups;
+mod catalogue;
 mod compare;
 mod device;
 mod error;
@@ -57,6 +58,7 @@ enum Benchmark {
     Compare(compare::Args),
     Snapshots(snapshots::Args),
     Backups(backups::Args),
+    Catalogue(catalogue::Args),
     Neighbours(neighbours::Args),
     Transports(transports::Args),
     Month(month::Args),
@@ -103,6 +105,7 @@ impl Cli {
             Benchmark::Compare(args) => self.publish(&compare::run(args)?),
             Benchmark::Snapshots(args) => self.publish(&snapshots::run(args)?),
             Benchmark::Backups(args) => self.publish(&backups::run(args)?),
+            Benchmark::Catalogue(args) => self.publish(&catalogue::run(args)?),
             Benchmark::Neighbours(args) => self.publish(&neighbours::run(args)?),
             Benchmark::Transports(args) => self.publish(&transports::run(args)?),
             Benchmark::Month(args) => self.publish(&month::run(args)?),

@@ -40,13 +40,15 @@ pub enum Feature {
     FullDrives,
     /// A load of virtual machines that reconnect, under an operator who takes over, rolls back, removes and migrates.
     Reconnection,
+    /// The operators of those two loads also rename disks, use the trash, clone disks and snapshot several at once.
+    Catalogue,
 }
 
 impl Feature {
     /// The feature is on in one seed out of this many. The rare features are those that take long to simulate.
     fn rarity(self) -> u32 {
         match self {
-            Self::Snapshots | Self::Reconnection => 2,
+            Self::Snapshots | Self::Reconnection | Self::Catalogue => 2,
             Self::HotBlock | Self::Limits | Self::SmallScheduler => 3,
             Self::SmallStores => 4,
             Self::Streams => 10,

@@ -82,6 +82,9 @@ pub enum Work {
     Snapshots,
     SnapshotsRestored,
     Clones,
+    ClonesOfDisks,
+    /// Disks that were renamed, or restored under a new name.
+    Renames,
     /// Flattenings.
     Transfers,
     Migrations,

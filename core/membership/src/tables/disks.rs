@@ -155,6 +155,7 @@ impl Disks {
         self.set_attachment(disk, None);
         let disk = self.by_id.remove(&disk)?;
         self.by_name.remove(disk.name.as_str());
+        self.labels.remove(&disk);
         self.with_jobs.remove(&job_key(&disk));
         Some(disk)
     }

@@ -9,8 +9,8 @@ use axum::extract::{Path, Query, State};
 use futures_util::future::try_join_all;
 use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
-    Disk, DiskSize, Kind, Limits, Location, Name, NewDisk, Problem, Recovered, Removal, RemovedDisk,
-    Snapshot, SnapshotsFate, Unfinished,
+    Disk, DiskSize, Kind, LabelChange, Limits, Location, Name, NewDisk, Problem, Recovered, Removal,
+    RemovedDisk, Snapshot, SnapshotsFate, Unfinished,
 };
 use paddock_membership::{self as membership, Access, Command, Hold, Label, Labels, View};
 use paddock_types::{DiskId, ObjectIndex};
@@ -111,20 +111,19 @@ pub(super) async fn limit(
     changed_disk(&committed.await?)
 }
 
-/// Set labels, and remove those whose value is null. The disk's other labels stay
+/// Set some of a disk's labels, and remove others. The rest stay
 #[utoipa::path(
     patch, path = "/disks/{name}/labels", operation_id = "label_disk",
-    request_body = BTreeMap<String, Option<String>>,
+    request_body = LabelChange,
     params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
 )]
 pub(super) async fn label(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
     key: IdempotencyKey,
-    Json(changes): Json<BTreeMap<String, Option<String>>>,
+    Json(changes): Json<LabelChange>,
 ) -> JsonResult<Disk> {
-    let set = changes.iter().filter_map(|(key, value)| Some(Label::new(key, value.as_ref()?))).collect();
-    let unset = changes.iter().filter(|(_, value)| value.is_none()).map(|(key, _)| key.clone()).collect();
+    let (set, unset) = (parse_labels(&changes.set), changes.remove.clone());
     let committed = cluster.command(key.with(&changes), |view| {
         Ok(Command::LabelDisk { disk: find_disk(view, &name)?.id, set, unset })
     });

@@ -149,6 +149,18 @@ impl Paddock {
         process::run(&mut self.command(line)).map(drop)
     }
 
+    pub(crate) fn output(&self, line: &str) -> Result<String, Error> {
+        Ok(String::from_utf8_lossy(&process::run(&mut self.command(line))?).into_owned())
+    }
+
+    pub(crate) fn json<T: serde::de::DeserializeOwned>(&self, line: &str) -> Result<T, Error> {
+        process::json(&mut self.command(line))
+    }
+
+    pub(crate) fn admin(&self) -> Result<paddock_admin_client::Client, Error> {
+        Ok(paddock_admin_client::Client::open(&self.cluster.admin_config())?)
+    }
+
     /// Runs a line of shell in the cluster's folder, in which `paddock` is aimed at the cluster.
     pub(crate) fn shell(&self, line: &str) -> Result<(), Error> {
         let mut bash = Command::new("bash");

@@ -82,7 +82,7 @@ fn assert_is_refused(cluster: &mut Cluster, host: HostId, block: Block) {
 }
 
 /// Returns once the command has been carried out or refused.
-fn order(cluster: &mut Cluster, command: Command) {
+pub(crate) fn order(cluster: &mut Cluster, command: Command) {
     cluster.command(command);
     cluster.run_for(MOMENT);
 }

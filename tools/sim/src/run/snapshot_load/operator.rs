@@ -9,8 +9,8 @@ use crate::run::log_reader::LogStep;
 use crate::totals::Work;
 use crate::world::World;
 
-const MAX_DISKS: usize = 4;
-const MAX_SNAPSHOTS: usize = 4;
+pub(super) const MAX_DISKS: usize = 4;
+pub(super) const MAX_SNAPSHOTS: usize = 4;
 
 impl SnapshotLoad {
     pub(super) fn command(&mut self, world: &mut World) {
@@ -19,8 +19,16 @@ impl SnapshotLoad {
             self.rng.any(world.nodes().map(|(host, _)| host).filter(|&host| world.takes_guests(host)));
         self.names += 1;
         let name = format!("a{}", self.names);
-        let command = match self.rng.any(head.disks().filter(|disk| !disk.is_removed())) {
+        let command = match self
+            .rng
+            .any(head.disks().filter(|disk| !disk.is_removed() && disk.unfinished.is_none()))
+        {
             _ if self.contents.is_empty() => Some(Command::create_disk(&name, OBJECT_BYTES)),
+            Some(disk)
+                if self.uses_catalogue && self.contents.contains_key(&disk.name) && self.rng.one_in(3) =>
+            {
+                self.draw_catalogue_command(head, disk, name)
+            }
             Some(disk) => self.draw_command(world, disk, name),
             None => None,
         };
@@ -31,7 +39,7 @@ impl SnapshotLoad {
 
     fn draw_command(&mut self, world: &World, disk: &Disk, name: String) -> Option<Command> {
         let snapshot = self.rng.any(&disk.history.snapshots).map(|snapshot| snapshot.name.clone());
-        let (id, disks) = (disk.id, self.contents.keys().filter(|name| !name.contains('@')).count());
+        let (id, disks) = (disk.id, self.disk_count());
         // The other loads' disks get snapshots too, under their overlapping I/O. They are never rolled back or
         // cloned, which their checks would not expect.
         let is_ours = self.contents.contains_key(&disk.name);
@@ -120,6 +128,7 @@ impl SnapshotLoad {
                 .collect();
             world.totals.add_work(Work::Snapshots, taken.len());
             self.contents.extend(taken);
+            self.finish_clones(world);
             let state = self.log_reader.state();
             self.contents
                 .retain(|name, _| state.disk_named(name).is_some() || state.snapshot_named(name).is_some());
@@ -128,7 +137,7 @@ impl SnapshotLoad {
 
     fn take_effect(&mut self, world: &mut World, earlier: &State, event: &Event) {
         let snapshot_of = |snapshot_load: &Self, disk, snapshot: &str| {
-            let disk = earlier.disk(disk).expect("the operator saw the disk").name.clone();
+            let disk = snapshot_load.name_of(earlier, disk);
             (snapshot_load.contents[&format!("{disk}@{snapshot}")].clone(), disk)
         };
         match event {
@@ -159,6 +168,12 @@ impl SnapshotLoad {
                 if has_lost(earlier) || has_lost(self.log_reader.state()) {
                     self.give_up(world);
                 }
+            }
+            Event::Command(Command::RenameDisk { disk, name } | Command::RestoreDisk { disk, name }, _) => {
+                self.rename(world, earlier, *disk, name.clone());
+            }
+            &Event::Command(Command::RemoveDisk { disk, .. }, _) => {
+                self.rename(world, earlier, disk, format!("{}:{}", self.name_of(earlier, disk), disk.0));
             }
             Event::Command(Command::SetAccess { .. }, _) => world.totals.add_work(Work::AccessChanges, 1),
             // Reconciliations are not counted. Every snapshot has one, so they would hide it if no seed ever

@@ -92,7 +92,7 @@ enum Action {
 }
 
 impl Vms {
-    pub(super) fn draw(mut rng: Rng, world: &World, fault_phase: Duration) -> Self {
+    pub(super) fn draw(mut rng: Rng, world: &World, fault_phase: Duration, uses_catalogue: bool) -> Self {
         let disk = |number| NamedDisk {
             name: format!("v{number}"),
             continuity: Continuity::default(),
@@ -111,7 +111,7 @@ impl Vms {
             log_reader: LogReader::new(world.head()),
             disks: (1..=rng.pick(&[1, 1, 1, 2])).map(disk).collect(),
             clients: BTreeMap::new(),
-            interventions: Intervention::draw_weights(&mut rng),
+            interventions: Intervention::draw_weights(&mut rng, uses_catalogue),
             next_tag: VM_TAGS,
             intervention_gap: span / rng.pick(&[8, 20, 50]),
             step_gap: span / rng.pick(&[20, 60]),

@@ -3,7 +3,7 @@
 //! The operator makes every mistake that the cluster must catch. It ends a host's old guests only before it readmits
 //! that host by force, and starts no new guest where a migration's destination is expected.
 
-use paddock_membership::{Access, Attachment, Command, Disk, Hold, Key};
+use paddock_membership::{Access, Attachment, Command, Disk, Hold, Key, Removal, SnapshotsFate};
 use paddock_types::{GatewayId, OBJECT_BYTES};
 
 use super::client::{Client, Connection, KeyKind, Role};
@@ -31,6 +31,8 @@ pub(super) enum Intervention {
     RollBack,
     /// Removes the disk. It is then created again under the same name.
     Remove,
+    /// Renames the disk or moves it to the trash. Another is then created under its name.
+    FreeName,
     /// Takes or removes a snapshot, which may need a background attachment while the guest is away.
     Snapshot,
     Migrate,
@@ -41,7 +43,7 @@ pub(super) enum Intervention {
 impl Intervention {
     /// Every run starts guests and restarts gateways. It has a random half of the other interventions, so that it
     /// reaches deep states.
-    pub(super) fn draw_weights(rng: &mut Rng) -> Vec<(Self, u32)> {
+    pub(super) fn draw_weights(rng: &mut Rng, uses_catalogue: bool) -> Vec<(Self, u32)> {
         let optional = [
             (Self::Inspect, 6),
             (Self::BreakConnection, 4),
@@ -58,7 +60,8 @@ impl Intervention {
             (Self::FinishMigration, 1),
         ];
         let always = [(Self::StartGuest, 4), (Self::Outage, rng.pick(&[1, 3]))];
-        optional.into_iter().filter(|_| rng.one_in(2)).chain(always).collect()
+        let catalogue = uses_catalogue.then_some((Self::FreeName, 2));
+        optional.into_iter().filter(|_| rng.one_in(2)).chain(always).chain(catalogue).collect()
     }
 }
 
@@ -167,6 +170,7 @@ impl Vms {
                     None => Command::purge(disk.id, self.rng.one_in(3)),
                 })
             }
+            Intervention::FreeName => Some(self.free_name(disk)),
             Intervention::Snapshot => {
                 Some(match snapshot.filter(|name| !self.disks[at].empty_snapshots.contains(name)) {
                     Some(name) => Command::RemoveSnapshot { disk: disk.id, name },
@@ -180,6 +184,15 @@ impl Vms {
             }
             Intervention::CancelMigration => Some(Command::Migrate { disk: disk.id, to: None }),
         }
+    }
+
+    fn free_name(&mut self, disk: &Disk) -> Command {
+        if self.rng.one_in(3) {
+            let how =
+                Removal { force: self.rng.one_in(3), purge: false, snapshots: Some(SnapshotsFate::Removed) };
+            return Command::RemoveDisk { disk: disk.id, how };
+        }
+        Command::RenameDisk { disk: disk.id, name: format!("former-{}", self.draw_tag()) }
     }
 
     fn interrupt_gateway(&mut self, world: &mut World, host: HostId, at: usize) {

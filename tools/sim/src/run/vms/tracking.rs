@@ -81,7 +81,7 @@ impl Vms {
         let Change { at, was, later, .. } = change;
         self.check_releases(world, change)?;
         self.check_switch_overs(world, change)?;
-        let (named, is) = (&mut self.disks[at], later.disk(was.id));
+        let (named, is) = (&mut self.disks[at], later.disk(was.id).filter(|is| is.name == was.name));
         if is.is_none()
             || change.has_command(|it| matches!(*it, Command::RollBack { disk, .. } if disk == was.id))
         {
