@@ -155,6 +155,21 @@ tests:
           - { labels: '{alertname="PaddockDamagedBlocks"}', value: 1 }
           - { labels: '{alertname="PaddockSlowRequests"}', value: 1 }
 
+  - name: one drive of a node fails
+    interval: 1m
+    input_series:
+      - { series: 'paddock_cluster_quorum{instance="a"}', values: '1x10' }
+      - { series: 'paddock_drive_failed{drive="n2/3",path="/dev/sdc",serial="ZA1X"}', values: '0 1x9' }
+      - { series: 'paddock_drive_failed{drive="n2/4",path="/dev/sdd",serial="ZA1Y"}', values: '0x10' }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: "PaddockDriveFailed"
+        exp_alerts:
+          - exp_labels: { severity: warning, drive: n2/3, path: /dev/sdc, serial: ZA1X }
+            exp_annotations:
+              summary: "The drive n2/3 has failed: /dev/sdc, serial ZA1X."
+              runbook: operating.md#drives_failed
+
   - name: a credential has a month left
     interval: 1m
     input_series:

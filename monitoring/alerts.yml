@@ -85,6 +85,14 @@ groups:
           summary: "A node has run out of grace, and its copies are being made anew."
           runbook: operating.md#nodes_out
 
+      - alert: PaddockDriveFailed
+        expr: paddock_drive_failed == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The drive {{ $labels.drive }} has failed: {{ $labels.path }}{{ with $labels.serial }}, serial {{ . }}{{ end }}."
+          runbook: operating.md#drives_failed
+
       - alert: PaddockLongDegraded
         expr: >
           max(paddock_cluster_slots{condition="degraded"}) > 0
@@ -157,7 +165,7 @@ groups:
         expr: increase(paddock_damaged_blocks_total[1h]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "The drive of {{ $labels.instance }} has returned damaged blocks."
+          summary: "A drive of {{ $labels.instance }} has returned damaged blocks."
           runbook: operating.md#damaged-blocks
 
       - alert: PaddockProcessDown

@@ -22,6 +22,7 @@ sys.dont_write_bytecode = True
 import backups  # noqa: F401 (it adds its scenarios)
 import combinations  # noqa: F401
 import corner_cases  # noqa: F401
+import drives  # noqa: F401
 import extremes  # noqa: F401
 import host_faults  # noqa: F401
 import hostile  # noqa: F401

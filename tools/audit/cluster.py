@@ -259,7 +259,7 @@ class Cluster:
         for path in Path(self[name]["data"]).iterdir():
             with open(path, "r+b", buffering=0) as file:
                 pages = list(written_pages(file.fileno()))
-                if path.name == "store":
+                if path.name.startswith("store"):
                     # The node writes it directly. Should a cached write collide with that, Linux fails the node's next sync.
                     with suppress(OSError):
                         fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
@@ -269,6 +269,9 @@ class Cluster:
     def copies(self, disk, offset):
         """What `paddock inspect` finds of one block in the stopped nodes' stores."""
         stores = [(self[name]["data"], "--device", device) for name, device in self.devices.items()]
+        for node in self.manifest()["nodes"]:
+            if len(node["drives"]) > 1:
+                stores.append((node["data"], *(f"--device={drive['path']}" for drive in node["drives"])))
         stores = stores or [[self[name]["data"] for name in self.nodes()]]
         return [copy for store in stores for copy in self.ask("inspect", *store, "--disk", disk, "--offset", offset)]
 

@@ -1,13 +1,14 @@
 //! `paddock dev`: a whole cluster on this machine. The work is done by `paddock_dev`.
 
 use std::io::{self, Write};
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use paddock_admin_types::Kind;
-use paddock_dev::{Cluster, Error, Lifetime, Options};
+use paddock_dev::{Cluster, Error, Fault, Lifetime, Options};
 use serde_json::json;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -53,8 +54,27 @@ pub(crate) enum Command {
     Start(Targets),
     /// Empty nodes' data folders, killing the nodes first if they run
     Wipe(Targets),
+    /// Make one drive fail, also across restarts of its node
+    FailDrive {
+        #[command(flatten)]
+        folder: Folder,
+        /// Its node and its number, such as n2/3
+        drive: String,
+        #[arg(long, default_value = "errors")]
+        how: Failure,
+    },
     /// Stop every process, and keep the data
     Down(Folder),
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub(crate) enum Failure {
+    /// Every read and write fails
+    Errors,
+    /// No read or write ends
+    Hang,
+    /// It works again
+    None,
 }
 
 #[derive(clap::Args)]
@@ -95,7 +115,10 @@ pub(crate) struct Up {
     /// How long a node may go unheard before it is reported gone
     #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_lease)]
     lease: Duration,
-    /// The capacity of each node; its files are sparse
+    /// How many drives each node has
+    #[arg(long, default_value = "1", value_name = "N", value_parser = paddock_dev::parse_drives)]
+    drives: NonZeroU16,
+    /// The capacity of each drive; its files are sparse
     #[arg(long, default_value = "256G", value_name = "SIZE", value_parser = parse_size)]
     capacity: u64,
     /// Put each store on a loop device, which `dev down` removes; needs root
@@ -124,6 +147,19 @@ impl Command {
             Self::Resume(targets) => targets.act(context, "resumed", Cluster::resume),
             Self::Start(targets) => targets.act(context, "started", Cluster::start),
             Self::Wipe(targets) => targets.act(context, "wiped", Cluster::wipe),
+            Self::FailDrive { folder, drive, how } => {
+                let (fault, text) = match how {
+                    Failure::Errors => (Some(Fault::Errors), "fails every operation"),
+                    Failure::Hang => (Some(Fault::Hang), "hangs"),
+                    Failure::None => (None, "works again"),
+                };
+                Cluster::open(folder.dir)?.fail_drive(&drive, fault)?;
+                context.show(
+                    &json!({ "drive": drive, "how": fault.map(Fault::name) }),
+                    format!("{drive} {text}"),
+                );
+                Ok(())
+            }
             Self::Down(folder) => {
                 let cluster = Cluster::open(folder.dir)?;
                 cluster.down()?;
@@ -149,8 +185,19 @@ impl Targets {
 
 impl Up {
     fn run(self, context: &Context) -> Outcome {
-        let Self { folder, nodes, zones, gateways, grace, hold, lease, capacity, on_loop_devices, detach } =
-            self;
+        let Self {
+            folder,
+            nodes,
+            zones,
+            gateways,
+            grace,
+            hold,
+            lease,
+            drives,
+            capacity,
+            on_loop_devices,
+            detach,
+        } = self;
         let options = Options {
             nodes,
             zones,
@@ -158,6 +205,7 @@ impl Up {
             grace,
             hold,
             lease,
+            drives,
             capacity_bytes: capacity,
             on_loop_devices,
             ..Options::default()

@@ -2,6 +2,7 @@
 //!
 //! It needs no running cluster, and writes nothing.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -33,9 +34,9 @@ pub(crate) struct Args {
     /// Any byte of that block
     #[arg(long, default_value = "0", requires = "disk", value_parser = parse_size)]
     offset: u64,
-    /// The node's block device, if it stores on one
-    #[arg(long, value_name = "PATH")]
-    device: Option<PathBuf>,
+    /// The node's drives, if its stores are not in its data folder
+    #[arg(long = "device", value_name = "PATH")]
+    devices: Vec<PathBuf>,
 }
 
 struct StoppedNode {
@@ -47,6 +48,7 @@ struct StoppedNode {
 #[derive(Serialize)]
 struct Summary {
     node: String,
+    drive: u16,
     store_id: String,
     /// The epoch of the last rejoin that the store has recorded.
     rejoin_epoch: u64,
@@ -61,6 +63,7 @@ struct Summary {
 #[derive(Default, Serialize)]
 struct BlockCopy {
     node: String,
+    drive: u16,
     /// `data`, `zeroes`, `damaged`, `unwritten`, or `lost` if its stamp cannot be read.
     content: &'static str,
     /// Generation and sequence.
@@ -72,19 +75,30 @@ struct BlockCopy {
 
 impl Args {
     pub(crate) fn run(self, context: &Context) -> Outcome {
-        let open = |folder: &PathBuf| StoppedNode::open(folder, self.device.as_deref());
-        let mut nodes: Vec<StoppedNode> = self.folders.iter().map(open).collect::<Outcome<_>>()?;
+        let mut nodes = Vec::new();
+        for folder in &self.folders {
+            let is_found = self.devices.is_empty();
+            for path in if is_found { paddock_daemon::stores_in(folder) } else { self.devices.clone() } {
+                nodes.push(StoppedNode::open(folder, path, is_found)?);
+            }
+        }
         let Some(disk) = &self.disk else {
             let summaries: Vec<Summary> = nodes.iter().map(StoppedNode::summary).collect();
-            let header = ["NODE", "STORE", "REJOIN EPOCH", "COMMITS", "SLOTS", "OBJECTS", "DATA"];
+            let header = ["DRIVE", "STORE", "REJOIN EPOCH", "COMMITS", "SLOTS", "OBJECTS", "DATA"];
             context.show(&summaries, table(header, summaries.iter().map(Summary::row)));
             return Ok(());
         };
         let (layers, block) = address(&nodes, disk, self.offset)?;
+        // Of a node's drives, those that have the slot are shown, or else its first.
+        let has_slot = |node: &StoppedNode| node.store.slots().any(|(slot, _)| slot == layers[0].slot);
+        let mut shown = BTreeSet::from_iter(nodes.iter().filter(|it| has_slot(it)).map(|it| it.name.clone()));
+        nodes.retain(|node| has_slot(node) || shown.insert(node.name.clone()));
         let copies: Vec<BlockCopy> =
             nodes.iter_mut().map(|node| node.copy(&layers, block)).collect::<Outcome<_>>()?;
-        context
-            .show(&copies, table(["NODE", "CONTENT", "STAMP", "SHA-256"], copies.iter().map(BlockCopy::row)));
+        context.show(
+            &copies,
+            table(["DRIVE", "CONTENT", "STAMP", "SHA-256"], copies.iter().map(BlockCopy::row)),
+        );
         Ok(())
     }
 }
@@ -107,8 +121,8 @@ fn address(nodes: &[StoppedNode], name: &str, offset: u64) -> Outcome<(Vec<Objec
 }
 
 impl StoppedNode {
-    fn open(folder: &Path, device: Option<&Path>) -> Outcome<Self> {
-        let path = device.map_or_else(|| paddock_daemon::store_in(folder), Path::to_owned);
+    /// `is_found` says that the operator has named only the folder.
+    fn open(folder: &Path, path: PathBuf, is_found: bool) -> Outcome<Self> {
         let refused = |cause| FileError::Refused { path: path.clone(), cause };
         let store = StoreFile::open_read_only(&path).and_then(|file| Inspection::open(file).map_err(refused));
         let store = store.map_err(|error| match error {
@@ -122,7 +136,7 @@ impl StoppedNode {
         let name = view.as_ref().map_or_else(|| drive.host().to_string(), |view| view.name_of(drive.host()));
         let logged = view.as_ref().and_then(|view| view.drive(drive)).map(|it| it.watermark);
         let own = store.watermark();
-        if device.is_none() && logged.is_some_and(|it| it.store != own.store && it.boot > own.boot) {
+        if is_found && logged.is_some_and(|it| it.store != own.store && it.boot > own.boot) {
             let message = format!("{name} has used another store since {}", path.display());
             let next = "name the node's device with --device, or this file if you mean the old store";
             return Err(Problem::new(Kind::Conflict, "replaced_store", message).next(next));
@@ -134,6 +148,7 @@ impl StoppedNode {
         let watermark = self.store.watermark();
         Summary {
             node: self.name.clone(),
+            drive: self.store.identity().drive.number(),
             store_id: format!("{:016x}", watermark.store.0),
             rejoin_epoch: watermark.boot.0,
             commits: watermark.commits,
@@ -146,17 +161,17 @@ impl StoppedNode {
 
     /// The highest version in any layer, as a read would find it.
     fn copy(&mut self, layers: &[ObjectId], block: u16) -> Outcome<BlockCopy> {
-        let node = self.name.clone();
+        let (node, drive) = (self.name.clone(), self.store.identity().drive.number());
         let look = |&object| self.store.blocks(object, BlockRange::new(block, block + 1));
         let found: Option<Vec<_>> =
             layers.iter().map(look).collect::<Result<_, _>>().map_err(failed("bad_store"))?;
         let newest = found.and_then(|found| found.into_iter().flatten().max_by_key(|block| block.version));
         let Some(InspectedBlock { version, offset, intact, .. }) = newest else {
-            return Ok(BlockCopy { node, content: "lost", ..BlockCopy::default() });
+            return Ok(BlockCopy { node, drive, content: "lost", ..BlockCopy::default() });
         };
         let content = match version.content {
             Content::Unwritten => {
-                return Ok(BlockCopy { node, content: "unwritten", ..BlockCopy::default() });
+                return Ok(BlockCopy { node, drive, content: "unwritten", ..BlockCopy::default() });
             }
             Content::Zero => "zeroes",
             Content::Data if intact => "data",
@@ -164,6 +179,7 @@ impl StoppedNode {
         };
         Ok(BlockCopy {
             node,
+            drive,
             content,
             stamp: Some(format!("{}.{}", version.stamp.generation, version.stamp.sequence)),
             sha256: offset.map_or(Ok(None), |offset| self.sha256_at(offset)).map_err(failed("bad_store"))?,
@@ -180,10 +196,11 @@ impl StoppedNode {
 
 impl Summary {
     fn row(&self) -> [String; 7] {
-        let Self { node, store_id, rejoin_epoch, commits, slots, objects, data_bytes, lost_stamps } = self;
+        let Self { node, drive, store_id, rejoin_epoch, commits, slots, objects, data_bytes, lost_stamps } =
+            self;
         let data = size(*data_bytes) + if *lost_stamps { ", with stamps lost" } else { "" };
         [
-            node.clone(),
+            format!("{node}/{drive}"),
             store_id.clone(),
             rejoin_epoch.to_string(),
             commits.to_string(),
@@ -197,6 +214,11 @@ impl Summary {
 impl BlockCopy {
     fn row(&self) -> [String; 4] {
         let or_dash = |text: &Option<String>| text.as_deref().unwrap_or("-").to_owned();
-        [self.node.clone(), self.content.to_owned(), or_dash(&self.stamp), or_dash(&self.sha256)]
+        [
+            format!("{}/{}", self.node, self.drive),
+            self.content.to_owned(),
+            or_dash(&self.stamp),
+            or_dash(&self.sha256),
+        ]
     }
 }

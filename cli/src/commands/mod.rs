@@ -5,6 +5,7 @@ mod audit;
 mod credential;
 mod dev;
 mod disk;
+mod drive;
 mod gateway;
 mod generate;
 mod host;
@@ -47,6 +48,9 @@ pub(crate) enum Command {
     /// Run, list, add, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::Command),
+    /// List, add, remove and replace the drives of running nodes
+    #[command(subcommand)]
+    Drive(drive::Command),
     /// Run, list and evict gateways, which serve disks to the VMs on their hosts
     #[command(subcommand)]
     Gateway(gateway::Command),
@@ -95,6 +99,8 @@ pub(crate) enum Command {
     Prepare(host::Prepare),
     #[command(hide = true)]
     UnitSettings(host::UnitSettings),
+    #[command(hide = true)]
+    IsDrive(host::IsDrive),
 }
 
 impl Command {
@@ -107,6 +113,7 @@ impl Command {
             Self::Trash(command) => command.run(context),
             Self::Attachment(command) => command.run(context),
             Self::Node(command) => command.run(context),
+            Self::Drive(command) => command.run(context),
             Self::Gateway(command) => command.run(context),
             Self::Maintenance(command) => command.run(context),
             Self::Recovery(command) => command.run(context),
@@ -124,6 +131,7 @@ impl Command {
             Self::ForceQuorum(command) => command.run(context),
             Self::AcceptLoss(command) => command.run(context),
             Self::Prepare(command) => command.run(),
+            Self::IsDrive(command) => command.run(),
             Self::UnitSettings(command) => command.run(),
             Self::Generate(command) => command.run(context),
         }

@@ -199,13 +199,17 @@ fn row(node: &Node) -> [String; 8] {
     ]
 }
 
-fn state(node: &Node) -> String {
-    let state = match node.state {
+pub(super) fn state_name(state: NodeState) -> &'static str {
+    match state {
         NodeState::Up => "up",
         NodeState::CatchingUp => "catching up",
         NodeState::Away => "away",
         NodeState::Out => "out",
-    };
+    }
+}
+
+fn state(node: &Node) -> String {
+    let state = state_name(node.state);
     let intent = match node.intent {
         Intent::Serve => None,
         Intent::Drain if node.slots == 0 => Some("drained"),

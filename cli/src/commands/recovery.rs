@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use paddock_admin_client::{Client, LOST_BLOCKS_PATIENCE};
 use paddock_admin_types::{
-    Exception, Intent, Kind, Node, NodeState, Preview, Problem, Settings, SettingsChange, Status,
+    Drive, Exception, Intent, Kind, Node, NodeState, Preview, Problem, Settings, SettingsChange, Status,
 };
 use paddock_health::Code;
 
@@ -13,6 +13,7 @@ use crate::context::{Context, Outcome, progress_bar, spinner};
 use crate::format::{parse_size, size};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A lost block shows as `WRITES_MISSED` until every replica has listed it, which a new one does only after a delay.
 const LISTING_PATIENCE: Duration = Duration::from_secs(30);
@@ -119,7 +120,10 @@ pub(super) fn follow_node(client: &Client, name: &str, goal: Goal) -> Outcome<St
     })
 }
 
-fn follow_until(client: &Client, is_reached: impl Fn(&[Node]) -> Outcome<bool>) -> Outcome<Status> {
+pub(super) fn follow_until(
+    client: &Client,
+    is_reached: impl Fn(&[Node]) -> Outcome<bool>,
+) -> Outcome<Status> {
     let (bar, mut finished_at) = (progress_bar(0), None);
     loop {
         let status = client.wait_for(Duration::MAX, |_| true, |_| {})?;
@@ -157,7 +161,7 @@ fn lasting_obstacle(status: &Status) -> Option<&Exception> {
     status.exceptions.iter().find(|it| status.slots.in_use > 0 && codes.contains(&it.code.as_str()))
 }
 
-fn unfinished(cause: &str) -> Problem {
+pub(super) fn unfinished(cause: &str) -> Problem {
     Problem::new(Kind::Failed, "unfinished", "the copying cannot be finished").because(cause)
 }
 
@@ -186,6 +190,25 @@ impl Goal {
 pub(super) fn await_node(client: &Client, is_it: impl Fn(&Node) -> bool) -> Outcome {
     let _waiting = spinner("waiting for the node to start");
     while !client.nodes()?.iter().any(&is_it) {
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+/// Waits until a drive that its node has just opened has joined.
+pub(super) fn await_drive(client: &Client, name: &str) -> Outcome {
+    let (_waiting, began) = (spinner("waiting for the drive to join"), Instant::now());
+    let has_joined =
+        |drive: &Drive| drive.name == name && matches!(drive.state, NodeState::Up | NodeState::CatchingUp);
+    while !client.drives()?.iter().any(has_joined) {
+        if began.elapsed() > JOIN_TIMEOUT {
+            let problem = Problem::new(
+                Kind::TimedOut,
+                "timed_out",
+                format!("{name} is configured, but has not joined"),
+            );
+            return Err(problem.next("read its node's log"));
+        }
         thread::sleep(POLL_INTERVAL);
     }
     Ok(())

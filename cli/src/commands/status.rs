@@ -74,7 +74,7 @@ impl Epochs {
 }
 
 fn describe(status: &Status) -> String {
-    let Status { epoch, verdict, nodes, slots, voters, disks, .. } = status;
+    let Status { epoch, verdict, nodes, drives, slots, voters, disks, .. } = status;
     let verdict = match status.health {
         Health::Ok => style(verdict).green(),
         Health::Warning | Health::Degraded => style(verdict).yellow(),
@@ -89,6 +89,7 @@ fn describe(status: &Status) -> String {
 
 epoch   {epoch}
 nodes   {} up{other_nodes}
+drives  {} up{}
 voters  {voting} of {} voting
 disks   {disks}, in {} slots{other_slots}
 space   {} of {} used, counting every copy
@@ -96,6 +97,8 @@ load    {} operations a second; copying {} a second, {} of it to catch up
 ",
         verdict.bold(),
         nodes.up,
+        drives.up,
+        unusual([(drives.failed, "failed")]),
         voters.len(),
         slots.in_use,
         size(status.used_bytes),
@@ -122,7 +125,7 @@ load    {} operations a second; copying {} a second, {} of it to catch up
 }
 
 /// The counts that are not zero, each after a comma.
-fn unusual(counts: [(usize, &str); 3]) -> String {
+fn unusual<const N: usize>(counts: [(usize, &str); N]) -> String {
     counts
         .into_iter()
         .filter(|&(count, _)| count > 0)

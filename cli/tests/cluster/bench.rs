@@ -84,6 +84,20 @@ fn the_catalogue_s_commands_are_timed_and_their_answers_counted() {
 }
 
 #[test]
+fn a_host_s_drives_are_measured_against_one_and_a_dead_one_s_data_is_counted_as_it_moves() {
+    let line =
+        "drives --drives 3 --peak-time 1s --cases errors --runs 1 --disks 2 --disk-size 32M --rate 300";
+    let results = bench(&Scratch::new(), line);
+
+    let peaks = results["peaks"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(peaks.iter().map(|peak| peak["drives"].as_u64().unwrap())), [1, 1, 3, 3]);
+    assert!(peaks.iter().all(|peak| peak["operations_per_second"].as_f64() > Some(1.0)), "{peaks:?}");
+    let [held, moved] =
+        ["held_bytes", "moved_bytes"].map(|name| results["failures"][0][name].as_u64().unwrap());
+    assert!(0 < held && held <= 2 * moved, "{moved} of {held} bytes were moved");
+}
+
+#[test]
 fn a_chain_is_read_beside_a_plain_disk_and_every_clone_s_reads_are_counted() {
     let line = "snapshots --snapshots 2 --clones 4 --nodes 6 --images 1 --runs 1 --disk-size 8M";
     let results = bench(&Scratch::new(), line);

@@ -241,7 +241,7 @@ fn with_a_small_node() -> Rig {
     rig.stop(&["n3"]).unwrap();
     let file = rig.process("n3").command.last().unwrap().clone();
     let mut config = paddock_daemon::Config::load(file.as_ref()).unwrap();
-    config.node.as_mut().unwrap().capacity_bytes = 64 << 20;
+    config.node.as_mut().unwrap().capacity_bytes = Some(64 << 20);
     config.save(file.as_ref()).unwrap();
     rig.start(&["n3"]).unwrap();
     rig.settle();

@@ -24,6 +24,31 @@ pub struct ResyncBytes {
     pub moves: u64,
 }
 
+impl std::ops::AddAssign for Counters {
+    fn add_assign(&mut self, other: Self) {
+        let Self {
+            reads,
+            snapshot_reads,
+            writes,
+            stale_epoch_refusals,
+            resync_received_bytes: ResyncBytes { catch_up, repair, moves },
+            resync_task_steps,
+            damaged_blocks,
+            scrubbed_bytes,
+        } = other;
+        self.reads += reads;
+        self.snapshot_reads += snapshot_reads;
+        self.writes += writes;
+        self.stale_epoch_refusals += stale_epoch_refusals;
+        self.resync_received_bytes.catch_up += catch_up;
+        self.resync_received_bytes.repair += repair;
+        self.resync_received_bytes.moves += moves;
+        self.resync_task_steps += resync_task_steps;
+        self.damaged_blocks += damaged_blocks;
+        self.scrubbed_bytes += scrubbed_bytes;
+    }
+}
+
 impl ResyncBytes {
     pub fn total(self) -> u64 {
         self.catch_up + self.repair + self.moves

@@ -50,6 +50,21 @@ pub struct ScrubProgress {
     pub blocks_left: Option<u64>,
 }
 
+impl ScrubProgress {
+    /// The progress of two drives' passes together.
+    #[must_use]
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            requested: self.requested && other.requested,
+            running: self.running || other.running,
+            scrubbed_bytes: self.scrubbed_bytes + other.scrubbed_bytes,
+            damaged_blocks: self.damaged_blocks + other.damaged_blocks,
+            earlier_damaged_blocks: self.earlier_damaged_blocks + other.earlier_damaged_blocks,
+            blocks_left: self.blocks_left.zip(other.blocks_left).map(|(own, other)| own + other),
+        }
+    }
+}
+
 impl Scrub {
     pub(crate) fn new(cx: &Context<impl BlockStore>) -> Self {
         let slot = fastrand::Rng::with_seed(cx.view.position().0 << 32 ^ cx.me.to_bits()).u32(..SLOT_COUNT);

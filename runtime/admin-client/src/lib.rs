@@ -12,6 +12,7 @@ mod catalogue;
 mod config;
 mod contacts;
 mod copies;
+mod drives;
 mod page;
 mod projects;
 mod snapshots;
@@ -418,8 +419,17 @@ impl Client {
     }
 
     fn ask_node<T: DeserializeOwned>(&self, node: &Node, request: &Request) -> Result<T> {
+        self.ask_node_within(node, request, NODE_TIMEOUT)
+    }
+
+    fn ask_node_within<T: DeserializeOwned>(
+        &self,
+        node: &Node,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<T> {
         let contacts = Contacts::new(vec![node.address.clone()], None);
-        let answer = self.ask(&contacts, &request.addressed_to(&node.name), NODE_TIMEOUT);
+        let answer = self.ask(&contacts, &request.addressed_to(&node.name), timeout);
         answer.map_err(|problem| match problem.kind {
             Kind::Unreachable => Problem { message: format!("{} did not answer", node.name), ..problem }
                 .next("paddock node list"),

@@ -10,7 +10,7 @@ mod web;
 
 use paddock_daemon::{AdminListener, Handle};
 
-pub use api::{description, exception_codes};
+pub use api::{description, drive_problem, exception_codes};
 
 /// Serves the admin API and the web page until the future is dropped.
 pub async fn serve(handle: Handle, listener: AdminListener) {

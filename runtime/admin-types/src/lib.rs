@@ -10,6 +10,7 @@ mod catalogue;
 mod connection;
 mod credential;
 mod disk;
+mod drive;
 mod loss;
 mod maintenance;
 mod node;
@@ -34,6 +35,7 @@ pub use disk::{
     Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewClone, NewDiff, NewDisk, NewImport,
     Recovered, Snapshot, SnapshotChecksum, Unfinished,
 };
+pub use drive::{Drive, DriveCounts, Growth, NewDrive};
 pub use loss::{Loss, LossAcceptance};
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, Wave};
 pub use node::{

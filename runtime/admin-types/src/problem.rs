@@ -62,6 +62,11 @@ impl Problem {
             .next("paddock node list")
     }
 
+    pub fn no_such_drive(name: &str) -> Self {
+        Self::new(Kind::NotFound, "no_such_drive", format!("there is no drive named {name}"))
+            .next("paddock drive list")
+    }
+
     /// Converts an error by splitting its text. Paddock's errors end with optional lines that begin with
     /// `cause:` and `next:`, and those become the fields of the same names.
     pub fn from_error(kind: Kind, code: &str, error: &dyn fmt::Display) -> Self {

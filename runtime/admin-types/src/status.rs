@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::VoterState;
+use super::{DriveCounts, VoterState};
 
 super::json! {
     pub struct Status {
@@ -18,6 +18,7 @@ super::json! {
         /// last that it knew, and may be out of date.
         pub quorum: bool,
         pub nodes: NodeCounts,
+        pub drives: DriveCounts,
         pub slots: SlotCounts,
         pub voters: Vec<VoterStatus>,
         pub disks: usize,
@@ -184,6 +185,7 @@ mod tests {
             verdict: String::new(),
             quorum: true,
             nodes: NodeCounts { up: 3, ..NodeCounts::default() },
+            drives: DriveCounts::default(),
             slots: SlotCounts::default(),
             voters: voters.map(|state| VoterStatus { node: String::new(), state, process: None }).into(),
             disks: 0,

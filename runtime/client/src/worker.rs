@@ -168,13 +168,15 @@ impl Worker {
     fn read_links(&mut self, now: Time) {
         while let Some(event) = self.links.poll() {
             match event {
-                LinkEvent::Reply { from, frame, .. } => match Reply::decode(frame) {
-                    Ok(reply) => self.core.reply(now, from.drive(1), reply),
-                    Err(error) => tracing::warn!(node = %from, "ignored a reply: {error}"),
+                LinkEvent::DriveReply { from, frame } => match Reply::decode(frame) {
+                    Ok(reply) => self.core.reply(now, from, reply),
+                    Err(error) => tracing::warn!(drive = %from, "ignored a reply: {error}"),
                 },
-                LinkEvent::Down(node) => self.core.disconnected(now, node.drive(1)),
+                LinkEvent::Down(drive) => self.core.disconnected(now, drive),
                 LinkEvent::Lost { .. } => {}
-                LinkEvent::Request { .. } => unreachable!("a worker accepts no links"),
+                LinkEvent::Request { .. } | LinkEvent::Reply { .. } => {
+                    unreachable!("a worker has links only to drives")
+                }
             }
         }
     }
@@ -182,9 +184,7 @@ impl Worker {
     fn run_core(&mut self, now: Time) {
         while let Some(output) = self.core.poll(now) {
             match output.into() {
-                GatewayEffect::Request { to, request } => {
-                    self.links.send(to.host(), |head| request.encode(head))
-                }
+                GatewayEffect::Request { to, request } => self.links.send(to, |head| request.encode(head)),
                 GatewayEffect::Done { tag, result, .. } => {
                     self.clients.done(now, &mut self.core, tag, result)
                 }

@@ -128,7 +128,7 @@ impl<M: ControlMachine> ControlThread<M> {
             LinkEvent::Request { from, serial, frame, .. } => (from, serial, frame),
             LinkEvent::Reply { from, serial, frame } => (Peer::Node(from), serial, frame),
             LinkEvent::Lost { peer, .. } => return self.handle(now, ToControl::Disconnected(peer)),
-            LinkEvent::Down(_) => return,
+            LinkEvent::DriveReply { .. } | LinkEvent::Down(_) => return,
         };
         match Message::decode(&frame) {
             Ok(message) if matches!(from, Peer::Node(_)) && message.claimed_serial() > serial.0 => {

@@ -98,7 +98,7 @@ impl<M: ControlMachine> LivenessThread<M> {
                 };
                 return self.task.handle(now, ToLiveness::LinkLost(peer, loss));
             }
-            LinkEvent::Down(_) => return,
+            LinkEvent::DriveReply { .. } | LinkEvent::Down(_) => return,
         };
         match LivenessMessage::decode(&frame) {
             Ok(message) => self.task.handle(now, ToLiveness::Message(from, message)),

@@ -1,5 +1,6 @@
 //! A process's configuration file. `paddock.example.toml` explains every field.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -7,9 +8,8 @@ use std::{fs, io};
 use paddock_membership::Format;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
-use toml_edit::{Array, DocumentMut, value};
 
-use crate::{DaemonError, GatewayConfig};
+use crate::{DaemonError, DriveConfig, GatewayConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -47,15 +47,12 @@ pub enum MetricsAddress {
 pub struct NodeConfig {
     pub address: SocketAddr,
     pub data: PathBuf,
-    #[serde(rename = "capacity", deserialize_with = "size")]
-    pub capacity_bytes: u64,
+    #[serde(rename = "capacity", default, deserialize_with = "size")]
+    pub capacity_bytes: Option<u64>,
     pub zone: Option<String>,
     #[serde(default = "NodeConfig::default_weight")]
     pub weight: u32,
-    // Off by default, because it takes a whole blank device, on which each object with any data takes 4 MiB: 1.5 MiB
-    // of scattered writes once filled three devices of 2 GiB. It gains a store with no file system under it. Set it
-    // for a drive of the node's own, if the disks are written densely. The gain in speed was not measured. See
-    // journal/installing.md and journal/bugs/small-writes-fill-a-whole-device.md.
+    /// A short way to list drive 1.
     pub device: Option<PathBuf>,
     // Off on every node but the first, because whoever steals the key can sign new credentials. It lets hosts join
     // and renew through this node. Set it on a second, well guarded node if that must work while the first is down.
@@ -65,6 +62,14 @@ pub struct NodeConfig {
     // its drive after a crash of its process, which otherwise counts as a loss of power. Set it on every node. The
     // gain was not measured. See journal/voter-recovery.md.
     pub notes: Option<PathBuf>,
+    #[serde(rename = "store_memory", default, deserialize_with = "size")]
+    pub store_memory_bytes: Option<u64>,
+    // Off by default, because a stray file could then fail a drive. It lets `paddock dev fail-drive` work, and
+    // `paddock dev up` sets it. Never set it in production. See journal/a-thread-for-each-drive.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub inject_faults: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drives: Vec<DriveConfig>,
 }
 
 impl Config {
@@ -84,6 +89,11 @@ impl Config {
         for path in config.paths() {
             *path = folder.join(&path);
         }
+        config
+            .node
+            .as_ref()
+            .map_or(Ok(()), NodeConfig::check_drives)
+            .map_err(|it| malformed(Error::custom(it)))?;
         Ok(config)
     }
 
@@ -92,31 +102,6 @@ impl Config {
         let text = toml::to_string(self).map_err(io::Error::other);
         text.and_then(|text| paddock_durable::replace(path, explained(&text)))
             .map_err(DaemonError::file(path))
-    }
-
-    /// Points the node at another store, and keeps the rest of the file as the operator wrote it.
-    ///
-    /// `contacts` are added if the file lists none. That is so on a cluster's first node, which cannot find the cluster
-    /// from an empty data folder without them.
-    pub fn move_store(
-        path: &Path,
-        data: &Path,
-        device: Option<&Path>,
-        capacity_bytes: u64,
-        contacts: &[String],
-    ) -> Result<(), DaemonError> {
-        let edit = || {
-            let mut file: DocumentMut = fs::read_to_string(path)?.parse().map_err(io::Error::other)?;
-            file["node"]["data"] = value(&*data.to_string_lossy());
-            file["node"]["capacity"] = value(i64::try_from(capacity_bytes).map_err(io::Error::other)?);
-            file["node"]["device"] =
-                device.map(|device| value(&*device.to_string_lossy())).unwrap_or_default();
-            if !contacts.is_empty() {
-                file["contacts"] = value(Array::from_iter(contacts));
-            }
-            paddock_durable::replace(path, file.to_string())
-        };
-        edit().map_err(DaemonError::file(path))
     }
 
     pub(crate) fn metrics_address(&self) -> Result<Option<SocketAddr>, DaemonError> {
@@ -135,15 +120,16 @@ impl Config {
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let node = self.node.iter_mut().flat_map(|node| {
-            [Some(&mut node.data), node.device.as_mut(), node.authority.as_mut(), node.notes.as_mut()]
+            let own =
+                [Some(&mut node.data), node.device.as_mut(), node.authority.as_mut(), node.notes.as_mut()];
+            own.into_iter().flatten().chain(node.drives.iter_mut().map(|drive| &mut drive.path))
         });
         let tls = self
             .nbd
             .tls
             .iter_mut()
             .flat_map(|tls| [&mut tls.certificate, &mut tls.key, &mut tls.client_authority]);
-        node.flatten()
-            .chain(tls)
+        node.chain(tls)
             .chain(&mut self.nbd.socket)
             .chain(&mut self.nbd.vhost_folder)
             .chain(&mut self.nbd.keeper_socket)
@@ -154,9 +140,22 @@ impl Config {
 impl NodeConfig {
     pub const DEFAULT_WEIGHT: u32 = 100;
 
-    pub fn new(address: SocketAddr, data: PathBuf, capacity_bytes: u64) -> Self {
+    pub fn new(address: SocketAddr, data: PathBuf, capacity_bytes: Option<u64>) -> Self {
         let weight = Self::default_weight();
-        Self { address, data, capacity_bytes, zone: None, weight, device: None, authority: None, notes: None }
+        let (zone, device, authority, notes, store_memory_bytes, inject_faults, drives) = Default::default();
+        Self {
+            address,
+            data,
+            capacity_bytes,
+            zone,
+            weight,
+            device,
+            authority,
+            notes,
+            store_memory_bytes,
+            inject_faults,
+            drives,
+        }
     }
 
     fn default_weight() -> u32 {
@@ -164,16 +163,17 @@ impl NodeConfig {
     }
 }
 
-/// Puts above each line the comment that the example has above the same key, whether or not the example sets it.
+/// Puts above each key's first line the comment that the example has there, whether or not the example sets it.
 fn explained(text: &str) -> String {
     let key = |line: &'static str| {
         line.trim_start_matches("# ").split(" = ").next().filter(|key| !key.contains(' '))
     };
     let example: Vec<&str> = Config::EXAMPLE.lines().collect();
     let mut lines = vec!["# Every key that can be set is in paddock.example.toml.", ""];
+    let mut seen = BTreeSet::new();
     for line in text.lines() {
         let place = example.iter().position(|&it| !it.is_empty() && key(it) == line.split(" = ").next());
-        let above = &example[..place.unwrap_or_default()];
+        let above = &example[..place.filter(|&place| seen.insert(place)).unwrap_or_default()];
         let comments = above.iter().rev().take_while(|&&it| it.starts_with('#') && key(it).is_none()).count();
         lines.extend(&above[above.len() - comments..]);
         lines.push(line);
@@ -182,13 +182,15 @@ fn explained(text: &str) -> String {
 }
 
 /// A number of bytes, or a size as the command line reads it: every suffix is a power of 1024.
-fn size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+pub(crate) fn size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
     let bytes = match toml::Value::deserialize(deserializer)? {
         toml::Value::Integer(bytes) => bytes.try_into().ok(),
         toml::Value::String(text) => paddock_units::parse_size(&text).ok(),
         _ => None,
     };
-    bytes.ok_or_else(|| D::Error::custom(r#"this is not a size; write one like "500G" or "10 TiB""#))
+    bytes
+        .map(Some)
+        .ok_or_else(|| D::Error::custom(r#"this is not a size; write one like "500G" or "10 TiB""#))
 }
 
 /// Where a process keeps what must outlast its data folder: beside the credential, unless systemd has made that

@@ -1,4 +1,4 @@
-//! A node's data folder, which contains the event log and usually the store. A lock keeps any other process out of it.
+//! A node's data folder, which contains the event log and perhaps stores. A lock keeps any other process out of it.
 
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -12,7 +12,7 @@ use paddock_audit_log::AuditFiles;
 use paddock_credentials::Credential;
 use paddock_durable::{Displaced, displaced};
 use paddock_membership::{Settings, View};
-use paddock_types::{ClusterId, NodeId};
+use paddock_types::{ClusterId, DriveId, NodeId};
 use rustix::fs::{IFlags, XattrFlags};
 use tracing::warn;
 
@@ -78,14 +78,21 @@ pub fn check_unused(node: &NodeConfig) -> Result<(), DaemonError> {
     Ok(())
 }
 
-/// The file or device that holds the node's blocks.
-pub fn store_path(node: &NodeConfig) -> PathBuf {
-    node.device.clone().unwrap_or_else(|| store_in(&node.data))
-}
-
 /// The store's file in a data folder.
 pub fn store_in(data: &Path) -> PathBuf {
     data.join(STORE)
+}
+
+/// The file in a data folder for any drive.
+pub fn numbered_store_in(data: &Path, number: u16) -> PathBuf {
+    if number == 1 { store_in(data) } else { data.join(format!("{STORE}-{number}")) }
+}
+
+/// The stores' files in a data folder. If there is none, this has the path of the first.
+pub fn stores_in(data: &Path) -> Vec<PathBuf> {
+    let paths = (1..=DriveId::MAX_NUMBER).map(|number| numbered_store_in(data, number));
+    let found = Vec::from_iter(paths.filter(|path| path.exists()));
+    if found.is_empty() { vec![store_in(data)] } else { found }
 }
 
 /// The last view that a stopped node recorded, if any.
@@ -167,6 +174,10 @@ impl DataFolder {
         Notes::open(notes, credential)
     }
 
+    pub(crate) fn unlock(&self) {
+        _ = self.handle.unlock();
+    }
+
     pub(crate) fn displaced(&self) -> Result<Option<Displaced>, DaemonError> {
         displaced(&self.handle, &self.path).map_err(DaemonError::file(&self.path))
     }
@@ -200,7 +211,7 @@ impl DataFolder {
 impl Drop for DataFolder {
     /// Closing is not enough while a child that another thread has just forked shares the descriptor.
     fn drop(&mut self) {
-        _ = self.handle.unlock();
+        self.unlock();
     }
 }
 

@@ -11,14 +11,15 @@ use paddock_net::enrolment::{Enrolling, Request};
 use paddock_net::{Accepted, AdminConnection, Dispatcher, Lane};
 use tokio::sync::mpsc;
 
-use crate::shared::{DataInput, DataPath, Shared};
+use crate::drives::Drives;
+use crate::shared::Shared;
 use crate::{audit, enrolment};
 
 const MAX_WAITING_ADMINS: usize = 256;
 
 pub(crate) struct NodeDispatcher {
     shared: Arc<Shared>,
-    data: Arc<DataPath>,
+    drives: Arc<Drives>,
     admin: mpsc::Sender<AdminConnection>,
     /// Gives all introductions of one credential one id, which its bearer cannot guess.
     introductions: RandomState,
@@ -38,9 +39,9 @@ impl AdminListener {
 }
 
 impl NodeDispatcher {
-    pub(crate) fn new(shared: Arc<Shared>, data: Arc<DataPath>) -> (Self, AdminListener) {
+    pub(crate) fn new(shared: Arc<Shared>, drives: Arc<Drives>) -> (Self, AdminListener) {
         let (admin, connections) = mpsc::channel(MAX_WAITING_ADMINS);
-        (Self { shared, data, admin, introductions: RandomState::new() }, AdminListener(connections))
+        (Self { shared, drives, admin, introductions: RandomState::new() }, AdminListener(connections))
     }
 
     /// Tells the log of a serial above all that it knows, which a revocation might otherwise miss. Only a credential
@@ -62,18 +63,26 @@ impl NodeDispatcher {
 }
 
 impl Dispatcher for NodeDispatcher {
+    fn has_drive(&self, number: u16) -> bool {
+        self.drives.get_open(number).is_some()
+    }
+
     fn link(&self, lane: Lane, accepted: Accepted) {
         self.introduce(accepted.identity());
         match lane {
             Lane::Control => self.shared.plane.add_control_link(accepted),
             Lane::Liveness => self.shared.plane.add_liveness_link(accepted),
-            Lane::Data => self.data.mailbox().offer(DataInput::Link(Box::new(accepted))),
+            Lane::Data => {
+                if let Some(drive) = self.drives.get_open(accepted.drive()) {
+                    drive.add_link(accepted);
+                }
+            }
         }
     }
 
     fn admin(&self, connection: AdminConnection) {
         // A frozen node hangs up, so that the client asks another.
-        if !self.data.is_frozen() {
+        if !self.drives.is_frozen() {
             _ = self.admin.try_send(connection);
         }
     }

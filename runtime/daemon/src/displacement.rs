@@ -3,34 +3,38 @@
 //! The node freezes, and does not end. Ending would destroy a deleted file, which may be the last copy of its data, and a
 //! service manager would then start the node on an empty store. Frozen, the node answers nothing, sends no heartbeats
 //! and does not vote, as if it were paused. It goes on by itself once its paths lead to its files again.
+//!
+//! A store's file freezes only its own drive, which then counts as hung, unless no other drive is left.
 
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use paddock_durable::Displaced;
 use tracing::{error, info};
 
 use crate::DaemonError;
 use crate::data_folder::DataFolder;
+use crate::drives::Drives;
 use crate::event_log::EventLog;
-use crate::shared::{DataPath, Shared};
+use crate::shared::Shared;
 
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a frozen thread looks whether it may go on.
+pub(crate) const THAW_INTERVAL: Duration = Duration::from_millis(100);
 const CHECKS_BETWEEN_REMINDERS: usize = 60;
 
-/// Returns once the data folder, the event log and the store are where the node opened them, and says whether it had to
-/// wait. Only the log's thread calls this, so no event is acknowledged meanwhile, and the wait counts as a hanging drive.
+/// Returns once the data folder, the event log and some store are where the node opened them, and says whether it had to
+/// wait. Only the log's thread calls this, so no event is acknowledged meanwhile.
 pub(crate) fn wait_until_in_place(
     shared: &Shared,
     folder: &DataFolder,
     log: &EventLog,
 ) -> Result<bool, DaemonError> {
-    let data = shared.data.as_ref().expect("only a node has files");
+    let drives = shared.drives.as_ref().expect("only a node has files");
     let (mut checks, mut reported) = (0, Vec::new());
     loop {
-        let displaced = find_displaced(data, folder, log)?;
-        data.set_frozen(!displaced.is_empty());
+        let displaced = find_displaced(drives, folder, log)?;
+        drives.set_frozen(!displaced.is_empty());
         if displaced.is_empty() {
             if checks > 0 {
                 info!("this node's files are back in their places, so it serves again");
@@ -39,8 +43,12 @@ pub(crate) fn wait_until_in_place(
         }
         if checks == 0 {
             // A voter that still answered the others would not be named if they had no quorum to report it gone.
-            let data = Arc::clone(data);
-            shared.plane.call(move |_, _| data.wait_while_frozen());
+            let drives = Arc::clone(drives);
+            shared.plane.call(move |_, _| {
+                while drives.is_frozen() {
+                    thread::sleep(THAW_INTERVAL);
+                }
+            });
         }
         if displaced != reported || checks % CHECKS_BETWEEN_REMINDERS == 0 {
             for displaced in &displaced {
@@ -52,13 +60,8 @@ pub(crate) fn wait_until_in_place(
     }
 }
 
-fn find_displaced(
-    data: &DataPath,
-    folder: &DataFolder,
-    log: &EventLog,
-) -> Result<Vec<Displaced>, DaemonError> {
-    let mut found = Vec::from_iter(folder.displaced()?);
-    found.extend(log.displaced().map_err(DaemonError::file(log.path()))?);
-    found.extend(data.file.displaced().map_err(DaemonError::Device)?);
-    Ok(found)
+fn find_displaced(drives: &Drives, folder: &DataFolder, log: &EventLog) -> Result<Vec<String>, DaemonError> {
+    let files = [folder.displaced()?, log.displaced().map_err(DaemonError::file(log.path()))?];
+    let stores = drives.are_all_displaced().then(|| "none of its stores is in its place".to_owned());
+    Ok(files.iter().flatten().map(ToString::to_string).chain(stores).collect())
 }

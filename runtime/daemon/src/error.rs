@@ -49,8 +49,10 @@ pub enum DaemonError {
     Log { path: PathBuf, source: paddock_consensus::LogError },
     #[error(transparent)]
     Store(#[from] paddock_device::FileError),
-    #[error("the store's device failed, so the node stops: {0}")]
+    #[error("the store's device failed: {0}")]
     Device(io::Error),
+    #[error("none of the node's drives can be opened: {0}")]
+    NoDrive(String),
     #[error(
         "this virtual machine's hardware clock has jumped, so the node stops\n  \
          cause: the machine was paused, copied, or reverted to a snapshot, and may have forgotten writes\n  \

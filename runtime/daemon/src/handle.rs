@@ -1,8 +1,10 @@
 //! What the admin API may ask of the process that it runs in.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, MutexGuard};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use hyper::http::request::Parts;
 use paddock_client::Environment;
@@ -14,14 +16,18 @@ use paddock_membership::{EpochRecord, Event, GatewayProcess, Outcome, ProposalId
 use paddock_net::Directory;
 use paddock_process::{ControlRequest, ToNodeControl};
 use paddock_replica::ScrubProgress;
-use paddock_types::{Epoch, Position, Time};
+use paddock_types::{Epoch, NodeId, Position, Time};
 use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
 
 use crate::Clock;
 use crate::audit::{self, AuditExcerpt, AuditQuery};
+use crate::drives::{DriveError, DriveInput, Drives};
 use crate::log_thread::LogJob;
-use crate::shared::{DataInput, Shared};
+use crate::shared::Shared;
 use crate::web_pages::{Origin, PageFuture};
+
+const SCRUB_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A handle exists only once the process has its first view. No method blocks its thread.
 #[derive(Clone)]
@@ -98,17 +104,55 @@ impl Handle {
         self.0.plane.try_call(|task, now| task.handle_node_input(now, ToNodeControl::ForceQuorum { seen }));
     }
 
-    /// The progress of this node's scrub. With `start`, it first scrubs the event log and begins a pass over the store.
+    /// The progress of this node's scrub. With `start`, it first scrubs the event log and begins a pass over each drive that serves.
     pub async fn scrub(&self, start: bool) -> Result<ScrubProgress, Unavailable> {
-        let (Some(data), Some(log)) = (&self.0.data, &self.0.log) else { return Err(Unavailable) };
+        let Some(log) = &self.0.log else { return Err(Unavailable) };
         if start {
             let (answer, answered) = oneshot::channel();
             _ = log.send(LogJob::Scrub(answer));
             answered.await.map_err(|_| Unavailable)?;
         }
-        let (answer, answered) = oneshot::channel();
-        data.mailbox().offer(DataInput::Scrub { start, answer });
-        answered.await.map_err(|_| Unavailable)
+        let view = self.view();
+        let present = view.drives_of(NodeId::of(self.name())).filter(|&(id, _)| view.is_present(id));
+        let mut answers = Vec::new();
+        for drive in present.filter_map(|(id, _)| self.drives().get_open(id.number())) {
+            let (answer, answered) = oneshot::channel();
+            drive.mailbox().offer(DriveInput::Scrub { start, answer });
+            answers.push(answered);
+        }
+        let (deadline, mut all) = (Instant::now() + SCRUB_ANSWER_TIMEOUT, Vec::new());
+        for answered in answers {
+            all.push(timeout_at(deadline, answered).await.ok().and_then(Result::ok).ok_or(Unavailable)?);
+        }
+        all.into_iter().reduce(ScrubProgress::plus).ok_or(Unavailable)
+    }
+
+    /// Gives this node a blank block device or a folder, and returns the drive's number. One of its own drives is opened
+    /// again instead. The change is finished even if the future is dropped.
+    pub async fn add_drive(&self, path: PathBuf, capacity_bytes: Option<u64>) -> Result<u16, DriveError> {
+        tokio::spawn(Arc::clone(self.drives()).add(path, capacity_bytes))
+            .await
+            .expect("a panic ends the process")
+    }
+
+    /// Like [`Self::add_drive`], in the place of a drive that does not work.
+    pub async fn replace_drive(
+        &self,
+        number: NonZeroU16,
+        path: PathBuf,
+        capacity_bytes: Option<u64>,
+    ) -> Result<u16, DriveError> {
+        let change = Arc::clone(self.drives()).replace(number, path, capacity_bytes);
+        tokio::spawn(change).await.expect("a panic ends the process")
+    }
+
+    /// How many bytes [`Self::add_drive`] would add. It changes nothing.
+    pub async fn preview_drive(&self, path: &Path, capacity_bytes: Option<u64>) -> Result<u64, DriveError> {
+        self.drives().preview(path, capacity_bytes).await
+    }
+
+    fn drives(&self) -> &Arc<Drives> {
+        self.0.drives.as_ref().expect("only a node serves the admin API")
     }
 
     /// The audit log as of `view`. Only a node has one.

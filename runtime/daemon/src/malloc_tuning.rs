@@ -18,7 +18,7 @@ const CHECKS_BETWEEN_RELEASES: u64 = 20;
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     let served = || {
-        let counters = shared.data.as_ref().map(|data| data.report().counters()).unwrap_or_default();
+        let counters = shared.drives.as_ref().map(|drives| drives.totals().counters).unwrap_or_default();
         (counters.reads, counters.writes, shared.plane.reports().gateway().operations)
     };
     let (mut last, mut idle_checks, mut keeps_spare) = (served(), 0, false);

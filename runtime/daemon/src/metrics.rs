@@ -18,9 +18,12 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use paddock_event_loop::Exposition;
 use paddock_membership::{MemberState, StoreReport, View};
+use paddock_process::{Condition, DriveStatus};
 use paddock_replica::{Counters, ResyncBytes};
+use paddock_types::Utilization;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, prometheus_text};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -28,6 +31,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::DaemonError;
+use crate::drives::{Drives, Totals};
 use crate::shared::Shared;
 use crate::web_pages::Origin;
 
@@ -117,21 +121,70 @@ impl Collector for ProcessCollector {
             expires.as_secs(),
         )?;
         encode_cluster(&mut out, shared.plane.views.latest().as_deref())?;
-        let Some(data) = &shared.data else { return Ok(()) };
-        let lease = data.lease() - shared.plane.clock.now();
+        let Some(drives) = &shared.drives else { return Ok(()) };
+        let lease = drives.lease() - shared.plane.clock.now();
         out.gauge(
             "lease_remaining_seconds",
             "How much longer the node may serve without hearing from the voters",
             lease.as_secs_f64(),
         )?;
-        let timings = data.device_timings().by_kind().map(|(kind, it)| (kind, it.total(), it.buckets()));
-        let help = "Time from handing the store's device an operation to seeing it end";
+        let Totals { counters, timings } = drives.totals();
+        let timings = timings.by_kind().map(|(kind, it)| (kind, it.total(), it.buckets()));
+        let help = "Time from handing any of the drives an operation to seeing it end";
         out.histograms("device_operation_seconds", help, "kind", timings)?;
-        let reports = data.report();
-        let (store, counters) = (reports.store().unwrap_or_default(), reports.counters());
-        drop(reports);
-        encode_replica(&mut out, store, counters)
+        let statuses = drives.statuses(shared.plane.clock.now());
+        encode_stores(&mut out, &Vec::from_iter(statuses.iter().filter_map(current_report)))?;
+        encode_drives(&mut out, &shared, drives)?;
+        encode_counters(&mut out, counters)
     }
+}
+
+/// Each drive's series have names of their own, so that summing one of the node's never counts anything twice.
+fn encode_drives(out: &mut Exposition<'_>, shared: &Shared, drives: &Drives) -> fmt::Result {
+    let (view, now) = (shared.plane.views.latest(), shared.plane.clock.now());
+    let drives = Vec::from_iter(drives.all().iter().map(|drive| {
+        let mut totals = Totals::default();
+        drive.add_to(&mut totals);
+        (drive.status(now), totals.timings)
+    }));
+    let name = |drive: &DriveStatus| format!("{}/{}", shared.plane.name, drive.id.number());
+    let help = "Whether the drive has failed, hangs or is missing";
+    let mut failed = out.0.encode_descriptor("drive_failed", help, None, MetricType::Gauge)?;
+    for (drive, _) in &drives {
+        let is_failed = !matches!(drive.condition, Condition::Opening | Condition::Serving { .. })
+            || view.as_ref().and_then(|view| view.drive(drive.id)).is_some_and(|it| it.is_failed());
+        let labels = [
+            ("drive", name(drive)),
+            ("path", escaped(&drive.info.path)),
+            ("serial", escaped(&drive.info.serial)),
+        ];
+        failed.encode_family(&labels)?.encode_gauge(&u64::from(is_failed))?;
+    }
+    let stores = || drives.iter().filter_map(|(drive, _)| Some((name(drive), current_report(drive)?)));
+    out.gauges(
+        "drive_used_bytes",
+        "Space holding data",
+        "drive",
+        stores().map(|(name, it)| (name, it.used_bytes)),
+    )?;
+    let capacities = stores().map(|(name, it)| (name, it.capacity_bytes));
+    out.gauges("drive_capacity_bytes", "The most data that the drive holds", "drive", capacities)?;
+    let writes = drives.iter().map(|(drive, it)| (name(drive), it.writes().total(), it.writes().buckets()));
+    out.histograms(
+        "drive_write_seconds",
+        "Time from handing the drive a write to seeing it end",
+        "drive",
+        writes,
+    )
+}
+
+fn current_report(drive: &DriveStatus) -> Option<StoreReport> {
+    drive.report.filter(|_| matches!(drive.condition, Condition::Serving { .. }))
+}
+
+/// The encoder writes a label's value as it is.
+fn escaped(text: &str) -> String {
+    text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n")
 }
 
 fn encode_cluster(out: &mut Exposition<'_>, view: Option<&View>) -> fmt::Result {
@@ -150,13 +203,26 @@ fn encode_cluster(out: &mut Exposition<'_>, view: Option<&View>) -> fmt::Result 
     out.gauges("nodes", "Members by state, in the installed epoch", "state", states.map(count))
 }
 
-fn encode_replica(out: &mut Exposition<'_>, store: StoreReport, counters: Counters) -> fmt::Result {
+fn encode_stores(out: &mut Exposition<'_>, stores: &[StoreReport]) -> fmt::Result {
+    let sum = |of: fn(&StoreReport) -> u64| stores.iter().map(of).sum::<u64>();
+    out.gauge("store_used_bytes", "Space holding data, on all drives", sum(|it| it.used_bytes))?;
+    out.gauge("store_capacity_bytes", "The most data that all drives hold", sum(|it| it.capacity_bytes))?;
+    let mut fill = Utilization::default().limits().map(|(limit, _)| (limit, 0));
+    for store in stores {
+        for ((_, highest), (_, percent)) in fill.iter_mut().zip(store.utilization.limits()) {
+            *highest = u64::from(percent).max(*highest);
+        }
+    }
+    out.gauges("store_utilization_percent", "How close the fullest store is to each limit", "limit", fill)?;
+    out.gauge(
+        "slots_behind",
+        "Slots in which the node knows that it lacks writes",
+        sum(|it| it.slots_behind.into()),
+    )
+}
+
+fn encode_counters(out: &mut Exposition<'_>, counters: Counters) -> fmt::Result {
     let Counters { reads, snapshot_reads, writes, stale_epoch_refusals, damaged_blocks, .. } = counters;
-    out.gauge("store_used_bytes", "Space holding data", store.used_bytes)?;
-    out.gauge("store_capacity_bytes", "The most data that the store holds", store.capacity_bytes)?;
-    let fill = store.utilization.limits().map(|(limit, percent)| (limit, u64::from(percent)));
-    out.gauges("store_utilization_percent", "How close the store is to each of its limits", "limit", fill)?;
-    out.gauge("slots_behind", "Slots in which the node knows that it lacks writes", store.slots_behind)?;
     out.counter("replica_reads", "Reads served to gateways", reads)?;
     out.counter("replica_snapshot_reads", "Reads served of snapshots and of clones' images", snapshot_reads)?;
     out.counter("replica_writes", "Writes stored for gateways", writes)?;

@@ -9,16 +9,15 @@ use paddock_membership::Session;
 use paddock_process::{DriveStatus, StorageEffect, ToNodeControl, ToReplica};
 use paddock_types::{DriveId, Epoch, Time};
 
+use crate::DaemonError;
+use crate::drives::{DriveInput, Drives};
 use crate::log_thread::LogJob;
 use crate::notes::{ClockGuard, HeardNotes, TrailNote};
 use crate::seed_peers::SeedPeersFile;
-use crate::shared::{DataInput, DataPath};
 use crate::shutdown::Spawner;
-use crate::{Clock, DaemonError};
 
 pub(crate) struct Node {
-    pub(crate) clock: Clock,
-    pub(crate) data: Arc<DataPath>,
+    pub(crate) drives: Arc<Drives>,
     pub(crate) log: mpsc::Sender<LogJob>,
     pub(crate) trail: Arc<TrailNote>,
     pub(crate) heard: Arc<HeardNotes>,
@@ -54,11 +53,16 @@ impl NodeDriver<Control> for Node {
     }
 
     fn rejoined(&self, drive: DriveId, opening: Session, epoch: Epoch) {
-        self.data.mailbox().post(DataInput::Task(ToReplica::Rejoined { drive, opening, epoch }));
+        if let Some(open) = self.drives.get_open(drive.number()) {
+            open.mailbox().post(DriveInput::Task(ToReplica::Rejoined { drive, opening, epoch }));
+        }
     }
 
     fn heartbeat_answered(&self, sent: Time) {
-        self.data.mailbox().post(DataInput::Task(ToReplica::HeartbeatAnswered(sent)));
+        // A drive may hang for months, and a later answer says all that an earlier one did.
+        for drive in self.drives.all_open() {
+            drive.mailbox().offer(DriveInput::Task(ToReplica::HeartbeatAnswered(sent)));
+        }
     }
 
     fn read_heartbeat_note(&self) -> Option<HeartbeatNote> {
@@ -78,7 +82,7 @@ impl NodeDriver<Control> for Node {
     }
 
     fn set_lease(&self, until: Time) {
-        self.data.set_lease(until, self.clock);
+        self.drives.set_lease(until);
     }
 
     fn halt_if_reverted(&self) {
@@ -92,7 +96,7 @@ impl NodeDriver<Control> for Node {
     }
 
     fn drives(&self, now: Time) -> Vec<DriveStatus> {
-        vec![self.data.status(now)]
+        self.drives.statuses(now)
     }
 }
 

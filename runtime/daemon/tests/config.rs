@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use paddock_daemon::{Config, DaemonError};
+use paddock_daemon::{Config, DaemonError, DriveConfig};
 
 fn load(folder: &Path, text: impl AsRef<[u8]>) -> Result<Config, DaemonError> {
     fs::write(folder.join("node.toml"), text).unwrap();
@@ -23,9 +23,9 @@ fn the_example_loads_with_every_option_turned_on_and_is_saved_unchanged() {
     let node = config.node.as_mut().unwrap();
     assert_eq!(node.authority, Some(folder.path().join("authority.pem")));
     assert_eq!(node.data, Path::new("/var/lib/paddock"));
-    assert_eq!(node.capacity_bytes, 10 << 40);
+    assert_eq!(node.capacity_bytes, Some(10 << 40));
 
-    node.capacity_bytes += 1;
+    node.capacity_bytes = Some((10 << 40) + 1);
     config.save(&folder.path().join("saved.toml")).unwrap();
     assert_eq!(Config::load(&folder.path().join("saved.toml")).unwrap(), config);
 }
@@ -35,8 +35,38 @@ fn a_capacity_means_what_it_means_on_the_command_line() {
     let folder = tempfile::tempdir().unwrap();
     let with = |capacity| load(folder.path(), Config::EXAMPLE.replace(r#""10 TiB""#, capacity));
 
-    assert_eq!(with("'50G'").unwrap().node.unwrap().capacity_bytes, 50 << 30);
+    assert_eq!(with("'50G'").unwrap().node.unwrap().capacity_bytes, Some(50 << 30));
     assert!(with("'plenty'").unwrap_err().to_string().contains("not a size"));
+}
+
+#[test]
+fn drives_are_added_to_and_removed_from_a_file_that_lists_none_and_its_comments_stay() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("node.toml");
+    let drives = || Config::load(&file).unwrap().node.unwrap().all_drives();
+    for text in [Config::EXAMPLE.to_owned(), Config::EXAMPLE.replace("# device =", "device =")] {
+        let before = load(folder.path(), text).unwrap();
+        let (first, second) =
+            (drives().remove(0), DriveConfig::new(2.try_into().unwrap(), "/mnt/b/store".into()));
+
+        Config::set_drive(&file, second.number, Some(&second)).unwrap();
+        assert_eq!(drives(), [first.clone(), second.clone()]);
+        Config::set_drive(&file, first.number, None).unwrap();
+        assert_eq!(drives(), [second]);
+
+        assert_eq!(Config::load(&file).unwrap().nbd, before.nbd);
+        assert!(fs::read_to_string(&file).unwrap().contains("# The one port on which this node listens"));
+    }
+}
+
+#[test]
+fn a_drive_that_is_listed_twice_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    for second in ["number = 1, path = 'b'", "number = 2, path = 'a'"] {
+        let drives = format!("[node]\ndrives = [{{ number = 1, path = 'a' }}, {{ {second} }}]\n");
+        let refusal = load(folder.path(), Config::EXAMPLE.replace("[node]\n", &drives)).unwrap_err();
+        assert!(refusal.to_string().contains("is listed twice"), "{refusal}");
+    }
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub struct Candidate {
 
 #[derive(Debug, thiserror::Error)]
 pub enum CandidateError {
-    #[error("{0} is not a block device\n  next:  to store in a file, name a folder with --data instead")]
+    #[error("{0} is not a block device\n  next:  to store in a file, name its folder instead")]
     NotADevice(PathBuf),
     #[error(
         "{0} is in use\n  cause: it is mounted, part of an array, or a running node's\n  next:  lsblk {0}"
@@ -113,7 +113,7 @@ pub(crate) fn extend_blank_part(device: &File, bytes: u64, blank_bytes: u64) -> 
         }
         tracing::warn!(
             "the device was not set aside for a store, so all of it is read to see that it is empty; to skip that, \
-             stop the node and run paddock node replace-drive"
+             run paddock drive replace or, on a node with one drive, paddock node replace-drive"
         );
     }
     let end = blank_bytes + STEP_BYTES;

@@ -19,6 +19,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::block_device;
 use crate::direct::{self, AlignedBuffer};
+use crate::fault::{Fault, Injector};
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 /// A batch of reads is shared among threads. Fewer reads than this take less time than starting one.
@@ -36,6 +37,7 @@ pub struct StoreFile {
     /// How far a block device has been found blank, before any store was opened on it.
     blank_bytes: u64,
     in_memory: bool,
+    injector: Option<Injector>,
 }
 
 /// Whether a write failed only because the file system or the user's quota is full.
@@ -50,8 +52,9 @@ pub enum FileError {
     #[error("cannot open the store {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
     #[error(
-        "the node's device {} is missing, or is no block device\n  \
-         next:  bring the drive back, or give the node another with `paddock node replace-drive`",
+        "the drive {} is missing, or is no block device\n  \
+         next:  bring the drive back, or give the node another with `paddock drive replace`, or, if it cannot start, \
+         `paddock node replace-drive`",
         path.display()
     )]
     NoDevice { path: PathBuf },
@@ -61,7 +64,7 @@ pub enum FileError {
 
 impl StoreFile {
     /// Opens a block device for a node. It creates nothing: a file in the device's place would be in memory.
-    pub fn open_device(path: &Path) -> Result<Self, FileError> {
+    fn open_device(path: &Path) -> Result<Self, FileError> {
         if !is_block_device(path) {
             return Err(FileError::NoDevice { path: path.into() });
         }
@@ -77,6 +80,40 @@ impl StoreFile {
         let file = Self::open_with(path, options.read(true).write(true).create(true).mode(0o600))?;
         sync_name(path).map_err(|cause| FileError::Io { path: path.into(), cause })?;
         Ok(file)
+    }
+
+    /// Like [`Self::open`], but creates nothing: the file's drive may not be mounted.
+    pub fn open_existing(path: &Path) -> Result<Self, FileError> {
+        if path.is_file() {
+            return Self::open_with(path, OpenOptions::new().read(true).write(true));
+        }
+        Self::open_device(path)
+    }
+
+    /// Opens a file or block device to see whose it is. It takes no lock, so a store may be running on it.
+    pub fn peek(path: &Path) -> io::Result<Self> {
+        // Merely opening a pipe can block, and opening a watchdog arms it.
+        if !path.is_file() && !is_block_device(path) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        Self::describe(File::open(path)?, path)
+    }
+
+    /// Lets [`Fault::set`] make this file fail.
+    pub fn obey_faults(&mut self) {
+        self.injector = Some(Injector::new(&self.path));
+    }
+
+    pub(crate) fn fault(&self) -> Option<Fault> {
+        self.injector.as_ref()?.fault()
+    }
+
+    /// `None` if the drive cannot read it.
+    pub fn first_page(&self) -> io::Result<Option<Bytes>> {
+        Ok(match self.execute(&Action::Read { offset: 0, length: direct::ALIGNMENT })? {
+            Outcome::Read(bytes) => Some(bytes),
+            _ => None,
+        })
     }
 
     /// Opens a stopped node's file, to inspect it.
@@ -134,6 +171,7 @@ impl StoreFile {
             largest_bytes: AtomicU64::new(bytes),
             blank_bytes: 0,
             in_memory,
+            injector: None,
             path: path.into(),
         })
     }
@@ -144,7 +182,7 @@ impl StoreFile {
             (false, _) => error,
             (true, Some(_)) => block_device::ended_early(),
             (true, None) => io::Error::other(
-                "its file system is full, and refuses even the space that it has granted; free some, and start again",
+                "its file system is full, and refuses even the space that it has granted; free some",
             ),
         }
     }
@@ -167,6 +205,13 @@ impl StoreFile {
     }
 
     pub(crate) fn execute(&self, action: &Action) -> io::Result<Outcome> {
+        if self.injector.as_ref().is_some_and(Injector::fails) {
+            return if matches!(action, Action::Read { .. }) {
+                failed_read(Errno::IO)
+            } else {
+                Err(Errno::IO.into())
+            };
+        }
         match action {
             Action::Read { offset, length } => return self.read(*offset, *length),
             Action::Write { offset, parts, is_durable } => {
@@ -244,7 +289,7 @@ pub(crate) fn write_flags(is_durable: bool) -> ReadWriteFlags {
     if is_durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() }
 }
 
-fn is_block_device(path: &Path) -> bool {
+pub fn is_block_device(path: &Path) -> bool {
     path.metadata().is_ok_and(|found| found.file_type().is_block_device())
 }
 

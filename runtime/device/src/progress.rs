@@ -1,4 +1,4 @@
-//! Shows other threads whether the drive is making progress. Heartbeats stop while it hangs (lease rule).
+//! Shows other threads whether the drive is making progress.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

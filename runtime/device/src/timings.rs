@@ -27,10 +27,12 @@ pub struct Timing {
 pub(crate) struct Kind(usize);
 
 impl Kind {
+    const WRITE: usize = 1;
+
     pub(crate) fn of(action: &Action) -> Self {
         Self(match action {
             Action::Read { .. } => 0,
-            Action::Write { .. } => 1,
+            Action::Write { .. } => Self::WRITE,
             Action::Discard { .. } => 2,
             Action::Sync => 3,
             Action::Grow { .. } => 4,
@@ -41,6 +43,19 @@ impl Kind {
 impl Timings {
     pub fn by_kind(&self) -> impl Iterator<Item = (&'static str, &Timing)> {
         KINDS.into_iter().zip(&self.0)
+    }
+
+    pub fn writes(&self) -> &Timing {
+        &self.0[Kind::WRITE]
+    }
+
+    /// Counts another drive's operations too.
+    pub fn add(&self, other: &Self) {
+        for (own, other) in self.0.iter().zip(&other.0) {
+            for (own, other) in own.counts.iter().zip(&other.counts).chain([(&own.micros, &other.micros)]) {
+                own.fetch_add(other.load(Ordering::Relaxed), Ordering::Relaxed);
+            }
+        }
     }
 
     pub(crate) fn record(&self, Kind(kind): Kind, took: Duration) {

@@ -40,7 +40,7 @@ fn round_trips_per_second(gateway: &mut Loop, payload: &Bytes, depth: u32) -> Re
     let (start, mut sent, mut answered) = (Instant::now(), 0, 0);
     while start.elapsed() < Duration::from_secs(2) || answered < sent {
         while sent - answered < depth && start.elapsed() < Duration::from_secs(2) {
-            gateway.links.send(NodeId::of("n1"), |_| payload.clone());
+            gateway.links.send(NodeId::of("n1").drive(1), |_| payload.clone());
             sent += 1;
         }
         answered += u32::try_from(gateway.turn(None)?.len())?;
@@ -51,8 +51,8 @@ fn round_trips_per_second(gateway: &mut Loop, payload: &Bytes, depth: u32) -> Re
 fn report_outages(gateway: &mut Loop) -> Result<()> {
     let (mut last, pause) = (Instant::now(), Duration::from_millis(5));
     loop {
-        gateway.links.send(NodeId::of("n1"), |_| Bytes::new());
-        if gateway.turn(Some(pause))?.iter().any(|event| matches!(event, LinkEvent::Reply { .. })) {
+        gateway.links.send(NodeId::of("n1").drive(1), |_| Bytes::new());
+        if gateway.turn(Some(pause))?.iter().any(|event| matches!(event, LinkEvent::DriveReply { .. })) {
             if last.elapsed() > 20 * pause {
                 println!("no answer for {:?}", last.elapsed());
             }
@@ -120,6 +120,10 @@ impl Directory for OneNode {
 struct OneThread(mpsc::Sender<Accepted>, Waker);
 
 impl Dispatcher for OneThread {
+    fn has_drive(&self, number: u16) -> bool {
+        number <= 1
+    }
+
     fn link(&self, _: Lane, accepted: Accepted) {
         _ = self.0.send(accepted);
         _ = self.1.wake();

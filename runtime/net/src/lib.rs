@@ -24,4 +24,4 @@ pub use frames::MAX_FRAME_BYTES;
 pub use lane::Lane;
 pub use link::{LinkError, Loss};
 pub use links::{LinkEvent, LinkId, Links};
-pub use listener::{Accepted, AdminConnection, Dispatcher, Listener};
+pub use listener::{Accepted, AdminConnection, Dispatcher, LinkHandle, Listener};

@@ -1,6 +1,7 @@
 //! One connection: its socket, its TLS session, and the frames on their way in and out.
 
 use std::io::{self, Write};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use mio::net::TcpStream;
@@ -13,7 +14,8 @@ use crate::session::{MAX_UNFINISHED_BYTES, Session, max_ciphertext_bytes};
 const BATCH_BYTES: usize = 256 << 10;
 
 pub(crate) struct Link {
-    pub(crate) socket: TcpStream,
+    /// Shared only with a [`LinkHandle`](crate::LinkHandle).
+    pub(crate) socket: Arc<TcpStream>,
     pub(crate) session: Session,
     inbox: Inbox,
     /// The socket's send buffer was full, and no event has reported it writable since.
@@ -107,7 +109,7 @@ impl Buffers {
 
 impl Link {
     pub(crate) fn new(socket: TcpStream, session: Session, inbox: Inbox) -> Self {
-        Self { socket, session, inbox, blocked: false }
+        Self { socket: Arc::new(socket), session, inbox, blocked: false }
     }
 
     /// Reads once. Returns whether the socket may have more.
@@ -117,7 +119,7 @@ impl Link {
         mut deliver: impl FnMut(Bytes) -> Result<(), LinkError>,
     ) -> Result<bool, LinkError> {
         self.session
-            .receive(&self.socket, &mut buffers.incoming, |plain| self.inbox.push(plain, &mut deliver))
+            .receive(&*self.socket, &mut buffers.incoming, |plain| self.inbox.push(plain, &mut deliver))
     }
 
     /// Writes until `outbox` is empty or the socket is full.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,7 +27,7 @@ use crate::enrolment::{self, Enrolling, Request};
 use crate::frames::Inbox;
 use crate::link::Link;
 use crate::revocations;
-use crate::session::{MAX_UNFINISHED_BYTES, Session, identity_of};
+use crate::session::{MAX_UNFINISHED_BYTES, Session, drive_named, identity_of};
 use crate::{Endpoint, Lane, LinkError, socket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,6 +42,8 @@ pub struct Listener {
 
 /// Takes each connection whose TLS handshake has succeeded. No method may block.
 pub trait Dispatcher: Send + Sync + 'static {
+    /// Whether the drive with this number takes links now.
+    fn has_drive(&self, number: u16) -> bool;
     /// Passes a node's or a gateway's connection to the [`Links`](crate::Links) of its lane.
     fn link(&self, lane: Lane, accepted: Accepted);
     /// Passes an admin's connection to the HTTP API.
@@ -70,13 +72,39 @@ pub struct Accepted {
     pub(crate) link: Link,
     pub(crate) identity: Identity,
     pub(crate) peer: Peer,
+    drive: u16,
     /// Frames that came with the end of the handshake.
     pub(crate) early: Vec<Bytes>,
 }
 
+/// Lets another thread end a link whose own thread hangs. It does not keep the link open.
+pub struct LinkHandle(Weak<mio::net::TcpStream>);
+
+impl LinkHandle {
+    pub fn is_open(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
+    pub fn hang_up(self) {
+        if let Some(socket) = self.0.upgrade() {
+            // This fails only if the connection has ended already.
+            _ = socket.shutdown(std::net::Shutdown::Both);
+        }
+    }
+}
+
 impl Accepted {
+    pub fn handle(&self) -> LinkHandle {
+        LinkHandle(Arc::downgrade(&self.link.socket))
+    }
+
     pub fn identity(&self) -> &Identity {
         &self.identity
+    }
+
+    /// The number of the drive that a data link is for.
+    pub fn drive(&self) -> u16 {
+        self.drive
     }
 }
 
@@ -155,8 +183,13 @@ async fn authenticate(
     let offers = |protocol| hello.client_hello().alpn().is_some_and(|mut all| all.any(|one| one == protocol));
     let tls = endpoint.tls();
     if let Some(lane) = Lane::ALL.into_iter().find(|lane| offers(lane.protocol())) {
+        let drive = drive_named(hello.client_hello().server_name());
+        // Every gateway dials a drive again when it fails, and each handshake would cost this thread a signature.
+        if lane == Lane::Data && !dispatcher.has_drive(drive) {
+            return Ok(());
+        }
         let session = Session::accepted(tls.accepting(lane))?;
-        dispatcher.link(lane, handshake_link(stream, session, bytes, lane).await?);
+        dispatcher.link(lane, handshake_link(stream, session, bytes, lane, drive).await?);
     } else if offers(enrolment::ENROL) || offers(enrolment::RENEW) {
         let config = if offers(enrolment::RENEW) { &tls.renewing } else { &tls.enrolling };
         enrolment::answer(handshake_here(stream, hello, config.clone()).await?, dispatcher.as_ref()).await?;
@@ -219,6 +252,7 @@ async fn handshake_link(
     mut session: Session,
     mut incoming: Vec<u8>,
     lane: Lane,
+    drive: u16,
 ) -> Result<Accepted, LinkError> {
     let mut plain = Vec::new();
     loop {
@@ -246,7 +280,7 @@ async fn handshake_link(
     })?;
     socket::tune(&(&stream).into(), lane)?;
     let link = Link::new(mio::net::TcpStream::from_std(stream.into_std()?), session, inbox);
-    Ok(Accepted { link, identity, peer, early })
+    Ok(Accepted { link, identity, peer, drive, early })
 }
 
 async fn read_some(stream: &mut TcpStream) -> Result<Vec<u8>, LinkError> {

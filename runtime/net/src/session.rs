@@ -18,6 +18,13 @@ use crate::LinkError;
 /// completing a record or message is disconnected.
 pub(crate) const MAX_UNFINISHED_BYTES: usize = 32 << 10;
 
+const DRIVE_PREFIX: &str = "drive-";
+
+/// The drive that a hello asks for. One that names none means the first.
+pub(crate) fn drive_named(server_name: Option<&str>) -> u16 {
+    server_name.and_then(|name| name.strip_prefix(DRIVE_PREFIX)?.split_once('.')?.0.parse().ok()).unwrap_or(1)
+}
+
 pub(crate) struct Session {
     connection: Connection,
     /// The received start of a record whose rest has not arrived.
@@ -42,8 +49,11 @@ macro_rules! either {
 }
 
 impl Session {
-    pub(crate) fn dialed(config: Arc<ClientConfig>) -> Result<Self, LinkError> {
-        let name = NODE_HOST_NAME.try_into().expect("a valid host name");
+    /// The hello's server name says for which of the node's drives the link is, if for any.
+    pub(crate) fn dialed(config: Arc<ClientConfig>, drive: Option<u16>) -> Result<Self, LinkError> {
+        let name = drive
+            .map_or(NODE_HOST_NAME.to_owned(), |number| format!("{DRIVE_PREFIX}{number}.{NODE_HOST_NAME}"));
+        let name = name.try_into().expect("a valid host name");
         let mut session = Self::new(Connection::Dialed(UnbufferedClientConnection::new(config, name)?));
         session.process(&mut [], |_| Ok(()))?;
         Ok(session)

@@ -11,7 +11,7 @@ let cells = new Map();
 let tallies = new Map();
 let pointedAt = null;
 
-export function drawMap(members) {
+export function drawMap(members, failedDrives) {
   const isRemoved = (node) => node.intent === "remove" && node.state === "out" && !node.slots;
   const nodes = members.filter((node) => !isRemoved(node));
   const zones = groups(nodes, (node) => (node.zone === node.name ? "each its own zone" : node.zone));
@@ -22,7 +22,7 @@ export function drawMap(members) {
     const up = inZone.filter((node) => node.state === "up").length;
     tallies.get(zone).textContent = `${up} of ${inZone.length} up`;
   }
-  nodes.forEach(paint);
+  for (const node of nodes) paint(node, failedDrives.filter((drive) => drive.node === node.name).length);
   showDetail();
 }
 
@@ -41,21 +41,23 @@ function build(zones, isDense) {
   map.replaceChildren(...zones.map(block));
 }
 
-function paint(node) {
+function paint(node, failed) {
   const cell = cells.get(node.name);
   cell.className = `node ${node.state}`;
   cell.classList.toggle("voter", Boolean(node.voter));
   cell.classList.toggle("leaving", node.intent !== "serve");
+  cell.classList.toggle("ailing", failed > 0);
   cell.style.setProperty("--full", `${(100 * node.used_bytes) / (node.capacity_bytes || 1)}%`);
-  cell.ariaLabel = describe(node);
+  cell.ariaLabel = describe(node, failed);
 }
 
-function describe(node) {
+function describe(node, failed) {
   const facts = [
     node.name,
     node.state.replace("_", " "),
     { drain: "draining", remove: "being removed" }[node.intent],
     node.maintenance_reservation_left_seconds !== null && "reserved for maintenance",
+    failed && count(failed, "failed drive"),
     node.voter && `${node.voter} voter`,
     node.address,
     `weight ${node.weight}`,

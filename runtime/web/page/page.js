@@ -19,7 +19,7 @@ poll({
     show({ source: `${overview.from} · version ${overview.version} · ${clock(overview.time)}` });
     document.title = overview.status.health === "ok" ? "Paddock" : `Paddock: ${overview.status.health}`;
     record(overview);
-    drawMap(overview.nodes);
+    drawMap(overview.nodes, overview.failed_drives);
     drawPanels(overview);
     drawCharts();
   },

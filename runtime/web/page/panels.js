@@ -6,7 +6,7 @@ import { clock, count, element, groups, number, quiet, size, span, sum, who } fr
 const GRACE_STEP_SECONDS = 12;
 const TONES = {
   stalled: /^(NO_QUORUM|AWAITING_FORCE_QUORUM|DATA_LOST|DISKS_STALLED)$|ran out|missing/,
-  warning: /^(NODES_|DRIVES_UNVERIFIED|ROLLBACK_|NEAR_|TOO_|RECOVERY_|WRITES_)|goodbye|silent/,
+  warning: /^(NODES_|DRIVES_|ROLLBACK_|NEAR_|TOO_|RECOVERY_|WRITES_)|goodbye|silent/,
   ok: /caught up|joined/,
 };
 
@@ -17,12 +17,14 @@ let graceEnds = new Map();
 let mostToMove = 0;
 
 export function drawPanels(overview) {
-  const { status, nodes, guests, epochs } = overview;
+  const { status, nodes, guests, epochs, failed_drives } = overview;
   Object.assign(document.querySelector("#verdict"), { className: status.health, textContent: status.verdict });
   fill("#figures", figures(status));
   fill("#exceptions", status.exceptions.map(exception));
   const underWay = [...countdowns(overview), ...catchUps(nodes), ...recovery(status)];
   fill("#progress", underWay, "Nothing. No node is away, and no data has to move.");
+  document.querySelector("#failed").hidden = !failed_drives.length;
+  fill("#failed-drives", failed_drives.map(failedDrive));
   fill("#epochs", epochs.map(epoch));
   fill("#busiest", busiest(guests.busiest), "No requests were answered just now.");
   const stuck = stalled(overview);
@@ -44,12 +46,13 @@ function bar(tone, share, left, right) {
   return element("li", tone, row(left, right), gauge);
 }
 
-function figures({ epoch, nodes, slots, voters, disks, used_bytes, capacity_bytes }) {
+function figures({ epoch, nodes, drives, slots, voters, disks, used_bytes, capacity_bytes }) {
   const figure = (name, value, rest = "") =>
     element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(` ${rest}`)));
   const voting = voters.filter(({ state }) => state === "leading" || state === "voting").length;
   return [
     figure("Nodes up", number(nodes.up), `of ${number(sum(Object.values(nodes), Number))}`),
+    figure("Drives up", number(drives.up), drives.failed ? `and ${number(drives.failed)} failed` : ""),
     figure("Slots with three copies", number(slots.in_use - slots.degraded), `of ${number(slots.in_use)}`),
     figure("Disks", number(disks)),
     figure("Space used", size(used_bytes), `of ${size(capacity_bytes)}`),
@@ -60,6 +63,11 @@ function figures({ epoch, nodes, slots, voters, disks, used_bytes, capacity_byte
 
 function exception({ code, message, next }) {
   return element("li", toneOf(code), element("code", "", code), element("span", "", message), quiet(`Next: ${next}`));
+}
+
+function failedDrive({ name, path, serial, slots }) {
+  const place = quiet(serial ? `${path}, serial ${serial}` : path);
+  return element("li", "", row([name], slots ? `${count(slots, "slot")} to recover` : "recovered"), place);
 }
 
 function countdowns({ nodes, status }) {

@@ -53,7 +53,7 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
 impl Args {
     fn measure(&self, dir: &Path) -> Result<Results, Error> {
         let shape = Shape { nodes: 3, zones: 3, gateways: 1, disks: 0, disk_bytes: 0 };
-        let paddock = &Paddock::up(dir, self.environment.program()?, shape)?;
+        let paddock = &Paddock::up(dir, &self.environment, shape)?;
         let disk = |number| NewDisk {
             labels: [("project".into(), format!("p{}", number % PROJECTS))].into(),
             ..NewDisk::new(format!("disk-{number:036}"), 50 << 30)

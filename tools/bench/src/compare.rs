@@ -107,7 +107,7 @@ impl Args {
     fn measure(&self, kind: Kind, dir: &Path) -> Result<Vec<Series>, Error> {
         eprintln!("starting {kind}");
         let mut system: Box<dyn System> = match kind {
-            Kind::Paddock => Box::new(Paddock::up(dir, self.environment.program()?, self.shape())?),
+            Kind::Paddock => Box::new(Paddock::up(dir, &self.environment, self.shape())?),
             Kind::Ceph => Box::new(Ceph::up(dir, self.shape())?),
             Kind::Floor => Box::new(Floor::up(dir, self.shape())?),
         };

@@ -7,6 +7,7 @@ mod backups;
 mod catalogue;
 mod compare;
 mod device;
+mod drives;
 mod error;
 mod fio;
 mod hosts;
@@ -61,6 +62,7 @@ enum Benchmark {
     Catalogue(catalogue::Args),
     Neighbours(neighbours::Args),
     Transports(transports::Args),
+    Drives(drives::Args),
     Month(month::Args),
     Objects(month::objects::Args),
     Host(hosts::Args),
@@ -108,6 +110,7 @@ impl Cli {
             Benchmark::Catalogue(args) => self.publish(&catalogue::run(args)?),
             Benchmark::Neighbours(args) => self.publish(&neighbours::run(args)?),
             Benchmark::Transports(args) => self.publish(&transports::run(args)?),
+            Benchmark::Drives(args) => self.publish(&drives::run(args)?),
             Benchmark::Month(args) => self.publish(&month::run(args)?),
             Benchmark::Objects(args) => self.publish(&month::objects::run(args)?),
             Benchmark::Host(args) => hosts::run(args),

@@ -74,7 +74,7 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
 impl Args {
     fn measure(&self, dir: &Path) -> Result<Results, Error> {
         let shape = Shape { nodes: self.nodes, zones: 3, gateways: 1, disks: 2, disk_bytes: self.disk_size };
-        let mut paddock = Paddock::up(dir, self.environment.program()?, shape)?;
+        let mut paddock = Paddock::up(dir, &self.environment, shape)?;
         paddock.set_workers(self.workers)?;
         let disks = paddock.create_disks()?;
         trace::prepare("filling", Disks::blank(disks.clone()).start_fill()?)?;

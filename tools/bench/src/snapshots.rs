@@ -122,7 +122,7 @@ impl Args {
 
     fn filled(&self, dir: &Path, nodes: usize, disks: usize) -> Result<(Paddock, Vec<Uri>), Error> {
         let shape = Shape { nodes, zones: 3, gateways: 1, disks, disk_bytes: self.disk_size };
-        let mut paddock = Paddock::up(dir, self.environment.program()?, shape)?;
+        let mut paddock = Paddock::up(dir, &self.environment, shape)?;
         let uris = paddock.create_disks()?;
         trace::prepare("filling", Disks::blank(uris.clone()).start_fill()?)?;
         Ok((paddock, uris))

@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 
 use paddock_admin_client::{AdminConfig, Client};
 use paddock_daemon::notes;
+use paddock_device::Fault;
 use rustix::process::Signal;
 
 use crate::error::cannot;
 use crate::loop_device::LoopDevice;
 use crate::process::{ProcessTable, Run};
 use crate::subnet::{Subnet, SubnetLock};
-use crate::{Error, Manifest, Options, Process, provision};
+use crate::{Error, Manifest, Node, Options, Process, provision};
 
 /// After this long, a process that was asked to stop is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -210,13 +211,25 @@ impl Cluster {
         for node in nodes {
             empty_folder(&node.data).map_err(cannot("empty", &node.data))?;
             if manifest.options.on_loop_devices {
-                LoopDevice::of(node).erase()?;
+                (1..=manifest.options.drives.get())
+                    .try_for_each(|number| LoopDevice::of(node, number).erase())?;
             }
         }
         // A cluster that is down has no devices, and gets none from this.
-        let is_attached = |name: &&str| node(name).is_ok_and(|node| LoopDevice::of(node).link.is_symlink());
+        let is_attached =
+            |name: &&str| node(name).is_ok_and(|node| LoopDevice::of(node, 1).link.is_symlink());
         let attached: Vec<_> = names.iter().map(AsRef::as_ref).filter(is_attached).collect();
         self.update(|manifest| self.attach_devices(manifest, &attached))
+    }
+
+    /// Makes a drive, such as `n2/3`, fail until it is told otherwise, however often its node restarts.
+    pub fn fail_drive(&self, name: &str, fault: Option<Fault>) -> Result<(), Error> {
+        let manifest = self.manifest()?;
+        let node = name.split_once('/').and_then(|(node, _)| manifest.node(node));
+        let found =
+            node.and_then(|node| node.configured_drives()?.into_iter().find(|drive| drive.name == name));
+        let path = found.ok_or_else(|| self.unknown("drive", name))?.path;
+        Fault::set(&path, fault).map_err(cannot("fail", &path))
     }
 
     /// Stops every process, and keeps the data. The notes go, as when the hosts are shut down, and so do any loop devices.
@@ -241,11 +254,12 @@ impl Cluster {
             if node.process.pid.is_some() || !is_named(&node.process, names) {
                 continue;
             }
-            let device = LoopDevice::of(node).attach(options.capacity_bytes)?;
-            if self.lifetime == Lifetime::Handle {
-                self.held_devices().insert(device.clone(), LoopDevice::hold(&device)?);
+            for number in 1..=options.drives.get() {
+                let device = LoopDevice::of(node, number).attach(options.capacity_bytes)?;
+                if self.lifetime == Lifetime::Handle {
+                    self.held_devices().insert(device.clone(), LoopDevice::hold(&device)?);
+                }
             }
-            node.drives[0].path = device;
         }
         Ok(())
     }
@@ -253,9 +267,7 @@ impl Cluster {
     fn detach_devices(&self, manifest: &mut Manifest) -> Result<(), Error> {
         let Manifest { nodes, options, .. } = manifest;
         for node in nodes.iter_mut().filter(|_| options.on_loop_devices) {
-            let device = LoopDevice::of(node);
-            device.detach()?;
-            node.drives[0].path = device.image;
+            (1..=options.drives.get()).try_for_each(|number| LoopDevice::of(node, number).detach())?;
         }
         self.held_devices().clear();
         Ok(())
@@ -277,6 +289,7 @@ impl Cluster {
         }
         // Saved even if the change fails part way: whatever it launched must be on record.
         let outcome = change(&mut manifest);
+        manifest.nodes.iter_mut().for_each(Node::list_drives);
         if manifest != saved {
             manifest.save(&self.dir)?;
         }

@@ -28,5 +28,6 @@ pub use cluster::{Cluster, Lifetime};
 pub use error::Error;
 pub use limp::Limp;
 pub use manifest::{Drive, Gateway, Manifest, Node, Process};
+pub use paddock_device::Fault;
 pub use partition::{Partition, PartitionError};
-pub use provision::Options;
+pub use provision::{Options, parse_drives};

@@ -1,4 +1,4 @@
-//! The loop device under a node of a cluster that was made with [`on_loop_devices`](crate::Options::on_loop_devices).
+//! The loop device under a drive of a cluster that was made with [`on_loop_devices`](crate::Options::on_loop_devices).
 //!
 //! A sparse image in the node's folder holds the data. The node's configuration names a link beside it, because the
 //! device may have another number each time that it is attached.
@@ -8,7 +8,7 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use paddock_device::{Candidate, MIN_DEVICE_BYTES};
+use paddock_device::{Candidate, Fault, MIN_DEVICE_BYTES};
 
 use crate::error::cannot;
 use crate::{Error, Node};
@@ -19,8 +19,9 @@ pub(crate) struct LoopDevice {
 }
 
 impl LoopDevice {
-    pub(crate) fn of(node: &Node) -> Self {
-        Self { image: node.data.with_file_name("drive-1.img"), link: node.data.with_file_name("drive-1") }
+    pub(crate) fn of(node: &Node, number: u16) -> Self {
+        let link = node.data.with_file_name(format!("drive-{number}"));
+        Self { image: link.with_extension("img"), link }
     }
 
     /// Returns the device, after attaching it if need be. A missing or empty image becomes a blank drive.
@@ -54,6 +55,7 @@ impl LoopDevice {
 
     /// The next [`attach`](Self::attach) makes a blank drive.
     pub(crate) fn erase(&self) -> Result<(), Error> {
+        Fault::set(&self.link, None).map_err(cannot("repair", &self.link))?;
         File::create(&self.image).map(drop).map_err(cannot("empty", &self.image))
     }
 

@@ -6,6 +6,7 @@ use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use paddock_admin_types::nbd_uri;
+use paddock_daemon::Config;
 use serde::{Deserialize, Serialize};
 
 use crate::error::cannot;
@@ -44,6 +45,28 @@ pub struct Drive {
 }
 
 impl Node {
+    /// The drives by the paths that its configuration has now. `None` if that cannot be read.
+    pub(crate) fn configured_drives(&self) -> Option<Vec<Drive>> {
+        let drives = Config::load(self.process.command.last()?.as_ref()).ok()?.node?.all_drives().into_iter();
+        Some(
+            drives
+                .map(|it| Drive { name: format!("{}/{}", self.process.name, it.number), path: it.path })
+                .collect(),
+        )
+    }
+
+    /// Brings `drives` up to date.
+    pub(crate) fn list_drives(&mut self) {
+        let Some(mut drives) = self.configured_drives() else { return };
+        for Drive { path, .. } in &mut drives {
+            let image = path.with_extension("img");
+            if image.exists() {
+                *path = fs::read_link(&path).unwrap_or(image);
+            }
+        }
+        self.drives = drives;
+    }
+
     /// The folder that holds its notes, and nothing else.
     pub fn notes_folder(&self) -> Option<&Path> {
         self.notes.first()?.parent()

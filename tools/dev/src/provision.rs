@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU16, NonZeroUsize};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use paddock_admin_client::AdminConfig;
 use paddock_credentials::{Authority, Credential, Role};
-use paddock_daemon::{Config, GatewayConfig, MetricsAddress, NodeConfig, notes, store_in};
+use paddock_daemon::{
+    Config, DriveConfig, GatewayConfig, MetricsAddress, NodeConfig, notes, numbered_store_in,
+};
+use paddock_device::MIN_DEVICE_BYTES;
 use paddock_membership::{Format, Settings};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -18,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::error::cannot;
 use crate::loop_device::LoopDevice;
 use crate::subnet::Subnet;
-use crate::{Drive, Error, Manifest, Node, Process};
+use crate::{Error, Manifest, Node, Process};
 
 const AUTHORITY: &str = "authority.pem";
 const KEEPER: &str = "keeper";
@@ -39,11 +42,14 @@ pub struct Options {
     pub grace: Duration,
     pub hold: Duration,
     pub lease: Duration,
-    /// The capacity of each node. Its files are sparse.
+    /// How many drives each node has.
+    #[serde(default = "one_drive")]
+    pub drives: NonZeroU16,
+    /// The capacity of each drive. Its files are sparse.
     pub capacity_bytes: u64,
     // Off by default, because it needs root. It gives each store a block device, with direct I/O and real syncs, as in
     // production. Set it for benchmarks. The gain was not measured. See journal/dev-cluster.md.
-    /// Puts each node's store on a loop device of that size.
+    /// Puts each store on a loop device of that size.
     #[serde(default)]
     pub on_loop_devices: bool,
     // Off by default, because a new cluster should have the newest format. It lets one build stand for an older
@@ -51,6 +57,16 @@ pub struct Options {
     /// Makes every process claim to understand no later format than this, as those of an older release would.
     #[serde(default)]
     pub hold_format: Option<Format>,
+}
+
+/// Reads [`Options::drives`] from a command line.
+pub fn parse_drives(text: &str) -> Result<NonZeroU16, String> {
+    let count = text.parse().ok().filter(|count: &NonZeroU16| count.get() <= DriveConfig::MAX_NUMBER);
+    count.ok_or(format!("give a number from 1 to {}", DriveConfig::MAX_NUMBER))
+}
+
+fn one_drive() -> NonZeroU16 {
+    NonZeroU16::MIN
 }
 
 impl Default for Options {
@@ -62,6 +78,7 @@ impl Default for Options {
             grace: Duration::from_secs(600),
             hold: Settings::default().hold,
             lease: Duration::from_secs(5),
+            drives: one_drive(),
             capacity_bytes: 256 << 30,
             on_loop_devices: false,
             hold_format: None,
@@ -181,20 +198,32 @@ impl Provisioner<'_> {
         // Notes in the cluster's own folder go away with it.
         let memory = if notes::is_in_memory(self.dir) { self.dir } else { Path::new("/dev/shm") };
         let notes = notes::paths(&notes::new_folder(memory, &process.name)).into();
-        let drives = vec![Drive { name: format!("{}/1", process.name), path: store_in(&data) }];
-        let node = Node { process, zone: self.options.zone_of(number), data, drives, notes };
+        let node = Node { process, zone: self.options.zone_of(number), data, drives: Vec::new(), notes };
         self.configure(Role::Node, &node.process, Some(self.node_config(number, &node)))?;
         Ok(node)
     }
 
     fn node_config(&self, number: usize, node: &Node) -> NodeConfig {
         let address = (node.process.address, PORT).into();
+        let Options { drives, capacity_bytes, on_loop_devices, .. } = *self.options;
+        let drive = |number: NonZeroU16| {
+            if !on_loop_devices {
+                return DriveConfig::new(number, numbered_store_in(&node.data, number.get()));
+            }
+            // With no capacity of its own, a drive grows with its device.
+            DriveConfig {
+                capacity_bytes: Some(capacity_bytes).filter(|&bytes| bytes < MIN_DEVICE_BYTES),
+                ..DriveConfig::new(number, LoopDevice::of(node, number.get()).link)
+            }
+        };
+        let is_listed = on_loop_devices || drives.get() > 1;
         NodeConfig {
             zone: Some(node.zone.clone()),
             authority: (number == 1).then(|| self.dir.join(AUTHORITY)),
-            device: self.options.on_loop_devices.then(|| LoopDevice::of(node).link),
+            drives: (1..=drives.get()).filter_map(NonZeroU16::new).filter(|_| is_listed).map(drive).collect(),
+            inject_faults: true,
             notes: node.notes_folder().map(Path::to_owned),
-            ..NodeConfig::new(address, node.data.clone(), self.options.capacity_bytes)
+            ..NodeConfig::new(address, node.data.clone(), Some(capacity_bytes))
         }
     }
 

@@ -1,4 +1,4 @@
-//! The hidden commands that systemd runs as root for a service: `prepare` and `unit-settings`.
+//! The hidden commands that systemd and udev run as root for a service: `prepare`, `unit-settings` and `is-drive`.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -6,7 +6,7 @@ use std::process::Command;
 
 use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::Credential;
-use paddock_daemon::notes;
+use paddock_daemon::{DriveConfig, notes};
 use rustix::fs::{Gid, Uid};
 
 use super::run::load;
@@ -28,35 +28,70 @@ pub(crate) struct UnitSettings {
     file: PathBuf,
 }
 
+/// Succeeds if the device is one of the node's drives. udev asks this whenever a device appears or changes, and then
+/// gives it to the service's user. So a drive that is put back, or opened again after an error, needs no restart.
+#[derive(clap::Args)]
+pub(crate) struct IsDrive {
+    file: PathBuf,
+    device: PathBuf,
+}
+
+/// The user who runs a service.
+pub(super) struct Account {
+    name: String,
+    user: Uid,
+    group: Gid,
+}
+
 impl Prepare {
     pub(crate) fn run(self) -> Outcome {
         let config = load(&self.file)?;
-        let (user, group) = (Uid::from_raw(self.id("--user")?), Gid::from_raw(self.id("--group")?));
-        let give =
-            |path: &Path| rooted::give(path, user, group).map_err(|cause| self.cannot_give(path, &cause));
+        let account = Account::named(&self.user)?;
+        let give = |path: &Path| account.give(path);
         give(&config.credential)?;
         let Some(node) = &config.node else { return Ok(()) };
         // A missing data folder is not created. Its drive may not be mounted yet, and the node would start empty.
-        for path in [Some(&node.data), node.device.as_ref(), node.authority.as_ref()].into_iter().flatten() {
+        for path in [Some(&node.data), node.authority.as_ref()].into_iter().flatten() {
             give(path)?;
+        }
+        // A path with another serial number may be the system's drive by now. And the node starts without a dead drive.
+        for path in node.all_drives().iter().filter_map(DriveConfig::locate).filter(|path| path.exists()) {
+            if let Err(problem) = give(&path) {
+                eprintln!("warning: {problem}");
+            }
         }
         for path in paddock_daemon::data_files(node).filter(|path| path.symlink_metadata().is_ok()) {
             give(&path)?;
         }
         let first_note = Credential::load(&config.credential).ok().map(|it| notes::founder::folder(&it));
         for folder in node.notes.iter().chain(&first_note.filter(|folder| folder.exists())) {
-            notes::give_to(folder, user.as_raw()).map_err(failed("cannot_write"))?;
+            notes::give_to(folder, account.user.as_raw()).map_err(failed("cannot_write"))?;
         }
         Ok(())
     }
+}
 
-    fn id(&self, option: &str) -> Outcome<u32> {
-        let printed = service::succeed(Command::new("id").args([option, "--", &self.user]))?;
-        printed.trim().parse().map_err(failed("system"))
+impl Account {
+    pub(super) fn named(name: &str) -> Outcome<Self> {
+        let id = |option| -> Outcome<u32> {
+            service::succeed(Command::new("id").args([option, "--", name]))?
+                .trim()
+                .parse()
+                .map_err(failed("system"))
+        };
+        Ok(Self {
+            name: name.into(),
+            user: Uid::from_raw(id("--user")?),
+            group: Gid::from_raw(id("--group")?),
+        })
+    }
+
+    pub(super) fn give(&self, path: &Path) -> Outcome {
+        rooted::give(path, self.user, self.group).map_err(|cause| self.cannot_give(path, &cause))
     }
 
     fn cannot_give(&self, path: &Path, cause: &io::Error) -> Problem {
-        let message = format!("cannot give {} to the user {}", path.display(), self.user);
+        let message = format!("cannot give {} to the user {}", path.display(), self.name);
         let problem = Problem::new(Kind::Failed, "cannot_write", message).because(cause);
         match cause.kind() {
             io::ErrorKind::NotFound => {
@@ -64,6 +99,18 @@ impl Prepare {
             }
             _ => problem,
         }
+    }
+}
+
+impl IsDrive {
+    pub(crate) fn run(self) -> Outcome {
+        let device = self.device.canonicalize().map_err(failed("bad_path"))?;
+        let drives = load(&self.file)?.node.map(|node| node.all_drives()).unwrap_or_default();
+        let mut paths = drives.iter().filter_map(|drive| drive.locate()?.canonicalize().ok());
+        paths
+            .any(|path| path == device)
+            .then_some(())
+            .ok_or_else(|| Problem::no_such_drive(&device.to_string_lossy()))
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use paddock_admin_client::Client;
 use paddock_admin_types::{Kind, MaintenanceReservation, Node, NodeState, Problem};
 use paddock_credentials::{Credential, Role};
-use paddock_daemon::{Config, NodeConfig};
+use paddock_daemon::{Config, DriveConfig, NodeConfig};
 use serde_json::json;
 
 use super::service::Service;
@@ -23,7 +23,7 @@ use crate::format::size;
 const RESERVATION_TIME: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
-#[command(group(clap::ArgGroup::new("new").args(["device", "data"]).multiple(true).required(true)))]
+#[command(group(clap::ArgGroup::new("new").args(["devices", "data"]).multiple(true).required(true)))]
 #[command(after_help = "\
 Example:
   paddock node replace-drive --device /dev/nvme1n1 --wait
@@ -63,6 +63,14 @@ impl ReplaceDrive {
             config.node.as_ref().ok_or_else(|| failed("bad_config")("it is not a node's configuration"))?;
         let credential = Credential::load(&config.credential).map_err(failed("credential"))?;
         let name = credential.identity().name.clone();
+        if old.all_drives().len() > 1 || self.storage.devices.len() > 1 {
+            return Err(Problem::new(
+                Kind::Invalid,
+                "several_drives",
+                "this command is for a node with one drive",
+            )
+            .next("paddock drive replace, or paddock drive add"));
+        }
         let data = self.new_folder(old)?;
         let storage = self.storage.check(&data)?;
 
@@ -105,11 +113,15 @@ impl ReplaceDrive {
             Some(_) => Cluster::ask(context, &credential)?.while_reserved(|| stop(service.as_ref(), old))?,
             None => stop(service.as_ref(), old)?,
         }
-        let (device, capacity) = (storage.device.clone(), storage.capacity_bytes);
+        let number = old.all_drives()[0].number;
+        let in_folder = || DriveConfig {
+            capacity_bytes: storage.capacity_bytes,
+            ..DriveConfig::new(number, paddock_daemon::store_in(&data))
+        };
+        let drive = storage.drives().pop().map_or_else(in_folder, |drive| DriveConfig { number, ..drive });
         storage.set_aside()?;
         let contacts = cluster.as_ref().map(Cluster::addresses).unwrap_or_default();
-        Config::move_store(&file, &data, device.as_deref(), capacity, &contacts)
-            .map_err(failed("cannot_write"))?;
+        Config::move_store(&file, &data, drive, &contacts).map_err(failed("cannot_write"))?;
         match &service {
             Some(service) => service.start()?,
             None => eprintln!("start it now: paddock node run {}", file.display()),

@@ -46,7 +46,8 @@ pub(crate) struct RunKeeper {
 
 impl RunNode {
     pub(crate) fn run(self, context: &Context) -> Outcome {
-        serve(context, &self.file, |config| paddock_daemon::run_node(config, paddock_admin_server::serve))
+        let file = super::absolute(&self.file)?;
+        serve(context, &file, |config| paddock_daemon::run_node(config, &file, paddock_admin_server::serve))
     }
 }
 

@@ -10,6 +10,7 @@ use paddock_credentials::Role;
 use super::{DEFAULT_FOLDER, rooted};
 use crate::context::{Outcome, failed};
 
+pub(super) const SERVICE_USER: &str = "paddock";
 const WANTED_AT_BOOT: &str = "/etc/systemd/system/multi-user.target.wants";
 
 pub(super) struct Service(String);
@@ -40,6 +41,11 @@ impl Service {
             Problem::new(Kind::Failed, "cannot_write", format!("cannot make {}", path.display()))
                 .because(cause)
         })
+    }
+
+    /// Closing a device that was written makes udev lock it for a moment, and set its owner anew. A container has no udev.
+    pub(super) fn await_udev() {
+        _ = succeed(Command::new("udevadm").args(["settle", "--timeout=10"]));
     }
 
     pub(super) fn stop(&self) -> Outcome {

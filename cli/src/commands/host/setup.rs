@@ -19,7 +19,7 @@ use super::storage::{Storage, StorageArgs};
 use super::{DEFAULT_FOLDER, absolute};
 use crate::commands::credential::{IssuedCredential, TokenSource};
 use crate::context::{Context, Outcome, failed, spinner};
-use crate::format::{parse_lease, parse_name, size};
+use crate::format::{parse_lease, parse_name};
 
 const DEFAULT_PORT: u16 = 7400;
 const DEFAULT_METRICS_PORT: u16 = 7401;
@@ -27,7 +27,7 @@ const DEFAULT_METRICS_PORT: u16 = 7401;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
-  paddock init --address 10.0.0.1 --zone rack-1 --device /dev/nvme0n1
+  paddock init --address 10.0.0.1 --zone rack-1 --device /dev/nvme0n1 /dev/nvme1n1
 
 Where Paddock's package is installed, this also starts the node, now and at every boot.")]
 pub(crate) struct Init {
@@ -150,12 +150,12 @@ impl Init {
         host.home.save(&credential)?;
         let draft = Draft::save(&host.config(Role::Node, Vec::new(), Some(node.clone()))?, dir)?;
         paddock_daemon::init(&credential, &node, settings).map_err(failed("cannot_found"))?;
+        let storage_note = storage.describe(&node.data);
         storage.set_aside()?;
 
         authority.save(&authority_file).map_err(failed("credential"))?;
         let admin = AdminConfig::new(vec![node.address.to_string()], host.socket.clone());
         let admin_file = admin.issue(&authority, dir)?;
-        let storage_note = describe_storage(&node);
         draft.finish(&file)?;
         let started = host.start(Role::Node, &file)?;
 
@@ -250,10 +250,11 @@ impl Host {
         let (credential, contacts) = enrol(name)?;
         self.check_socket()?;
         self.home.save(&credential)?;
+        let storage_note =
+            node.as_ref().zip(storage.as_ref()).map(|(node, it)| it.describe(&node.data)).unwrap_or_default();
         if let Some(storage) = storage {
             storage.set_aside()?;
         }
-        let storage_note = node.as_ref().map(describe_storage).unwrap_or_default();
         self.config(role, contacts, node)?.save(&file).map_err(failed("cannot_write"))?;
         let started = self.start(role, &file)?;
         let text = if started {
@@ -327,24 +328,10 @@ impl NodeArgs {
             service.create_data_folder(&node.data)?;
         }
         Ok((
-            NodeConfig {
-                zone: self.zone,
-                weight: self.weight,
-                device: storage.device.clone(),
-                notes,
-                ..node
-            },
+            NodeConfig { zone: self.zone, weight: self.weight, drives: storage.drives(), notes, ..node },
             storage,
         ))
     }
-}
-
-fn describe_storage(node: &NodeConfig) -> String {
-    format!(
-        "\n  it stores up to {} in {}",
-        size(node.capacity_bytes),
-        paddock_daemon::store_path(node).display()
-    )
 }
 
 fn run_by_hand(role: Role, file: &Path) -> String {

@@ -1,16 +1,18 @@
-//! The options that choose a node's drive, and their checks.
+//! The options that choose a node's drives, and their checks.
 //!
 //! A device that holds anything is never erased unless the operator says so.
 
+use std::collections::BTreeSet;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
+use paddock_admin_server::drive_problem;
 use paddock_admin_types::{Kind, Problem};
-use paddock_device::{Candidate, CandidateError};
+use paddock_daemon::{DriveConfig, DriveError, Offer};
 
 use super::absolute;
 use crate::context::{Outcome, failed};
-use crate::format::parse_size;
+use crate::format::{parse_size, size};
 
 /// The default capacity, as a share of a file system's free space. The rest is for the store's metadata, and
 /// for whatever else uses that file system.
@@ -18,55 +20,81 @@ const FREE_SPACE_PERCENT: u64 = 80;
 
 #[derive(clap::Args)]
 pub(crate) struct StorageArgs {
-    // Off by default, because each object with any data then takes 4 MiB. It gains a store with no file system under
-    // it. Use it for a drive of the node's own, if the disks are written densely. The gain in speed was not measured.
-    // See journal/bugs/small-writes-fill-a-whole-device.md.
-    /// A whole block device to store on, instead of a file in the data folder; best by its /dev/disk/by-id name
-    #[arg(long, value_name = "PATH")]
-    pub(super) device: Option<PathBuf>,
+    /// The drives to store on, instead of a file in the data folder: whole block devices, or a folder on each
+    #[arg(long = "device", visible_alias = "drive", value_name = "PATH", num_args = 1..)]
+    pub(super) devices: Vec<PathBuf>,
     // Off by default, because a mistyped device would lose its data. It spares blanking the device by hand. Use it
     // for a used drive whose contents nobody needs. The gain was not measured. See journal/installing.md.
-    /// Destroy what the device holds. Without this, one that is not blank is refused
-    #[arg(long, requires = "device")]
+    /// Destroy what the devices hold. Without this, one that is not blank is refused
+    #[arg(long, requires = "devices")]
     erase: bool,
-    /// The most data to store, such as 10T [default: the device, or 80% of the folder's free space]
+    /// The most data for each drive, such as 10T [default: all of it; in the data folder, 80% of the free space]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     capacity: Option<u64>,
 }
 
 /// Storage that has been checked, and not yet touched.
 pub(super) struct Storage {
-    pub(super) device: Option<PathBuf>,
-    pub(super) capacity_bytes: u64,
-    candidate: Option<Candidate>,
+    /// `None` if each drive holds as much as it can.
+    pub(super) capacity_bytes: Option<u64>,
+    offers: Vec<Offer>,
 }
 
 impl StorageArgs {
     pub(super) fn check(&self, data: &Path) -> Outcome<Storage> {
-        let Some(path) = self.device.as_deref().map(absolute).transpose()? else {
+        if self.devices.is_empty() {
             let capacity_bytes = self.capacity.map_or_else(|| default_capacity_in(data), Ok)?;
-            return Ok(Storage { device: None, capacity_bytes, candidate: None });
-        };
-        let device = Candidate::open(&path).map_err(unusable)?;
-        if !device.is_blank().map_err(unusable)? && !self.erase {
-            return Err(Problem::new(
-                Kind::Unsafe,
-                "device_not_blank",
-                format!("refusing to format {}", path.display()),
-            )
-            .because(format!("it holds {}", contents_of(&path)))
-            .next("if that may be destroyed, repeat the command with --erase"));
+            return Ok(Storage { capacity_bytes: Some(capacity_bytes), offers: Vec::new() });
         }
-        let capacity_bytes = self.capacity.unwrap_or(device.bytes());
-        Ok(Storage { device: Some(path), capacity_bytes, candidate: Some(device) })
+        if self.devices.len() > DriveConfig::MAX_NUMBER.into() {
+            return Err(drive_problem(DriveError::NoNumber));
+        }
+        let mut seen = BTreeSet::new();
+        if let Some(path) =
+            self.devices.iter().find(|path| path.canonicalize().is_ok_and(|it| !seen.insert(it)))
+        {
+            return Err(Problem::new(
+                Kind::Invalid,
+                "bad_device",
+                format!("{} is named twice", path.display()),
+            ));
+        }
+        let check =
+            |path: &PathBuf| Offer::check(&absolute(path)?, self.capacity, self.erase).map_err(drive_problem);
+        Ok(Storage {
+            capacity_bytes: self.capacity,
+            offers: self.devices.iter().map(check).collect::<Outcome<_>>()?,
+        })
     }
 }
 
 impl Storage {
-    /// Lets the node format the device, which erases one that is not blank. This cannot be undone, so callers do it only
-    /// after every step that may be refused.
+    /// Empty for a store in the data folder.
+    pub(super) fn drives(&self) -> Vec<DriveConfig> {
+        (1..)
+            .filter_map(NonZeroU16::new)
+            .zip(&self.offers)
+            .map(|(number, offer)| offer.as_drive(number))
+            .collect()
+    }
+
+    /// A line for each drive.
+    pub(super) fn describe(&self, data: &Path) -> String {
+        let line = |bytes, path: &Path| format!("\n  it stores up to {} in {}", size(bytes), path.display());
+        match self.capacity_bytes {
+            Some(bytes) if self.offers.is_empty() => line(bytes, &paddock_daemon::store_in(data)),
+            _ => self
+                .offers
+                .iter()
+                .zip(self.drives())
+                .map(|(offer, it)| line(offer.capacity_bytes(), &it.path))
+                .collect(),
+        }
+    }
+
+    /// See [`Offer::set_aside`].
     pub(super) fn set_aside(self) -> Outcome {
-        self.candidate.map_or(Ok(()), |device| device.set_aside().map_err(unusable))
+        self.offers.into_iter().try_for_each(Offer::set_aside).map_err(drive_problem)
     }
 }
 
@@ -74,26 +102,4 @@ fn default_capacity_in(folder: &Path) -> Outcome<u64> {
     let existing = folder.ancestors().find(|path| path.exists()).unwrap_or(folder);
     let space = rustix::fs::statvfs(existing).map_err(failed("bad_path"))?;
     Ok(space.f_bavail * space.f_frsize / 100 * FREE_SPACE_PERCENT)
-}
-
-/// Describes the contents for an error message. A device that is not blank is refused whether or not `blkid`
-/// recognises them.
-fn contents_of(device: &Path) -> String {
-    let probe = Command::new("blkid")
-        .args(["--probe", "-o", "value", "-s", "TYPE", "-s", "PTTYPE"])
-        .arg(device)
-        .output();
-    match probe.map(|probe| String::from_utf8_lossy(&probe.stdout).trim().replace('\n', " and ")) {
-        Ok(kind) if !kind.is_empty() => format!("data of the type {kind}"),
-        _ => "some data, perhaps an earlier store".to_owned(),
-    }
-}
-
-fn unusable(error: CandidateError) -> Problem {
-    let (kind, code) = match error {
-        CandidateError::InUse(_) => (Kind::Conflict, "device_in_use"),
-        CandidateError::NotADevice(_) | CandidateError::TooSmall(_) => (Kind::Invalid, "bad_device"),
-        CandidateError::Io { .. } => (Kind::Failed, "bad_device"),
-    };
-    Problem::from_error(kind, code, &error)
 }

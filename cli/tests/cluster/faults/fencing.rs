@@ -154,7 +154,7 @@ impl Rig {
         let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(8));
         let mut links =
             Links::new(Endpoint::new(&credential, None, directory), Lane::Data, poll.registry()).unwrap();
-        links.send(NodeId::of(node), |head| request.encode(head));
+        links.send(NodeId::of(node).drive(1), |head| request.encode(head));
         let deadline = Instant::now() + WAIT_TIMEOUT;
         while Instant::now() < deadline {
             links.flush();
@@ -163,7 +163,7 @@ impl Rig {
                 assert!(links.ready(event));
             }
             match links.poll() {
-                Some(LinkEvent::Reply { frame, .. }) => return Reply::decode(frame).unwrap().body,
+                Some(LinkEvent::DriveReply { frame, .. }) => return Reply::decode(frame).unwrap().body,
                 Some(event) => panic!("{event:?}"),
                 None => {}
             }

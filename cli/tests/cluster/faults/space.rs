@@ -445,13 +445,15 @@ fn move_event_log(rig: &Rig, node: &str, mount: &Mount) -> PathBuf {
 }
 
 #[test]
-fn a_voter_whose_event_log_hangs_is_reported_gone_and_keeps_other_zones_from_stopping_as_root() {
+fn a_voter_whose_event_log_hangs_loses_its_vote_and_keeps_other_zones_from_stopping_as_root() {
     let mount = Mount::ext4();
     let rig = Rig::with(&Options { nodes: 3, ..options() });
     move_event_log(&rig, "n2", &mount);
 
     let frozen = Frozen::new(&mount);
-    rig.until_status("n2 is reported gone", |status| status.nodes.away == 1);
+    rig.until_status("n2 no longer counts as voting", |status| {
+        status.voters.iter().any(|voter| voter.node == "n2" && voter.state == VoterState::Silent)
+    });
     assert_eq!(rig.attempt("maintenance begin n1").status.code(), Some(3));
     drop(frozen);
     rig.settle();
@@ -539,7 +541,7 @@ fn fill_to_the_last_block(path: &Path) {
 }
 
 #[test]
-fn a_node_stops_on_a_full_file_system_that_cannot_overwrite_in_place_and_loses_nothing_as_root() {
+fn a_drive_stops_on_a_full_file_system_that_cannot_overwrite_in_place_and_loses_nothing_as_root() {
     let mount = Mount::btrfs();
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
     start_empty_on(&mount, &rig, "n1");

@@ -427,7 +427,7 @@ fn writes_that_a_full_cluster_refused_do_not_use_up_the_space_that_reads_need() 
     // With one large replica, every refused write still lands on that one.
     let path = rig.dir().join("n1/node.toml");
     let mut config = Config::load(&path).unwrap();
-    config.node.as_mut().unwrap().capacity_bytes = 1 << 30;
+    config.node.as_mut().unwrap().capacity_bytes = Some(1 << 30);
     rig.stop(&["n1"]).unwrap();
     config.save(&path).unwrap();
     rig.wipe(&["n1"]).unwrap();

@@ -156,7 +156,7 @@ fn a_gateway_s_credential_does_not_start_a_node() {
 }
 
 #[test]
-fn a_node_whose_writes_fail_stops_and_says_why_and_the_guest_notices_nothing() {
+fn a_drive_whose_writes_fail_stops_and_says_why_and_the_guest_notices_nothing() {
     let mut site = Site::with_nodes(3);
     site.run("disk create web-1 1G");
     site.stop("n3");
@@ -169,7 +169,8 @@ fn a_node_whose_writes_fail_stops_and_says_why_and_the_guest_notices_nothing() {
     prlimit(Some(site.pid("n3")), Resource::Fsize, limit).unwrap();
     guest.write(0, &vec![7; 8 << 20]).unwrap();
 
-    assert!(!site.await_exit("n3").success());
+    until("its drive has failed", || site.status().drives.failed == 1);
+    assert_eq!(site.status().nodes.up, 3);
     assert!(site.log("n3").contains("the store's device failed"), "{}", site.log("n3"));
     assert_eq!(guest.read(0, 8 << 20).unwrap(), vec![7; 8 << 20]);
 }

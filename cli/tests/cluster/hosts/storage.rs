@@ -45,6 +45,38 @@ fn as_root_a_device_that_holds_a_file_system_is_formatted_only_when_the_operator
     assert_eq!(digests(&copy), digests(&original));
 }
 
+#[test]
+fn as_root_a_node_joins_with_several_drives_and_finds_them_under_other_names() {
+    let mut site = Site::with_nodes(2);
+    ["a", "b", "c"].into_iter().for_each(|folder| fs::create_dir(site.path(folder)).unwrap());
+    let [first, second] = ["a", "b"].map(|folder| LoopDevice::new(&site.path(folder)));
+    let name = |link, device: &LoopDevice| succeed(Command::new("ln").args(["-sf", &device.path]).arg(link));
+    name(site.path("sda"), &first);
+    name(site.path("sdb"), &second);
+    let (token, join) =
+        (site.run("token create"), format!("join node {}", node_arguments("n3", free_address())));
+    assert!(site.refusal(&token, &format!("{join} --device sda {}", first.path)).contains("named twice"));
+    site.run_with(&token, &format!("{join} --device sda sdb c"));
+    site.start("node", "n3");
+    until("all have joined", || site.status().drives.up == 5);
+    site.run("disk create web-1 1G");
+    site.client("n1", "web-1").write(0, &vec![7; 32 << 20]).unwrap();
+    site.run("wait --timeout 120s");
+
+    // The second drive moves up, and the first gets a name that the configuration does not have.
+    site.stop("n3");
+    name(site.path("sda"), &second);
+    fs::remove_file(site.path("sdb")).unwrap();
+    site.start("node", "n3");
+    site.run("wait --timeout 120s");
+
+    let drives: Value = serde_json::from_str(&site.run("drive list n3 --json")).unwrap();
+    assert_eq!([&drives[0]["path"], &drives[1]["path"]], [&first.path, &second.path]);
+    assert!(!site.run("epochs --node n1").contains("data missing"));
+    site.stop("n2");
+    assert_eq!(site.client("n1", "web-1").read(0, 32 << 20).unwrap(), vec![7; 32 << 20]);
+}
+
 /// Loop devices can have such sectors since Linux 6.15.
 #[test]
 fn as_root_a_device_with_sectors_over_4_kib_is_refused_untouched() {

@@ -156,7 +156,7 @@ fn a_host_that_was_replaced_while_it_hung_stops_and_says_why() {
 
     kill_process(site.pid("n3"), Signal::CONT).unwrap();
     assert!(!site.await_exit("n3").success());
-    assert!(site.log("n3").contains("has taken this node's name"));
+    assert!(site.log("n3").contains("has taken this node's name"), "{}", site.log("n3"));
     assert_eq!(site.status().nodes.up, 3);
 }
 

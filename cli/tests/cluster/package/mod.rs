@@ -57,6 +57,31 @@ fn as_root_three_fresh_hosts_follow_the_quick_start_and_outlive_a_crash_new_driv
 }
 
 #[test]
+fn as_root_a_service_is_given_drives_while_it_runs_and_no_other_device() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [device, other] = folders.each_ref().map(|folder| LoopDevice::new(folder.path()));
+    let hosts = with_the_package(1);
+    let host = &hosts.all[0];
+    let has_drives = |count: &str| until(count, || host.run("paddock status").contains(count));
+    host.run("paddock init --address 10.0.0.1 --capacity 1G");
+    host.run(&format!(
+        "mknod -m 600 /dev/new b {}; mknod -m 600 /dev/other b {}",
+        device.numbers(),
+        other.numbers()
+    ));
+
+    host.run("mkdir folder && paddock drive add host1 /dev/new && paddock drive add host1 folder");
+    has_drives("drives  3 up");
+    host.run("paddock is-drive /etc/paddock/node.toml /dev/new");
+    host.run("! paddock is-drive /etc/paddock/node.toml /dev/other");
+
+    // After a reboot, the name leads to another device.
+    host.run("systemctl stop paddock-node && mv /dev/other /dev/new && systemctl start paddock-node");
+    has_drives("drives  2 up");
+    assert_eq!(host.run("stat --format %U /dev/new"), "root\n");
+}
+
+#[test]
 fn as_root_a_node_waits_for_its_drive_s_mount_even_under_home() {
     let hosts = with_the_package(1);
     let host = &hosts.all[0];
@@ -223,7 +248,7 @@ fn check_what_is_installed(host: &Host) {
     for property in ["User=paddock", "StatusText=serving", "UnitFileState=enabled", "WatchdogUSec=1min"] {
         assert!(service.lines().any(|line| line == property), "no {property} in {service}");
     }
-    assert!(host.run("cat /etc/paddock/node.toml").contains("# All of the node's state.\ndata = "));
+    assert!(host.run("cat /etc/paddock/node.toml").contains("drives of its own.\ndata = "));
     host.run("bash -c '. /usr/share/bash-completion/completions/paddock && complete -p paddock'");
     assert!(host.run("dpkg --listfiles paddock").contains("/usr/share/man/man1/paddock-node-drain.1.gz"));
     let description: Value = serde_json::from_str(&host.run("cat /usr/share/paddock/openapi.json")).unwrap();

@@ -84,6 +84,13 @@ enum Purpose {
 }
 
 impl Store {
+    /// Replaces the settings' `cache_bytes` and `delta_bytes`, so that leaves and deltas take at most this much.
+    pub fn set_memory(&mut self, bytes: u64) {
+        self.cached_leaves = bytes / 5 / PAGE;
+        self.upkeep.flusher.set_budget(bytes / 5 * 2);
+        (self.should_retry, self.should_advance) = (true, true);
+    }
+
     /// Panics if a sum or a count is wrong. Unlike [`BlockStore::check_invariants`], it looks at the whole index.
     pub fn check_index(&self) {
         self.state.map.index.check_invariants();

@@ -8,6 +8,7 @@ mod cluster;
 mod copies;
 mod credentials;
 mod disks;
+mod drives;
 mod error;
 mod gateways;
 mod lists;
@@ -44,6 +45,8 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub(crate) use cluster::{Cluster, ClusterReport, Freshness, run_blocking};
+pub use drives::drive_problem;
+pub(crate) use drives::drives_in;
 pub(crate) use error::ApiError;
 pub(crate) use nodes::nodes_in;
 pub use status::exception_codes;
@@ -159,6 +162,14 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(nodes::change))
         .routes(routes!(nodes::preview))
         .routes(routes!(nodes::preview_join))
+        .routes(routes!(drives::list))
+        .routes(routes!(drives::add))
+        .routes(routes!(drives::replace))
+        .routes(routes!(drives::check))
+        .routes(routes!(drives::preview_growth))
+        .routes(routes!(drives::remove))
+        .routes(routes!(drives::keep))
+        .routes(routes!(drives::preview_removal))
         .routes(routes!(maintenance::plan))
         .routes(routes!(maintenance::begin))
         .routes(routes!(maintenance::end))

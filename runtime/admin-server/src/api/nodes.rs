@@ -5,7 +5,7 @@ use axum::extract::{Path, Query, State};
 use paddock_admin_types::{Intent, Kind, NewNode, Node, NodeChange, NodeState, Preview, Problem};
 use paddock_credentials::Serial;
 use paddock_membership::words::natural;
-use paddock_membership::{self as membership, Command, Member, MemberState, View};
+use paddock_membership::{self as membership, Command, Member, MemberState, StoreReport, View};
 use paddock_types::{NodeId, Peer};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -123,6 +123,15 @@ pub(super) fn describe_preview(preview: paddock_health::Preview) -> Preview {
     Preview { copies, bytes, fits }
 }
 
+pub(super) fn describe_state(state: MemberState) -> NodeState {
+    match state {
+        MemberState::Up => NodeState::Up,
+        MemberState::CatchingUp => NodeState::CatchingUp,
+        MemberState::Away => NodeState::Away,
+        MemberState::Out => NodeState::Out,
+    }
+}
+
 pub(super) fn find_node(view: &View, name: &str) -> Result<NodeId, Problem> {
     view.member_named(name).map(|(node, _)| node).ok_or_else(|| Problem::no_such_node(name))
 }
@@ -138,19 +147,18 @@ fn command(node: NodeId, change: NodeChange, force: bool) -> Command {
 }
 
 fn describe(report: &ClusterReport, node: NodeId, member: &Member) -> Node {
-    let store =
-        report.reports.get(&Peer::Node(node)).and_then(|heard| heard.report.stores.get(node.drive(1)));
+    let heard = report.reports.get(&Peer::Node(node)).map(|heard| &heard.report.stores);
+    let working =
+        || report.view.drives_of(node).filter(|(_, drive)| drive.outage.is_none() && !drive.is_removed());
+    let sum = |of: fn(&StoreReport) -> u64| {
+        working().filter_map(|(id, _)| Some(of(&heard?.get(id)?))).reduce(u64::saturating_add)
+    };
     Node {
         name: member.name.clone(),
         zone: member.zone.clone(),
         weight: member.weight,
         address: member.address.clone(),
-        state: match member.state {
-            MemberState::Up => NodeState::Up,
-            MemberState::CatchingUp => NodeState::CatchingUp,
-            MemberState::Away => NodeState::Away,
-            MemberState::Out => NodeState::Out,
-        },
+        state: describe_state(member.state),
         intent: match member.intent {
             membership::Intent::Serve => Intent::Serve,
             membership::Intent::Drain => Intent::Drain,
@@ -166,8 +174,8 @@ fn describe(report: &ClusterReport, node: NodeId, member: &Member) -> Node {
             .drives_of(node)
             .any(|(drive, _)| report.view.backs_damaged_copies(drive)),
         has_zone_conflicts: report.view.has_zone_conflicts(node),
-        used_bytes: store.map(|store| store.used_bytes),
-        capacity_bytes: store.map(|store| store.capacity_bytes),
+        used_bytes: sum(|store| store.used_bytes),
+        capacity_bytes: sum(|store| store.capacity_bytes),
         grace_left_seconds: (member.state == MemberState::Away)
             .then(|| report.view.grace_left(member).as_secs()),
         maintenance_reservation_left_seconds: member

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use paddock_admin_types::{
-    Exception, Health, NodeCounts, Preview, Settings, SettingsChange, SlotCounts, Status, VoterState,
-    VoterStatus,
+    DriveCounts, Exception, Health, NodeCounts, Preview, Settings, SettingsChange, SlotCounts, Status,
+    VoterState, VoterStatus,
 };
 use paddock_credentials::Identity;
 use paddock_health::{Code, Level, unaccounted_gateways};
@@ -198,6 +198,7 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
         verdict,
         quorum: report.has_quorum,
         nodes: NodeCounts { up, away, catching_up, out },
+        drives: DriveCounts { up: health.drives.up, failed: health.drives.failed },
         slots: SlotCounts { in_use, degraded, moving, stalled, lost },
         voters,
         disks: health.disks,

@@ -63,6 +63,8 @@ fn of_status(out: &mut Exposition<'_>, status: &Status) -> fmt::Result {
     let nodes =
         [("up", nodes.up), ("catching_up", nodes.catching_up), ("away", nodes.away), ("out", nodes.out)];
     out.gauges("nodes", "Members, by state", "state", nodes.map(widen))?;
+    let drives = [("up", status.drives.up), ("failed", status.drives.failed)];
+    out.gauges("drives", "Drives, by state", "state", drives.map(widen))?;
     let slots = [
         ("in_use", slots.in_use),
         ("degraded", slots.degraded),

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use paddock_admin_types::{Node, Status};
+use paddock_admin_types::{Drive, Node, Status};
 use paddock_daemon::Handle;
 use paddock_membership::{EpochRecord, Ranking, Rate, Traffic, View};
 use paddock_types::{NodeId, Peer};
@@ -25,6 +25,7 @@ pub(super) struct Overview {
     pub(super) status: Status,
     pub(super) stalled_disks: usize,
     pub(super) nodes: Vec<NodeOverview>,
+    failed_drives: Vec<Drive>,
     pub(super) guests: Guests,
     /// The newest first.
     epochs: Vec<Epoch>,
@@ -86,6 +87,7 @@ impl Overview {
             status,
             stalled_disks,
             nodes: api::nodes_in(report).into_iter().map(|node| NodeOverview::of(report, node)).collect(),
+            failed_drives: api::drives_in(report, |drive| drive.is_failed()),
             guests: Guests::of(report),
             epochs: epochs.iter().rev().take(MAX_EPOCHS).map(epoch).collect(),
         }
@@ -95,13 +97,11 @@ impl Overview {
 impl NodeOverview {
     fn of(report: &ClusterReport, node: Node) -> Self {
         let id = NodeId::of(&node.name);
-        let store = report
-            .reports
-            .get(&Peer::Node(id))
-            .and_then(|heard| heard.report.stores.get(id.drive(1)))
-            .unwrap_or_default();
+        let heard = report.reports.get(&Peer::Node(id)).into_iter();
+        let stores = heard.flat_map(|heard| report.view.running_stores(id, &heard.report));
+        let slots_behind = stores.map(|store| store.slots_behind).sum();
         let grace = report.view.member(id).map(|member| report.view.grace_of(member));
-        Self { node, grace_seconds: grace.unwrap_or_default().as_secs(), slots_behind: store.slots_behind }
+        Self { node, grace_seconds: grace.unwrap_or_default().as_secs(), slots_behind }
     }
 }
 

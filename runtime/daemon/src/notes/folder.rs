@@ -11,7 +11,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, Uid};
 use rustix::io::Errno;
 use tracing::warn;
 
-use super::{NO_NOTES, NOTES, STORE, VOTER};
+use super::{NO_NOTES, VOTER, is_drive_note, is_note, store_note};
 use crate::DaemonError;
 
 /// A process that was just killed may let go of its data folder a moment before it lets go of its notes.
@@ -29,9 +29,13 @@ pub fn new_folder(parent: &Path, node: &str) -> PathBuf {
     std::path::absolute(&folder).unwrap_or(folder)
 }
 
-/// The notes in a folder that vouch for the node's drive, with the store's first.
+/// The notes in a folder that vouch for the node's first drive and for its event log.
 pub fn paths(folder: &Path) -> [PathBuf; 2] {
-    [STORE, VOTER].map(|name| folder.join(name))
+    [path_for_drive(folder, 1), folder.join(VOTER)]
+}
+
+pub fn path_for_drive(folder: &Path, number: u16) -> PathBuf {
+    folder.join(store_note(number))
 }
 
 /// Whether the path is on a tmpfs. From any other file system a note could come back old after a loss of power.
@@ -57,7 +61,7 @@ pub fn give_to(folder: &Path, user: u32) -> io::Result<()> {
         return Ok(());
     }
     // The path may lead elsewhere by now, if the user can write the folder's parent.
-    for name in NOTES {
+    for name in names(&handle, is_note)? {
         match rustix::fs::chownat(&handle, name, Some(Uid::from_raw(user)), None, AtFlags::SYMLINK_NOFOLLOW) {
             Ok(()) | Err(Errno::NOENT) => {}
             Err(error) => return Err(error.into()),
@@ -109,6 +113,15 @@ impl Folder {
         }
     }
 
+    /// Removes the notes of all drives but the first.
+    pub(super) fn remove_drive_notes(&self) -> io::Result<()> {
+        remove_all(&self.handle, is_drive_note)
+    }
+
+    pub(super) fn unlock(&self) {
+        _ = self.handle.unlock();
+    }
+
     /// Creates the note if it is missing. Returns `None` if there is none, and none can be made.
     pub(super) fn open(&self, name: &str) -> Result<Option<(File, PathBuf)>, DaemonError> {
         let path = self.path.join(name);
@@ -148,7 +161,20 @@ fn can_be_moved(path: &Path, me: u32) -> bool {
 }
 
 fn remove_notes(folder: &File) -> io::Result<()> {
-    NOTES.map(|name| remove_note(folder, name)).into_iter().collect()
+    remove_all(folder, is_note)
+}
+
+/// One failure does not keep the others from being removed.
+fn remove_all(folder: &File, is_wanted: fn(&str) -> bool) -> io::Result<()> {
+    Vec::from_iter(names(folder, is_wanted)?.iter().map(|name| remove_note(folder, name)))
+        .into_iter()
+        .collect()
+}
+
+fn names(folder: &File, is_wanted: fn(&str) -> bool) -> io::Result<Vec<String>> {
+    let entries = rustix::fs::Dir::read_from(folder)?.collect::<Result<Vec<_>, _>>()?;
+    let names = entries.iter().filter_map(|entry| entry.file_name().to_str().ok());
+    Ok(names.filter(|name| is_wanted(name)).map(str::to_owned).collect())
 }
 
 fn remove_note(folder: &File, name: &str) -> io::Result<()> {

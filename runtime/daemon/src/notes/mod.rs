@@ -1,4 +1,4 @@
-//! A node's notes: how far its store and its event log have come, in files in the host's memory.
+//! A node's notes: how far its stores and its event log have come, in files in the host's memory.
 //!
 //! A note outlives the process but not the host, and no drive can take it back. So after a crash it shows whether
 //! the drive is complete. A missing note is always safe, since it looks like a loss of power. A stale or forged one
@@ -27,24 +27,36 @@ use tracing::warn;
 
 pub(crate) use self::clock::ClockGuard;
 use self::folder::Folder;
-pub use self::folder::{give_to, is_in_memory, new_folder, paths, remove};
+pub use self::folder::{give_to, is_in_memory, new_folder, path_for_drive, paths, remove};
 pub(crate) use self::heard::HeardNotes;
 pub(crate) use self::trail::TrailNote;
 use crate::DaemonError;
 
-/// The store's watermark, and behind it the trail of the heartbeats that have reported it.
+/// The first drive's watermark, and behind it the trail of the heartbeats.
 const STORE: &str = "store.watermark";
 const VOTER: &str = "log.voter";
 const HEARD: &str = "nodes.heard";
 const CLOCK: &str = "clock.lead";
-const NOTES: [&str; 4] = [STORE, VOTER, HEARD, CLOCK];
 /// Far more than there are voters.
 const MAX_NEWCOMERS: usize = 32;
 const VOTER_WORDS: usize = 9 + 4 * MAX_NEWCOMERS;
 const NO_NOTES: &str = "this node keeps no notes in memory, so a crash will count as a loss of power";
 
+/// Each drive has a file of its own, so that their threads share no lock in the kernel either.
+fn store_note(number: u16) -> String {
+    if number == 1 { STORE.to_owned() } else { format!("store-{number}.watermark") }
+}
+
+fn is_drive_note(name: &str) -> bool {
+    name.starts_with("store-") && name.ends_with(".watermark")
+}
+
+fn is_note(name: &str) -> bool {
+    [STORE, VOTER, HEARD, CLOCK].contains(&name) || is_drive_note(name)
+}
+
 pub(crate) struct Notes {
-    pub(crate) store: StoreNote,
+    pub(crate) stores: StoreNotes,
     pub(crate) trail: TrailNote,
     pub(crate) voter: VoterNote,
     pub(crate) heard: HeardNotes,
@@ -68,20 +80,41 @@ impl Notes {
         let identity = credential.identity();
         let cluster = u64::from_le_bytes(*credential.authority().0.first_chunk().expect("it has 32 bytes"));
         let owner = [cluster, NodeId::of(&identity.name).0.into(), identity.serial.0];
-        let (store, voter) = (Arc::new(open(STORE)?), open(VOTER)?);
+        let (store, voter) = (Arc::new(Note { has_trail: true, ..open(STORE)? }), open(VOTER)?);
         // What a voter has heard stays true.
         let clock = ClockGuard::open(open(CLOCK)?, lead, || store.empty().and_then(|()| voter.empty()))?;
         Ok(Self {
             clock,
             trail: TrailNote::new(Arc::clone(&store)),
-            store: StoreNote { note: store, last: None },
+            stores: StoreNotes { first: store },
             voter: VoterNote { note: voter, owner },
             heard: HeardNotes::new(open(HEARD)?),
         })
     }
 }
 
-/// The watermark of the store's last commit.
+pub(crate) struct StoreNotes {
+    first: Arc<Note>,
+}
+
+impl StoreNotes {
+    pub(crate) fn open(&self, number: u16) -> Result<StoreNote, DaemonError> {
+        let note = match number {
+            1 => Arc::clone(&self.first),
+            _ => Arc::new(Note::open(self.first.folder.clone(), &store_note(number))?),
+        };
+        Ok(StoreNote { note, last: None })
+    }
+
+    /// Lets the node's next process have all notes. This one must end at once.
+    pub(crate) fn unlock(&self) {
+        if let Some(folder) = &self.first.folder {
+            folder.unlock();
+        }
+    }
+}
+
+/// The watermark of a store's last commit.
 pub(crate) struct StoreNote {
     note: Arc<Note>,
     /// What this process last wrote.
@@ -161,13 +194,15 @@ struct Note {
     file: Option<(File, PathBuf)>,
     has_warned: AtomicBool,
     /// Keeps the folder locked.
-    _folder: Option<Arc<Folder>>,
+    folder: Option<Arc<Folder>>,
+    /// No drive's note may outlast the trail, which is what could show that the host was reverted.
+    has_trail: bool,
 }
 
 impl Note {
     fn open(folder: Option<Arc<Folder>>, name: &str) -> Result<Self, DaemonError> {
         let file = folder.as_ref().map(|folder| folder.open(name)).transpose()?.flatten();
-        Ok(Self { file, has_warned: AtomicBool::new(false), _folder: folder })
+        Ok(Self { file, has_warned: AtomicBool::new(false), folder, has_trail: false })
     }
 
     fn read<const N: usize>(&self) -> Option<[u64; N]> {
@@ -182,7 +217,7 @@ impl Note {
 
     /// Empties a note that cannot be written, as when the tmpfs is full.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let Some((file, path)) = &self.file else { return Ok(()) };
+        let Some((file, path)) = &self.file else { return self.empty() };
         let Err(error) = file.write_all_at(bytes, offset) else {
             return Ok(());
         };
@@ -193,6 +228,9 @@ impl Note {
     }
 
     fn empty(&self) -> io::Result<()> {
+        if let Some(folder) = self.folder.as_ref().filter(|_| self.has_trail) {
+            folder.remove_drive_notes()?;
+        }
         self.file.as_ref().map_or(Ok(()), |(file, _)| file.set_len(0))
     }
 }

@@ -51,13 +51,13 @@ impl Host {
 
     fn run_and_crash(&self) {
         let mut notes = self.start().unwrap();
-        notes.store.write(Some(COMMITS));
+        notes.stores.open(1).unwrap().write(Some(COMMITS));
         notes.voter.write(Some(LOG)).unwrap();
     }
 
     fn finds(&self) -> (Option<Watermark>, Option<consensus::Note>) {
         let notes = self.start().unwrap();
-        (notes.store.read(COMMITS.store), notes.voter.read())
+        (notes.stores.open(1).unwrap().read(COMMITS.store), notes.voter.read())
     }
 }
 
@@ -73,6 +73,21 @@ fn notes_outlive_the_process_but_not_the_host() {
     remove(&host.folder());
     assert!(!host.folder().exists());
     assert_eq!(host.finds(), (None, None));
+}
+
+#[test]
+fn each_drive_has_a_note_of_its_own_which_is_forgotten_with_the_others() {
+    let forgetting: [fn(&Host); 2] = [|host| remove(&host.folder()), |host| host.shift_hardware_clock(5000)];
+    for forget in forgetting {
+        let (host, later) = (Host::new(), Watermark { commits: 99, ..COMMITS });
+        let finds = || [1, 7, 8].map(|it| host.start().unwrap().stores.open(it).unwrap().read(COMMITS.store));
+        host.run_and_crash();
+        host.start().unwrap().stores.open(7).unwrap().write(Some(later));
+        assert_eq!(finds(), [Some(COMMITS), Some(later), None]);
+
+        forget(&host);
+        assert_eq!(finds(), [None; 3]);
+    }
 }
 
 #[test]
@@ -156,7 +171,7 @@ fn a_note_counts_only_for_its_store_or_its_credential() {
     host.run_and_crash();
     host.credential = Host::new().credential;
     let notes = host.start().unwrap();
-    assert_eq!((notes.store.read(StoreId(10)), notes.voter.read()), (None, None));
+    assert_eq!((notes.stores.open(1).unwrap().read(StoreId(10)), notes.voter.read()), (None, None));
 }
 
 #[test]
@@ -217,8 +232,8 @@ fn a_note_that_cannot_be_written_is_emptied() {
     file.set_len(8).unwrap();
     rustix::fs::fcntl_add_seals(&file, rustix::fs::SealFlags::GROW).unwrap();
     drop(notes.trail);
-    Arc::get_mut(&mut notes.store.note).unwrap().file = Some((file.try_clone().unwrap(), PathBuf::new()));
-    notes.store.write(Some(COMMITS));
+    Arc::get_mut(&mut notes.stores.first).unwrap().file = Some((file.try_clone().unwrap(), PathBuf::new()));
+    notes.stores.open(1).unwrap().write(Some(COMMITS));
     assert_eq!(file.metadata().unwrap().len(), 0);
 }
 

@@ -14,7 +14,7 @@ use tracing::warn;
 
 use super::Note;
 
-/// Where the trail begins in the store's note.
+/// Where the trail begins in the first drive's note.
 const OFFSET: u64 = 64;
 /// Both lie in one page.
 const MAX_BYTES: usize = 4000;

@@ -9,11 +9,11 @@ use crate::{Accepted, LinkError};
 
 impl Links {
     /// Takes over a connection from the [`Listener`](crate::Listener).
-    pub fn add_accepted(&mut self, Accepted { mut link, identity, peer, early }: Accepted) {
+    pub fn add_accepted(&mut self, Accepted { link, identity, peer, early, .. }: Accepted) {
         let (id, serial) = (self.next_id, identity.serial);
         // The peer may have been revoked while the link belonged to no thread. No event is lost by the move, since
         // registering a socket reports again what it is ready for.
-        if self.endpoint.directory().is_revoked(&identity) || self.register(id, &mut link.socket).is_err() {
+        if self.endpoint.directory().is_revoked(&identity) || self.register(id, &link.socket).is_err() {
             return;
         }
         let oldest = self.accepted_from(peer).next();

@@ -6,7 +6,7 @@ use std::mem;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use paddock_types::{NodeId, Peer};
+use paddock_types::{DriveId, NodeId, Peer};
 use tracing::{debug, warn};
 
 use super::{IDLE_CHECK_INTERVAL, LinkId, Links, Phase, Side};
@@ -32,8 +32,19 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Target {
     Node(NodeId),
+    Drive(DriveId),
     /// Any node of the cluster will do.
     AnyNodeAt(SocketAddr),
+}
+
+impl Target {
+    pub(super) fn node(self) -> Option<NodeId> {
+        match self {
+            Self::Node(node) => Some(node),
+            Self::Drive(drive) => Some(drive.host()),
+            Self::AnyNodeAt(_) => None,
+        }
+    }
 }
 
 /// The link to one target, if there is one, and what is needed to dial it again.
@@ -76,8 +87,8 @@ impl Links {
 
     pub(super) fn start_connecting(&mut self, id: LinkId) -> Result<(), LinkError> {
         let address = self.address_of(self.target(id)).ok_or(LinkError::NoAddress)?;
-        let mut socket = socket::dial(self.endpoint.source(), address, self.lane)?;
-        self.register(id, &mut socket)?;
+        let socket = socket::dial(self.endpoint.source(), address, self.lane)?;
+        self.register(id, &socket)?;
         self.enter_phase(id, Phase::Connecting(socket), CONNECT_TIMEOUT);
         Ok(())
     }
@@ -87,7 +98,8 @@ impl Links {
         if let Some(error) = socket.take_error()? {
             return Err(error.into());
         }
-        let session = Session::dialed(self.endpoint.tls().dialing(self.lane))?;
+        let drive = if let Target::Drive(drive) = self.target(id) { Some(drive.number()) } else { None };
+        let session = Session::dialed(self.endpoint.tls().dialing(self.lane), drive)?;
         self.enter_phase(
             id,
             Phase::Handshaking(Link::new(socket, session, Inbox::default())),
@@ -103,9 +115,10 @@ impl Links {
         }
         let Phase::Handshaking(link) = self.take_phase(id) else { unreachable!("checked above") };
         let identity = link.session.peer()?;
-        let peer = match (identity.peer(), self.target(id)) {
-            (Some(Peer::Node(node)), Target::Node(wanted)) if node == wanted => Peer::Node(node),
-            (Some(Peer::Node(node)), Target::AnyNodeAt(_)) => Peer::Node(node),
+        let peer = match identity.peer() {
+            Some(Peer::Node(node)) if self.target(id).node().is_none_or(|wanted| node == wanted) => {
+                Peer::Node(node)
+            }
             _ => return Err(LinkError::WrongNode(identity)),
         };
         if self.endpoint.directory().is_revoked(&identity) {
@@ -136,6 +149,7 @@ impl Links {
             Target::Node(node) => {
                 self.routes[&target].address.or_else(|| self.endpoint.directory().address(node))
             }
+            Target::Drive(drive) => self.endpoint.directory().address(drive.host()),
             Target::AnyNodeAt(address) => Some(address),
         }
     }

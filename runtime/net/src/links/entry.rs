@@ -72,8 +72,8 @@ impl Entry {
     pub(super) fn peer(&self) -> Option<Peer> {
         match (&self.phase, self.side) {
             (Phase::Open { peer, .. }, _) => Some(*peer),
-            (_, Side::Dialed(Target::Node(node))) => Some(Peer::Node(node)),
-            _ => None,
+            (_, Side::Dialed(target)) => target.node().map(Peer::Node),
+            (_, Side::Accepted) => None,
         }
     }
 

@@ -15,15 +15,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::event::Event;
 use mio::net::TcpStream;
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use paddock_credentials::Serial;
-use paddock_types::{NodeId, Peer};
+use paddock_types::{DriveId, NodeId, Peer};
 use tracing::{debug, warn};
 
 use self::dial::{Route, Target};
@@ -71,10 +73,12 @@ pub struct LinkId(pub u64);
 pub enum LinkEvent {
     /// A frame on a link that the peer dialed. `serial` is that of the credential which it showed.
     Request { link: LinkId, from: Peer, serial: Serial, frame: Bytes },
-    /// A frame on a link that this thread dialed.
+    /// A frame on a link that this thread dialed to a node.
     Reply { from: NodeId, serial: Serial, frame: Bytes },
-    /// A link to the node failed or could not be made. Frames sent before this event may be lost.
-    Down(NodeId),
+    /// A frame on a link that this thread dialed to a drive.
+    DriveReply { from: DriveId, frame: Bytes },
+    /// A link to the drive failed or could not be made. Frames sent before this event may be lost.
+    Down(DriveId),
     /// The link on which the peer was last heard is gone, whichever side dialed it, or a dial failed. This is
     /// input for the failure detector.
     Lost { peer: Peer, loss: Loss },
@@ -113,9 +117,9 @@ impl Links {
         Self { idle_timeout, ..self }
     }
 
-    /// Queues a frame for a node, and dials if need be. `encode` appends the frame's head and returns its payload.
-    pub fn send(&mut self, to: NodeId, encode: impl FnOnce(&mut Vec<u8>) -> Bytes) {
-        let link = self.link_to(Target::Node(to), None);
+    /// Queues a frame for a drive, and dials if need be. `encode` appends the frame's head and returns its payload.
+    pub fn send(&mut self, to: DriveId, encode: impl FnOnce(&mut Vec<u8>) -> Bytes) {
+        let link = self.link_to(Target::Drive(to), None);
         self.reply(link, encode);
     }
 
@@ -255,6 +259,7 @@ impl Links {
             // identity has not been checked.
             let (from, serial) = from.ok_or(LinkError::Malformed)?;
             self.events.push_back(match (entry.side, from) {
+                (Side::Dialed(Target::Drive(from)), _) => LinkEvent::DriveReply { from, frame },
                 (Side::Dialed(_), Peer::Node(from)) => LinkEvent::Reply { from, serial, frame },
                 (_, from) => LinkEvent::Request { link: id, from, serial, frame },
             });
@@ -354,8 +359,8 @@ impl Links {
             }
             (Side::Accepted, _) => debug!(lane = ?self.lane, "link closed: {error}"),
         }
-        if let Side::Dialed(Target::Node(node)) = entry.side {
-            self.events.push_back(LinkEvent::Down(node));
+        if let Side::Dialed(Target::Drive(drive)) = entry.side {
+            self.events.push_back(LinkEvent::Down(drive));
         }
         if let Some(peer) = entry.peer().filter(|peer| !self.last_heard_on.contains_key(peer)) {
             self.events.push_back(LinkEvent::Lost { peer, loss: error.loss() });
@@ -394,8 +399,12 @@ impl Links {
         self.deadlines.insert((entry.deadline, id));
     }
 
-    fn register(&self, id: LinkId, socket: &mut TcpStream) -> io::Result<()> {
+    fn register(&self, id: LinkId, socket: &TcpStream) -> io::Result<()> {
         let token = Token(Self::FIRST_TOKEN.0 + usize::try_from(id.0).expect("a 64-bit machine"));
-        self.registry.register(socket, token, Interest::READABLE | Interest::WRITABLE)
+        self.registry.register(
+            &mut SourceFd(&socket.as_raw_fd()),
+            token,
+            Interest::READABLE | Interest::WRITABLE,
+        )
     }
 }

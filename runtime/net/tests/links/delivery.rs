@@ -20,13 +20,32 @@ fn frames_of_every_size_come_back_whole_and_in_order_through_full_sockets() {
         (0u8..).zip(sizes).map(|(seed, size)| (seed..251).cycle().take(size + 1).collect()).collect();
 
     for frame in &frames {
-        gateway.links.send(node.id, |head| {
+        gateway.links.send(node.id.drive(1), |head| {
             head.push(frame[0]);
             Bytes::copy_from_slice(&frame[1..])
         });
     }
 
     assert!(gateway.replies(frames.len()).expect("the link holds") == frames);
+}
+
+#[test]
+fn each_drive_has_a_link_of_its_own_and_one_that_is_refused_costs_the_others_nothing() {
+    let cluster = Cluster::new();
+    let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
+    for number in 1..=3 {
+        gateway.links.send(node.id.drive(number), |_| number.to_string().into());
+    }
+
+    let reply =
+        |number| LinkEvent::DriveReply { from: node.id.drive(number), frame: number.to_string().into() };
+    let (expected, mut events) = ([reply(1), reply(2), LinkEvent::Down(node.id.drive(3))], Vec::new());
+    wait_until("two drives have answered, and the third is down", || {
+        events.extend(gateway.turn());
+        expected.iter().all(|event| events.contains(event))
+    });
+    assert!(gateway.reaches(node.id));
+    assert_eq!(node.seen.links.load(Ordering::SeqCst), 2);
 }
 
 #[test]
@@ -42,7 +61,10 @@ fn a_node_that_ends_is_reported_at_once_and_reached_again_once_it_is_back() {
         events = gateway.turn();
         !events.is_empty()
     });
-    assert_eq!(events, [LinkEvent::Down(id), LinkEvent::Lost { peer: Peer::Node(id), loss: Loss::HungUp }]);
+    assert_eq!(
+        events,
+        [LinkEvent::Down(id.drive(1)), LinkEvent::Lost { peer: Peer::Node(id), loss: Loss::HungUp }]
+    );
     gateway.links.probe(id, None);
     let refused = LinkEvent::Lost { peer: Peer::Node(id), loss: Loss::Refused };
     wait_until("the host says that nobody listens", || gateway.turn().contains(&refused));
@@ -64,7 +86,7 @@ fn a_node_that_accepts_but_never_speaks_is_reported_down_but_not_as_ended() {
     drop(node);
     let _frozen = TcpListener::bind(address).unwrap();
 
-    gateway.links.send(id, |_| Bytes::new());
+    gateway.links.send(id.drive(1), |_| Bytes::new());
 
     let silent = LinkEvent::Lost { peer: Peer::Node(id), loss: Loss::Unexplained };
     wait_until("the handshake times out", || gateway.turn().contains(&silent));
@@ -76,7 +98,7 @@ fn a_node_that_hangs_up_and_lives_on_is_never_taken_for_one_that_has_ended() {
     let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
     assert!(gateway.reaches(node.id));
 
-    gateway.links.send(node.id, |_| vec![0; MAX_FRAME_BYTES + 1].into());
+    gateway.links.send(node.id.drive(1), |_| vec![0; MAX_FRAME_BYTES + 1].into());
     let hung_up = LinkEvent::Lost { peer: Peer::Node(node.id), loss: Loss::HungUp };
     wait_until("the node hangs up", || gateway.turn().contains(&hung_up));
     gateway.links.probe(node.id, None);

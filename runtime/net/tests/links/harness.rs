@@ -115,7 +115,9 @@ impl Client {
         wait_until("the replies have come", || {
             for event in self.turn() {
                 match event {
-                    LinkEvent::Reply { frame, .. } => replies.push(frame),
+                    LinkEvent::DriveReply { frame, .. } | LinkEvent::Reply { frame, .. } => {
+                        replies.push(frame)
+                    }
                     LinkEvent::Down(_) => down = true,
                     LinkEvent::Lost { .. } | LinkEvent::Request { .. } => {}
                 }
@@ -126,7 +128,7 @@ impl Client {
     }
 
     pub(crate) fn reaches(&mut self, node: NodeId) -> bool {
-        self.links.send(node, |_| Bytes::from("hello"));
+        self.links.send(node.drive(1), |_| Bytes::from("hello"));
         self.replies(1).inspect(|replies| assert_eq!(replies, &["hello"])).is_some()
     }
 }
@@ -154,6 +156,10 @@ pub(crate) struct Seen {
 }
 
 impl Dispatcher for Seen {
+    fn has_drive(&self, number: u16) -> bool {
+        number <= 2
+    }
+
     fn link(&self, _: Lane, accepted: Accepted) {
         self.links.fetch_add(1, Ordering::SeqCst);
         self.accepted.lock().unwrap().push(accepted);

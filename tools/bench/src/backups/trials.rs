@@ -42,7 +42,7 @@ impl<'a> Trials<'a> {
     pub(super) fn new(dir: &Path, args: &'a Args, results: &'a mut Results) -> Result<Self, Error> {
         let shape =
             Shape { nodes: 6, zones: 3, gateways: 1, disks: 1, disk_bytes: args.disk_size.min(128 << 20) };
-        let mut paddock = Paddock::up(dir, args.environment.program()?, shape)?;
+        let mut paddock = Paddock::up(dir, &args.environment, shape)?;
         let scratch = paddock.create_disks()?.remove(0);
         let gateway = paddock.members()?.into_iter().find(|it| matches!(it.role, Role::Gateway));
         Ok(Self { args, results, paddock, scratch, gateway: gateway.expect("the cluster has one").address })

@@ -10,7 +10,7 @@ use paddock_load::Disks;
 use super::Plan;
 use super::results::{MIB, Results};
 use super::testbed::Testbed;
-use crate::system::{LARGE_DISK_BYTES, disk_name, process};
+use crate::system::{Environment, LARGE_DISK_BYTES, disk_name, process};
 use crate::{Error, interrupt, trace};
 
 const SCREEN_LINES: usize = 24;
@@ -18,10 +18,15 @@ const SCREEN_LINES: usize = 24;
 /// are written.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 
-pub(super) fn found(dir: &Path, program: &Path, plan: Plan, results: &mut Results) -> Result<Testbed, Error> {
+pub(super) fn found(
+    dir: &Path,
+    environment: &Environment,
+    plan: Plan,
+    results: &mut Results,
+) -> Result<Testbed, Error> {
     results.begin("setting up");
     let began = Instant::now();
-    let testbed = Testbed::up(dir, program, plan)?;
+    let testbed = Testbed::up(dir, environment, plan)?;
     results.seconds("founding the cluster", began.elapsed(), None);
     Ok(testbed)
 }

@@ -90,7 +90,7 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     let plan = args.plan();
     args.environment.with_scratch(|dir| {
         let mut results = Results::new(plan);
-        let testbed = costs::found(dir, &args.environment.program()?, plan, &mut results)?;
+        let testbed = costs::found(dir, &args.environment, plan, &mut results)?;
         costs::create_disks(&testbed, &mut results)?;
         costs::rest(&testbed, "at rest", &mut results)?;
         if !args.events.is_empty() {

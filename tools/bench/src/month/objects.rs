@@ -36,8 +36,7 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     let plan =
         Plan { nodes: 3, zones: 3, gateways: 1, disks, loaded_disks, rate: RATE, away, outage, seed: 1 };
     args.environment.with_scratch(|dir| {
-        let (testbed, mut results) =
-            (Testbed::up(dir, &args.environment.program()?, plan)?, Results::new(plan));
+        let (testbed, mut results) = (Testbed::up(dir, &args.environment, plan)?, Results::new(plan));
         results.begin("many objects");
         let disk = |number| NewDisk::new(disk_name(number), LARGE_DISK_BYTES);
         testbed.admin.create_disks(&Vec::from_iter((0..disks).map(disk)))?;

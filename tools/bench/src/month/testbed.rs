@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use paddock_admin_client::Client;
 use paddock_admin_types::Status;
-use paddock_dev::{Cluster, Lifetime, Options, Process};
+use paddock_dev::{Cluster, Lifetime, Process};
 use paddock_load::Uri;
 
 use super::Plan;
-use crate::system::{Copied, disk_name, in_parallel, process, scrape};
+use crate::system::{Copied, Environment, disk_name, in_parallel, process, scrape};
 use crate::{Error, interrupt};
 
 pub(super) struct Testbed {
@@ -27,11 +27,11 @@ pub(super) struct Testbed {
 pub(super) struct Resynced(BTreeMap<i32, Copied>);
 
 impl Testbed {
-    pub(super) fn up(dir: &Path, program: &Path, plan: Plan) -> Result<Self, Error> {
+    pub(super) fn up(dir: &Path, environment: &Environment, plan: Plan) -> Result<Self, Error> {
         let Plan { nodes, zones, gateways, .. } = plan;
-        let options = Options { nodes, zones, gateways, ..Options::default() };
-        let cluster = Cluster::up(dir, program, &options, Lifetime::Handle)?;
-        Ok(Self { admin: cluster.client()?, cluster, plan, program: program.to_owned() })
+        let (program, options) = (environment.program()?, environment.options(nodes, zones, gateways));
+        let cluster = Cluster::up(dir, &program, &options, Lifetime::Handle)?;
+        Ok(Self { admin: cluster.client()?, cluster, plan, program })
     }
 
     /// The first disks, dealt out to the gateways.

@@ -8,8 +8,10 @@ pub(crate) mod process;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::Ipv4Addr;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
+use paddock_dev::Options;
 use paddock_load::Uri;
 use serde::Serialize;
 
@@ -100,17 +102,25 @@ pub(crate) struct Shape {
 }
 
 /// Where a benchmark sets its systems up.
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub(crate) struct Environment {
     /// Keep the data in a scratch folder under this one. The default is in memory
     #[arg(long, default_value = "/dev/shm", value_name = "FOLDER")]
     dir: PathBuf,
+    /// How many drives each of Paddock's nodes has
+    #[arg(long, default_value = "1", value_name = "N", value_parser = paddock_dev::parse_drives)]
+    pub(crate) drives: NonZeroU16,
+    // Off by default, because it needs root. It gives each store a block device, with direct I/O and real syncs, as in
+    // production. Use it for figures that are to be published. See journal/dev-cluster.md.
+    /// Put each of them on a loop device; needs root
+    #[arg(long = "loop")]
+    pub(crate) on_loop_devices: bool,
     #[command(flatten)]
     program: Program,
 }
 
 /// The `paddock` binary that a benchmark runs.
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub(crate) struct Program {
     /// The build of Paddock to measure [default: the `paddock` in this program's folder]
     #[arg(long, value_name = "PATH")]
@@ -146,6 +156,15 @@ impl Environment {
                 Error::WithLogs { source: error.into(), logs }
             }
         })
+    }
+
+    pub(crate) fn with_drives(&self, drives: NonZeroU16) -> Self {
+        Self { drives, ..self.clone() }
+    }
+
+    pub(crate) fn options(&self, nodes: usize, zones: usize, gateways: usize) -> Options {
+        let Self { drives, on_loop_devices, .. } = *self;
+        Options { nodes, zones, gateways, drives, on_loop_devices, ..Options::default() }
     }
 
     pub(crate) fn program(&self) -> Result<PathBuf, Error> {

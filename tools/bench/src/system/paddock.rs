@@ -11,8 +11,8 @@ use paddock_load::Uri;
 use serde::Deserialize;
 
 use super::{
-    Action, Block, Copied, Member, OBJECT_BYTES, Program, Replicated, Role, Shape, System, disk_name,
-    in_parallel, process,
+    Action, Block, Copied, Environment, Member, OBJECT_BYTES, Program, Replicated, Role, Shape, System,
+    disk_name, in_parallel, process,
 };
 use crate::error::cannot;
 use crate::{Error, interrupt};
@@ -51,9 +51,9 @@ struct Location {
 }
 
 impl Paddock {
-    pub(crate) fn up(dir: &Path, program: PathBuf, shape: Shape) -> Result<Self, Error> {
+    pub(crate) fn up(dir: &Path, environment: &Environment, shape: Shape) -> Result<Self, Error> {
         let Shape { nodes, zones, gateways, .. } = shape;
-        let options = Options { nodes, zones, gateways, ..Options::default() };
+        let (program, options) = (environment.program()?, environment.options(nodes, zones, gateways));
         if program != Program::sibling()? {
             return Self::up_another_build(dir, program, shape, &options);
         }
@@ -68,10 +68,15 @@ impl Paddock {
         shape: Shape,
         options: &Options,
     ) -> Result<Self, Error> {
-        let Options { nodes, zones, gateways, .. } = options;
+        let Options { nodes, zones, gateways, drives, on_loop_devices, .. } = options;
+        // An earlier build may not know these options.
+        let drives = if drives.get() > 1 { format!(" --drives {drives}") } else { String::new() };
+        let devices = if *on_loop_devices { " --loop" } else { "" };
         let dev =
             |line: &str| process::run(Command::new(&program).args(line.split(' ')).arg("--dir").arg(dir));
-        let founded = dev(&format!("dev up --detach --nodes {nodes} --zones {zones} --gateways {gateways}"));
+        let founded = dev(&format!(
+            "dev up --detach --nodes {nodes} --zones {zones} --gateways {gateways}{drives}{devices}"
+        ));
         // Detached processes would be scheduled differently, and outlive an interrupted benchmark.
         founded.and(dev("dev down"))?;
         let paddock =
@@ -80,6 +85,10 @@ impl Paddock {
         let gateways = paddock.cluster.manifest()?.gateways;
         let listens = |gateway: &Process| UnixStream::connect(&gateway.socket).is_ok();
         interrupt::until("the gateways listen", || Ok(gateways.iter().all(listens))).map(|()| paddock)
+    }
+
+    pub(crate) fn cluster(&self) -> &Cluster {
+        &self.cluster
     }
 
     pub(crate) fn leader(&self) -> Result<Member, Error> {

@@ -7,6 +7,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::de::DeserializeOwned;
 
 use crate::error::{Error, cannot};
@@ -98,9 +99,11 @@ pub(crate) fn cpu_time(pid: i32) -> Duration {
     Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
 }
 
-/// Keeps every thread of a process to these cores.
+/// Keeps every thread of a process to these cores, counted among those that this program may use.
 pub(crate) fn confine(pid: i32, cores: RangeInclusive<usize>) -> Result<(), Error> {
-    let list = format!("{}-{}", cores.start(), cores.end());
+    let own = sched_getaffinity(None).map_err(|errno| Error::Signal(errno.into()))?;
+    let own = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| own.is_set(core)));
+    let list = Vec::from_iter(cores.map(|index| own[index % own.len()].to_string())).join(",");
     run(Command::new("taskset").args(["--all-tasks", "--pid", "--cpu-list", &list, &pid.to_string()]))
         .map(drop)
 }

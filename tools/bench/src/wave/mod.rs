@@ -115,7 +115,7 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
                 let shape = args.plan.shape();
                 match kind {
                     Kind::Paddock => {
-                        args.play(kind, number, &mut Paddock::up(dir, args.environment.program()?, shape)?)
+                        args.play(kind, number, &mut Paddock::up(dir, &args.environment, shape)?)
                     }
                     Kind::Ceph => args.play(kind, number, &mut Ceph::up(dir, shape)?),
                 }

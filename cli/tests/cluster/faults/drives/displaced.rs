@@ -1,29 +1,16 @@
 //! Storage that is taken from under a running node: deleted, moved, replaced, mounted over or shrunk.
 
-use std::fs;
-use std::process::Command;
-
 use paddock_dev::Options;
 use regex::Regex;
 
 use super::drive::{forbid_io_uring, with_private_mounts};
 use super::three_nodes;
 use crate::faults::{NEW, OLD};
-use crate::rig::{Rig, options, succeed, until};
+use crate::rig::{Rig, options, until};
 
 const STOPPED: &str = "this node has stopped serving";
 
 impl Rig {
-    /// Runs a line of shell in the node's folder.
-    #[track_caller]
-    fn shell(&self, node: &str, line: &str) {
-        succeed(Command::new("sh").args(["-ec", line]).current_dir(self.dir().join(node)));
-    }
-
-    fn log_of(&self, node: &str) -> String {
-        fs::read_to_string(self.process(node).log).unwrap()
-    }
-
     #[track_caller]
     fn until_named(&self, node: &str) {
         self.until_status("status names the node", |status| {
@@ -112,7 +99,7 @@ fn the_files_that_are_deleted_under_every_node_can_be_saved_as_their_logs_say() 
 }
 
 #[test]
-fn a_node_whose_store_is_truncated_stops_and_one_whose_log_is_writes_it_again() {
+fn a_store_that_is_truncated_stops_and_is_rebuilt_and_a_log_is_written_again() {
     let rig = three_nodes();
     rig.run("disk create vm 4M");
     rig.client("vm").write(0, &OLD).unwrap();
@@ -120,9 +107,7 @@ fn a_node_whose_store_is_truncated_stops_and_one_whose_log_is_writes_it_again() 
     until("n2 repairs its log", || rig.log_of("n2").contains("has been written again"));
     rig.shell("n1", "truncate -s 0 data/store");
     until("n1 stops", || rig.log_of("n1").contains("has shrunk"));
-    rig.until_named("n1");
-
-    rig.start(&["n1"]).unwrap();
+    until("it rejoins as an empty drive", || rig.run("epochs --node n2").contains("data missing"));
     rig.settle();
     rig.stop(&["n3"]).unwrap();
     assert_eq!(rig.client("vm").read(0, 4096).unwrap(), OLD);
@@ -136,17 +121,19 @@ fn stops_when_its_device_loses_its_size() {
     guest.write(0, &NEW).unwrap();
 
     until("n1 stops", || rig.log_of("n1").contains("the store's device failed"));
-    rig.until_named("n1");
+    rig.until_status("status names the drive", |status| {
+        status.drives.failed == 1 && status.exceptions.iter().any(|it| it.names == ["n1/1"])
+    });
     assert_eq!(guest.read(0, 4096).unwrap(), NEW);
 }
 
 #[test]
-fn as_root_a_node_stops_when_its_device_loses_its_size() {
+fn as_root_a_drive_stops_when_its_device_loses_its_size() {
     stops_when_its_device_loses_its_size();
 }
 
 #[test]
-fn as_root_a_node_stops_when_its_device_loses_its_size_without_io_uring() {
+fn as_root_a_drive_stops_when_its_device_loses_its_size_without_io_uring() {
     with_private_mounts(|| {
         forbid_io_uring();
         stops_when_its_device_loses_its_size();

@@ -33,7 +33,7 @@ pub(super) struct Drive {
 }
 
 impl Drive {
-    /// Restarts the node on a new drive. A file system takes the whole of its data folder.
+    /// Restarts the node on a new first drive. A file system takes the whole of its data folder.
     pub(super) fn install(rig: &Rig, node: &str, kind: Kind) -> Self {
         let folder = rig.dir().join(node);
         let mut drive = Self { node: node.into(), kind, medium: Arc::default(), folder, holder: None };
@@ -42,7 +42,9 @@ impl Drive {
         if kind == Kind::Raw {
             let file = drive.folder.join("node.toml");
             let mut config = Config::load(&file).unwrap();
-            config.node.as_mut().unwrap().device = Some(drive.folder.join("device"));
+            let node = config.node.as_mut().unwrap();
+            node.drives.retain(|drive| drive.number.get() > 1);
+            node.device = Some(drive.folder.join("device"));
             config.save(&file).unwrap();
         } else {
             let mkfs = match kind {

@@ -1,12 +1,17 @@
 //! Power cuts, failed writes and bad sectors, beneath real file systems (promises 1 and 7).
 
+mod alone;
+mod changes;
 mod displaced;
 mod drive;
 mod fuse;
 mod medium;
+mod moved;
 
 use std::fs;
+use std::process::Command;
 
+use paddock_admin_types::NodeState;
 use paddock_dev::Options;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -16,7 +21,7 @@ use serde_json::Value;
 
 use self::drive::{Drive, Kind, forbid_io_uring, with_private_mounts};
 use super::crowded;
-use crate::rig::{Rig, keeps_writing, options, until};
+use crate::rig::{Rig, keeps_writing, options, succeed, until};
 
 #[test]
 fn as_root_power_cuts_and_bad_sectors_lose_nothing_on_ext4_without_io_uring() {
@@ -185,6 +190,50 @@ fn as_root_a_bad_sector_under_recent_data_costs_no_commit() {
         let epochs = rig.run("epochs --node n2");
         assert!(!epochs.contains("data missing"), "{epochs}");
     });
+}
+
+/// Hosts of four drives, each host in a zone of its own.
+fn hosts(count: usize, on_loop_devices: bool) -> Rig {
+    let (drives, capacity_bytes) = (4.try_into().unwrap(), 512 << 20);
+    Rig::with(&Options { nodes: count, zones: count, drives, capacity_bytes, on_loop_devices, ..options() })
+}
+
+impl Rig {
+    /// Runs a line of shell in the node's folder.
+    #[track_caller]
+    fn shell(&self, node: &str, line: &str) {
+        succeed(Command::new("sh").args(["-ec", line]).current_dir(self.dir().join(node)));
+    }
+
+    fn log_of(&self, node: &str) -> String {
+        fs::read_to_string(self.process(node).log).unwrap()
+    }
+
+    #[track_caller]
+    fn drive(&self, name: &str) -> paddock_admin_types::Drive {
+        self.admin().drives().unwrap().into_iter().find(|drive| drive.name == name).unwrap()
+    }
+
+    #[track_caller]
+    fn until_up(&self, drive: &str) {
+        until("the drive is up", || self.drive(drive).state == NodeState::Up);
+    }
+
+    /// Plays the story under a checked load, and then reads everything back without each of three hosts in turn.
+    #[track_caller]
+    fn under_load(&self, story: impl FnOnce(&paddock_load::Load<'_>)) {
+        let mut disks = self.filled_disks(super::DISKS);
+        self.settle();
+        let load = disks.start(&crowded()).unwrap();
+        keeps_writing(&load);
+        story(&load);
+        self.settle();
+        keeps_writing(&load);
+        load.stop().assert_clean();
+        self.read_back_from_every_pair(&mut disks);
+        self.settle();
+        self.assert_one_history();
+    }
 }
 
 fn three_nodes() -> Rig {

@@ -30,6 +30,8 @@ const MIN_LEAF_BYTES: usize = PAGE_BYTES / 3;
 #[derive(Debug)]
 pub(crate) struct Flusher {
     budget_bytes: u64,
+    /// The deltas must also fit the space that the drive keeps for metadata.
+    max_budget_bytes: u64,
     first_leaf_bytes: u64,
     /// Where the lap goes on.
     cursor: Key,
@@ -71,14 +73,20 @@ enum Step {
 
 impl Flusher {
     pub(crate) fn new(settings: &Settings, capacity_bytes: u64) -> Self {
+        let max_budget_bytes = allowance_bytes(capacity_bytes) / 8;
         Self {
-            budget_bytes: settings.delta_bytes.min(allowance_bytes(capacity_bytes) / 8),
+            budget_bytes: settings.delta_bytes.min(max_budget_bytes),
+            max_budget_bytes,
             first_leaf_bytes: settings.first_leaf_bytes,
             cursor: Key::default(),
             skipped_bytes: [0; 2],
             requests: BTreeSet::new(),
             writing: None,
         }
+    }
+
+    pub(crate) fn set_budget(&mut self, bytes: u64) {
+        self.budget_bytes = bytes.min(self.max_budget_bytes);
     }
 
     /// Whether more deltas must wait for flushes.

@@ -1,7 +1,5 @@
 //! Everything that the threads of a process share. Each thread depends on this module, and none on another's code.
 
-mod data_path;
-
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::Duration;
@@ -12,7 +10,7 @@ use paddock_control::ControlPlane;
 use paddock_credentials::{Authority, Credential, WebTokenVerifier};
 use paddock_event_loop::Stopwatch;
 
-pub(crate) use self::data_path::{DataInput, DataPath};
+use crate::drives::Drives;
 use crate::log_thread::LogJob;
 use crate::web_pages::PageHandler;
 
@@ -20,8 +18,8 @@ pub(crate) struct Shared {
     pub(crate) plane: Arc<ControlPlane<Control>>,
     pub(crate) authority: Option<Authority>,
     /// These three are `None` in a standalone gateway.
-    pub(crate) data: Option<Arc<DataPath>>,
     pub(crate) audit: Option<AuditFiles>,
+    pub(crate) drives: Option<Arc<Drives>>,
     pub(crate) log: Option<mpsc::Sender<LogJob>>,
     /// One for each of the gateway's workers, which start when they are needed.
     pub(crate) workers: Mutex<Vec<Arc<Stopwatch>>>,
@@ -34,15 +32,14 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    /// How long the current turn of the slowest thread has lasted. Zero while the node is frozen, since the watchdog would
-    /// otherwise end the process, and with it a deleted store.
+    /// How long the current turn of the slowest thread has lasted, but for the drives', which hang alone. Zero while the
+    /// node is frozen, since the watchdog would otherwise end the process, and with it a deleted store.
     pub(crate) fn longest_turn(&self) -> Duration {
-        if self.data.as_ref().is_some_and(|data| data.is_frozen()) {
+        if self.drives.as_ref().is_some_and(|drives| drives.is_frozen()) {
             return Duration::ZERO;
         }
         let now = self.plane.clock.now();
-        let data = self.data.as_ref().map_or(Duration::ZERO, |data| data.longest_turn(now));
-        let others = self.plane.longest_turn(now).max(data);
+        let others = self.plane.longest_turn(now);
         let workers = self.workers.lock().expect("a panic ends the process");
         workers.iter().map(|worker| worker.busy_for(now)).fold(others, Duration::max)
     }

@@ -4,31 +4,46 @@
 //! The busier the drive, the more each turn holds, and so the fewer syncs and system calls each operation costs.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread;
 
+use mio::Token;
 use paddock_client::Environment;
 use paddock_device::Driver;
 use paddock_event_loop::{EventLoop, Subscription};
+use paddock_membership::Session;
 use paddock_net::{Lane, LinkEvent, LinkId, Links};
 use paddock_page_store::Store;
 use paddock_process::{ReplicaEffect, ReplicaTask, ToReplica, Unsent};
 use paddock_replica::{Caller, Tuning};
 use paddock_store_api::BlockStore;
-use paddock_types::{NodeId, Peer, Time};
+use paddock_types::{DriveId, Peer, Time};
 use paddock_wire::{Reply, Request};
 
-use super::OpenStore;
+use super::Drives;
+use super::drive::{DriveInput, OpenDrive};
+use crate::displacement::THAW_INTERVAL;
 use crate::notes::StoreNote;
-use crate::shared::{DataInput, DataPath};
 use crate::{DaemonError, Handle};
 
+const DEVICE: Token = Token(1);
 /// Completed device operations can lead to further ones. After this many rounds of that, the links are served again.
 const MAX_DEVICE_ROUNDS: usize = 8;
 
+/// A store that has been recovered, and what else its thread needs.
+pub(super) struct Parts {
+    pub(super) driver: Driver,
+    pub(super) store: Store,
+    pub(super) event_loop: EventLoop<DriveInput>,
+    pub(super) note: StoreNote,
+}
+
 pub(super) struct DriveThread {
     handle: Handle,
-    data: Arc<DataPath>,
-    event_loop: EventLoop<DataInput>,
+    drives: Arc<Drives>,
+    open: Arc<OpenDrive>,
+    event_loop: EventLoop<DriveInput>,
+    /// Dropped before the driver, which waits for the device. So peers learn of a failure at once.
     links: Links,
     views: Subscription,
     replica: ReplicaTask<Store>,
@@ -41,37 +56,51 @@ pub(super) struct DriveThread {
 
 enum Outgoing {
     Reply(LinkId, Reply),
-    Request(NodeId, Request),
+    Request(DriveId, Request),
 }
 
 impl DriveThread {
     pub(super) fn new(
         handle: Handle,
-        data: Arc<DataPath>,
-        OpenStore { driver, store, event_loop }: OpenStore,
-        note: StoreNote,
+        drives: Arc<Drives>,
+        id: DriveId,
+        open: Arc<OpenDrive>,
+        Parts { driver, mut store, event_loop, note }: Parts,
     ) -> Result<Self, DaemonError> {
+        driver.register(event_loop.registry(), DEVICE)?;
+        driver.register_alarm(event_loop.registry(), DEVICE)?;
         let links = Links::new(handle.0.plane.endpoint.clone(), Lane::Data, event_loop.registry())?;
-        let noted = note.read(store.watermark().store);
-        let me = NodeId::of(handle.name());
-        let mut replica = ReplicaTask::new(
-            me.drive(1),
-            paddock_membership::Session(rand::random()),
-            store,
-            handle.view(),
-            handle.now(),
-            Tuning::default(),
-        );
+        store.set_memory(drives.memory_for_one_store());
+        let (noted, opening) = (note.read(store.watermark().store), Session(rand::random()));
+        let mut replica =
+            ReplicaTask::new(id, opening, store, handle.view(), handle.now(), Tuning::default());
         replica.set_note(noted);
         let thread = event_loop.handle();
         let views = handle.0.plane.views.subscribe(move || thread.mailbox.wake());
         let (inputs, unsent, sendable) = Default::default();
-        Ok(Self { handle, data, event_loop, links, views, replica, driver, note, inputs, unsent, sendable })
+        Ok(Self {
+            handle,
+            drives,
+            open,
+            event_loop,
+            links,
+            views,
+            replica,
+            driver,
+            note,
+            inputs,
+            unsent,
+            sendable,
+        })
     }
 
-    pub(super) fn run(mut self) -> Result<(), DaemonError> {
-        loop {
-            self.data.wait_while_frozen();
+    /// Returns when the device fails, or the drive is told to stop.
+    pub(super) fn run(&mut self) -> Result<(), DaemonError> {
+        while !self.open.must_stop() {
+            if self.drives.is_frozen() || self.open.is_frozen.load(Ordering::SeqCst) {
+                thread::sleep(THAW_INTERVAL);
+                continue;
+            }
             let is_finished = self.serve()?;
             let deadline = self.run_background()?.min(if is_finished { Time::NEVER } else { Time::ZERO });
             for input in self.event_loop.wait(&mut self.links, deadline)?.1 {
@@ -81,17 +110,21 @@ impl DriveThread {
                 self.handle_link_event(event);
             }
         }
+        Ok(())
     }
 
-    fn handle_input(&mut self, input: DataInput) {
+    fn handle_input(&mut self, input: DriveInput) {
         match input {
-            DataInput::Link(accepted) => self.links.add_accepted(*accepted),
-            DataInput::Task(input) => self.inputs.push(input),
-            DataInput::Scrub { start, answer } => {
+            DriveInput::Link(accepted) => self.links.add_accepted(*accepted),
+            DriveInput::Task(input) => self.inputs.push(input),
+            DriveInput::Scrub { start, answer } => {
                 // The answer shows the progress before a pass that this starts has done anything.
                 let input = start.then_some(ToReplica::StartScrub);
-                self.replica.handle(self.handle.now(), self.data.lease(), self.views.changed(), input);
+                self.replica.handle(self.handle.now(), self.drives.lease(), self.views.changed(), input);
                 _ = answer.send(self.replica.machine().scrub_progress());
+            }
+            DriveInput::ReviewMemory => {
+                self.replica.store_mut().set_memory(self.drives.memory_for_one_store())
             }
         }
     }
@@ -104,12 +137,12 @@ impl DriveThread {
                 }
                 Err(error) => self.links.disconnect(from, &error),
             },
-            LinkEvent::Reply { from, frame, .. } => match Reply::decode(frame) {
-                Ok(reply) => self.inputs.push(ToReplica::Reply(from.drive(1), reply)),
-                Err(error) => self.links.disconnect(Peer::Node(from), &error),
+            LinkEvent::DriveReply { from, frame } => match Reply::decode(frame) {
+                Ok(reply) => self.inputs.push(ToReplica::Reply(from, reply)),
+                Err(error) => self.links.disconnect(Peer::Node(from.host()), &error),
             },
-            LinkEvent::Down(node) => self.inputs.push(ToReplica::Disconnected(node.drive(1))),
-            LinkEvent::Lost { .. } => {}
+            LinkEvent::Down(drive) => self.inputs.push(ToReplica::Disconnected(drive)),
+            LinkEvent::Reply { .. } | LinkEvent::Lost { .. } => {}
         }
     }
 
@@ -119,14 +152,19 @@ impl DriveThread {
         self.run_replica();
         while rounds < MAX_DEVICE_ROUNDS {
             let store = self.replica.store_mut();
-            if !self.driver.drive(store).map_err(DaemonError::Device)? && !store.has_done() {
+            let has_performed = self.driver.drive(store).map_err(DaemonError::Device)?;
+            // The drive may have been replaced while this thread hung, and its note is then its successor's.
+            if self.open.must_stop() {
+                return Ok(false);
+            }
+            if !has_performed && !store.has_done() {
                 break;
             }
             self.run_replica();
             rounds += 1;
         }
         self.write_note();
-        self.replica.release(&mut self.data.report(), &mut self.unsent, &mut self.sendable);
+        self.replica.release(&mut self.open.report(), &mut self.unsent, &mut self.sendable);
         for item in self.sendable.drain(..) {
             match item {
                 Outgoing::Reply(link, reply) => self.links.reply(link, |head| reply.encode(head)),
@@ -140,18 +178,16 @@ impl DriveThread {
     /// Gives the replica its inputs, and queues its outputs.
     fn run_replica(&mut self) {
         let now = self.handle.now();
-        self.replica.handle(now, self.data.lease(), self.views.changed(), self.inputs.drain(..));
+        self.replica.handle(now, self.drives.lease(), self.views.changed(), self.inputs.drain(..));
         while let Some(effect) = self.replica.poll(now) {
             match effect {
                 ReplicaEffect::Reply { link, reply } => {
                     self.unsent.push(Outgoing::Reply(LinkId(link), reply))
                 }
-                ReplicaEffect::Request { to, request } => {
-                    self.unsent.push(Outgoing::Request(to.host(), request))
-                }
+                ReplicaEffect::Request { to, request } => self.unsent.push(Outgoing::Request(to, request)),
                 ReplicaEffect::Closed => {
                     self.write_note();
-                    self.data.report_closed();
+                    self.open.closed.notify_one();
                 }
                 ReplicaEffect::ToControl(request) => {
                     // A report that a slot is rebuilt or verified vouches for commits, as a reply does.

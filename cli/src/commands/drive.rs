@@ -1,0 +1,308 @@
+//! `paddock drive`: listing, adding, removing and replacing the drives of running nodes.
+
+use std::path::PathBuf;
+
+use paddock_admin_client::Client;
+use paddock_admin_types::{Drive, Growth, Kind, NewDrive, NodeState, Preview, Problem};
+use serde_json::json;
+
+use super::host::{DEFAULT_NODE_CONFIG, LocalDrive, absolute};
+use super::recovery;
+use crate::context::{Confirmation, Context, Outcome};
+use crate::format::{parse_size, size, table};
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  paddock drive list n2
+  paddock drive add n2 /dev/nvme8n1 --wait
+  paddock drive replace n2/3 /dev/nvme9n1
+  paddock drive remove n2/5 --preview    How much would move
+
+Where Paddock's package runs the node, type `add` and `replace` on its host, as root.")]
+pub(crate) enum Command {
+    /// List every drive, with its path and serial number
+    List {
+        /// Only this node's
+        node: Option<String>,
+    },
+    /// Give a node another drive, or have it open again one that has failed, moved or grown
+    Add {
+        node: String,
+        #[command(flatten)]
+        new: New,
+        #[command(flatten)]
+        moves: Moves,
+    },
+    /// Move all data off a drive, then take it out for good
+    Remove {
+        #[command(flatten)]
+        old: Old,
+        #[command(flatten)]
+        moves: Moves,
+    },
+    /// Call off the removal of a drive that is still listed
+    Keep { drive: String },
+    /// Rebuild a failed drive on a new one; a drive that works is removed once the new one has been added
+    Replace {
+        #[command(flatten)]
+        old: Old,
+        #[command(flatten)]
+        new: New,
+        #[command(flatten)]
+        moves: Moves,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Old {
+    /// Its node and its number, such as n2/3
+    drive: String,
+    // Off by default, because an absent drive may come back with data that no other has. It lets a drive go that never
+    // will. Use it only for such a drive. The gain was not measured. See journal/bugs/last-good-copy-is-given-up.md.
+    /// Go on although the drive is absent, and may have the last good copy of some data
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    confirmation: Confirmation,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct New {
+    /// A blank block device, or a folder, on the node's host
+    path: PathBuf,
+    /// The most data to store, such as 10T [default: the device, or 90% of the folder's file system]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    capacity: Option<u64>,
+    // Off by default, because a mistyped device would lose its data. It spares blanking the device by hand. Use it
+    // for a used drive whose contents nobody needs. The gain was not measured. See journal/installing.md.
+    /// Destroy what the device holds; only on the node's host
+    #[arg(long)]
+    erase: bool,
+    /// The node's configuration, if this is its host
+    #[arg(long, default_value = DEFAULT_NODE_CONFIG)]
+    file: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Moves {
+    /// Only show how much would move
+    #[arg(long)]
+    preview: bool,
+    /// Return only once the data has moved, showing progress
+    #[arg(long, conflicts_with = "preview")]
+    wait: bool,
+}
+
+/// What a change must come to.
+#[derive(Default)]
+struct Goal {
+    /// This drive is up, and has its data.
+    whole: Option<String>,
+    /// This drive is no longer listed.
+    gone: Option<String>,
+}
+
+impl Command {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let client = &context.client()?;
+        match self {
+            Self::List { node } => list(context, client, node.as_deref()),
+            Self::Add { node, new, moves } => {
+                let new = new.check(client, &node)?;
+                moves.make(context, client, &client.preview_growth(&node, &new.growth)?, |_| {
+                    Ok(Goal { whole: Some(new.add(client, &node)?), gone: None })
+                })
+            }
+            Self::Remove { old, moves } => {
+                let drive = find(client, &old.drive)?;
+                moves.make(context, client, &client.preview_drive_removal(&drive)?, |amount| {
+                    old.confirm(&drive, amount)?;
+                    client.remove_drive(&drive, old.force)?;
+                    Ok(Goal { whole: None, gone: Some(old.drive) })
+                })
+            }
+            Self::Keep { drive } => {
+                client.keep_drive(&find(client, &drive)?)?;
+                context.show(&json!({ "name": drive }), format!("{drive} stays in service"));
+                Ok(())
+            }
+            Self::Replace { old, new, moves } => replace(context, client, old, new, &moves),
+        }
+    }
+}
+
+fn replace(context: &Context, client: &Client, old: Old, new: New, moves: &Moves) -> Outcome {
+    let drive = find(client, &old.drive)?;
+    let new = new.check(client, &drive.node)?;
+    if matches!(drive.state, NodeState::Away | NodeState::Out) {
+        return moves.make(context, client, &rebuilding(client, &drive)?, |amount| {
+            old.confirm(&drive, amount)?;
+            let whole = new.replace(client, &drive, old.force)?;
+            Ok(Goal { whole: Some(whole), gone: None })
+        });
+    }
+    if new.growth.bytes == 0 {
+        let message = format!("{} is one of the drives of {} already", new.request.path, drive.node);
+        return Err(Problem::new(Kind::Conflict, "duplicate_drive", message).next("paddock drive list"));
+    }
+    // The old drive serves until its data is elsewhere, so no slot is ever down to two copies.
+    let preview =
+        Preview { copies: drive.slots.into(), bytes: drive.used_bytes.unwrap_or_default(), fits: true };
+    moves.make(context, client, &preview, |amount| {
+        old.confirm(&drive, amount)?;
+        let added = new.add(client, &drive.node)?;
+        if added != old.drive {
+            recovery::await_drive(client, &added)?;
+            client.remove_drive(&drive, old.force)?;
+        }
+        Ok(Goal { gone: Some(old.drive).filter(|old| *old != added), whole: Some(added) })
+    })
+}
+
+/// A failed drive may have handed its slots on already, so its share is estimated from the drives that are up.
+fn rebuilding(client: &Client, failed: &Drive) -> Outcome<Preview> {
+    let drives = client.drives()?;
+    let share = |of: fn(&Drive) -> u64| {
+        let total = |of: fn(&Drive) -> u64| -> u128 {
+            drives
+                .iter()
+                .filter(|drive| drive.state == NodeState::Up)
+                .map(|drive| u128::from(of(drive)))
+                .sum()
+        };
+        let share = (total(of) * u128::from(failed.size_bytes)).checked_div(total(|drive| drive.size_bytes));
+        share.and_then(|share| share.try_into().ok()).unwrap_or_default()
+    };
+    Ok(Preview {
+        copies: share(|it| it.slots.into()),
+        bytes: share(|it| it.used_bytes.unwrap_or_default()),
+        fits: true,
+    })
+}
+
+impl Old {
+    fn confirm(&self, drive: &Drive, amount: &str) -> Outcome {
+        let serial = drive.serial.as_ref().map(|serial| format!(", serial {serial}")).unwrap_or_default();
+        let risk =
+            format!("This moves {amount}, and gives up {} ({}{serial}) for good.", drive.name, drive.path);
+        self.confirmation.ask(risk, &drive.name)
+    }
+}
+
+/// A drive that has been checked, and not yet touched.
+struct Checked {
+    request: NewDrive,
+    growth: Growth,
+    /// `None` if the node can take the drive without this host's help.
+    local: Option<LocalDrive>,
+}
+
+impl New {
+    fn check(self, client: &Client, node: &str) -> Outcome<Checked> {
+        let path = absolute(&self.path)?;
+        let request = NewDrive { path: path.to_string_lossy().into_owned(), capacity_bytes: self.capacity };
+        let (growth, local) = match LocalDrive::check(&self.file, client, node, &request, self.erase) {
+            Ok(Some(local)) => (Growth { bytes: local.capacity_bytes() }, Some(local)),
+            Ok(None) => (client.check_drive(node, &request)?, None),
+            // Only the node knows whether a device that is in use, or not blank, is its own.
+            Err(refusal) => (client.check_drive(node, &request).map_err(|_| refusal)?, None),
+        };
+        Ok(Checked { request, growth, local })
+    }
+}
+
+impl Checked {
+    /// Returns the drive's name.
+    fn add(self, client: &Client, node: &str) -> Outcome<String> {
+        let tell_node = || Ok(client.add_drive(node, &self.request)?.name);
+        let Some(local) = self.local else { return tell_node() };
+        let number = local.unused_number(client, node)?;
+        local.hand_over(number, tell_node)
+    }
+
+    fn replace(self, client: &Client, old: &Drive, force: bool) -> Outcome<String> {
+        let tell_node = || Ok(client.replace_drive(old, &self.request, force)?.name);
+        let Some(local) = self.local else { return tell_node() };
+        local.hand_over(old.number, tell_node)
+    }
+}
+
+impl Moves {
+    /// `change` is told how much will move.
+    fn make(
+        &self,
+        context: &Context,
+        client: &Client,
+        preview: &Preview,
+        change: impl FnOnce(&str) -> Outcome<Goal>,
+    ) -> Outcome {
+        let amount = recovery::amount(preview);
+        if !preview.fits {
+            eprintln!(
+                "warning: the drives left in service could not hold all the data, so recovery would be held"
+            );
+        }
+        let goal = if self.preview { Goal::default() } else { change(&amount)? };
+        let added = goal.whole.as_ref().map(|name| format!("the drive is {name}; ")).unwrap_or_default();
+        let text = if self.preview {
+            format!("that would move {amount}; nothing was changed")
+        } else if self.wait {
+            if let Some(name) = &goal.whole {
+                recovery::await_drive(client, name)?;
+            }
+            recovery::follow_until(client, |_| goal.is_reached(&client.drives()?))?;
+            let gone = goal.gone.as_ref().map(|name| format!("; {name} can be pulled")).unwrap_or_default();
+            format!("{added}moved {amount}{gone}")
+        } else {
+            format!("{added}moving {amount}; `paddock recovery watch` shows the progress")
+        };
+        let Preview { copies, bytes, fits } = preview;
+        let name = goal.whole.or(goal.gone);
+        context.show(&json!({ "name": name, "copies": copies, "bytes": bytes, "fits": fits, "applied": !self.preview }), text);
+        Ok(())
+    }
+}
+
+impl Goal {
+    fn is_reached(&self, drives: &[Drive]) -> Outcome<bool> {
+        let find = |name: &Option<String>| drives.iter().find(|drive| Some(&drive.name) == name.as_ref());
+        match find(&self.whole) {
+            Some(drive) if drive.failed => {
+                Err(recovery::unfinished(&format!("{} has failed", drive.name)).next("paddock status"))
+            }
+            whole => Ok(whole.is_none_or(|it| it.state == NodeState::Up && !it.rebuilding)
+                && find(&self.gone).is_none()),
+        }
+    }
+}
+
+fn find(client: &Client, name: &str) -> Outcome<Drive> {
+    client.drives()?.into_iter().find(|drive| drive.name == name).ok_or_else(|| Problem::no_such_drive(name))
+}
+
+fn list(context: &Context, client: &Client, node: Option<&str>) -> Outcome {
+    let mut drives = client.drives()?;
+    if let Some(node) = node {
+        drives.retain(|drive| drive.node == node);
+        if drives.is_empty() {
+            return Err(Problem::no_such_node(node));
+        }
+    }
+    let rows = table(["NAME", "STATE", "SLOTS", "USED", "PATH", "SERIAL"], drives.iter().map(row));
+    let problems = drives.iter().filter_map(|it| Some(format!("\n{}: {}", it.name, it.problem.as_ref()?)));
+    context.show(&drives, format!("{rows}\n{}", String::from_iter(problems)));
+    Ok(())
+}
+
+fn row(drive: &Drive) -> [String; 6] {
+    let state = if drive.failed { "failed" } else { super::node::state_name(drive.state) };
+    [
+        drive.name.clone(),
+        if drive.being_removed { format!("{state}, being removed") } else { state.to_owned() },
+        drive.slots.to_string(),
+        format!("{} of {}", drive.used_bytes.map_or("-".to_owned(), size), size(drive.size_bytes)),
+        drive.path.clone(),
+        drive.serial.clone().unwrap_or_else(|| "-".to_owned()),
+    ]
+}

@@ -1,0 +1,114 @@
+//! `paddock drive add`, `remove` and `replace` on running nodes, under a checked load.
+
+use std::fs;
+use std::process::Command;
+
+use paddock_admin_types::{NewDrive, NodeState};
+use paddock_dev::Fault;
+use serde_json::Value;
+
+use super::hosts;
+use crate::rig::{LoopDevice, Rig, succeed, until};
+
+impl Rig {
+    fn new_folder(&self, name: &str) -> String {
+        fs::create_dir(self.dir().join(name)).unwrap();
+        self.dir().join(name).display().to_string()
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, line: &str, reason: &str) {
+        let output = self.attempt(line);
+        assert!(
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(reason),
+            "{output:?}"
+        );
+    }
+
+    fn numbers_of(&self, node: &str) -> Vec<u16> {
+        let drives: Vec<paddock_admin_types::Drive> = self.json(&format!("drive list {node}"));
+        drives.iter().map(|drive| drive.number).collect()
+    }
+}
+
+#[test]
+fn drives_are_added_removed_and_replaced_with_no_restart_and_stay_so_after_one() {
+    let rig = hosts(4, false);
+    rig.under_load(|_| {
+        let (session, add) =
+            (rig.member("n2").session, format!("drive add n2 {} --capacity 1G", rig.new_folder("a")));
+        let preview: Value = rig.json(&format!("{add} --preview"));
+        assert!(preview["copies"].as_u64() > Some(0) && !rig.dir().join("a/store").exists(), "{preview}");
+        for _ in 0..2 {
+            assert_eq!(rig.json::<Value>(&format!("{add} --wait"))["name"], "n2/5");
+        }
+        assert!(rig.drive("n2/5").slots > 0);
+
+        rig.assert_refused("drive remove n2/1", "not confirmed");
+        for line in ["recovery pause", "drive remove n2/4 --yes", "drive keep n2/4", "recovery resume"] {
+            rig.run(line);
+        }
+        rig.run("drive remove n2/1 --yes --wait");
+        until("its node has closed it", || rig.log_of("n2").contains("is removed, and can be pulled"));
+        rig.run(&format!("drive replace n2/2 {} --capacity 512M --yes --wait", rig.new_folder("b")));
+        assert_eq!(rig.numbers_of("n2"), [3, 4, 5, 6]);
+
+        rig.fail_drive("n2/3", Some(Fault::Hang)).unwrap();
+        until("it has left", || rig.drive("n2/3").state != NodeState::Up);
+        rig.run(&format!("drive replace n2/3 {} --capacity 512M --yes --wait", rig.new_folder("c")));
+        assert!(rig.drive("n2/3").path.ends_with("/c/store") && rig.drive("n2/3").slots > 0);
+        assert_eq!(rig.member("n2").session, session);
+    });
+    assert_eq!((rig.numbers_of("n2"), rig.status().drives.up), (vec![3, 4, 5, 6], 16));
+    let listed = rig.manifest().unwrap().node("n2").unwrap().drives.clone();
+    assert_eq!(Vec::from_iter(listed.iter().map(|drive| &drive.name)), ["n2/3", "n2/4", "n2/5", "n2/6"]);
+}
+
+#[test]
+fn what_cannot_be_a_drive_is_refused_and_so_is_giving_up_one_that_may_be_needed() {
+    let rig = hosts(3, false);
+    rig.filled_disks(2);
+    rig.settle();
+    let [copy, used, blank] = ["copy", "used", "blank"].map(|name| rig.new_folder(name));
+    rig.shell("n1", "cp data/store-2 ../copy/store; echo precious >../used/store");
+    for (line, reason) in [
+        (format!("drive add n1 {copy}"), "is a copy of, the drive n1/2"),
+        (format!("drive add n2 {copy}"), "refusing to overwrite"),
+        (format!("drive add n1 {used}"), "refusing to overwrite"),
+        (format!("drive add n1 {used}/store"), "is not a block device"),
+        (format!("drive add n1 {used}/mistyped"), "No such file"),
+        (format!("drive add n9 {blank}"), "no node named n9"),
+        (format!("drive add n1 {used} --erase"), "type the command on its host"),
+        (format!("drive replace n1/1 {} --yes", rig.drive("n1/2").path), "already"),
+        ("drive remove n1/9 --yes".to_owned(), "no drive named n1/9"),
+    ] {
+        rig.assert_refused(&line, reason);
+    }
+    let new = NewDrive { path: blank.clone(), capacity_bytes: None };
+    assert_eq!(rig.admin().replace_drive(&rig.drive("n1/1"), &new, true).unwrap_err().code, "drive_works");
+
+    rig.stop(&["n3"]).unwrap();
+    rig.fail_drive("n1/1", Some(Fault::Errors)).unwrap();
+    until("it has left", || rig.drive("n1/1").state != NodeState::Up);
+    rig.assert_refused(&format!("drive replace n1/1 {blank} --yes"), "it may be needed");
+    rig.assert_refused("drive remove n1/1 --yes", "it may be needed");
+
+    assert_eq!(rig.numbers_of("n1"), [1, 2, 3, 4]);
+    assert_eq!(fs::read_to_string(format!("{used}/store")).unwrap(), "precious\n");
+    assert_eq!(fs::read_dir(blank).unwrap().count(), 0);
+}
+
+#[test]
+fn as_root_a_device_that_holds_a_file_system_is_added_only_with_erase() {
+    let rig = hosts(3, false);
+    let device = LoopDevice::new(rig.dir());
+    succeed(Command::new("mkfs.ext4").arg("-q").arg(&device.path));
+    let add = format!("drive add n1 {} --file {}/n1/node.toml", device.path, rig.dir().display());
+
+    rig.assert_refused(&add, "it holds data of the type ext4");
+    rig.run(&format!("{add} --erase --preview"));
+    succeed(Command::new("e2fsck").arg("-fn").arg(&device.path));
+
+    rig.run(&format!("{add} --erase --wait"));
+    assert_eq!(rig.drive("n1/5").size_bytes, 1 << 30);
+}

@@ -1,0 +1,55 @@
+//! Listing, adding, replacing and removing drives. A request that names a path goes to the node that has it.
+
+use http::Method;
+use paddock_admin_types::{Drive, Growth, Name, NewDrive, Preview};
+use serde::de::DeserializeOwned;
+
+use crate::transport::Request;
+use crate::{Client, REQUEST_TIMEOUT, Result, escaped};
+
+impl Client {
+    pub fn drives(&self) -> Result<Vec<Drive>> {
+        self.send(&Request::get("/drives"))
+    }
+
+    /// Fails as [`Self::add_drive`] would, and changes nothing.
+    pub fn check_drive(&self, node: &str, drive: &NewDrive) -> Result<Growth> {
+        self.ask_host(node, &Request::preview("/self/drive-checks").with(drive))
+    }
+
+    pub fn preview_growth(&self, node: &str, growth: &Growth) -> Result<Preview> {
+        self.send(&Request::preview(format!("/nodes/{}/growth-previews", escaped(node))).with(growth))
+    }
+
+    /// Returns the drive's name. It is listed a moment later, once it has joined.
+    pub fn add_drive(&self, node: &str, drive: &NewDrive) -> Result<Name> {
+        self.ask_host(node, &Request::new(Method::POST, "/self/drives").with(drive))
+    }
+
+    /// Refused if `old` still works. With `force`, it gives up any last copies that `old` may have.
+    pub fn replace_drive(&self, old: &Drive, new: &NewDrive, force: bool) -> Result<Name> {
+        let path = format!("/self/drives/{}?force={force}", old.number);
+        self.ask_host(&old.node, &Request::new(Method::PUT, path).with(new))
+    }
+
+    pub fn preview_drive_removal(&self, drive: &Drive) -> Result<Preview> {
+        self.send(&Request::preview(path_of(drive) + "/removal-previews"))
+    }
+
+    pub fn remove_drive(&self, drive: &Drive, force: bool) -> Result<()> {
+        self.send(&Request::new(Method::DELETE, format!("{}?force={force}", path_of(drive))))
+    }
+
+    /// Calls its removal off.
+    pub fn keep_drive(&self, drive: &Drive) -> Result<()> {
+        self.send(&Request::new(Method::DELETE, path_of(drive) + "/removal"))
+    }
+
+    fn ask_host<T: DeserializeOwned>(&self, node: &str, request: &Request) -> Result<T> {
+        self.ask_node_within(&self.node_as_last_known(node)?, request, REQUEST_TIMEOUT)
+    }
+}
+
+fn path_of(drive: &Drive) -> String {
+    format!("/nodes/{}/drives/{}", escaped(&drive.node), drive.number)
+}

@@ -1,0 +1,239 @@
+//! Listing, adding, replacing and removing drives. What names a path is under `/self`, since only that host has it.
+
+use std::num::NonZeroU16;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use paddock_admin_types::{Drive, Growth, Kind, Name, NewDrive, Preview, Problem};
+use paddock_daemon::{CandidateError, DriveError};
+use paddock_membership::words::natural;
+use paddock_membership::{self as membership, Command, View, store_of};
+use paddock_types::{DriveId, NodeId};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
+use super::nodes::{describe_preview, describe_state, find_node};
+use super::{ApiError, JsonResult};
+
+const MAX_PATH_BYTES: usize = 512;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Forcing {
+    /// Go on although the drive is absent, and may have the last good copy of some data.
+    #[serde(default)]
+    force: bool,
+}
+
+/// List every drive, in order of name
+#[utoipa::path(
+    get, path = "/drives", operation_id = "list_drives",
+    params(Freshness), responses((status = OK, body = [Drive]))
+)]
+pub(super) async fn list(
+    State(cluster): State<Cluster>,
+    Query(freshness): Query<Freshness>,
+) -> JsonResult<Vec<Drive>> {
+    let report = cluster.report(freshness).await?;
+    Ok(Json(run_blocking(move || drives_in(&report, |_| true)).await))
+}
+
+pub(crate) fn drives_in(report: &ClusterReport, is_wanted: fn(&membership::Drive) -> bool) -> Vec<Drive> {
+    let wanted = report.view.drives().filter(|(_, drive)| !drive.is_removed() && is_wanted(drive));
+    let mut drives = Vec::from_iter(wanted.map(|(id, drive)| describe(report, id, drive)));
+    drives.sort_by(|a, b| (natural(&a.node), a.number).cmp(&(natural(&b.node), b.number)));
+    drives
+}
+
+/// Give this node another drive. Repeating the request does nothing more
+#[utoipa::path(
+    post, path = "/self/drives", operation_id = "add_drive", request_body = NewDrive,
+    responses((status = OK, body = Name))
+)]
+pub(super) async fn add(State(cluster): State<Cluster>, Json(new): Json<NewDrive>) -> JsonResult<Name> {
+    cluster.note(format!("drive add {} {}", cluster.handle.name(), for_the_log(&new)?)).await?;
+    let number =
+        cluster.handle.add_drive(new.path.into(), new.capacity_bytes).await.map_err(drive_problem)?;
+    Ok(Json(Name { name: format!("{}/{number}", cluster.handle.name()) }))
+}
+
+/// Put a new drive in the place of one of this node's that does not work
+#[utoipa::path(
+    put, path = "/self/drives/{number}", operation_id = "replace_drive", request_body = NewDrive,
+    params(("number" = u16, Path), Forcing), responses((status = OK, body = Name))
+)]
+pub(super) async fn replace(
+    State(cluster): State<Cluster>,
+    Path(number): Path<NonZeroU16>,
+    Query(Forcing { force }): Query<Forcing>,
+    Json(new): Json<NewDrive>,
+) -> JsonResult<Name> {
+    let words = format!("drive replace {}/{number} {}", cluster.handle.name(), for_the_log(&new)?);
+    cluster.note(if force { words + " --force" } else { words }).await?;
+    let (view, handle) = (cluster.view().await?, &cluster.handle);
+    if !force {
+        check_loss(&view, NodeId::of(handle.name()).drive(number.get()))?;
+    }
+    handle.replace_drive(number, new.path.into(), new.capacity_bytes).await.map_err(drive_problem)?;
+    Ok(Json(Name { name: format!("{}/{number}", handle.name()) }))
+}
+
+/// Check that this node would take a drive, without touching it
+#[utoipa::path(
+    post, path = "/self/drive-checks", operation_id = "check_drive", request_body = NewDrive,
+    responses((status = OK, body = Growth))
+)]
+pub(super) async fn check(State(cluster): State<Cluster>, Json(new): Json<NewDrive>) -> JsonResult<Growth> {
+    cluster.view().await?;
+    let bytes =
+        cluster.handle.preview_drive(new.path.as_ref(), new.capacity_bytes).await.map_err(drive_problem)?;
+    Ok(Json(Growth { bytes }))
+}
+
+/// Show how much would move if the node got another drive
+#[utoipa::path(
+    post, path = "/nodes/{name}/growth-previews", request_body = Growth,
+    params(("name" = String, Path)), responses((status = OK, body = Preview))
+)]
+pub(super) async fn preview_growth(
+    State(cluster): State<Cluster>,
+    Path(name): Path<String>,
+    Json(Growth { bytes }): Json<Growth>,
+) -> JsonResult<Preview> {
+    let ClusterReport { view, reports, .. } = cluster.report(Freshness::default()).await?;
+    let node = find_node(&view, &name)?;
+    let preview =
+        run_blocking(move || paddock_health::Preview::of_drive(&view, &reports, node, bytes)).await?;
+    Ok(Json(describe_preview(preview)))
+}
+
+/// Move all data off a drive, and then take it out for good
+#[utoipa::path(
+    delete, path = "/nodes/{name}/drives/{number}", operation_id = "remove_drive",
+    params(("name" = String, Path), ("number" = u16, Path), Forcing, IdempotencyKeyHeader), responses((status = OK))
+)]
+pub(super) async fn remove(
+    State(cluster): State<Cluster>,
+    Path((name, number)): Path<(String, u16)>,
+    Query(Forcing { force }): Query<Forcing>,
+    key: IdempotencyKey,
+) -> Result<(), ApiError> {
+    let make = |view: &View| {
+        let drive = find_drive(view, &name, number)?;
+        if !force {
+            check_loss(view, drive)?;
+        }
+        Ok(Command::RemoveDrive { drive })
+    };
+    cluster.command(key, make).await.map(drop)
+}
+
+/// Call off the removal of a drive
+#[utoipa::path(
+    delete, path = "/nodes/{name}/drives/{number}/removal", operation_id = "keep_drive",
+    params(("name" = String, Path), ("number" = u16, Path), IdempotencyKeyHeader), responses((status = OK))
+)]
+pub(super) async fn keep(
+    State(cluster): State<Cluster>,
+    Path((name, number)): Path<(String, u16)>,
+    key: IdempotencyKey,
+) -> Result<(), ApiError> {
+    cluster
+        .command(key, |view| Ok(Command::KeepDrive { drive: find_drive(view, &name, number)? }))
+        .await
+        .map(drop)
+}
+
+/// Show how much would move if the drive were removed
+#[utoipa::path(
+    post, path = "/nodes/{name}/drives/{number}/removal-previews", operation_id = "preview_drive_removal",
+    params(("name" = String, Path), ("number" = u16, Path)), responses((status = OK, body = Preview))
+)]
+pub(super) async fn preview_removal(
+    State(cluster): State<Cluster>,
+    Path((name, number)): Path<(String, u16)>,
+) -> JsonResult<Preview> {
+    let ClusterReport { view, reports, .. } = cluster.report(Freshness::default()).await?;
+    let command = Command::RemoveDrive { drive: find_drive(&view, &name, number)? };
+    let preview = run_blocking(move || paddock_health::Preview::of(&view, &reports, &command)).await?;
+    Ok(Json(describe_preview(preview)))
+}
+
+fn for_the_log(new: &NewDrive) -> Result<&str, Problem> {
+    if new.path.len() > MAX_PATH_BYTES || new.path.contains(char::is_control) {
+        return Err(Problem::new(
+            Kind::Invalid,
+            "bad_device",
+            "the path is too long, or has a control character",
+        ));
+    }
+    Ok(&new.path)
+}
+
+/// An absent drive may be given up only if the other two copies of each of its slots can stand for it.
+fn check_loss(view: &View, drive: DriveId) -> Result<(), Problem> {
+    let lacks_copies = |slot: &membership::Slot| {
+        slot.is_holder(drive) && slot.holders().filter(|&other| view.is_present(other)).count() < 2
+    };
+    let cause = if view.is_present(drive) {
+        return Ok(());
+    } else if view.backs_damaged_copies(drive) {
+        "it may have the last good copy of blocks that are damaged on other drives"
+    } else if view.slots_of(drive).filter_map(|slot| view.slot(slot)).any(|slot| lacks_copies(&slot)) {
+        "another copy of some of its data is absent too, so it may be needed"
+    } else {
+        return Ok(());
+    };
+    Err(Problem::new(Kind::Unsafe, "unsafe_to_remove", format!("cannot give up {}", view.drive_label(drive)))
+        .because(cause)
+        .next("paddock status; if the drive is gone for good, add --force"))
+}
+
+fn find_drive(view: &View, node: &str, number: u16) -> Result<DriveId, Problem> {
+    let id = find_node(view, node)?.drive(number);
+    let is_listed = view.drive(id).is_some_and(|drive| !drive.is_removed());
+    is_listed.then_some(id).ok_or_else(|| Problem::no_such_drive(&format!("{node}/{number}")))
+}
+
+fn describe(report: &ClusterReport, id: DriveId, drive: &membership::Drive) -> Drive {
+    let (view, node) = (&report.view, report.view.name_of(id.host()));
+    Drive {
+        name: view.drive_label(id),
+        node,
+        number: id.number(),
+        state: describe_state(drive.state),
+        failed: drive.is_failed(),
+        problem: drive
+            .outage
+            .as_ref()
+            .map(|outage| outage.problem.clone())
+            .filter(|problem| !problem.is_empty()),
+        being_removed: drive.removal.is_some(),
+        path: drive.info.path.clone(),
+        serial: Some(drive.info.serial.clone()).filter(|serial| !serial.is_empty()),
+        size_bytes: drive.info.size_bytes,
+        used_bytes: store_of(&report.reports, id).map(|store| store.used_bytes),
+        slots: view.slot_count(id),
+        rebuilding: view.has_incomplete_copies(id),
+    }
+}
+
+/// How the API and the command line report a drive that is refused.
+pub fn drive_problem(error: DriveError) -> Problem {
+    let (kind, code) = match error {
+        DriveError::Device(CandidateError::InUse(_)) => (Kind::Conflict, "device_in_use"),
+        DriveError::Device(CandidateError::NotADevice(_) | CandidateError::TooSmall(_))
+        | DriveError::RelativePath(_) => (Kind::Invalid, "bad_device"),
+        DriveError::Device(CandidateError::Io { .. })
+        | DriveError::Unanswered(_)
+        | DriveError::DoesNotOpen { .. } => (Kind::Failed, "bad_device"),
+        DriveError::NotBlank { .. } | DriveError::FileExists(_) => (Kind::Unsafe, "device_not_blank"),
+        DriveError::Duplicate { .. } => (Kind::Conflict, "duplicate_drive"),
+        DriveError::Unknown(_) => (Kind::NotFound, "no_such_drive"),
+        DriveError::StillWorks(_) => (Kind::Unsafe, "drive_works"),
+        DriveError::NotRecorded(_) => (Kind::Failed, "cannot_write"),
+        DriveError::NoNumber | DriveError::Daemon(_) => (Kind::Failed, "system"),
+    };
+    Problem::from_error(kind, code, &error)
+}

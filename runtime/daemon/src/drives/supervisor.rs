@@ -1,0 +1,228 @@
+//! The thread that opens one drive, watches it while it serves, and tries again after a failure.
+//!
+//! To the cluster, opening a drive again is what a restart of its node would be: the store is recovered from the
+//! device alone, and rejoins with its note as proof (rejoin rule).
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use paddock_client::Environment;
+use paddock_device::{Driver, FileError, StoreFile, serial_of};
+use paddock_event_loop::EventLoop;
+use paddock_page_store::{Keys, Secret, Settings, Store};
+use paddock_process::{ControlRequest, ToReplica};
+use paddock_store_api::{Device, OpenError};
+use paddock_types::StoreId;
+use tracing::{error, info, warn};
+
+use super::Drives;
+use super::config::capacity_of;
+use super::drive::{Drive, DriveInput, OpenDrive, Phase};
+use super::search::Search;
+use super::thread::{DriveThread, Parts};
+use crate::DaemonError;
+use crate::displacement::CHECK_INTERVAL;
+
+/// Soon enough that a drive which failed only for a moment is back before the cluster gives it up.
+const FIRST_RETRY: Duration = Duration::from_secs(2);
+/// Trying a drive that does not open costs the cluster nothing.
+const MAX_RETRY: Duration = Duration::from_secs(20);
+/// A drive that opens, and then fails again, costs epochs and perhaps a fill. So each time it waits this much longer.
+const RELAPSE_FACTOR: u32 = 8;
+/// The longest that such a drive waits, and how long it must serve for its failures to be forgotten.
+const PROBATION: Duration = Duration::from_secs(24 * 3600);
+
+pub(super) struct Supervisor {
+    drives: Arc<Drives>,
+    drive: Arc<Drive>,
+    search: Search,
+}
+
+impl Supervisor {
+    pub(super) fn start(drives: &Arc<Drives>, drive: Arc<Drive>) -> Result<(), DaemonError> {
+        let search = Search::new(drives.host.identity(drive.id.number()));
+        let mut this = Self { drives: Arc::clone(drives), drive, search };
+        drives.host.spawner.spawn_helper("supervisor", move || {
+            this.run();
+            this.drive.state().is_released = true;
+        })?;
+        Ok(())
+    }
+
+    fn run(&mut self) {
+        let (mut pause, mut after_relapse, mut has_served) = (Duration::ZERO, FIRST_RETRY, false);
+        while !self.drive.wait_until(pause, |state| state.is_retired) {
+            // A file that was made now would be in the wrong folder.
+            if self.drives.is_frozen() {
+                pause = CHECK_INTERVAL;
+                continue;
+            }
+            let began = Instant::now();
+            match self.open() {
+                Ok(parts) => {
+                    if let Err(error) = self.serve(parts) {
+                        self.drives.report(&self.drive, Phase::Stopped, &error);
+                    }
+                    has_served = true;
+                    pause = if began.elapsed() < PROBATION { after_relapse } else { FIRST_RETRY };
+                    after_relapse = (pause * RELAPSE_FACTOR).min(PROBATION);
+                }
+                Err(error) => {
+                    let phase =
+                        if has_served || is_device_error(&error) { Phase::Stopped } else { Phase::Missing };
+                    self.drives.report(&self.drive, phase, &error);
+                    // Finding that a device is not blank can take hours of reading.
+                    pause = (2 * pause).clamp(CHECK_INTERVAL, MAX_RETRY).max(began.elapsed());
+                }
+            }
+        }
+    }
+
+    fn open(&mut self) -> Result<Parts, DaemonError> {
+        let (host, config) = (&self.drives.host, &self.drive.config);
+        let all = Vec::from_iter(self.drives.all().iter().map(|drive| drive.config.clone()));
+        let path = self.search.run(config, &all)?;
+        let is_created =
+            path.parent() == Some(&host.config.data) && host.config.device.as_ref() != Some(&path);
+        let mut file = if is_created { StoreFile::open(&path)? } else { StoreFile::open_existing(&path)? };
+        let size_bytes =
+            capacity_of(config.capacity_bytes, &path, file.fixed_bytes()).map_err(DaemonError::Device)?;
+        let serial = serial_of(&path).unwrap_or_default();
+        let mut state = self.drive.state();
+        (state.path, state.serial, state.size_bytes) = (path, serial, size_bytes);
+        drop(state);
+
+        if host.config.inject_faults {
+            file.obey_faults();
+        }
+        while file.read_on_while_blank() {
+            if self.drive.state().is_retired {
+                return Err(DaemonError::Device(io::ErrorKind::Interrupted.into()));
+            }
+        }
+        let digests = host.credential.digest_key().ok_or(DaemonError::NoDigestKey)?;
+        let keys = Keys { digests, checksums: Secret(rand::random()) };
+        let settings =
+            Settings::new(host.identity(config.number.get()), StoreId(rand::random()), keys, size_bytes);
+        let (driver, store) = Driver::recover::<Store>(file, settings, None)?;
+        Ok(Parts {
+            driver,
+            store,
+            event_loop: EventLoop::new(host.clock)?,
+            note: host.notes.open(config.number.get())?,
+        })
+    }
+
+    /// Returns once the drive's thread has ended, and closed the store.
+    fn serve(&self, parts: Parts) -> Result<(), DaemonError> {
+        let file = Arc::clone(parts.driver.file());
+        let open = Arc::new(OpenDrive::new(parts.event_loop.handle(), parts.driver.progress()));
+        if !self.drive.state().problem.is_empty() {
+            info!("{} is open again", self.drives.describe(&self.drive));
+        }
+        self.drive.set_phase(Phase::Open(Arc::clone(&open)), String::new());
+        let handle = self.drives.handle.wait();
+        if self.drives.is_closing.load(Ordering::SeqCst) || self.drive.state().is_retired {
+            self.drive.retire();
+            return Ok(());
+        }
+        let mut thread = DriveThread::new(
+            handle.clone(),
+            Arc::clone(&self.drives),
+            self.drive.id,
+            Arc::clone(&open),
+            parts,
+        )?;
+        let (drives, drive) = (Arc::clone(&self.drives), Arc::clone(&self.drive));
+        let thread = self.drives.host.spawner.spawn_helper("drive", move || {
+            // The failure is reported first, since closing the store waits for the device.
+            if let Err(error) = thread.run() {
+                drives.report(&drive, Phase::Stopped, &error);
+            }
+        })?;
+        if let Err(error) = self.watch(&file, &open) {
+            self.drives.report(&self.drive, Phase::Stopped, &DaemonError::Device(error));
+        }
+        open.stop();
+        thread.join().expect("a helper catches its panics");
+        Ok(())
+    }
+
+    /// Looks at the drive every second, so that even an idle one is missed when it fails, hangs or is taken away.
+    fn watch(&self, file: &StoreFile, open: &OpenDrive) -> io::Result<()> {
+        let (mut superblock, mut was_intact, mut was_displaced) = (None, true, None);
+        loop {
+            open.probe.start(self.drives.host.clock.now());
+            let (displaced, page) = (file.displaced()?, file.first_page()?);
+            open.probe.stop();
+
+            // A failed read is only damage. But a scrub writes the superblock again, and that shows whether the drive works.
+            let is_intact = page.is_some_and(|page| *superblock.get_or_insert_with(|| page.clone()) == page);
+            if was_intact && !is_intact {
+                warn!(
+                    "the superblock of {} is damaged or unreadable, so it is scrubbed",
+                    self.drives.describe(&self.drive)
+                );
+                open.mailbox().post(DriveInput::Task(ToReplica::StartScrub));
+            }
+            // Closing a device loses nothing, unlike closing a deleted file.
+            if displaced.is_some() && file.fixed_bytes().is_some() {
+                return Err(io::Error::other("its path no longer leads to it"));
+            }
+            if displaced != was_displaced {
+                open.is_frozen.store(displaced.is_some(), Ordering::SeqCst);
+                open.mailbox().wake();
+                self.drive.state().problem = displaced.as_ref().map(ToString::to_string).unwrap_or_default();
+                match &displaced {
+                    Some(displaced) => {
+                        error!("{} has stopped serving: {displaced}", self.drives.describe(&self.drive))
+                    }
+                    None => info!("{} is back in its place", self.drives.describe(&self.drive)),
+                }
+            }
+            (was_intact, was_displaced) = (is_intact, displaced);
+            if self.drive.wait_until(CHECK_INTERVAL, |state| state.is_retired || state.open().is_none()) {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Drives {
+    /// Records why the drive does not serve, and tells the log and the cluster.
+    fn report(&self, drive: &Drive, phase: Phase, error: &DaemonError) {
+        let (problem, description) = (error.to_string(), self.describe(drive));
+        if drive.state().is_retired {
+            return;
+        }
+        // A node whose only drive does not open ends with this very message.
+        let is_fatal = self.handle.get().is_none() && self.all().len() == 1;
+        if drive.state().problem != problem && !is_fatal {
+            error!("{description} does not serve: {problem}");
+        }
+        drive.set_phase(phase, problem);
+        if let Some(handle) = self.handle.get() {
+            handle.0.plane.request(ControlRequest::Heartbeat);
+        }
+    }
+
+    /// What an operator needs in order to find the drive.
+    pub(super) fn describe(&self, drive: &Drive) -> String {
+        let (name, state) = (self.host.drive_name(drive.id.number()), drive.state());
+        let serial =
+            if state.serial.is_empty() { String::new() } else { format!(", serial {}", state.serial) };
+        format!("the drive {name} ({}{serial})", state.path.display())
+    }
+}
+
+fn is_device_error(error: &DaemonError) -> bool {
+    matches!(
+        error,
+        DaemonError::Store(FileError::Refused {
+            cause: OpenError::Device(_) | OpenError::Unreadable { .. },
+            ..
+        })
+    )
+}

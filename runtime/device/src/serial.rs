@@ -1,0 +1,68 @@
+//! The serial numbers of drives, as the kernel lists them. Nothing here opens a drive, so a dead one holds nothing up.
+
+use std::fs;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+/// Where NVMe, virtio, SCSI, device-mapper and loop devices have theirs, and how many bytes of header come first.
+const ATTRIBUTES: [(&str, usize); 5] =
+    [("device/serial", 0), ("serial", 0), ("device/vpd_pg80", 4), ("dm/uuid", 0), ("loop/backing_file", 0)];
+
+/// The serial number of a block device, or of the one under a file.
+pub fn serial_of(path: &Path) -> Option<String> {
+    let found = path.metadata().ok()?;
+    let device = if found.file_type().is_block_device() { found.rdev() } else { found.dev() };
+    serial_in(format!("/sys/dev/block/{}:{}", rustix::fs::major(device), rustix::fs::minor(device)).as_ref())
+}
+
+/// The block device that has this serial number now.
+pub fn device_with_serial(serial: &str) -> Option<PathBuf> {
+    let devices = fs::read_dir("/sys/class/block").ok()?.flatten();
+    let matching = devices.filter(|device| serial_in(&device.path()).as_deref() == Some(serial));
+    matching.map(|device| Path::new("/dev").join(device.file_name())).find(|path| path.exists())
+}
+
+/// Partitions and NVMe namespaces share their drive's number, so theirs get a suffix.
+fn serial_in(folder: &Path) -> Option<String> {
+    let read = |(name, header_bytes): (&str, usize)| {
+        let bytes = fs::read(folder.join(name)).ok()?;
+        let text = String::from_utf8_lossy(bytes.get(header_bytes..)?).replace(char::is_control, "");
+        Some(text.trim().to_owned()).filter(|text| !text.is_empty())
+    };
+    if let Some(partition) = read(("partition", 0)) {
+        return Some(format!("{}-part{partition}", serial_in(&folder.join(".."))?));
+    }
+    let serial = ATTRIBUTES.into_iter().find_map(read)?;
+    Some(match read(("nsid", 0)) {
+        Some(namespace) if namespace != "1" => format!("{serial}-ns{namespace}"),
+        _ => serial,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_two_parts_of_a_drive_have_the_same_serial_number() {
+        let sys = tempfile::tempdir().unwrap();
+        for (file, contents) in [
+            ("sda/device/vpd_pg80", "\0\x7f\0 ZA1X  "),
+            ("sda/sda2/partition", "2\n"),
+            ("nvme0n1/device/serial", "S4EW   \n"),
+            ("nvme0n1/nsid", "1\n"),
+            ("nvme0n2/device/serial", "S4EW   \n"),
+            ("nvme0n2/nsid", "2\n"),
+            ("vdb/serial", ""),
+        ] {
+            fs::create_dir_all(sys.path().join(file).parent().unwrap()).unwrap();
+            fs::write(sys.path().join(file), contents).unwrap();
+        }
+
+        let serials =
+            ["sda", "sda/sda2", "nvme0n1", "nvme0n2", "vdb"].map(|it| serial_in(&sys.path().join(it)));
+
+        let expected = [Some("ZA1X"), Some("ZA1X-part2"), Some("S4EW"), Some("S4EW-ns2"), None];
+        assert_eq!(serials.each_ref().map(Option::as_deref), expected);
+    }
+}
