@@ -46,8 +46,8 @@ impl Batch {
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
         let max_steps = (MOVES_TIMES_MEMBERS / state.drives().len().max(1)).max(MIN_MOVES_IN_BATCH);
         for (slot, moving) in state.moves() {
-            let (epoch, backfilled, step) = (moving.epoch, moving.is_reported(), state.planned_move(slot));
-            if backfilled && steps.hand_over.len() < max_steps {
+            let (epoch, is_reported, step) = (moving.epoch, moving.is_reported(), state.planned_move(slot));
+            if is_reported && steps.hand_over.len() < max_steps {
                 steps.hand_over.push((slot, epoch));
                 // This node has no slot until the batch is applied, but it already has its connections. The
                 // entry keeps it from counting against `MAX_FIRST_MOVES` again.
@@ -59,7 +59,7 @@ impl Batch {
             let Some(step @ PlannedMove { incoming_replica, .. }) = step else { continue };
             if state.is_lost(slot) || !state.is_wanted(step) {
                 steps.call_off.push((slot, epoch));
-            } else if !backfilled && space.is_oversized(slot, incoming_replica) {
+            } else if !is_reported && space.is_oversized(slot, incoming_replica) {
                 steps.call_off.push((slot, epoch));
                 oversized.insert(slot);
             } else {

@@ -98,7 +98,7 @@ pub(crate) fn ends_a_stall(event: &Event, state: &State) -> bool {
     let has_stalled = |moves: &[(SlotId, Epoch)]| moves.iter().any(|&(slot, _)| state.is_stalled(slot));
     match event {
         Event::Verified { drive, .. } => state.unverified_slots(*drive).any(|slot| state.is_stalled(slot)),
-        Event::Backfilled { moves, .. } => has_stalled(moves),
+        Event::MovesResynced { moves, .. } => has_stalled(moves),
         Event::Rebalance(steps) => has_stalled(&steps.hand_over),
         _ => false,
     }

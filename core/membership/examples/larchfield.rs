@@ -61,7 +61,7 @@ fn step_until_quiet(what: &str, cluster: &mut Cluster) {
         let clock = Instant::now();
         let mut events = cluster.balancer.poll(cluster.now, &cluster.state, &cluster.reports);
         longest_poll = longest_poll.max(clock.elapsed());
-        events.extend(cluster.backfill_events());
+        events.extend(cluster.move_reports());
         if events.is_empty() {
             return println!(
                 "{what}: {total:.1?} to apply, {longest_apply:.1?} at most; longest poll {longest_poll:.1?}"
@@ -83,7 +83,7 @@ fn rebalance(cluster: &mut Cluster) {
         let clock = Instant::now();
         let mut events = cluster.balancer.poll(cluster.now, &cluster.state, &cluster.reports);
         longest_poll = longest_poll.max(clock.elapsed());
-        events.extend(cluster.backfill_events());
+        events.extend(cluster.move_reports());
         if events.is_empty() {
             cluster.now = cluster.balancer.deadline();
         } else {

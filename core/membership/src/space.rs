@@ -47,7 +47,7 @@ impl<'a> SpaceEstimate<'a> {
                 .utilization
                 .limits()
                 .iter()
-                .any(|&(_, percent)| u64::from(percent) > ReserveAccess::MAX_BACKFILL_PERCENT)
+                .any(|&(_, percent)| u64::from(percent) > ReserveAccess::MAX_MOVE_PERCENT)
         {
             return Some(0);
         }
@@ -75,5 +75,5 @@ impl<'a> SpaceEstimate<'a> {
 }
 
 fn usable_bytes(store: StoreReport) -> u64 {
-    store.capacity_bytes / 100 * ReserveAccess::MAX_BACKFILL_PERCENT
+    store.capacity_bytes / 100 * ReserveAccess::MAX_MOVE_PERCENT
 }

@@ -56,7 +56,7 @@ impl History {
         *now += Duration::from_millis(self.rng.u64(..1500));
         let mut events = balancer.poll(*now, state, reports);
         balancer.check_invariants();
-        events.extend(self.cluster.backfill_events().into_iter().filter(|_| self.rng.bool()));
+        events.extend(self.cluster.move_reports().into_iter().filter(|_| self.rng.bool()));
         events.extend(self.random_event());
         self.pending.extend(events.into_iter().map(|event| self.cluster.propose(event)));
 
@@ -200,7 +200,7 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
         assert!(made_epoch || (old.seats == new.seats && old.all_replicas().eq(new.all_replicas())));
         for (was, is) in old.seats.into_iter().zip(new.seats) {
             let node = is.drive.host();
-            let reports = |event: &Event| matches!(event, Event::Backfilled { drive: n, moves, .. } if *n == node.drive(1) && moves.contains(&(id, is.since)));
+            let reports = |event: &Event| matches!(event, Event::MovesResynced { drive: n, moves, .. } if *n == node.drive(1) && moves.contains(&(id, is.since)));
             let is_filled = old.moving.is_some_and(|moving| {
                 (moving.incoming(), moving.epoch) == (Some(node.drive(1)), is.since)
                     && (moving.is_reported() || events().any(reports))

@@ -33,7 +33,7 @@ fn failure(cluster: &Cluster) -> Event {
 #[test]
 fn the_second_report_makes_the_seat_vacant() {
     let (mut cluster, slot) = levelling();
-    let [first, second] = cluster.backfill_events().try_into().unwrap();
+    let [first, second] = cluster.move_reports().try_into().unwrap();
     assert_eq!(cluster.order_all(vec![first.clone()]).epoch, None);
     assert_eq!(cluster.order(first), Err(Refusal::Stale));
     assert_eq!(standing(&cluster, "n1", slot), Standing::Verified);
@@ -49,7 +49,7 @@ fn a_levelling_is_called_off_when_any_of_its_drives_rejoins_or_one_that_stays_le
     let changes: [fn(&mut Cluster); 3] = [|it| it.start("n1"), |it| it.start("n2"), |it| it.stop("n2")];
     for change in changes {
         let (mut cluster, slot) = levelling();
-        let reports = cluster.backfill_events();
+        let reports = cluster.move_reports();
         change(&mut cluster);
         assert!(!is_levelling(&cluster, slot));
         cluster.order_all(reports);
@@ -119,7 +119,7 @@ fn a_node_that_is_away_keeps_its_seats_from_a_newcomer_and_gets_them_back_whatev
     cluster.command(Command::PauseRecovery(true)).unwrap();
     cluster.store("n1").utilization.capacity = 91;
     cluster.start("n1");
-    cluster.order_all(cluster.backfill_events());
+    cluster.order_all(cluster.move_reports());
     assert_eq!(
         (cluster.state.unheld_slots(id("n1").drive(1)).count(), cluster.state.slot_count(id("n1").drive(1))),
         (0, seats)
@@ -129,7 +129,7 @@ fn a_node_that_is_away_keeps_its_seats_from_a_newcomer_and_gets_them_back_whatev
 #[test]
 fn a_seat_whose_home_drive_is_too_full_to_get_it_back_can_move_to_a_newcomer() {
     let (mut cluster, _) = levelling();
-    cluster.order_all(cluster.backfill_events());
+    cluster.order_all(cluster.move_reports());
     cluster.start("n1");
     cluster.join("n4", "z1");
     cluster.run_for(seconds(10));

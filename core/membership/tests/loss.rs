@@ -93,7 +93,7 @@ fn a_plan_names_the_slots_whose_damage_no_list_shows() {
 fn a_late_report_of_a_fill_does_not_vouch_for_a_seat_that_was_given_up() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     replace_drives(&mut cluster, &["n1"]);
-    let late = cluster.backfill_events().remove(0);
+    let late = cluster.move_reports().remove(0);
     replace_drives(&mut cluster, &["n2"]);
     cluster.command(cluster.state.plan_loss(&[]).unwrap().command()).unwrap();
     assert_eq!(cluster.order(late), Err(Refusal::Stale));

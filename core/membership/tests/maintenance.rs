@@ -38,7 +38,7 @@ fn the_plan_takes_every_node_through_a_reboot_and_stalls_nothing() {
         assert_eq!(cluster.health().level, Level::Degraded);
         for name in &names {
             cluster.start(name);
-            cluster.order_all(cluster.backfill_events());
+            cluster.order_all(cluster.move_reports());
             cluster.catch_up(name);
             rebooted += 1;
         }
@@ -69,7 +69,7 @@ fn a_wave_is_refused_until_the_other_copies_are_whole() {
     assert!(matches!(refusal(&mut cluster, &["n1"]), UnsafeToStop::PeerCatchingUp { .. }));
     cluster.catch_up("n4");
     assert!(matches!(refusal(&mut cluster, &["n1"]), UnsafeToStop::LosesQuorum { peer, .. } if peer == "n4"));
-    cluster.order_all(cluster.backfill_events());
+    cluster.order_all(cluster.move_reports());
     cluster.command(begin(&["n1", "n2", "n3"])).unwrap();
 }
 

@@ -99,10 +99,10 @@ fn the_nodes_of_a_join_storm_get_their_first_moves_a_few_at_a_time() {
 }
 
 #[test]
-fn a_slot_is_handed_over_only_once_backfilled_and_keeps_the_incoming_replica_s_assignment() {
+fn a_slot_is_handed_over_only_once_filled_and_keeps_the_incoming_replica_s_assignment() {
     let (mut cluster, slot, moving) = mid_move();
     assert_eq!(cluster.order(hand_over(slot, moving)), Err(Refusal::Stale));
-    assert_eq!(cluster.order_all(cluster.backfill_events()).epoch, None);
+    assert_eq!(cluster.order_all(cluster.move_reports()).epoch, None);
     let before = cluster.state.clone();
     cluster.order(hand_over(slot, moving)).unwrap();
     let after = cluster.state.slot(slot).unwrap();
@@ -117,10 +117,10 @@ fn a_slot_is_handed_over_only_once_backfilled_and_keeps_the_incoming_replica_s_a
 }
 
 #[test]
-fn an_incoming_replica_that_leaves_or_rejoins_loses_its_moves_and_their_backfills() {
+fn an_incoming_replica_that_leaves_or_rejoins_loses_its_moves_and_their_fills() {
     for interrupt in [Cluster::stop, Cluster::start] {
         let (mut cluster, slot, moving) = mid_move();
-        let notices = cluster.backfill_events();
+        let notices = cluster.move_reports();
         cluster.order_all(notices.clone());
         interrupt(&mut cluster, "n10");
         assert_eq!(cluster.order(hand_over(slot, moving)), Err(Refusal::Stale));
@@ -134,7 +134,7 @@ fn an_incoming_replica_that_leaves_or_rejoins_loses_its_moves_and_their_backfill
 #[test]
 fn a_move_is_called_off_when_its_target_changes() {
     let (mut cluster, slot, moving) = mid_move();
-    cluster.order_all(cluster.backfill_events());
+    cluster.order_all(cluster.move_reports());
     cluster.command(Command::SetIntent { node: id("n10"), intent: Intent::Drain }).unwrap();
     cluster.order(hand_over(slot, moving)).unwrap();
     cluster.settle();
@@ -160,7 +160,7 @@ fn no_move_opens_that_would_lose_a_zone_or_lack_two_sources() {
     cluster.start("n3");
     assert_eq!(cluster.order(open(slot, id("n2"), id("n5"))), Err(Refusal::Stale), "one source");
     cluster.start("n2");
-    cluster.order_all(cluster.backfill_events());
+    cluster.order_all(cluster.move_reports());
     cluster.stop("n2");
     assert_eq!(cluster.order(open(slot, id("n2"), id("n5"))), Ok(()));
 }

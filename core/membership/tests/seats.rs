@@ -129,13 +129,13 @@ fn a_drive_that_has_not_served_since_its_rejoin_needs_no_proof() {
 fn a_lost_seat_outlasts_restarts_and_returns_only_by_a_fill_of_the_latest_rejoin() {
     let mut cluster = served();
     replace_drive(&mut cluster, "n1");
-    let late = cluster.backfill_events();
+    let late = cluster.move_reports();
     cluster.start("n1");
     cluster.catch_up("n1");
     assert_eq!(cluster.order_all(late).epoch, None);
     assert_eq!((standings(&cluster)[0], cluster.codes()), (Lost, vec![Code::Rebuilding]));
 
-    cluster.order_all(cluster.backfill_events());
+    cluster.order_all(cluster.move_reports());
     assert_eq!((standings(&cluster), cluster.health().level), ([Verified; 3], Level::Ok));
 }
 
@@ -207,7 +207,7 @@ fn a_store_that_is_put_back_regains_no_seat_that_the_others_have_done_without() 
         if !is_filled {
             cluster.order(Event::OpenLevellings { except: Vec::new() }).unwrap();
         }
-        cluster.order_all(cluster.backfill_events());
+        cluster.order_all(cluster.move_reports());
 
         cluster.store("n1").watermark = former;
         cluster.start("n1");

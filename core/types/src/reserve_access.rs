@@ -16,11 +16,11 @@ pub enum ReserveAccess {
     WholeReserve,
     /// As `HalfReserve` for a write that adds only metadata, and as `Ordinary` for one that adds data.
     HalfReserveForMetadata,
-    /// For the copying of a move, which stops well short of the reserve, at [`Self::MAX_BACKFILL_PERCENT`].
-    Backfill,
+    /// For the copying of a move, which stops well short of the reserve, at [`Self::MAX_MOVE_PERCENT`].
+    Move,
 }
 
 impl ReserveAccess {
     /// Moves fill each of a store's limits only this far, which leaves the rest for guests.
-    pub const MAX_BACKFILL_PERCENT: u64 = 90;
+    pub const MAX_MOVE_PERCENT: u64 = 90;
 }

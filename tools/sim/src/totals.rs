@@ -48,7 +48,7 @@ pub enum Work {
     MovesOpened,
     Handovers,
     HandoverBatches,
-    SlotsRebuilt,
+    SeatsRefilled,
     VoterChanges,
     Messages,
     StaleRequests,

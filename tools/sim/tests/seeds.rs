@@ -119,7 +119,7 @@ fn every_promise_holds_through_every_kind_of_fault() {
         Work::ConsistencyChecks,
         Work::Levellings,
         Work::Handovers,
-        Work::SlotsRebuilt,
+        Work::SeatsRefilled,
         Work::HungReplicaTrials,
     ] {
         assert!(totals.work[&work] > SEEDS / 4, "too few {work:?}");
@@ -183,6 +183,6 @@ impl Write for Text {
 
 /// The run has two replicas of a slot `Out`, with no node to replace them, when the operator accepts its loss.
 #[test]
-fn an_accepted_loss_that_keeps_a_slot_s_copies_does_not_end_their_wait_for_a_verifier() {
+fn an_accepted_loss_that_keeps_a_slot_s_copies_does_not_end_their_wait_for_verification() {
     run_aimed(510_023_904, Some(Aim::LateRollbacks), None).unwrap_or_else(|failure| panic!("{failure}"));
 }

@@ -4,7 +4,7 @@
 //! A call belongs to one epoch, and its operation starts a new one when the next epoch is installed. So a
 //! quorum is never made of answers from different epochs (quorum-write rule). Otherwise a write could count a
 //! replica that answered and was then wiped, together with one that stored it only after the first had been
-//! rebuilt from it.
+//! filled from it.
 //!
 //! The call does not decide whom to ask, nor when enough have answered. It only keeps requests from being
 //! repeated too soon.

@@ -42,7 +42,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn backfilled(
+    pub(super) fn moves_resynced(
         &mut self,
         drive: DriveId,
         rejoin_epoch: Epoch,

@@ -232,8 +232,8 @@ impl Cluster {
         self.order(self.verification(name))
     }
 
-    /// A `Backfilled` event from each node that a fill or a levelling waits for.
-    pub fn backfill_events(&self) -> Vec<Event> {
+    /// A `MovesResynced` event from each node that a fill or a levelling waits for.
+    pub fn move_reports(&self) -> Vec<Event> {
         let mut unfilled: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (slot, moving) in self.state.moves().filter(|(_, moving)| !moving.is_reported()) {
             let slot_now = self.state.slot(slot).unwrap();
@@ -248,7 +248,7 @@ impl Cluster {
                 unfilled.entry(drive).or_default().push((slot, moving.epoch));
             }
         }
-        let notice = |(drive, moves)| Event::Backfilled {
+        let notice = |(drive, moves)| Event::MovesResynced {
             drive,
             rejoin_epoch: self.state.drive(drive).unwrap().rejoin_epoch,
             moves,
@@ -310,7 +310,7 @@ impl Cluster {
         let end = self.now + span;
         loop {
             let mut events = self.balancer.poll(self.now, &self.state, &self.reports);
-            events.extend(if self.fills { self.backfill_events() } else { Vec::new() });
+            events.extend(if self.fills { self.move_reports() } else { Vec::new() });
             if !events.is_empty() {
                 self.order_all(events);
             } else if self.now < end {

@@ -51,7 +51,7 @@ pub(super) enum FillKind {
     /// A vacant seat returns to its home drive.
     Return,
     /// The home drive has lost data, or is a new one.
-    Rebuild,
+    AfterLoss,
 }
 
 /// Highest first. Each priority has its own tasks and its own rate, so none waits behind a lower one.
@@ -92,7 +92,7 @@ impl Reason {
         let kind = match slot.seats[moving.seat].standing {
             _ if !slot.is_home_fill() => FillKind::Move,
             Standing::Vacant if !cx.view.has_lost_data_on(me) => FillKind::Return,
-            _ => FillKind::Rebuild,
+            _ => FillKind::AfterLoss,
         };
         match moving.incoming() {
             Some(incoming) => (incoming == me).then_some(Self::Fill { move_epoch: moving.epoch, kind }),
@@ -207,7 +207,7 @@ impl Goal {
     /// never catch up in a full cluster.
     pub(super) fn reserve_access(self) -> ReserveAccess {
         match (self.scope, self.reason) {
-            (_, Reason::Fill { kind: FillKind::Move, .. }) => ReserveAccess::Backfill,
+            (_, Reason::Fill { kind: FillKind::Move, .. }) => ReserveAccess::Move,
             // A request can do without the resync.
             (Scope::Object(..), _) => ReserveAccess::Ordinary,
             (Scope::Slot(_), _) => ReserveAccess::HalfReserveForMetadata,

@@ -88,5 +88,5 @@ impl Pause {
 }
 
 fn room(cx: &Context<impl BlockStore>) -> u64 {
-    cx.store.free_bytes(ReserveAccess::Backfill)
+    cx.store.free_bytes(ReserveAccess::Move)
 }

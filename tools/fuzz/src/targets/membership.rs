@@ -59,7 +59,7 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
     let (node, moves) = (filled.incoming().expect("a fill"), vec![(slot, filled.epoch)]);
     let &paddock_membership::Drive { rejoin_epoch, watermark, .. } =
         state.drive(node).expect("it has joined");
-    assert!(apply(&mut state, [Event::Backfilled { drive: node, rejoin_epoch, moves, watermark }]));
+    assert!(apply(&mut state, [Event::MovesResynced { drive: node, rejoin_epoch, moves, watermark }]));
     let (moving, disk) = (state.clone(), state.disk_named("own").expect("the fixture has it").id);
     apply(
         &mut state,

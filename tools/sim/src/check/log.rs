@@ -254,10 +254,10 @@ fn count(earlier: &State, later: &View, totals: &mut Totals) {
         totals
             .add_work(Work::Departures, usize::from(was.state.is_present() && is.state == MemberState::Away));
         totals.add_work(Work::Expiries, usize::from(has_expired(earlier, later, node)));
-        let rebuilt = earlier
+        let refilled = earlier
             .unheld_slots(node.drive(1))
             .filter(|&slot| earlier.has_lost_data_on(node.drive(1)) && later.is_holder(node.drive(1), slot));
-        totals.add_work(Work::SlotsRebuilt, rebuilt.count());
+        totals.add_work(Work::SeatsRefilled, refilled.count());
     }
     totals.add_work(
         Work::MovesOpened,

@@ -20,7 +20,7 @@ pub(super) type Recoveries = BTreeMap<HostId, Option<Time>>;
 
 impl World {
     /// Whether no majority of the voters may vote, and one of the others has had no chance to since a fault took its
-    /// log. Its store may long have been rebuilt, and the loss be closed.
+    /// log. Its store may long have been refilled, and the loss be closed.
     pub(crate) fn lacks_majority_after_a_lost_log(&self) -> bool {
         let (voting, waiting): (Vec<_>, Vec<_>) =
             self.voters().partition(|&host| self.host(host).has_recovered());

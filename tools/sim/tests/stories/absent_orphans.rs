@@ -615,12 +615,12 @@ fn an_accepted_loss_beside_a_vacant_seat_keeps_a_write_that_the_old_drive_still_
     assert!(cluster.state().has_lost_data(cluster.slot_id(block)));
     assert_eq!(cluster.copy_on(old_drive, block), Some("wednesday"));
 
-    let rebuild = cluster.intercept(Traffic::Resyncs, &[old_drive], &[unverified, absent]);
+    let fill = cluster.intercept(Traffic::Resyncs, &[old_drive], &[unverified, absent]);
     cluster.accept_loss();
     let guest = cluster.take_over(guest.gateway, block);
     let read = cluster.begin_read(guest, block);
     cluster.run_for(cluster.lease());
-    cluster.lose(rebuild);
+    cluster.lose(fill);
 
     assert_eq!(cluster.finish(read), Ok("wednesday"));
     cluster.settle();

@@ -396,11 +396,11 @@ fn a_levelled_replica_does_not_change_a_snapshot_in_a_slot_that_an_acceptance_ca
 #[test]
 fn a_drive_that_has_lost_a_write_still_waits_for_the_other_copy_in_a_slot_that_an_acceptance_cannot_restart()
 {
-    let (mut cluster, guest, block, [old, behind, verifier]) = monday_with_a_lone_replica();
+    let (mut cluster, guest, block, [old, behind, partner]) = monday_with_a_lone_replica();
     cluster.run_for(cluster.lease() * 2);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     let without_tuesday = cluster.back_up(old);
-    cluster.write_to(&[old, verifier], guest, block, "tuesday");
+    cluster.write_to(&[old, partner], guest, block, "tuesday");
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, without_tuesday);
     cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
@@ -411,8 +411,8 @@ fn a_drive_that_has_lost_a_write_still_waits_for_the_other_copy_in_a_slot_that_a
     cluster.stop_all(&[old, behind], Ending::Goodbye);
     give_up_in_vain(&mut cluster, block, [old, behind]);
 
-    let silence = cluster.intercept(Traffic::Io, &cluster.everyone(), &[verifier]);
-    let verification = cluster.intercept(Traffic::Resyncs, &cluster.everyone(), &[verifier]);
+    let silence = cluster.intercept(Traffic::Io, &cluster.everyone(), &[partner]);
+    let verification = cluster.intercept(Traffic::Resyncs, &cluster.everyone(), &[partner]);
     cluster.lose(resyncs);
     cluster.start(old);
     cluster.start(behind);

@@ -159,14 +159,14 @@ fn verification_takes_no_more_than_an_epoch_for_each_node() {
 #[test]
 fn slots_that_wait_for_a_verification_are_not_tried_more_often_for_being_many() {
     let (mut cluster, resyncs) = after_a_blackout(3);
-    let [node, _, verifier] = cluster.nodes()[..] else { unreachable!() };
-    cluster.stop(verifier, Ending::Goodbye);
+    let [node, _, partner] = cluster.nodes()[..] else { unreachable!() };
+    cluster.stop(partner, Ending::Goodbye);
     cluster.lose(resyncs);
     cluster.run_for(20 * SECOND);
 
     let steps = growth(&mut cluster, |cluster| cluster.counters(node).resync_task_steps);
 
     assert!(unverified(&cluster) > 1000 && steps < 10_000, "{steps} steps");
-    cluster.start(verifier);
+    cluster.start(partner);
     cluster.wait_until(|cluster| unverified(cluster) == 0);
 }

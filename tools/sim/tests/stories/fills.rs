@@ -293,7 +293,7 @@ fn a_fill_fetches_only_what_its_drive_lacks_and_counts_that_by_its_cause() {
 fn an_old_copy_stays_until_three_other_drives_are_running_and_verified() {
     let (mut cluster, _, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
-    moving.await_backfill(&mut cluster);
+    moving.await_fill(&mut cluster);
     let (old, [unproven, absent]) = (moving.outgoing_replica, moving.remaining_replicas);
     let offers = cluster.intercept(Traffic::Resyncs, &[old], &cluster.nodes());
     moving.hand_over(&mut cluster, block);

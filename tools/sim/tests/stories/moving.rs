@@ -29,7 +29,7 @@ fn an_incoming_replica_needs_two_sources() {
 fn a_late_notice_of_a_move_that_was_called_off_does_not_count_for_the_next() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let first = begin_move(&mut cluster, block);
-    first.await_backfill(&mut cluster);
+    first.await_fill(&mut cluster);
     set_intent(&mut cluster, first.outgoing_replica, Intent::Serve);
     cluster.wait_until(|cluster| cluster.incoming_replica(block).is_none());
     cluster.intercept_all(Traffic::Resyncs);
@@ -80,7 +80,7 @@ fn a_node_that_gets_a_slot_back_begins_it_empty() {
     let (mut cluster, old, block) =
         monday(seven_nodes().tune(|tuning| tuning.replica.reclaim_delay = minutes(1)));
     let away = begin_move(&mut cluster, block);
-    away.await_backfill(&mut cluster);
+    away.await_fill(&mut cluster);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     orphan_tuesday(&mut cluster, old, block, &[away.outgoing_replica]);
     away.hand_over(&mut cluster, block);

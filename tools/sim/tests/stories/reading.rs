@@ -81,7 +81,7 @@ fn no_gateway_can_make_a_dead_writers_write_appear_by_calling_a_free_disk_clean(
 fn a_dead_writers_write_cannot_hide_on_an_incoming_replica() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
-    moving.await_backfill(&mut cluster);
+    moving.await_fill(&mut cluster);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     orphan_tuesday(&mut cluster, old, block, &[moving.incoming_replica]);
 
@@ -98,7 +98,7 @@ fn a_dead_writers_write_cannot_hide_on_an_incoming_replica() {
 fn what_two_old_replicas_agree_on_is_written_back_to_the_new_ones() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
-    moving.await_backfill(&mut cluster);
+    moving.await_fill(&mut cluster);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     cluster.intercept_all(Traffic::Resyncs);
     orphan_tuesday(&mut cluster, old, block, &[moving.outgoing_replica, moving.remaining_replicas[0]]);
@@ -116,7 +116,7 @@ fn what_two_old_replicas_agree_on_is_written_back_to_the_new_ones() {
 fn two_replicas_that_missed_a_handover_cannot_answer_a_fenced_gateway() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
-    moving.await_backfill(&mut cluster);
+    moving.await_fill(&mut cluster);
     cluster.run_for(MOMENT);
     let (behind, ahead) = (
         [moving.outgoing_replica, moving.remaining_replicas[0]],

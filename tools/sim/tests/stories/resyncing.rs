@@ -13,7 +13,7 @@ fn a_late_page_of_a_resync_cannot_bring_back_what_a_former_replica_had() {
     let patient = seven_nodes().tune(|tuning| tuning.replica.resend_interval = minutes(5));
     let (mut cluster, old, block) = monday(patient);
     let moving = begin_move(&mut cluster, block);
-    moving.await_backfill(&mut cluster);
+    moving.await_fill(&mut cluster);
     let page = cluster.intercept(Traffic::ResyncData, &[moving.outgoing_replica], &moving.remaining_replicas);
     cluster.intercept(Traffic::ResyncData, &[moving.outgoing_replica], &[moving.incoming_replica]);
     // The take-over starts a repair, which must not be the resync that asks for the page: it would give up on it.

@@ -25,20 +25,20 @@ fn block_without(cluster: &Cluster, first: Block, node: HostId) -> Block {
     blocks.find(|&block| !cluster.replicas(block).contains(&node)).expect("the disk is spread over all nodes")
 }
 
-/// An open, clean disk. Reads of `stalled` wait for `verifier`, which is paused, and those of `sound` need not.
+/// An open, clean disk. Reads of `stalled` wait for `partner`, which is paused, and those of `sound` need not.
 struct Scene {
     cluster: Cluster,
     guest: Guest,
     stalled: Block,
     sound: Block,
-    verifier: HostId,
+    partner: HostId,
 }
 
 fn after_a_blackout_during_a_reboot(sim: Sim) -> Scene {
     let mut cluster = sim.start();
     let stalled = cluster.create_disk_of("web-1", OBJECTS * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), stalled);
-    let [_, verifier, behind] = cluster.replicas(stalled);
+    let [_, partner, behind] = cluster.replicas(stalled);
     cluster.stop(behind, Ending::Goodbye);
     cluster.write(guest, stalled, "monday");
     cluster.close(guest);
@@ -48,28 +48,28 @@ fn after_a_blackout_during_a_reboot(sim: Sim) -> Scene {
     for host in cluster.everyone() {
         cluster.launch(host);
     }
-    cluster.pause(verifier, &[Thread::Data]);
-    let others = cluster.nodes_but(&[verifier]);
+    cluster.pause(partner, &[Thread::Data]);
+    let others = cluster.nodes_but(&[partner]);
     cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
     let (guest, sound) =
-        (cluster.open(cluster.gateway(1), stalled), block_without(&cluster, stalled, verifier));
+        (cluster.open(cluster.gateway(1), stalled), block_without(&cluster, stalled, partner));
     cluster.write(guest, sound, "monday");
     assert!(cluster.is_clean(stalled));
-    Scene { cluster, guest, stalled, sound, verifier }
+    Scene { cluster, guest, stalled, sound, partner }
 }
 
 #[test]
 fn a_read_that_waits_for_a_verification_says_so() {
-    let Scene { mut cluster, guest, stalled, verifier, .. } = after_a_blackout_during_a_reboot(seven_nodes());
+    let Scene { mut cluster, guest, stalled, partner, .. } = after_a_blackout_during_a_reboot(seven_nodes());
     let read = cluster.begin_read(guest, stalled);
     assert!(cluster.stalls(read));
-    let (reason, verifier) = (cluster.wait_reason(read), Need::Verifier(cluster.drive(verifier)));
-    assert!(matches!(reason, Some(WaitReason::Replicas { need, .. }) if need == verifier), "{reason:?}");
+    let (reason, expected) = (cluster.wait_reason(read), Need::Verification(cluster.drive(partner)));
+    assert!(matches!(reason, Some(WaitReason::Replicas { need, .. }) if need == expected), "{reason:?}");
 }
 
 #[test]
 fn reads_that_wait_for_a_verification_do_not_fill_the_window_of_their_disk() {
-    let Scene { mut cluster, guest, stalled, sound, verifier } =
+    let Scene { mut cluster, guest, stalled, sound, partner } =
         after_a_blackout_during_a_reboot(with_a_small_window());
     let reads = Vec::from_iter((0..100).map(|number| cluster.begin_read(guest, stalled.plus(number))));
     // These wait for the lock of the first read.
@@ -78,7 +78,7 @@ fn reads_that_wait_for_a_verification_do_not_fill_the_window_of_their_disk() {
     assert!(!cluster.stalls(other));
     assert!(reads.iter().chain(&writes).all(|&it| !cluster.has_ended(it)));
 
-    cluster.resume(verifier);
+    cluster.resume(partner);
     assert_eq!(cluster.finish(reads[0]), Ok("monday"));
     cluster.wait_until(|cluster| reads.iter().chain(&writes).all(|&it| cluster.has_ended(it)));
     assert_eq!(cluster.read(guest, stalled), "tuesday");
@@ -88,9 +88,9 @@ fn reads_that_wait_for_a_verification_do_not_fill_the_window_of_their_disk() {
 fn with_windows_of_stalled_reads() -> (Scene, Vec<Pending>) {
     let sim = seven_nodes().tune(|tuning| tuning.gateway.window_bytes = 64 << 10);
     let mut scene = after_a_blackout_during_a_reboot(sim);
-    let Scene { ref mut cluster, guest, stalled, verifier, .. } = scene;
+    let Scene { ref mut cluster, guest, stalled, partner, .. } = scene;
     let blocks = (0..OBJECTS).map(|object| stalled.plus(object * OBJECT_BYTES / BLOCK_BYTES as u64));
-    let blocks = Vec::from_iter(blocks.filter(|&block| cluster.replicas(block).contains(&verifier)));
+    let blocks = Vec::from_iter(blocks.filter(|&block| cluster.replicas(block).contains(&partner)));
     let mut reads = Vec::new();
     for block in blocks {
         reads.extend((0..8).map(|number| cluster.begin_long_read(guest, block.plus(number * 8), 8)));
@@ -112,8 +112,8 @@ fn reads_that_wait_for_a_verification_do_not_keep_the_windows_of_the_other_repli
 /// The leader leaves no gaps between an operator's commands about nodes.
 #[test]
 fn frequent_epochs_do_not_put_the_reads_that_wait_for_a_verification_first_again() {
-    let (Scene { mut cluster, guest, sound, verifier, .. }, reads) = with_windows_of_stalled_reads();
-    let (node, leader, before) = (cluster.id(verifier), cluster.leader().unwrap(), cluster.state().epoch());
+    let (Scene { mut cluster, guest, sound, partner, .. }, reads) = with_windows_of_stalled_reads();
+    let (node, leader, before) = (cluster.id(partner), cluster.leader().unwrap(), cluster.state().epoch());
     cluster.command(Command::PauseRecovery(true));
 
     let write = cluster.begin_write(guest, sound, "tuesday");
@@ -150,7 +150,7 @@ fn writes_that_wait_for_a_second_replica_do_not_fill_the_window_and_outlast_thei
 
 #[test]
 fn a_snapshot_that_waits_for_a_stalled_read_holds_up_no_other_slot() {
-    let Scene { mut cluster, guest, stalled, sound, verifier } =
+    let Scene { mut cluster, guest, stalled, sound, partner } =
         after_a_blackout_during_a_reboot(seven_nodes());
     let read = cluster.begin_read(guest, stalled);
     cluster.command(Command::Snapshot { disk: stalled.disk, name: "daily".into() });
@@ -159,7 +159,7 @@ fn a_snapshot_that_waits_for_a_stalled_read_holds_up_no_other_slot() {
     assert!(!cluster.stalls(write));
     assert!(!cluster.has_ended(read) && cluster.disk(stalled).history.needs_seal());
 
-    cluster.resume(verifier);
+    cluster.resume(partner);
     assert_eq!(cluster.finish(read), Ok("monday"));
     cluster.wait_until(|cluster| !cluster.disk(stalled).history.snapshots.is_empty());
 }

@@ -128,7 +128,7 @@ fn a_read_of_a_new_generation_does_not_overtake_a_write_that_a_slow_drive_has_ye
 fn a_write_during_a_move_waits_for_two_of_the_new_replicas_too() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
-    moving.await_backfill(&mut cluster);
+    moving.await_fill(&mut cluster);
     cluster.intercept_all(Traffic::Resyncs);
 
     let rest = cluster.intercept(

@@ -148,9 +148,9 @@ impl Limits {
     /// How far a write with data may fill each limit.
     fn usable(self, reserve_access: ReserveAccess) -> Self {
         match reserve_access {
-            ReserveAccess::Backfill => {
+            ReserveAccess::Move => {
                 let (ordinary, share) =
-                    (self.leaving_quarters(4), |it| it * ReserveAccess::MAX_BACKFILL_PERCENT / 100);
+                    (self.leaving_quarters(4), |it| it * ReserveAccess::MAX_MOVE_PERCENT / 100);
                 Self { bytes: ordinary.bytes.min(share(self.bytes)), objects: share(self.objects) }
             }
             ReserveAccess::Ordinary | ReserveAccess::HalfReserveForMetadata => self.leaving_quarters(4),

@@ -51,19 +51,19 @@ fn replicas_agree_that_a_block_is_lost_while_its_generation_lasts_and_nobody_rea
 #[test]
 fn a_block_beneath_a_corrupt_orphan_can_be_recovered_although_an_unverified_drive_was_full() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [full, verifier, bystander] = cluster.replicas(block);
+    let [full, partner, bystander] = cluster.replicas(block);
     cluster.stop(bystander, Ending::Goodbye);
     cluster.run_for(MOMENT);
     for number in 100..200 {
         cluster.write(guest, block.plus(number), "tuesday");
     }
     cluster.stop(full, Ending::PowerLoss);
-    let verification = cluster.intercept(Traffic::Resyncs, &[full], &[verifier, bystander]);
+    let verification = cluster.intercept(Traffic::Resyncs, &[full], &[partner, bystander]);
     cluster.launch_with_capacity(full, 256 << 10);
     cluster.wait_until(|cluster| cluster.takes_requests(full));
     cluster.start(bystander);
-    cluster.write_to(&[verifier, bystander], guest, block.plus(1), "tuesday");
-    let orphans = cluster.intercept(Traffic::Io, &[guest.gateway], &[full, verifier]);
+    cluster.write_to(&[partner, bystander], guest, block.plus(1), "tuesday");
+    let orphans = cluster.intercept(Traffic::Io, &[guest.gateway], &[full, partner]);
     // Corruption in the very last commit may pass for a torn write.
     for block in [block, block.plus(3)] {
         cluster.begin_write(guest, block, "wednesday");

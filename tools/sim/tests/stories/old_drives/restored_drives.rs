@@ -471,7 +471,7 @@ fn drives_that_are_put_back_keep_what_was_sealed_and_coalesced_while_the_first_w
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [third, first, second] = cluster.replicas(block);
     cluster.write_to(&[first, second], guest, block.plus(1), "neighbour");
-    let rebuild = cluster.intercept(Traffic::Resyncs, &[first], &cluster.everyone());
+    let fill = cluster.intercept(Traffic::Resyncs, &[first], &cluster.everyone());
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
     let first_drive = replace_drive(&mut cluster, first);
@@ -486,7 +486,7 @@ fn drives_that_are_put_back_keep_what_was_sealed_and_coalesced_while_the_first_w
     let second_drive = replace_drive(&mut cluster, second);
     put_back(&mut cluster, first, first_drive);
     put_back(&mut cluster, second, second_drive);
-    cluster.lose(rebuild);
+    cluster.lose(fill);
     cluster.lose(catch_up);
     let words = [0, 1, 2].map(|number| cluster.read_from(&[first, third], guest, block.plus(number)));
     assert_eq!(words, ["tuesday", "neighbour", "wednesday"]);
