@@ -8,14 +8,19 @@
 //!
 //! Nor may a slow link fill with copies of the same requests: see [`Transit`].
 
+mod hints;
+mod losses;
+mod standing;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
 use std::time::Duration;
-use std::{mem, slice};
 
 use paddock_membership::Overtaken;
 use paddock_types::{DriveId, Epoch, SlotId, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
 
+pub(crate) use self::standing::Promptness;
 use crate::Output;
 use crate::context::{Context, OperationId};
 use crate::numbered::Numbered;
@@ -29,7 +34,6 @@ const REQUEST_BYTES: usize = 512;
 const AVOID_FACTOR: u32 = 4;
 /// For this many times as long, the node is not given reads that the plan for an image meant for another.
 const RECENTLY_LATE_FACTOR: u32 = 64;
-const HINTS_PER_REQUEST: usize = 4096;
 /// How many lost requests are remembered, in case they were only late.
 const MAX_LOST_REQUESTS: usize = 16_384;
 /// Once all replicas together have this many windows unanswered, each window shrinks by [`CROWDED_DIVISOR`].
@@ -187,15 +191,6 @@ enum RequestPurpose {
     Ping,
 }
 
-/// How soon a replica is likely to answer, best first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Promptness {
-    Prompt,
-    Avoided,
-    Overdue,
-    Down,
-}
-
 /// What became of a request, short of an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RequestStatus {
@@ -340,27 +335,6 @@ impl ReplicaTracker {
         None
     }
 
-    fn receive_late(&mut self, cx: &Context, drive: DriveId, reply: &Reply) -> Option<OperationId> {
-        // Behind a link so slow that every ping is taken for lost, nothing else shows that the replica is up.
-        if let Some(replica) = self.replicas.get_mut(&drive)
-            && replica.health.is_down()
-            && reply.body.is_done()
-        {
-            (replica.health, replica.heard_at) = (Health::Overdue, cx.now);
-            self.woken.extend(replica.take_waiting());
-        }
-        if self.lost.get(&reply.id)?.drive != drive {
-            return None;
-        }
-        let Lost { at, epoch, operation, .. } = self.lost.remove(&reply.id)?;
-        if operation.is_some() && epoch < cx.view.epoch() {
-            self.overtaken.observe(cx.now, cx.view.epoch(), cx.now - at);
-        }
-        self.replicas.entry(drive).or_default().hear(cx, at, reply);
-        // A late refusal is ignored: it would only delay the request that has been sent in this one's place.
-        operation.filter(|_| !reply.body.is_refusal())
-    }
-
     /// Until when the request is taken to be in its replica's queue. To send it again would lengthen that
     /// queue.
     pub(crate) fn queued_until(&self, cx: &Context, id: RequestId) -> Option<Time> {
@@ -369,18 +343,6 @@ impl ReplicaTracker {
             None => self.lost.get(&id).map(|lost| (lost.drive, lost.at))?,
         };
         self.replicas.get(&drive)?.queued_until(cx, at)
-    }
-
-    pub(crate) fn disconnect(&mut self, cx: &Context, drive: DriveId) {
-        let Some(replica) = self.replicas.get_mut(&drive) else { return };
-        replica.backlog = None;
-        replica.transit.note_delivered_before(self.next_id);
-        // A connection that was closed for being idle says nothing about its node.
-        if replica.unanswered_bytes > 0 {
-            replica.health.mark_down();
-            self.schedule_service(cx, drive);
-            self.lose_before(cx, drive, self.next_id);
-        }
     }
 
     /// Takes in a new epoch. A node that has rejoined gets a clean record, and needs no hints, since its
@@ -421,64 +383,11 @@ impl ReplicaTracker {
         }
     }
 
-    pub(crate) fn promptness(&self, now: Time, drive: DriveId) -> Promptness {
-        let Some(replica) = self.replicas.get(&drive) else { return Promptness::Prompt };
-        match replica.health {
-            Health::Down | Health::Failed => Promptness::Down,
-            Health::Overdue | Health::PingOverdue => Promptness::Overdue,
-            Health::Responsive if now < replica.avoid_until => Promptness::Avoided,
-            Health::Responsive => Promptness::Prompt,
-        }
-    }
-
-    pub(crate) fn unanswered_bytes(&self, drive: DriveId) -> usize {
-        self.replicas.get(&drive).map_or(0, |replica| replica.unanswered_bytes)
-    }
-
-    pub(crate) fn was_late_lately(&self, now: Time, drive: DriveId) -> bool {
-        self.replicas.get(&drive).is_some_and(|replica| now < replica.recently_late_until)
-    }
-
-    /// Whether `node` is worth waiting for: it is present, and has not been silent for long.
-    pub(crate) fn may_answer(&self, cx: &Context, drive: DriveId) -> bool {
-        cx.view.is_present(drive) && self.replicas.get(&drive).is_none_or(|replica| !replica.health.is_down())
-    }
-
-    /// Whether `node` is absent, or silent even to pings.
-    pub(crate) fn has_failed(&self, cx: &Context, drive: DriveId) -> bool {
-        !cx.view.is_present(drive)
-            || self.replicas.get(&drive).is_some_and(|replica| replica.health == Health::Failed)
-    }
-
-    pub(crate) fn has_ample_space(&self, drive: DriveId) -> bool {
-        self.replicas.get(&drive).is_some_and(|replica| replica.ample_space_under.is_some())
-    }
-
-    /// Whether a request for `node` would leave together with an earlier one.
-    pub(crate) fn has_batch(&self, now: Time, drive: DriveId) -> bool {
-        self.replicas.get(&drive).is_some_and(|replica| replica.asked_at == now)
-    }
-
     pub(crate) fn status(&self, id: RequestId) -> RequestStatus {
         match self.sent.get(id.0).is_some() {
             false => RequestStatus::Lost,
             true if id < self.prompt_from => RequestStatus::Overdue,
             true => RequestStatus::Pending,
-        }
-    }
-
-    /// Takes over a write to `slot` that was acknowledged without `node`. Unless the node still stores
-    /// `request`, it gets a hint.
-    pub(crate) fn hand_off(
-        &mut self,
-        cx: &Context,
-        drive: DriveId,
-        slot: SlotId,
-        request: Option<RequestId>,
-    ) {
-        match request.and_then(|id| self.sent.get_mut(id.0)) {
-            Some(sent) => sent.purpose = RequestPurpose::Straggler(slot),
-            None => self.hint(cx, drive, [slot]),
         }
     }
 
@@ -488,179 +397,9 @@ impl ReplicaTracker {
         }
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
-        let hedge = self.latency.hedge_delay(cx);
-        for (id, sent) in
-            self.sent.iter_from(self.prompt_from.0).take_while(|(_, sent)| sent.at + hedge <= cx.now)
-        {
-            self.prompt_from = RequestId(id + 1);
-            let replica = self.replicas.entry(sent.drive).or_default();
-            replica.health.mark_overdue(matches!(sent.purpose, RequestPurpose::Ping));
-            if let RequestPurpose::Operation(operation) = sent.purpose {
-                self.woken.push_back(operation);
-            }
-        }
-        while let Some((id, sent)) = self.sent.first()
-            && sent.at + cx.tuning.forget <= cx.now
-        {
-            // Otherwise a node that never answers would be sent a whole new window each time that its
-            // requests time out.
-            let replica = self.replicas.entry(sent.drive).or_default();
-            if replica.health != Health::Responsive {
-                replica.health.mark_down();
-            }
-            self.lose(cx, RequestId(id));
-        }
-        if self.service_at.is_some_and(|at| at <= cx.now) {
-            self.service_at = None;
-            for drive in mem::take(&mut self.needs_service) {
-                self.service(cx, drive);
-            }
-        }
-    }
-
-    pub(crate) fn deadline(&self, cx: &Context) -> Time {
-        let overdue = self
-            .sent
-            .iter_from(self.prompt_from.0)
-            .next()
-            .map(|(_, sent)| sent.at + self.latency.hedge_delay(cx));
-        let forgotten = self.sent.first().map(|(_, sent)| sent.at + cx.tuning.forget);
-        [overdue, forgotten, self.service_at].into_iter().flatten().fold(Time::NEVER, Time::min)
-    }
-
     /// See [`GatewayReport::overtaken_round_trip`](paddock_membership::GatewayReport::overtaken_round_trip).
     pub(crate) fn overtaken_round_trip(&self, now: Time) -> Duration {
         self.overtaken.longest(now)
-    }
-
-    /// Roughly how many slots of present nodes may lack a write that those nodes have not been told of.
-    pub(crate) fn hints_owed(&self, cx: &Context, now: Time) -> usize {
-        let told = self
-            .replicas
-            .values()
-            .map(|replica| replica.hints.len() + replica.hints_in_flight)
-            .sum::<usize>();
-        // Under load some write is always a little overdue, and that is no reason to call a slot degraded.
-        let silent =
-            self.sent.iter().map(|(_, sent)| sent).take_while(|sent| sent.at + cx.tuning.silence <= now);
-        let is_owed = |sent: &&Sent| {
-            matches!(sent.purpose, RequestPurpose::Straggler(_)) && cx.view.is_present(sent.drive)
-        };
-        told + silent.filter(is_owed).count()
-    }
-
-    /// Whether a present replica of one of these slots, which are in order, may lack a write and not know that.
-    pub(crate) fn may_owe_hints(&self, cx: &Context, slots: &[SlotId]) -> bool {
-        let unanswered = self.sent.iter().filter(|(_, sent)| cx.view.is_present(sent.drive));
-        let under_way = unanswered.flat_map(|(_, sent)| match &sent.purpose {
-            RequestPurpose::Straggler(slot) => slice::from_ref(slot),
-            RequestPurpose::Hints(slots) => slots,
-            RequestPurpose::Operation(_) | RequestPurpose::Ping => &[],
-        });
-        let unsent = self.replicas.values().flat_map(|replica| &replica.hints);
-        under_way.chain(unsent).any(|slot| slots.binary_search(slot).is_ok())
-    }
-
-    /// When the oldest acknowledged write was sent that a present replica has yet to answer.
-    pub(crate) fn oldest_straggler(&self, cx: &Context) -> Option<Time> {
-        let is_straggler = |sent: &&Sent| {
-            matches!(sent.purpose, RequestPurpose::Straggler(_)) && cx.view.is_present(sent.drive)
-        };
-        self.sent.iter().map(|(_, sent)| sent).find(is_straggler).map(|sent| sent.at)
-    }
-
-    /// See [`GatewayReport::last_hint_age`](paddock_membership::GatewayReport::last_hint_age). A node that has sent no
-    /// report for two leases is reported gone.
-    pub(crate) fn last_hint_age(&self, cx: &Context, now: Time) -> Option<Duration> {
-        self.hint_accepted_at.map(|at| now - at).filter(|&age| age < 2 * cx.view.settings().lease)
-    }
-
-    /// Whether every responsive node has answered all its requests and been sent all its hints.
-    pub(crate) fn is_quiet(&self) -> bool {
-        self.replicas.values().all(|replica| {
-            replica.health != Health::Responsive
-                || (replica.unanswered_bytes == 0 && replica.hints.is_empty())
-        })
-    }
-
-    /// Pings a replica that operations wait for, or sends a replica its hints when they are due.
-    fn service(&mut self, cx: &mut Context, drive: DriveId) {
-        let replica = self.replicas.entry(drive).or_default();
-        if replica.waiting.is_empty() {
-            replica.transit.end_slow_start();
-        }
-        let closed = replica.health.is_down() || !replica.waiting.is_empty();
-        if !cx.view.is_present(drive) || (!closed && replica.hints.is_empty()) {
-            return;
-        }
-        let gathered = cx.now - replica.hinted_at;
-        // Hints wait while the node is slow. It would only fall behind again, and resync the same hot blocks
-        // each time.
-        let settled = (replica.health == Health::Responsive && replica.hints_after <= cx.now)
-            || gathered >= cx.tuning.hint_max;
-        if closed {
-            self.dispatch(cx, drive, RequestBody::Ping, RequestPurpose::Ping);
-        } else if replica.hints_in_flight == 0 && gathered >= cx.tuning.hint_min && settled {
-            let slots: Vec<_> = (0..HINTS_PER_REQUEST).map_while(|_| replica.hints.pop_first()).collect();
-            replica.hints_in_flight = slots.len();
-            self.dispatch(
-                cx,
-                drive,
-                RequestBody::Hint { slots: slots.clone() },
-                RequestPurpose::Hints(slots),
-            );
-        } else if replica.health != Health::Responsive && replica.unanswered_bytes == 0 {
-            self.dispatch(cx, drive, RequestBody::Ping, RequestPurpose::Ping);
-        }
-        self.schedule_service(cx, drive);
-    }
-
-    fn schedule_service(&mut self, cx: &Context, drive: DriveId) {
-        self.needs_service.insert(drive);
-        self.service_at.get_or_insert(cx.now + cx.tuning.retry);
-    }
-
-    fn hint(&mut self, cx: &Context, drive: DriveId, slots: impl IntoIterator<Item = SlotId>) {
-        if cx.view.is_present(drive) {
-            let replica = self.replicas.entry(drive).or_default();
-            if replica.hints.is_empty() {
-                replica.hinted_at = cx.now;
-            }
-            replica.hinted_under = cx.view.epoch();
-            replica.hints.extend(slots);
-            self.schedule_service(cx, drive);
-        }
-    }
-
-    fn lose_before(&mut self, cx: &Context, drive: DriveId, end: RequestId) {
-        let earlier = self.sent.iter().take_while(|&(id, _)| id < end.0);
-        let own = earlier.filter(|(_, sent)| sent.drive == drive).map(|(id, _)| RequestId(id));
-        // A replica answers a ping ahead of its queue, so requests that seem to be in that queue are not
-        // lost.
-        let lost: Vec<_> = own.filter(|&id| self.queued_until(cx, id).is_none()).collect();
-        for id in lost {
-            self.lose(cx, id);
-        }
-    }
-
-    fn lose(&mut self, cx: &Context, id: RequestId) {
-        if let Some(sent) = self.take(id) {
-            let replica = self.replicas.entry(sent.drive).or_default();
-            // The window may have opened with no reply to say so.
-            self.woken.extend(replica.take_waiting());
-            let lost = |operation| Lost { drive: sent.drive, at: sent.at, epoch: sent.epoch, operation };
-            match sent.purpose {
-                RequestPurpose::Operation(operation) => _ = self.lost.insert(id, lost(Some(operation))),
-                RequestPurpose::Straggler(_) => _ = self.lost.insert(id, lost(None)),
-                RequestPurpose::Ping if replica.health.is_down() => replica.health = Health::Failed,
-                RequestPurpose::Ping | RequestPurpose::Hints(_) => {}
-            }
-            if self.lost.len() > MAX_LOST_REQUESTS {
-                self.lost.pop_first();
-            }
-            self.fail(cx, sent);
-        }
     }
 
     fn take(&mut self, id: RequestId) -> Option<Sent> {
@@ -675,18 +414,6 @@ impl ReplicaTracker {
             replica.hints_in_flight = 0;
         }
         Some(sent)
-    }
-
-    /// Follows up a request that was refused or lost.
-    fn fail(&mut self, cx: &Context, Sent { drive, epoch, purpose, .. }: Sent) {
-        match purpose {
-            RequestPurpose::Operation(operation) => self.woken.push_back(operation),
-            // The node's catch-up covers every write that was acknowledged before it rejoined.
-            RequestPurpose::Straggler(_) | RequestPurpose::Hints(_) if has_rejoined(cx, drive, epoch) => {}
-            RequestPurpose::Straggler(slot) => self.hint(cx, drive, [slot]),
-            RequestPurpose::Hints(slots) => self.hint(cx, drive, slots),
-            RequestPurpose::Ping => {}
-        }
     }
 
     pub(crate) fn check_invariants(&self, cx: &Context) {
