@@ -13,6 +13,7 @@ mod fio;
 mod hosts;
 mod interrupt;
 mod load;
+mod maintenance;
 mod month;
 mod neighbours;
 mod plot;
@@ -55,6 +56,7 @@ struct Cli {
 enum Benchmark {
     Load(load::Args),
     Wave(wave::Args),
+    Maintenance(maintenance::Args),
     Suite(suite::Args),
     Compare(compare::Args),
     Snapshots(snapshots::Args),
@@ -103,6 +105,7 @@ impl Cli {
         match &self.benchmark {
             Benchmark::Load(args) => self.publish(&load::run(args)?),
             Benchmark::Wave(args) => self.publish(&wave::run(args)?),
+            Benchmark::Maintenance(args) => self.publish(&maintenance::run(args)?),
             Benchmark::Suite(args) => self.publish(&suite::run(args)?),
             Benchmark::Compare(args) => self.publish(&compare::run(args)?),
             Benchmark::Snapshots(args) => self.publish(&snapshots::run(args)?),

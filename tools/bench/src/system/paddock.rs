@@ -6,6 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use paddock_admin_types::{Node, NodeState};
 use paddock_dev::{Cluster, Lifetime, Options, Process};
 use paddock_load::Uri;
 use serde::Deserialize;
@@ -150,6 +151,36 @@ impl Paddock {
             .collect()
     }
 
+    /// How many writes the running nodes have stored since they started.
+    pub(crate) fn writes_stored(&self) -> Result<u64, Error> {
+        let running = self.cluster.manifest()?.nodes.into_iter().filter(|node| node.process.pid.is_some());
+        running.map(|node| gauge(&node.process.metrics, "paddock_replica_writes_total")).sum()
+    }
+
+    pub(crate) fn replicas_of_first_block(&self) -> Result<Vec<String>, Error> {
+        self.locate(Block { disk: 0, offset: 0 })
+    }
+
+    pub(crate) fn await_rejoin(&self, nodes: &[Member]) -> Result<(), Error> {
+        self.await_state("the nodes have rejoined", nodes, &[NodeState::CatchingUp, NodeState::Up])
+    }
+
+    pub(crate) fn await_catch_up(&self, nodes: &[Member]) -> Result<(), Error> {
+        self.await_state("the nodes have caught up", nodes, &[NodeState::Up])
+    }
+
+    fn await_state(&self, what: &'static str, nodes: &[Member], states: &[NodeState]) -> Result<(), Error> {
+        let client = self.cluster.client()?;
+        let is_awaited =
+            |it: &Node| !states.contains(&it.state) && nodes.iter().any(|node| node.name == it.name);
+        interrupt::until(what, || Ok(client.nodes().is_ok_and(|all| !all.iter().any(is_awaited))))
+    }
+
+    fn locate(&self, Block { disk, offset }: Block) -> Result<Vec<String>, Error> {
+        let line = format!("--json disk locate {} {offset}", disk_name(disk));
+        process::json(&mut self.command(&line)).map(|Location { replicas }| replicas)
+    }
+
     fn status(&self) -> Result<Status, Error> {
         process::json(&mut self.command("--json status"))
     }
@@ -241,9 +272,8 @@ impl Replicated for Paddock {
                 offset - offset % STRIPE_SET_BYTES + offset % STRIPE_BYTES - offset % OBJECT_BYTES;
             *by_slot.entry(Block { disk, offset: first_in_slot }).or_default() += 1;
         }
-        let copies = in_parallel(&Vec::from_iter(by_slot), |&(Block { disk, offset }, blocks)| {
-            let line = format!("--json disk locate {} {offset}", disk_name(disk));
-            let Location { replicas } = process::json(&mut self.command(&line))?;
+        let copies = in_parallel(&Vec::from_iter(by_slot), |&(block, blocks)| {
+            let replicas = self.locate(block)?;
             Ok(blocks * nodes.iter().filter(|node| replicas.contains(&node.name)).count() as u64)
         })?;
         Ok(copies.iter().sum())

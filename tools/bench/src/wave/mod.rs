@@ -219,7 +219,7 @@ fn gateways(system: &dyn Replicated) -> Result<Vec<i32>, Error> {
         .collect())
 }
 
-fn distinct_blocks(writes: &[Written]) -> BTreeSet<Block> {
+pub(crate) fn distinct_blocks(writes: &[Written]) -> BTreeSet<Block> {
     let blocks = writes.iter().flat_map(|&Written { disk, ref bytes }| {
         (bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES))
             .map(move |block| Block { disk, offset: block * BLOCK_BYTES })
@@ -228,7 +228,7 @@ fn distinct_blocks(writes: &[Written]) -> BTreeSet<Block> {
 }
 
 /// A process that was started in between has counted from zero.
-fn copied_between(before: &BTreeMap<i32, Copied>, after: &BTreeMap<i32, Copied>) -> Copied {
+pub(crate) fn copied_between(before: &BTreeMap<i32, Copied>, after: &BTreeMap<i32, Copied>) -> Copied {
     let mut sum = Copied::default();
     for (pid, after) in after {
         let before = before.get(pid).copied().unwrap_or_default();
