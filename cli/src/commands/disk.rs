@@ -188,9 +188,17 @@ impl Command {
                     .as_ref()
                     .map(|node| format!(", and is moving to {node}"))
                     .unwrap_or_default();
+                let covered = at.stand_in.as_ref().zip(at.stands_in_for.as_ref());
+                let stand_in =
+                    covered.map(|(it, home)| format!("; {it} stands in for {home}")).unwrap_or_default();
                 context.show(
                     &at,
-                    format!("in epoch {}, slot {} is on {}{moving}", at.epoch, at.slot, list(&at.replicas)),
+                    format!(
+                        "in epoch {}, slot {} is on {}{moving}{stand_in}",
+                        at.epoch,
+                        at.slot,
+                        list(&at.replicas)
+                    ),
                 );
             }
             Self::Grow { name, size: bytes } => {

@@ -11,7 +11,7 @@ use paddock_admin_types::{Kind, Problem};
 use paddock_device::{FileError, StoreFile};
 use paddock_membership::View;
 use paddock_page_store::{InspectedBlock, Inspection};
-use paddock_types::{BLOCK_BYTES, BlockRange, Content, Losses, ObjectId, ObjectIndex};
+use paddock_types::{BLOCK_BYTES, BlockRange, Content, DriveId, Losses, ObjectId, ObjectIndex};
 use serde::Serialize;
 
 use crate::context::{Context, Outcome, failed};
@@ -54,6 +54,8 @@ struct Summary {
     rejoin_epoch: u64,
     commits: u64,
     slots: usize,
+    /// In these the node stands in for another, and has only the latest writes.
+    stand_in_slots: usize,
     objects: usize,
     data_bytes: u64,
     lost_stamps: bool,
@@ -71,6 +73,8 @@ struct BlockCopy {
     sha256: Option<String>,
     /// Where its bytes lie in the store's file.
     file_offset: Option<u64>,
+    /// The node in whose place this one takes new writes.
+    stands_in_for: Option<String>,
 }
 
 impl Args {
@@ -88,13 +92,18 @@ impl Args {
             context.show(&summaries, table(header, summaries.iter().map(Summary::row)));
             return Ok(());
         };
-        let (layers, block) = address(&nodes, disk, self.offset)?;
+        let (view, layers, block) = address(&nodes, disk, self.offset)?;
         // Of a node's drives, those that have the slot are shown, or else its first.
         let has_slot = |node: &StoppedNode| node.store.slots().any(|(slot, _)| slot == layers[0].slot);
         let mut shown = BTreeSet::from_iter(nodes.iter().filter(|it| has_slot(it)).map(|it| it.name.clone()));
         nodes.retain(|node| has_slot(node) || shown.insert(node.name.clone()));
-        let copies: Vec<BlockCopy> =
-            nodes.iter_mut().map(|node| node.copy(&layers, block)).collect::<Outcome<_>>()?;
+        let seats = view.slot(layers[0].slot).expect("a disk's slots are in use").seats;
+        let mut copies = Vec::new();
+        for node in &mut nodes {
+            let covered = seats.into_iter().find(|seat| seat.stand_in == Some(node.drive()));
+            let stands_in_for = covered.map(|seat| view.name_of(seat.drive.host()));
+            copies.push(BlockCopy { stands_in_for, ..node.copy(&layers, block)? });
+        }
         context.show(
             &copies,
             table(["DRIVE", "CONTENT", "STAMP", "SHA-256"], copies.iter().map(BlockCopy::row)),
@@ -103,9 +112,9 @@ impl Args {
     }
 }
 
-/// Finds the block in the newest of the nodes' logs. Returns its object in each layer of the disk, and its
+/// Finds the block in the newest of the nodes' logs. Returns that, its object in each layer of the disk, and its
 /// index within those objects.
-fn address(nodes: &[StoppedNode], name: &str, offset: u64) -> Outcome<(Vec<ObjectId>, u16)> {
+fn address(nodes: &[StoppedNode], name: &str, offset: u64) -> Outcome<(Arc<View>, Vec<ObjectId>, u16)> {
     let newest = nodes.iter().filter_map(|node| node.view.as_ref()).max_by_key(|view| view.position());
     let disk = newest.and_then(|view| view.disk_named(name)).filter(|disk| offset < disk.size);
     let Some((view, disk)) = newest.zip(disk) else {
@@ -117,7 +126,7 @@ fn address(nodes: &[StoppedNode], name: &str, offset: u64) -> Outcome<(Vec<Objec
         u16::try_from((offset - index.offset()) / BLOCK_BYTES as u64).expect("an object has few blocks");
     let slot = disk.slot_of(index);
     let ids = view.chain(disk.top).flat_map(|layer| view.ids_of(layer));
-    Ok((ids.map(|layer| ObjectId { slot, layer, index }).collect(), block))
+    Ok((Arc::clone(view), ids.map(|layer| ObjectId { slot, layer, index }).collect(), block))
 }
 
 impl StoppedNode {
@@ -144,6 +153,10 @@ impl StoppedNode {
         Ok(Self { name, store, view })
     }
 
+    fn drive(&self) -> DriveId {
+        self.store.identity().drive
+    }
+
     fn summary(&self) -> Summary {
         let watermark = self.store.watermark();
         Summary {
@@ -153,6 +166,7 @@ impl StoppedNode {
             rejoin_epoch: watermark.boot.0,
             commits: watermark.commits,
             slots: self.store.slots().count(),
+            stand_in_slots: self.view.as_ref().map_or(0, |view| view.stand_in_slots(self.drive()).count()),
             objects: self.store.objects().count(),
             data_bytes: self.store.data_bytes(),
             lost_stamps: self.store.lost() != Losses::None,
@@ -184,6 +198,7 @@ impl StoppedNode {
             stamp: Some(format!("{}.{}", version.stamp.generation, version.stamp.sequence)),
             sha256: offset.map_or(Ok(None), |offset| self.sha256_at(offset)).map_err(failed("bad_store"))?,
             file_offset: offset,
+            stands_in_for: None,
         })
     }
 
@@ -196,15 +211,29 @@ impl StoppedNode {
 
 impl Summary {
     fn row(&self) -> [String; 7] {
-        let Self { node, drive, store_id, rejoin_epoch, commits, slots, objects, data_bytes, lost_stamps } =
-            self;
+        let Self {
+            node,
+            drive,
+            store_id,
+            rejoin_epoch,
+            commits,
+            slots,
+            stand_in_slots,
+            objects,
+            data_bytes,
+            lost_stamps,
+        } = self;
         let data = size(*data_bytes) + if *lost_stamps { ", with stamps lost" } else { "" };
         [
             format!("{node}/{drive}"),
             store_id.clone(),
             rejoin_epoch.to_string(),
             commits.to_string(),
-            slots.to_string(),
+            if *stand_in_slots > 0 {
+                format!("{slots}; stands in for {stand_in_slots}")
+            } else {
+                slots.to_string()
+            },
             objects.to_string(),
             data,
         ]
@@ -214,8 +243,9 @@ impl Summary {
 impl BlockCopy {
     fn row(&self) -> [String; 4] {
         let or_dash = |text: &Option<String>| text.as_deref().unwrap_or("-").to_owned();
+        let role = self.stands_in_for.as_ref().map(|home| format!(", for {home}")).unwrap_or_default();
         [
-            format!("{}/{}", self.node, self.drive),
+            format!("{}/{}{role}", self.node, self.drive),
             self.content.to_owned(),
             or_dash(&self.stamp),
             or_dash(&self.sha256),

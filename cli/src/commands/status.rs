@@ -81,8 +81,12 @@ fn describe(status: &Status) -> String {
         Health::Stalled => style(verdict).red(),
     };
     let other_nodes = unusual([(nodes.catching_up, "catching up"), (nodes.away, "away"), (nodes.out, "out")]);
-    let other_slots =
-        unusual([(slots.stalled, "stalled"), (slots.degraded, "degraded"), (slots.moving, "moving")]);
+    let other_slots = unusual([
+        (slots.stalled, "stalled"),
+        (slots.degraded, "degraded"),
+        (slots.with_stand_in, "with a stand-in"),
+        (slots.moving, "moving"),
+    ]);
     let voting = voters.iter().filter(|status| status.state.votes()).count();
     let mut text = format!(
         "{}

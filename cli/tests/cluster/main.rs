@@ -33,6 +33,7 @@ mod scratch;
 mod snapshot_batches;
 mod snapshots_and_clones;
 mod space;
+mod stand_ins;
 mod tokens;
 mod transcripts;
 mod upgrades;

@@ -143,7 +143,7 @@ impl Batch {
         self.can_take(space, step.incoming_replica, false, tuning)
             && state.move_in(step.slot).is_none()
             && state.is_source(step.outgoing_replica, step.slot)
-            && state.replicas_of(step.slot).is_some_and(|replicas| state.may_open(replicas, step))
+            && state.may_open(step)
             && state.is_wanted(step)
             && self.add(state, step)
     }
@@ -235,7 +235,7 @@ impl Batch {
             .find(|&step| {
                 state.is_free_to_move(step)
                     && state.leads_to(target, replicas, step)
-                    && state.may_open(replicas, step)
+                    && state.may_open(step)
                     && !space.must_keep_slots(step.outgoing_replica)
             });
         if let Some(step) = step {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use paddock_membership::{Event, MAX_LEVELLINGS_OPENED, Reports, SpaceEstimate, State};
+use paddock_membership::{Event, Levelling, MAX_LEVELLINGS_OPENED, Reports, SpaceEstimate, Spares, State};
 use paddock_types::{Epoch, Position, SlotId, Time};
 
 use crate::Tuning;
@@ -58,7 +58,7 @@ impl Leveller {
             let tries = earlier.get(&slot).copied().filter(|it| it.after_rejoin == after_rejoin);
             tries.unwrap_or(Tries { after_rejoin, count: 0, next: now })
         };
-        let opening = self.open(now, state, &SpaceEstimate::of(state, reports), tries_of);
+        let opening = self.open(now, state, reports, tries_of);
         self.proposed_in = opening.as_ref().map(|_| state.epoch());
         opening.into_iter().chain(self.give_up(now, state, tries_of)).collect()
     }
@@ -73,13 +73,16 @@ impl Leveller {
         &mut self,
         now: Time,
         state: &State,
-        space: &SpaceEstimate,
+        reports: &Reports,
         tries_of: impl Fn(SlotId) -> Tries,
     ) -> Option<Event> {
         let (mut except, mut opened) = (Vec::new(), 0);
-        for slot in state.slots_to_level() {
+        let space = SpaceEstimate::of(state, reports);
+        let is_wave = state.drives().any(|(drive, _)| state.is_stopping(drive));
+        let crowded = if is_wave { state.crowded_nodes(reports) } else { Vec::new() };
+        for Levelling { slot, seat, .. } in state.levellings_due(&Spares::of(state, &crowded)) {
             let tries = self.tries.entry(slot).or_insert(tries_of(slot));
-            if tries.count > 0 && is_being_refilled(state, slot) {
+            if tries.count > 0 && is_being_refilled(state, slot, seat) {
                 let turn = self.tuning.tick * (PATIENCE_TICKS << tries.count.min(MAX_DOUBLINGS));
                 let incoming = state.move_in(slot).and_then(|moving| moving.incoming());
                 if now < tries.next + turn || incoming.is_none_or(|it| space.free_slots_on(it) != Some(0)) {
@@ -97,7 +100,7 @@ impl Leveller {
             }
             self.due = self.due.min(tries.next);
         }
-        (opened > 0).then_some(Event::OpenLevellings { except })
+        (opened > 0).then_some(Event::OpenLevellings { except, crowded })
     }
 
     /// Follows the open levellings, and calls off those for which a fill has waited too long.
@@ -118,8 +121,8 @@ impl Leveller {
 
 /// Whether a drive is being filled for the very seat that a levelling would free. That may take hours, and must not
 /// begin anew for each try. But the fill of a full drive may never end, so that only gets ever longer turns.
-fn is_being_refilled(state: &State, slot: SlotId) -> bool {
-    state.move_in(slot).is_some_and(|moving| Some(moving.seat) == state.seat_to_level(slot))
+fn is_being_refilled(state: &State, slot: SlotId, seat: usize) -> bool {
+    state.move_in(slot).is_some_and(|moving| moving.seat == seat)
 }
 
 fn last_rejoin_in(state: &State, slot: SlotId) -> Epoch {

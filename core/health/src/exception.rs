@@ -64,6 +64,7 @@ codes! {
     NodesFlapping = "NODES_FLAPPING", Degraded, "look at their logs and drives; their copies are made anew until they catch up";
     Rebuilding = "REBUILDING", Degraded, "paddock wait; stop no node in another zone until then";
     CatchingUp = "CATCHING_UP", Degraded, "paddock wait";
+    StandIns = "STAND_INS", Degraded, "nothing; they end once the reserved nodes have rebooted, or after paddock maintenance end";
     WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
     BlocksLost = "BLOCKS_LOST", Degraded, "start any absent replica; otherwise restore the files there from a backup, or see paddock disk recover";
     DrivesFailed = "DRIVES_FAILED", Warning, "paddock drive replace, or paddock drive remove; their copies are made anew meanwhile";
@@ -168,11 +169,12 @@ impl ExceptionList<'_> {
         for (drive, _) in state.drives().filter(|(_, record)| record.state.is_present()) {
             for id in state.unverified_slots(drive).filter(|&slot| !state.has_lost_data(slot)) {
                 // A drive beside two that are running, and have their data, is only catching up.
-                let is_missed =
-                    |seat: &Seat| seat.standing.may_have_had_writes() && !state.is_source(seat.drive, id);
+                let is_missed = |seat: &Seat| {
+                    seat.standing.may_have_had_writes() && !state.is_source(seat.occupant(), id)
+                };
                 for seat in state.slot(id).into_iter().flat_map(|slot| slot.seats).filter(is_missed) {
                     unverified.insert(drive);
-                    awaited.insert(seat.drive);
+                    awaited.insert(seat.occupant());
                 }
             }
         }
@@ -312,8 +314,12 @@ impl ExceptionList<'_> {
         });
         self.drives(Code::CatchingUp, "catching up", |_, record| record.state == MemberState::CatchingUp);
         self.nodes(Code::Drained, "drained", |node, member| {
-            member.intent == Intent::Drain && state.host_slot_count(node) == 0
+            member.intent == Intent::Drain
+                && state.host_slot_count(node) == 0
+                && state.host_stand_in_count(node) == 0
         });
+        let prefix = format!("standing in for other nodes in {}", count(state.stand_in_count(), "slot"));
+        self.nodes(Code::StandIns, &prefix, |node, _| state.host_stand_in_count(node) > 0);
         self.nodes(Code::Maintenance, "reserved for maintenance", |_, member| member.maintenance.is_some());
     }
 

@@ -1,5 +1,6 @@
 //! How the cluster is doing, in counts and in words: what `status` shows and `wait` waits for.
 
+mod cover;
 mod exception;
 mod hints;
 mod preview;
@@ -8,6 +9,7 @@ mod stopping;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+pub use cover::Cover;
 pub use exception::{Code, Exception};
 pub use hints::unaccounted_gateways;
 use paddock_membership::words::count;
@@ -82,6 +84,8 @@ pub struct SlotCounts {
     pub in_use: usize,
     /// With a replica that is absent, catching up, unverified, without its seat, or known to lack a write.
     pub degraded: usize,
+    /// Those of them in which a stand-in takes the new writes.
+    pub with_stand_in: usize,
     /// Not yet at their target, whether or not a move is open.
     pub moving: usize,
     /// With too few usable copies to serve. They count as degraded too.
@@ -225,9 +229,9 @@ impl Health {
                 findings.outgoing.extend(replicas.iter().filter(|drive| !target.contains(drive)));
             }
         }
-        self.slots.stalled = stalled.len();
+        (self.slots.stalled, self.slots.with_stand_in) = (stalled.len(), state.stand_in_count());
         for &slot in &stalled {
-            let replicas = state.replicas_of(slot).expect("the slot is in use");
+            let replicas = state.slot(slot).expect("the slot is in use").occupants();
             findings.stalls_for_absent_node |= replicas.iter().any(|&drive| !state.is_present(drive));
             if state.has_lost_data(slot) {
                 self.slots.lost += 1;

@@ -175,6 +175,7 @@ impl State {
     pub fn may_retire_drive(&self, drive: DriveId) -> bool {
         self.drive(drive).is_some_and(|record| record.removal == Some(DriveRemoval::Draining))
             && self.slot_count(drive) == 0
+            && self.stand_in_slots(drive).next().is_none()
             && !self.may_have_lost_block(drive)
     }
 

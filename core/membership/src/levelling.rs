@@ -4,19 +4,31 @@
 //! and report that. An earlier write was on B or C, and so is now on both. A later one needs both. A's seat then has no
 //! write that they lack, and becomes vacant. Whatever else A has is void, because A returns only by a fill.
 
-use paddock_types::{DriveId, SlotId};
+use paddock_types::{DriveId, Epoch, SlotId};
 use rustc_hash::FxHashSet;
 
-use crate::{Drive, Move, ReplicaSet, Seat, Standing, State};
+use crate::{Drive, Move, ReplicaSet, Seat, Spares, Standing, State};
 
 /// The most levellings that one event opens, so that applying it holds up no process for long.
 pub const MAX_LEVELLINGS_OPENED: usize = 8192;
 
+/// A levelling that may open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Levelling {
+    pub slot: SlotId,
+    pub seat: usize,
+    pub stand_in: Option<DriveId>,
+}
+
 impl State {
     /// The seat that a levelling would make vacant, if one may open now.
     pub fn seat_to_level(&self, slot: SlotId) -> Option<usize> {
-        let slot = self.slot(slot).filter(|slot| slot.moving.is_none_or(gives_way))?;
-        dispensable_seat(slot.seats, |drive| self.is_present(drive))
+        self.levelling_in(slot, &Spares::default()).map(|levelling| levelling.seat)
+    }
+
+    /// The epoch since which the slot has done without a drive, whose seat is vacant or has a stand-in.
+    pub fn levelled_in(&self, slot: SlotId) -> Option<Epoch> {
+        self.slots.levelled_in(slot)
     }
 
     /// Whether the drive may begin a new fill of the slot: it is being filled, or its seat can be levelled away.
@@ -25,42 +37,64 @@ impl State {
             Some(moving) => moving.incoming() == Some(drive),
             None => {
                 slot.is_holder(drive)
-                    && dispensable_seat(slot.seats, |it| it != drive && self.is_present(it)).is_some()
+                    && slot.seat_of(drive).is_some_and(|it| self.can_do_without(slot.seats, it))
             }
         })
     }
 
-    /// False if no slot has a seat to level. This visits no slots.
+    /// False if no levelling is due. This visits no slots.
     pub fn may_need_levelling(&self) -> bool {
-        let is_missed = |(drive, record): (DriveId, &Drive)| {
-            let holds_seats = self.slot_count(drive) as usize > self.slots.unheld_count(drive);
-            (!record.state.is_present() && holds_seats) || self.has_lost_data_on(drive)
-        };
-        self.drives().any(is_missed)
+        self.has_failed_stand_ins()
+            || self.drives().any(|(drive, record)| self.may_be_levelled_away(drive, record))
     }
 
-    /// The slots that have a [seat to level](Self::seat_to_level), in order. This visits every slot in use.
-    pub fn slots_to_level(&self) -> impl Iterator<Item = SlotId> {
-        let absent = self.drives().filter(|(_, record)| !record.state.is_present());
-        let absent = FxHashSet::from_iter(absent.map(|(drive, _)| drive));
-        // A row does not show whether its whole drive is unverified, so this is only a quick first test.
-        let may_be_due = move |seats| dispensable_seat(seats, |drive| !absent.contains(&drive)).is_some();
-        let candidates = self.slots.stored_seats().filter(move |&(_, seats)| may_be_due(seats));
-        candidates.map(|(slot, _)| slot).filter(|&slot| self.seat_to_level(slot).is_some())
+    /// In order of slot. This visits every slot in use.
+    pub fn levellings_due(&self, spares: &Spares) -> impl Iterator<Item = Levelling> {
+        let homes = self.drives().filter(|&(drive, record)| self.may_be_levelled_away(drive, record));
+        let (homes, any_failed) =
+            (FxHashSet::from_iter(homes.map(|(drive, _)| drive)), self.has_failed_stand_ins());
+        let candidates = self.slots().filter(move |(slot, drives)| {
+            drives.iter().any(|it| homes.contains(it)) || (any_failed && self.stand_in_of(*slot).is_some())
+        });
+        candidates.filter_map(move |(slot, _)| self.levelling_in(slot, spares))
     }
-}
 
-/// A seat that is lost or whose holder is absent, beside two verified holders that are present.
-fn dispensable_seat(
-    seats: [Seat; ReplicaSet::COPIES],
-    is_present: impl Fn(DriveId) -> bool,
-) -> Option<usize> {
-    let is_sound = |seat: Seat| seat.standing == Standing::Verified && is_present(seat.drive);
-    let mut unsound = (0..ReplicaSet::COPIES).filter(|&seat| !is_sound(seats[seat]));
-    let (Some(seat), None) = (unsound.next(), unsound.next()) else { return None };
-    let is_missed = seats[seat].standing == Standing::Lost
-        || seats[seat].holder().is_some_and(|holder| !is_present(holder));
-    is_missed.then_some(seat)
+    pub fn levelling_in(&self, id: SlotId, spares: &Spares) -> Option<Levelling> {
+        let slot = self.slot(id).filter(|slot| slot.moving.is_none_or(gives_way))?;
+        slot.seats.into_iter().enumerate().find_map(|(nth, seat)| {
+            let stand_in = self.wants_stand_in(seat).then(|| spares.pick(id, slot.homes(), nth)).flatten();
+            let is_due = (stand_in.is_some() || self.is_missed(seat)) && self.can_do_without(slot.seats, nth);
+            is_due.then_some(Levelling { slot: id, seat: nth, stand_in })
+        })
+    }
+
+    /// A stand-in makes way for the drive that is to replace its home drive, which may be the stand-in itself.
+    fn is_missed(&self, seat: Seat) -> bool {
+        match (seat.stand_in, seat.holder()) {
+            (Some(_), _) => self.has_failed_stand_in(seat) || self.is_out(seat.drive),
+            (None, Some(holder)) => !self.is_present(holder),
+            (None, None) => seat.standing == Standing::Lost,
+        }
+    }
+
+    /// Whether both other seats are verified, and held by their home drives, which are present.
+    fn can_do_without(&self, seats: [Seat; ReplicaSet::COPIES], seat: usize) -> bool {
+        let is_sound =
+            |it: Seat| it.standing == Standing::Verified && it.is_at_home() && self.is_present(it.drive);
+        (0..ReplicaSet::COPIES).all(|other| other == seat || is_sound(seats[other]))
+    }
+
+    fn may_be_levelled_away(&self, drive: DriveId, record: &Drive) -> bool {
+        let unheld = self.slots.unheld_count(drive);
+        (!record.state.is_present() && self.slot_count(drive) as usize > unheld)
+            || self.has_lost_data_on(drive)
+            || self.is_stopping(drive)
+            || (unheld > 0 && self.stand_in_count() > 0 && self.is_out(drive))
+    }
+
+    fn has_failed_stand_ins(&self) -> bool {
+        self.slots.stand_ins().drives().any(|(drive, since)| self.has_left_since(drive, since))
+    }
 }
 
 /// A levelling displaces a fill, unless that only awaits its handover.

@@ -3,7 +3,7 @@
 //! A slot that [is lost](State::is_lost) waits for the operator. Accepting that leaves an ordinary state, in which the
 //! remaining seats are unverified.
 //!
-//! - If two holders are left, nothing is known to be lost. The operator vouches for their drives, the third seat
+//! - If two holders are left that are no stand-ins, nothing is known to be lost. The operator vouches for their drives, the third seat
 //!   becomes vacant, and the clients go on.
 //! - Otherwise the slot's data [counts as lost](State::has_lost_data), and its clients must get an error. The seats go
 //!   to their home drives with whatever those have, or else to running drives. So it is, too, if the slot has not been
@@ -72,7 +72,8 @@ impl State {
         for &node in named.iter().filter(|&&node| !self.is_host_present(node)) {
             state = state.dry_run_alone(&Command::SetIntent { node, intent: Intent::Remove })?;
         }
-        let is_covered = |slot, replicas: [DriveId; 3]| {
+        let is_covered = |slot| {
+            let replicas = state.slot(slot).expect("the slot is in use").occupants();
             named.is_empty()
                 || (replicas
                     .iter()
@@ -81,9 +82,7 @@ impl State {
         };
         let mut plan = LossPlan { named: named.to_vec(), ..LossPlan::default() };
         let mut numbers = Vec::new();
-        for (slot, replicas) in
-            state.slots().filter(|&(slot, it)| is_covered(slot, it) && state.is_lost(slot))
-        {
+        for (slot, replicas) in state.slots().filter(|&(slot, _)| state.is_lost(slot) && is_covered(slot)) {
             if !state.can_go_on_after_loss(slot, replicas) {
                 plan.kept_slots.push(slot);
                 continue;
@@ -96,7 +95,7 @@ impl State {
             }
             numbers.extend([u64::from(slot.0), is_data_lost.into()]);
             for seat in state.slot(slot).into_iter().flat_map(|it| it.seats) {
-                let (drive, record) = (seat.drive, state.expect_drive(seat.drive));
+                let (drive, record) = (seat.occupant(), state.expect_drive(seat.occupant()));
                 // These epochs tell this absence or loss from any later one.
                 let left_at = if state.is_out(drive) { record.left_at.0 } else { 0 };
                 numbers.extend([
@@ -169,7 +168,7 @@ impl State {
         let is_unverified_since_override = |seat: &Seat| {
             seat.standing == Standing::Unverified && self.slots.is_doubted_since_override(seat.drive)
         };
-        !slot.replica_set().has_enough_copies(|drive| !self.is_out(drive))
+        !slot.replica_set().has_enough_copies(|drive| !self.is_out(drive) && slot.stand_in() != Some(drive))
             || slot.seats.iter().any(is_unverified_since_override)
     }
 

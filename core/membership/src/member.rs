@@ -125,6 +125,8 @@ pub struct MaintenanceReservation {
     /// Where it was first made. A renewal changes only `since`.
     pub id: Position,
     pub since: Position,
+    /// The epoch in which it was first made. A drive that rejoins in a later one has had its reboot.
+    pub epoch: Epoch,
     pub lasts: Duration,
     /// How much of `lasts` has passed, as far as the log has recorded. Time stands still while the node is
     /// away, because an expiry would cut its grace period short.

@@ -10,7 +10,7 @@
 
 use paddock_types::{DriveId, Epoch};
 
-use crate::{Move, Seat, Standing};
+use crate::{Move, Pass, Seat, Standing};
 
 /// How many of a slot's seats make a majority.
 const MAJORITY: usize = ReplicaSet::COPIES / 2 + 1;
@@ -21,6 +21,8 @@ pub struct ReplicaSet {
     seats: [(DriveId, Standing); Self::COPIES],
     /// The seat that a move changes, and its holder after the handover.
     next: Option<(usize, Option<DriveId>)>,
+    /// The move is a [first pass](Pass::First). It ends in no handover, and so needs no joint quorum.
+    is_first_pass: bool,
 }
 
 impl ReplicaSet {
@@ -34,8 +36,9 @@ impl ReplicaSet {
 
     pub(crate) fn of(seats: [Seat; Self::COPIES], moving: Option<Move>) -> Self {
         Self {
-            seats: seats.map(|seat| (seat.drive, seat.standing)),
-            next: moving.map(|moving| (moving.seat, moving.incoming())),
+            seats: seats.map(|seat| (seat.occupant(), seat.standing)),
+            next: moving.map(|moving| (moving.seat, moving.successor())),
+            is_first_pass: moving.and_then(Move::pass) == Some(Pass::First),
         }
     }
 
@@ -135,7 +138,8 @@ impl ReplicaSet {
             holders
         };
         is_majority(self.holders(), &counts)
-            && self.next.map(after_handover).is_none_or(|next| is_majority(next, &counts))
+            && (self.is_first_pass
+                || self.next.map(after_handover).is_none_or(|next| is_majority(next, &counts)))
     }
 }
 
@@ -163,7 +167,7 @@ mod tests {
     /// `next` is who has the seat of A after the move, if there is one.
     fn set(standings: [Standing; 3], next: Option<Option<char>>) -> ReplicaSet {
         let seats = [0, 1, 2].map(|seat| (drive(['A', 'B', 'C'][seat]), standings[seat]));
-        ReplicaSet { seats, next: next.map(|incoming| (0, incoming.map(drive))) }
+        ReplicaSet { seats, is_first_pass: false, next: next.map(|incoming| (0, incoming.map(drive))) }
     }
 
     /// The sets that the question accepts, and of which it accepts no part.

@@ -4,12 +4,16 @@
 //! in which a seat changes.
 
 use paddock_types::{DriveId, Epoch};
+use serde::{Deserialize, Serialize};
 
 /// A place for one copy of a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Seat {
-    /// The drive that holds the seat, or else the one that held it last: its *home drive*.
+    /// Its *home drive*: the last holder that was no stand-in. Ask [`Self::holder`] who holds the seat now.
     pub drive: DriveId,
+    /// The drive that has the seat in the home drive's place, and has missed every earlier write (stand-in rule). The
+    /// other fields then speak of that drive.
+    pub stand_in: Option<DriveId>,
     pub standing: Standing,
     /// The epoch since which the drive has stored the slot without a break, which is its *assignment*. For a vacant
     /// seat, the epoch in which it became vacant.
@@ -17,7 +21,7 @@ pub struct Seat {
 }
 
 /// What a seat counts for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
     /// Its drive has every write that the seat has acknowledged.
     Verified,
@@ -44,6 +48,8 @@ pub enum SeatChange {
     /// The other two seats have every write between them and are made equal, so this one is not needed from this
     /// epoch on.
     Vacated(Epoch),
+    /// The other two seats have every write from before this epoch, since which this drive has taken the seat's writes.
+    StoodIn(DriveId, Epoch),
     /// This drive has been made equal to two seats, in the move of this epoch.
     Filled(DriveId, Epoch),
     /// An operator has accepted a loss in this epoch, and the drive takes the seat with whatever it has.
@@ -53,12 +59,22 @@ pub enum SeatChange {
 impl Seat {
     /// The seat of a slot that comes into use, and so has had no write.
     pub fn new(drive: DriveId, since: Epoch) -> Self {
-        Self { drive, standing: Standing::Verified, since }
+        Self { drive, stand_in: None, standing: Standing::Verified, since }
     }
 
     /// The drive that holds the seat.
     pub fn holder(self) -> Option<DriveId> {
-        self.standing.is_held().then_some(self.drive)
+        self.standing.is_held().then_some(self.occupant())
+    }
+
+    /// The stand-in, or else the home drive.
+    pub fn occupant(self) -> DriveId {
+        self.stand_in.unwrap_or(self.drive)
+    }
+
+    /// Whether the home drive holds the seat.
+    pub fn is_at_home(self) -> bool {
+        self.standing.is_held() && self.stand_in.is_none()
     }
 
     /// The seat after the change, or `None` if that cannot happen to it.
@@ -71,10 +87,13 @@ impl Seat {
                 Self { standing: Verified, ..self }
             }
             (Verified | Unverified | Lost, SeatChange::Vacated(since)) => {
-                Self { standing: Vacant, since, ..self }
+                Self { stand_in: None, standing: Vacant, since, ..self }
+            }
+            (_, SeatChange::StoodIn(drive, since)) => {
+                Self { stand_in: Some(drive), ..Self::new(self.drive, since) }
             }
             (_, SeatChange::Filled(drive, since)) => Self::new(drive, since),
-            (_, SeatChange::Taken(drive, since)) => Self { drive, standing: Unverified, since },
+            (_, SeatChange::Taken(drive, since)) => Self { standing: Unverified, ..Self::new(drive, since) },
             _ => return None,
         })
     }
@@ -110,15 +129,16 @@ mod tests {
             (SeatChange::Verified, "- Verified - -", (home, then)),
             (SeatChange::PutBack, "- - - Verified", (home, then)),
             (SeatChange::Vacated(now), "Vacant Vacant - Vacant", (home, now)),
+            (SeatChange::StoodIn(other, now), "Verified Verified Verified Verified", (other, now)),
             (SeatChange::Filled(other, now), "Verified Verified Verified Verified", (other, now)),
             (SeatChange::Taken(other, now), "Unverified Unverified Unverified Unverified", (other, now)),
         ];
         for (change, standings, owner) in table {
             let seats =
-                Standing::ALL.map(|standing| Seat { drive: home, standing, since: then }.after(change));
+                Standing::ALL.map(|standing| Seat { standing, ..Seat::new(home, then) }.after(change));
             let names = seats.map(|seat| seat.map_or("-".into(), |seat| format!("{:?}", seat.standing)));
             assert_eq!(names.join(" "), standings, "{change:?}");
-            assert!(seats.iter().flatten().all(|seat| (seat.drive, seat.since) == owner), "{change:?}");
+            assert!(seats.iter().flatten().all(|seat| (seat.occupant(), seat.since) == owner), "{change:?}");
         }
     }
 }

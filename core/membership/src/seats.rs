@@ -36,7 +36,7 @@ impl State {
         self.slots.doubted_at(drive)
     }
 
-    /// The slots with a vacant or lost seat whose home drive is the drive's, in order.
+    /// The slots in which this is the home drive of a seat that it does not hold, in order.
     pub fn unheld_slots(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
         self.slots.unheld(drive)
     }
@@ -49,13 +49,21 @@ impl State {
     /// Whether any of the drive's seats has yet to be filled or verified. A drive that is merely away has none such, even
     /// once it has been levelled away.
     pub fn has_incomplete_copies(&self, drive: DriveId) -> bool {
-        let is_being_filled = self.is_present(drive) && self.unheld_slots(drive).next().is_some();
+        let is_being_filled =
+            self.is_present(drive) && !self.is_stopping(drive) && self.unheld_slots(drive).next().is_some();
         is_being_filled || self.has_lost_data_on(drive) || self.doubted_at(drive).is_some()
+    }
+
+    /// Whether the seat's home drive runs without it, and is to get it back.
+    pub(crate) fn awaits_home_fill(&self, seat: Seat) -> bool {
+        !seat.is_at_home()
+            && self.is_present(seat.drive)
+            && (seat.stand_in.is_none() || !self.is_stopping(seat.drive))
     }
 
     /// Whether the slot's move is a home drive's fill, and another running drive waits for its own seat meanwhile.
     pub fn holds_up_a_fill(&self, slot: SlotId) -> bool {
-        let is_back = |seat: &&Seat| !seat.standing.is_held() && self.is_present(seat.drive);
+        let is_back = |&&seat: &&Seat| self.awaits_home_fill(seat);
         self.slot(slot).is_some_and(|it| it.is_home_fill() && it.seats.iter().filter(is_back).count() > 1)
     }
 

@@ -25,14 +25,49 @@ pub struct Move {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MoveKind {
     /// The incoming drive makes itself equal to two seats, reports that, and then gets the seat.
-    Fill { incoming: DriveId, is_reported: bool },
-    /// The holders of the other two seats each resync from the other, and report that. The seat then becomes vacant.
-    Levelling { reported: [bool; ReplicaSet::COPIES] },
+    Fill { incoming: DriveId, pass: Pass, is_reported: bool },
+    /// The holders of the other two seats each resync from the other, and report that. The seat then goes to the
+    /// stand-in, which takes writes meanwhile as an incoming drive does, or else becomes vacant.
+    Levelling { reported: [bool; ReplicaSet::COPIES], stand_in: Option<DriveId> },
+}
+
+/// A home drive takes its seat back from a stand-in in two fills (stand-in rule). With one, and another holder down,
+/// the joint quorum would make guests wait for a drive that has only just started, and has compared nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pass {
+    Only,
+    /// No quorum needs the incoming drive. Its report opens the second pass.
+    First,
+    /// The drive has no old copy any more, and fetches what it missed during the first pass.
+    Second,
 }
 
 impl Move {
     pub fn fill(epoch: Epoch, seat: usize, incoming: DriveId) -> Self {
-        Self { epoch, seat, kind: MoveKind::Fill { incoming, is_reported: false } }
+        Self::fill_in(Pass::Only, epoch, seat, incoming)
+    }
+
+    pub fn fill_in(pass: Pass, epoch: Epoch, seat: usize, incoming: DriveId) -> Self {
+        Self { epoch, seat, kind: MoveKind::Fill { incoming, pass, is_reported: false } }
+    }
+
+    pub fn levelling(epoch: Epoch, seat: usize, stand_in: Option<DriveId>) -> Self {
+        Self { epoch, seat, kind: MoveKind::Levelling { reported: Default::default(), stand_in } }
+    }
+
+    /// The drive that holds the seat after the handover.
+    pub fn successor(self) -> Option<DriveId> {
+        self.incoming().or(self.stand_in())
+    }
+
+    /// `None` for a levelling.
+    pub fn pass(self) -> Option<Pass> {
+        if let MoveKind::Fill { pass, .. } = self.kind { Some(pass) } else { None }
+    }
+
+    /// The drive that is to stand in once this levelling has ended.
+    pub fn stand_in(self) -> Option<DriveId> {
+        if let MoveKind::Levelling { stand_in, .. } = self.kind { stand_in } else { None }
     }
 
     /// The drive that is being filled.
@@ -47,7 +82,7 @@ impl Move {
     pub fn is_reported(self) -> bool {
         match self.kind {
             MoveKind::Fill { is_reported, .. } => is_reported,
-            MoveKind::Levelling { reported } => {
+            MoveKind::Levelling { reported, .. } => {
                 (0..ReplicaSet::COPIES).all(|seat| seat == self.seat || reported[seat])
             }
         }
@@ -60,14 +95,29 @@ impl Slot {
         self.seats.map(|seat| seat.drive)
     }
 
+    /// The same, with a stand-in in place of its home drive.
+    pub fn occupants(&self) -> [DriveId; ReplicaSet::COPIES] {
+        self.seats.map(Seat::occupant)
+    }
+
+    /// A slot has one at most, since every earlier write is on both other seats.
+    pub fn stand_in(&self) -> Option<DriveId> {
+        self.seats.iter().find_map(|seat| seat.stand_in)
+    }
+
+    /// Whether the drive is the stand-in, or is to be once the levelling has ended.
+    pub fn stands_in(&self, drive: DriveId) -> bool {
+        self.stand_in() == Some(drive) || self.moving.and_then(Move::stand_in) == Some(drive)
+    }
+
     /// Only these decide a read, or are the source of a resync.
     pub fn holders(&self) -> impl Iterator<Item = DriveId> + Clone + use<> {
         self.seats.into_iter().filter_map(Seat::holder)
     }
 
-    /// The holders and the incoming drive: everyone that a write goes to.
+    /// The holders and the move's successor: everyone that a write goes to.
     pub fn all_replicas(&self) -> impl Iterator<Item = DriveId> + use<> {
-        self.holders().chain(self.incoming())
+        self.holders().chain(self.successor())
     }
 
     pub fn is_holder(&self, drive: DriveId) -> bool {
@@ -76,16 +126,31 @@ impl Slot {
 
     /// The seat that the drive holds, or is the home drive of.
     pub fn seat_of(&self, drive: DriveId) -> Option<usize> {
-        self.seats.iter().position(|seat| seat.drive == drive)
+        self.seats.iter().position(|seat| seat.drive == drive || seat.stand_in == Some(drive))
     }
 
-    /// What that seat counts for.
+    /// What that seat counts for. To a home drive, a seat with a stand-in is vacant.
     pub fn standing_of(&self, drive: DriveId) -> Option<Standing> {
-        self.seat_of(drive).map(|seat| self.seats[seat].standing)
+        let seat = self.seats[self.seat_of(drive)?];
+        Some(if seat.occupant() == drive { seat.standing } else { Standing::Vacant })
+    }
+
+    pub fn pass(&self) -> Option<Pass> {
+        self.moving?.pass()
+    }
+
+    /// The move that begins to return this seat to its home drive.
+    pub fn home_fill(&self, epoch: Epoch, seat: usize) -> Move {
+        let Seat { drive, stand_in, .. } = self.seats[seat];
+        Move::fill_in(if stand_in.is_some() { Pass::First } else { Pass::Only }, epoch, seat, drive)
     }
 
     pub fn incoming(&self) -> Option<DriveId> {
         self.moving?.incoming()
+    }
+
+    pub fn successor(&self) -> Option<DriveId> {
+        self.moving?.successor()
     }
 
     /// The holder of the seat that the move changes.
@@ -93,7 +158,7 @@ impl Slot {
         self.seats[self.moving?.seat].holder()
     }
 
-    /// Whether the move returns a vacant or lost seat to its home drive. No limit of moves applies to that.
+    /// Whether the move returns a seat to its home drive. No limit of moves applies to that.
     pub fn is_home_fill(&self) -> bool {
         self.moving.is_some_and(|moving| moving.incoming() == Some(self.seats[moving.seat].drive))
     }
@@ -102,9 +167,9 @@ impl Slot {
     pub(crate) fn move_after_report_of(&self, drive: DriveId) -> Option<Move> {
         let mut moving = self.moving?;
         match &mut moving.kind {
-            MoveKind::Fill { incoming, is_reported } if *incoming == drive => *is_reported = true,
+            MoveKind::Fill { incoming, is_reported, .. } if *incoming == drive => *is_reported = true,
             MoveKind::Fill { .. } => return None,
-            MoveKind::Levelling { reported } => {
+            MoveKind::Levelling { reported, .. } => {
                 reported[self.seat_of(drive).filter(|&it| it != moving.seat)?] = true
             }
         }
@@ -114,7 +179,7 @@ impl Slot {
     /// `None` unless the drive is a replica.
     pub fn assignment(&self, drive: DriveId) -> Option<Epoch> {
         let held = self.seats.iter().find(|seat| seat.holder() == Some(drive)).map(|seat| seat.since);
-        held.or(self.moving.filter(|moving| moving.incoming() == Some(drive)).map(|moving| moving.epoch))
+        held.or(self.moving.filter(|moving| moving.successor() == Some(drive)).map(|moving| moving.epoch))
     }
 
     /// The slot's replicas, to ask whether some of them are enough.

@@ -169,7 +169,10 @@ fn check_state(state: &State, in_three_zones: bool) {
         assert_eq!(slot.all_replicas().collect::<BTreeSet<_>>().len(), slot.all_replicas().count());
         assert!(slot.all_replicas().all(|node| slot.assignment(node) <= Some(state.epoch())));
         let zones = BTreeSet::from(replicas.map(|node| &state.member(node.host()).unwrap().zone));
-        assert!(!in_three_zones || zones.len() == 3);
+        let occupied = BTreeSet::from(slot.occupants().map(|drive| &state.host_of(drive).zone));
+        // An accepted loss seats a stand-in beside its home drive, which may be in the same zone.
+        let has_both = state.data_given_up_at(id).is_some() && state.zone_conflicts().any(|it| it == id);
+        assert!(!in_three_zones || has_both || (zones.len(), occupied.len()) == (3, 3));
     }
     for (node, member) in state.members() {
         assert_eq!(state.slot_count(node.drive(1)) as usize, state.slots_of(node.drive(1)).count());
@@ -186,7 +189,7 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
     };
     assert!(made_epoch || states(before) == states(after));
     let either: BTreeSet<_> = before.slots().chain(after.slots()).map(|(slot, _)| slot).collect();
-    let place = |seat: Seat| seat.after(SeatChange::Verified).unwrap_or(seat);
+    let place = |seat: Seat| seat.after(SeatChange::Verified).filter(|it| it.is_at_home()).unwrap_or(seat);
     let replicas = |state: &State, slot| state.slot(slot).map(|slot| slot.seats.map(place));
     let changed = either.into_iter().filter(|&slot| replicas(before, slot) != replicas(after, slot));
     assert!(changed.eq(after.slots_changed_since(before)));
@@ -199,16 +202,25 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
     {
         assert!(made_epoch || (old.seats == new.seats && old.all_replicas().eq(new.all_replicas())));
         for (was, is) in old.seats.into_iter().zip(new.seats) {
-            let node = is.drive.host();
+            let node = is.occupant().host();
             let reports = |event: &Event| matches!(event, Event::MovesResynced { drive: n, moves, .. } if *n == node.drive(1) && moves.contains(&(id, is.since)));
             let is_filled = old.moving.is_some_and(|moving| {
                 (moving.incoming(), moving.epoch) == (Some(node.drive(1)), is.since)
                     && (moving.is_reported() || events().any(reports))
             });
-            let is_kept = (was.drive, was.since) == (is.drive, is.since);
+            let has_reported = |seat: usize| {
+                let names = |event: &Event| matches!(event, Event::MovesResynced { drive, moves, .. } if *drive == old.seats[seat].drive && moves.contains(&(id, is.since)));
+                let is_logged =
+                    |it: Move| matches!(it.kind, MoveKind::Levelling { reported, .. } if reported[seat]);
+                old.seats[seat] == was || old.moving.is_some_and(is_logged) || events().any(names)
+            };
+            let stands_in = is.stand_in.is_some()
+                && old.moving.is_some_and(|it| (it.stand_in(), it.epoch) == (is.stand_in, is.since))
+                && (0..3).all(has_reported);
+            let is_kept = (was.occupant(), was.since) == (is.occupant(), is.since);
             let is_taken = accepts_loss && is.standing == Standing::Unverified;
             assert!(
-                !is.standing.is_held() || is_kept || is_filled || is_taken,
+                !is.standing.is_held() || is_kept || is_filled || stands_in || is_taken,
                 "{node} has no data of slot {id}"
             );
 

@@ -66,7 +66,10 @@ fn no_levelling_opens_beside_a_seat_that_is_unverified() {
     cluster.arrive(arrival).unwrap();
 
     assert_eq!(standing(&cluster, "n2", slot), Standing::Unverified);
-    assert_eq!(cluster.order(Event::OpenLevellings { except: Vec::new() }), Err(Refusal::Stale));
+    assert_eq!(
+        cluster.order(Event::OpenLevellings { except: Vec::new(), crowded: Vec::new() }),
+        Err(Refusal::Stale)
+    );
 }
 
 #[test]

@@ -79,7 +79,7 @@ fn a_maintenance_reservation_does_not_expire_before_the_grace_that_it_gave() {
     cluster.command(begin(&["n1", "n2"])).unwrap();
     cluster.stop("n1");
     cluster.run_for(seconds(1799));
-    assert_eq!(cluster.codes(), [Code::NodesAway, Code::Maintenance]);
+    assert_eq!(cluster.codes(), [Code::NodesAway, Code::StandIns, Code::Maintenance]);
     cluster.run_for(seconds(2));
     assert_eq!((cluster.member("n1").state, cluster.member("n2").maintenance), (MemberState::Away, None));
     cluster.run_for(seconds(1798));

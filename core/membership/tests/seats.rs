@@ -205,7 +205,7 @@ fn a_store_that_is_put_back_regains_no_seat_that_the_others_have_done_without() 
         let mut cluster = served();
         let former = replace_drive(&mut cluster, "n1");
         if !is_filled {
-            cluster.order(Event::OpenLevellings { except: Vec::new() }).unwrap();
+            cluster.order(Event::OpenLevellings { except: Vec::new(), crowded: Vec::new() }).unwrap();
         }
         cluster.order_all(cluster.move_reports());
 

@@ -2,7 +2,7 @@
 //! It also finds the aliases for the [`Merger`].
 //!
 //! An *old copy* of a slot may be the last to have some of its data. So it stays until three other drives hold the slot,
-//! running and verified, and it has offered them its data for their damaged blocks (fill rule).
+//! running, verified and no stand-ins, and it has offered them its data for their damaged blocks (fill rule).
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -111,6 +111,14 @@ impl Reclaim {
         if cx.assignment(slot).is_none() {
             self.old_copies.insert(slot);
         }
+        match cx.assignment(slot) {
+            Some(assignment) if cx.stands_in(slot) => cx.ensure_assignment(slot, assignment),
+            // A forced quorum uses the numbers of epochs again, and this copy must not pass for a later stand-in's.
+            None if cx.store.assignment(slot) > Some(cx.view.epoch()) => {
+                cx.ensure_assignment(slot, Epoch::default())
+            }
+            _ => {}
+        }
         if let Some(since) = is_held_by_others_since(cx, slot) {
             resync.offer(cx, slot, since);
         }
@@ -130,7 +138,7 @@ impl Reclaim {
 /// If three other drives hold the slot as an old copy's deletion needs, the epoch in which the last was assigned.
 pub(crate) fn is_held_by_others_since(cx: &Context<impl BlockStore>, id: SlotId) -> Option<Epoch> {
     let slot = cx.view.slot(id).filter(|slot| slot.assignment(cx.me).is_none())?;
-    let is_sound = slot.seats.iter().all(|seat| seat.standing == Standing::Verified);
+    let is_sound = slot.seats.iter().all(|seat| seat.standing == Standing::Verified && seat.is_at_home());
     let are_running = slot.holders().all(|holder| cx.view.is_present(holder));
     slot.seats.iter().map(|seat| seat.since).max().filter(|_| is_sound && are_running)
 }

@@ -7,7 +7,7 @@
 //! The same goes for each entry that changes where writes go. A removed snapshot would come back, and show later data
 //! (sealed-layer rule). Writes to a new layer, beyond a disk's old end or to new replicas would vanish.
 
-use paddock_membership::{Disk, Era, Move, Standing, State};
+use paddock_membership::{Disk, Era, Move, State};
 use paddock_types::{Epoch, LayerId, Peer, Position, SlotId};
 use paddock_wire::WriteKind;
 
@@ -24,8 +24,7 @@ pub(crate) struct Reliance {
 impl Reliance {
     /// Whether an answer may be given that rules out orphan writes: to a read of an unclean disk, or to a check.
     pub(crate) fn check_vacancy(&mut self, state: &State, slot: SlotId) -> Result<(), Blocked> {
-        let mut seats = state.slot(slot).into_iter().flat_map(|slot| slot.seats);
-        if seats.any(|seat| seat.standing == Standing::Vacant && self.recorded_epoch < seat.since) {
+        if state.levelled_in(slot) > Some(self.recorded_epoch) {
             return self.require(state.position());
         }
         Ok(())

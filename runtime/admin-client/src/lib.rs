@@ -39,8 +39,8 @@ use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
     Boot, Disk, DiskSize, EpochRecord, ForceQuorum, Health, Kind, KnownCredentials, Limits, ListedCredential,
     ListedToken, Location, Loss, MaintenancePlan, MaintenanceReservation, NewDisk, NewNode, NewToken, Node,
-    NodeChange, Preview, Problem, Removal, Revocation, Revoked, Scrub, Settings, SettingsChange, Status,
-    Token, Wave,
+    NodeChange, Preview, Problem, Removal, Revocation, Revoked, Scrub, Settings, SettingsChange, StandIns,
+    Status, Token, Wave,
 };
 
 /// Long enough for an election, and for voters to find each other after a restart.
@@ -317,8 +317,8 @@ impl Client {
         self.send(&Request::get("/maintenance/plan"))
     }
 
-    /// Checks that the nodes are safe to stop, and reserves them.
-    pub fn begin_maintenance(&self, reservation: &MaintenanceReservation) -> Result<()> {
+    /// Checks that the nodes are safe to stop, reserves them, and waits for their stand-ins.
+    pub fn begin_maintenance(&self, reservation: &MaintenanceReservation) -> Result<StandIns> {
         self.send(&Request::new(Method::POST, "/maintenance/begin").with(reservation))
     }
 

@@ -178,6 +178,10 @@ super::json! {
         pub replicas: Vec<String>,
         /// While the slot is moving, the node that will replace one of the replicas.
         pub incoming_replica: Option<String>,
+        /// The replica that takes only new writes, in place of a node under maintenance.
+        pub stand_in: Option<String>,
+        /// That node.
+        pub stands_in_for: Option<String>,
     }
 }
 

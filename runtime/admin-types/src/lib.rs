@@ -37,7 +37,7 @@ pub use disk::{
 };
 pub use drive::{Drive, DriveCounts, Growth, NewDrive};
 pub use loss::{Loss, LossAcceptance};
-pub use maintenance::{MaintenancePlan, MaintenanceReservation, Wave};
+pub use maintenance::{MaintenancePlan, MaintenanceReservation, StandIns, Wave};
 pub use node::{
     Boot, EpochRecord, Intent, NewNode, Node, NodeChange, NodeState, Preview, Scrub, VoterState,
     WebPageAddress,

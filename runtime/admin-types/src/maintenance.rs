@@ -16,6 +16,17 @@ super::json! {
         pub nodes: Vec<String>,
     }
 
+    /// The slots of the nodes that are about to stop.
+    #[derive(Default)]
+    pub struct StandIns {
+        /// In these another node takes the new writes, so that one more failure stalls nobody.
+        pub covered_slots: usize,
+        /// In these, one more failure makes guests wait until a node returns.
+        pub uncovered_slots: usize,
+        /// Why those have no stand-in.
+        pub reason: Option<String>,
+    }
+
     /// Permission to stop some nodes. While it lasts, the cluster refuses any other that would be unsafe
     /// beside it.
     #[derive(Default)]

@@ -18,6 +18,8 @@ super::json! {
         pub voter: Option<VoterState>,
         /// The number of slots of which the node is a replica.
         pub slots: u32,
+        /// The number of further slots in which it stands in for a node under maintenance.
+        pub stand_in_slots: usize,
         /// Whether some of its copies have yet to be rebuilt, or verified against the other replicas.
         pub rebuilding: bool,
         /// Whether another replica has a damaged block of which this node may have a good copy.

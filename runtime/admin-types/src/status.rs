@@ -72,6 +72,8 @@ super::json! {
         pub in_use: usize,
         /// With fewer than three good copies. A block with none shows as `BLOCKS_LOST` instead.
         pub degraded: usize,
+        /// Those of them in which a stand-in takes the third copy of new writes.
+        pub with_stand_in: usize,
         /// Not yet at their target.
         pub moving: usize,
         /// With too few copies to serve.

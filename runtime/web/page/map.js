@@ -62,6 +62,7 @@ function describe(node, failed) {
     node.address,
     `weight ${node.weight}`,
     count(node.slots, "slot"),
+    node.stand_in_slots > 0 && `stands in for ${count(node.stand_in_slots, "slot")}`,
     node.capacity_bytes && `${size(node.used_bytes)} of ${size(node.capacity_bytes)}`,
   ];
   return facts.filter(Boolean).join(" · ");

@@ -92,8 +92,9 @@ impl World {
     pub(crate) fn check_invariants(&mut self) -> Checked {
         let state = *self.latest();
         let version_on = |seat: &Seat| {
-            let is_sound = seat.standing == Standing::Verified && self.harm[seat.drive].is_none();
-            is_sound.then(|| self.drives[seat.drive].image.block.version)
+            let node = seat.occupant();
+            let is_sound = seat.standing == Standing::Verified && self.harm[node].is_none();
+            is_sound.then(|| self.drives[node].image.shown(node, &state, self.rules).version)
         };
         let sound = state.slot.seats.each_ref().map(version_on);
         let highest = sound.into_iter().flatten().max().unwrap_or_default();

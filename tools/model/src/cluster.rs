@@ -1,6 +1,6 @@
 //! The replicated state of one slot and one disk, and the events that change it.
 
-use paddock_membership::{Move, MoveKind, ReplicaSet, Seat, SeatChange, Slot, Standing};
+use paddock_membership::{Move, MoveKind, Pass, ReplicaSet, Seat, SeatChange, Slot, Standing};
 use paddock_types::{DriveId, Epoch, Generation, NodeId};
 
 use crate::switch::{Rules, Switch};
@@ -43,7 +43,8 @@ pub(crate) enum Event {
     Leave(DriveId),
     Rejoin { node: DriveId, watermark: Watermark, recorded: usize, is_proven: bool },
     OpenFill { seat: usize, incoming: DriveId },
-    OpenLevelling { seat: usize },
+    Reserve(DriveId),
+    OpenLevelling { seat: usize, stand_in: Option<DriveId> },
     Resynced(Report),
     Verified(Report),
     HandOver,
@@ -63,6 +64,10 @@ pub(crate) struct Cluster {
     /// Since when each node's seat has been unverified, if it is.
     pub doubted_at: PerNode<Epoch>,
     pub is_present: PerNode<bool>,
+    /// The node is reserved for maintenance, and has not rejoined since.
+    pub is_stopping: PerNode<bool>,
+    /// When a seat last became vacant, or got a stand-in.
+    pub levelled_in: Epoch,
     pub watermarks: PerNode<Watermark>,
     pub generation: Generation,
     /// The layer awaits a check. For a sealed one, that is its reconciliation.
@@ -82,6 +87,8 @@ impl Cluster {
             slot: Slot { seats, moving: None },
             doubted_at: PerNode::default(),
             is_present: PerNode([true; NODES.len()]),
+            is_stopping: PerNode::default(),
+            levelled_in: Epoch(0),
             watermarks: PerNode::default(),
             generation: Generation(0),
             is_unclean: false,
@@ -102,11 +109,12 @@ impl Cluster {
 
     /// Whether the seat is verified, and its holder present.
     pub(crate) fn is_sound(&self, seat: Seat) -> bool {
-        seat.standing == Standing::Verified && self.is_present[seat.drive]
+        seat.standing == Standing::Verified && self.is_present[seat.occupant()]
     }
 
     pub(crate) fn is_at_rest(&self) -> bool {
-        self.slot.moving.is_none() && self.slot.seats.iter().all(|&seat| self.is_sound(seat))
+        self.slot.moving.is_none()
+            && self.slot.seats.iter().all(|&seat| self.is_sound(seat) && seat.is_at_home())
     }
 
     /// Whether the slot could neither serve nor fill a seat, even with every node running.
@@ -117,7 +125,7 @@ impl Cluster {
     }
 
     pub(crate) fn acceptance_cuts_off(&self) -> bool {
-        self.slot.holders().count() < 2 || self.is_doubted_since_forced
+        self.slot.seats.iter().filter(|seat| seat.is_at_home()).count() < 2 || self.is_doubted_since_forced
     }
 
     /// This state as the first of a new era, which gives up the entries from here to `latest`.
@@ -158,7 +166,8 @@ impl Cluster {
                 require(self.slot.seat_of(incoming).is_none())?;
                 self.slot.moving = Some(Move::fill(self.epoch, seat, incoming));
             }
-            Event::OpenLevelling { seat } => self.open_levelling(seat, rules)?,
+            Event::Reserve(node) => self.is_stopping[node] = true,
+            Event::OpenLevelling { seat, stand_in } => self.open_levelling(seat, stand_in, rules)?,
             Event::Resynced(report) => self.resynced(report)?,
             Event::Verified(report) => {
                 self.log_watermark(report)?;
@@ -190,6 +199,7 @@ impl Cluster {
 
     fn rejoin(&mut self, node: DriveId, is_behind: bool, is_proven: bool, rules: Rules) {
         (self.is_present[node], self.watermarks[node]) = (true, (self.epoch, 0));
+        self.is_stopping[node] = false;
         self.call_off_for(node, rules);
         let Some(seat) = self.slot.seat_of(node) else { return };
         if is_behind && rules.breaks(Switch::LostIsVacant) {
@@ -206,7 +216,7 @@ impl Cluster {
         let (seat, has_rejoined) = (self.slot.seat_of(node), self.is_present[node]);
         self.slot.moving.take_if(|moving| match (moving.incoming(), seat) {
             (Some(incoming), _) => incoming == node && !rules.breaks(Switch::FillOutlastsRejoin),
-            (None, None) => false,
+            (None, None) => moving.stand_in() == Some(node) && !rules.breaks(Switch::StandInOutlastsRejoin),
             (None, Some(seat)) if seat == moving.seat => {
                 has_rejoined && !rules.breaks(Switch::LevellingOutlastsSwap)
             }
@@ -216,20 +226,26 @@ impl Cluster {
     }
 
     /// It displaces any fill.
-    fn open_levelling(&mut self, seat: usize, rules: Rules) -> Option<()> {
+    fn open_levelling(&mut self, seat: usize, stand_in: Option<DriveId>, rules: Rules) -> Option<()> {
         let given_up = self.slot.seats[seat];
-        require(
-            given_up.standing == Standing::Lost || given_up.holder().is_some_and(|it| !self.is_present[it]),
-        )?;
+        require(match stand_in {
+            Some(it) => {
+                self.is_stopping[given_up.drive] && self.is_present[it] && self.slot.seat_of(it).is_none()
+            }
+            None if given_up.stand_in.is_some() => !self.is_sound(given_up),
+            None => {
+                given_up.standing == Standing::Lost
+                    || given_up.holder().is_some_and(|it| !self.is_present[it])
+            }
+        })?;
         require(self.slot.moving.is_none_or(|moving| moving.incoming().is_some()))?;
         let may_stay = |other: Seat| {
-            self.is_sound(other)
+            (self.is_sound(other) && other.is_at_home())
                 || (rules.breaks(Switch::LevelUnverified)
                     && other.holder().is_some_and(|it| self.is_present[it]))
         };
         require(self.slot.seats.iter().all(|&other| other == given_up || may_stay(other)))?;
-        let kind = MoveKind::Levelling { reported: Default::default() };
-        self.slot.moving = Some(Move { epoch: self.epoch, seat, kind });
+        self.slot.moving = Some(Move::levelling(self.epoch, seat, stand_in));
         Some(())
     }
 
@@ -237,9 +253,12 @@ impl Cluster {
     fn open_home_fill(&mut self) {
         let is_busy = self.slot.is_home_fill() || self.slot.moving.is_some_and(|it| it.incoming().is_none());
         let seats = self.slot.seats.into_iter().enumerate();
-        let due = seats.filter(|(_, seat)| !seat.standing.is_held() && self.is_present[seat.drive]);
-        if let Some((index, seat)) = due.min_by_key(|(_, seat)| seat.standing).filter(|_| !is_busy) {
-            self.slot.moving = Some(Move::fill(self.epoch, index, seat.drive));
+        let is_back = |seat: &Seat| {
+            self.is_present[seat.drive] && (seat.stand_in.is_none() || !self.is_stopping[seat.drive])
+        };
+        let due = seats.filter(|(_, seat)| !seat.is_at_home() && is_back(seat));
+        if let Some((index, _)) = due.min_by_key(|(_, seat)| seat.standing).filter(|_| !is_busy) {
+            self.slot.moving = Some(self.slot.home_fill(self.epoch, index));
         }
     }
 
@@ -248,7 +267,7 @@ impl Cluster {
         let seat = self.slot.seat_of(report.node);
         match &mut self.slot.moving.as_mut().filter(|moving| moving.epoch == report.since)?.kind {
             MoveKind::Fill { is_reported, .. } => *is_reported = true,
-            MoveKind::Levelling { reported } => reported[seat?] = true,
+            MoveKind::Levelling { reported, .. } => reported[seat?] = true,
         }
         Some(())
     }
@@ -256,15 +275,20 @@ impl Cluster {
     fn hand_over(&mut self, rules: Rules) -> Option<()> {
         let moving = self.slot.moving.take()?;
         match moving.kind {
-            MoveKind::Fill { incoming, is_reported } => {
+            MoveKind::Fill { incoming, pass: Pass::First, is_reported } if !rules.breaks(Switch::OnePass) => {
+                self.slot.moving = Some(Move::fill_in(Pass::Second, self.epoch, moving.seat, incoming));
+                require(is_reported)
+            }
+            MoveKind::Fill { incoming, is_reported, .. } => {
                 require(is_reported)?;
                 self.change(moving.seat, SeatChange::Filled(incoming, moving.epoch))
             }
-            MoveKind::Levelling { reported } => {
+            MoveKind::Levelling { reported, stand_in } => {
                 require(
                     moving.is_reported() || (rules.breaks(Switch::LevelOneWay) && reported.contains(&true)),
                 )?;
-                self.change(moving.seat, SeatChange::Vacated(self.epoch))
+                let stood_in = stand_in.map(|drive| SeatChange::StoodIn(drive, moving.epoch));
+                self.change(moving.seat, stood_in.unwrap_or(SeatChange::Vacated(self.epoch)))
             }
         }
     }
@@ -275,6 +299,7 @@ impl Cluster {
         let cuts_off = self.acceptance_cuts_off();
         (self.slot.moving, self.is_doubted_since_forced) = (None, false);
         self.is_unclean |= cuts_off;
+        self.give_stand_in_a_seat();
         for index in 0..ReplicaSet::COPIES {
             let seat = self.slot.seats[index];
             let is_skipped = rules.breaks(Switch::AcceptSkipsLevelledDrive) && !self.is_present[seat.drive];
@@ -291,6 +316,15 @@ impl Cluster {
         Some(())
     }
 
+    /// It takes a lost seat, and leaves its own to the home drive.
+    fn give_stand_in_a_seat(&mut self) -> Option<()> {
+        let own = self.slot.seat_of(self.slot.stand_in()?)?;
+        let holder = self.slot.seats[own].holder();
+        self.change(own, SeatChange::Vacated(self.epoch));
+        let lost = self.slot.seats.iter().position(|seat| seat.standing == Standing::Lost)?;
+        self.change(lost, SeatChange::Taken(holder?, self.epoch))
+    }
+
     /// A report counts only for the rejoin under which it was made.
     fn log_watermark(&mut self, Report { node, watermark, .. }: Report) -> Option<()> {
         require(watermark.0 == self.watermarks[node].0)?;
@@ -301,7 +335,10 @@ impl Cluster {
     fn change(&mut self, index: usize, change: SeatChange) -> Option<()> {
         let seat = self.slot.seats[index].after(change)?;
         self.slot.seats[index] = seat;
-        self.doubted_at[seat.drive] = self.epoch;
+        self.doubted_at[seat.occupant()] = self.epoch;
+        if matches!(change, SeatChange::Vacated(_) | SeatChange::StoodIn(..)) {
+            self.levelled_in = self.epoch;
+        }
         Some(())
     }
 }

@@ -1,6 +1,6 @@
 //! A drive and its node's process: what it stores, answers and deletes.
 
-use paddock_membership::Standing;
+use paddock_membership::Pass;
 use paddock_types::{DriveId, Epoch, Version};
 
 use crate::block::Block;
@@ -8,7 +8,7 @@ use crate::checks::Checked;
 use crate::cluster::{Cluster, Event, Watermark};
 use crate::gateway::Request;
 use crate::resync::Resync;
-use crate::switch::Switch;
+use crate::switch::{Rules, Switch};
 use crate::world::World;
 
 /// All that is on a drive.
@@ -17,6 +17,8 @@ pub(crate) struct Image {
     pub block: Block,
     /// The last entry that the drive has recorded.
     pub recorded: usize,
+    /// The stand-in's assignment for which it was last emptied.
+    pub emptied_for: Epoch,
     pub watermark: Watermark,
 }
 
@@ -40,6 +42,21 @@ pub(crate) struct Process {
     pub compared: Option<Epoch>,
     /// The doubt that a resync has removed, whether or not the log knows.
     pub verified: Option<Epoch>,
+}
+
+impl Process {
+    /// Whether the fill that is open has yet to compare the object.
+    pub(crate) fn has_old_copy(&self, view: &Cluster) -> bool {
+        view.slot.pass() != Some(Pass::Second) && self.compared != view.slot.moving.map(|moving| moving.epoch)
+    }
+}
+
+impl Image {
+    /// The block, as the node would show it in this state.
+    pub(crate) fn shown(&self, node: DriveId, view: &Cluster, rules: Rules) -> Block {
+        let is_old = view.slot.stands_in(node) && view.slot.assignment(node) != Some(self.emptied_for);
+        if is_old && !rules.breaks(Switch::StandInKeepsOldCopy) { Block::default() } else { self.block }
+    }
 }
 
 impl Drive {
@@ -93,9 +110,10 @@ impl World {
         if is_fenced || (request.write.is_some() && view.is_sealed && !view.is_unclean) {
             return None;
         }
+        self.empty_stand_in(node, &view);
         let drive = &mut self.drives[node];
         let process = drive.process.as_mut()?;
-        if view.slot.incoming() == Some(node) && process.compared != Some(assignment) {
+        if view.slot.incoming() == Some(node) && process.has_old_copy(&view) {
             // A write to an object that the drive lacks need not wait, since nothing is there to be lowered.
             if drive.image.block == Block::default() && request.write.is_some() {
                 process.compared = Some(assignment);
@@ -111,12 +129,23 @@ impl World {
             return None;
         }
         let recorded = self.log[drive.image.recorded].epoch;
-        let is_unrecorded =
-            view.slot.seats.iter().any(|it| it.standing == Standing::Vacant && it.since > recorded);
+        let is_unrecorded = view.levelled_in > recorded && !view.slot.seats.iter().all(|it| it.is_at_home());
         if view.is_unclean && is_unrecorded && !rules.breaks(Switch::NoRecordOfVacancy) {
             drive.record(view.position);
         }
         Some(drive.image.block.version)
+    }
+
+    /// A stand-in discards its old copy before it first serves the slot.
+    pub(crate) fn empty_stand_in(&mut self, node: DriveId, view: &Cluster) {
+        let Some(emptied_for) = view.slot.assignment(node).filter(|_| view.slot.stands_in(node)) else {
+            return;
+        };
+        let drive = &mut self.drives[node];
+        if drive.image.emptied_for != emptied_for {
+            let block = drive.image.shown(node, view, self.rules);
+            drive.commit(Image { block, emptied_for, recorded: view.position, ..drive.image });
+        }
     }
 
     /// Deletes an old copy once three others hold the slot. It first offers them its data.

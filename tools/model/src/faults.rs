@@ -124,6 +124,25 @@ impl World {
         self.leave_ahead(self.gateways.len() - 1)
     }
 
+    /// The gateway's write reaches every replica but this one.
+    pub(crate) fn write_around(&mut self, missed: DriveId) -> Checked {
+        let id = self.gateways.len() - 1;
+        self.follow_log(id, self.latest().position);
+        self.begin(id, Purpose::Write);
+        for node in NODES.into_iter().filter(|&node| node != missed) {
+            self.ask(id, node);
+        }
+        self.decide(id)
+    }
+
+    /// A node is reserved, and another is to stand in for it.
+    pub(crate) fn reserve(&mut self, node: DriveId, stand_in: DriveId) {
+        if let Some(seat) = self.latest().slot.seat_of(node) {
+            self.order(Event::Reserve(node));
+            self.order(Event::OpenLevelling { seat, stand_in: Some(stand_in) });
+        }
+    }
+
     /// The paused gateway gets one request through.
     pub(crate) fn stir(&mut self, node: DriveId) {
         if let Some(id) = self.paused {
@@ -162,7 +181,8 @@ impl World {
             return Ok(());
         }
         self.reached.accepted_losses += 1;
-        let vacant = before.slot.seats.into_iter().find(|seat| seat.standing == Standing::Vacant);
+        let vacant =
+            before.slot.seats.into_iter().find(|it| it.standing == Standing::Vacant || it.stand_in.is_some());
         let levelled = vacant.map(|seat| seat.drive).filter(|&node| self.harm[node].is_none());
         for node in self.latest().slot.holders() {
             self.harm[node] = self.harm[node].or(Some(Harm::Vouched));

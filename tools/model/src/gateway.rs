@@ -141,7 +141,7 @@ impl World {
             None => Shown::Unknown,
         });
         let pick =
-            rules.pick(shown, view.slot.incoming().and_then(|node| call.answers[node]), view.is_sealed);
+            rules.pick(shown, view.slot.successor().and_then(|node| call.answers[node]), view.is_sealed);
         let winner = pick.version;
         let may_be_orphan = view.is_unclean && winner.stamp.generation < generation;
         let needs_all = is_check || (may_be_orphan && self.reads_wait);

@@ -36,6 +36,8 @@ impl World {
             .filter(|it| it.epoch == view.epoch && it.is_present[source])?;
         let is_eligible = match resync.reason {
             Reason::Level => view.slot.outgoing() != Some(source),
+            // No stand-in is ever verified again, and it may have the only good copy.
+            Reason::Fill if view.slot.stands_in(source) => true,
             Reason::Fill => !view.is_unverified(source) || self.rules.breaks(Switch::FillFromUnverified),
             Reason::Verify | Reason::Repair => true,
         };
@@ -45,6 +47,7 @@ impl World {
         if resync.reason == Reason::Fill && self.log[self.drives[source].image.recorded].epoch < view.epoch {
             self.drives[source].record(theirs.position);
         }
+        self.empty_stand_in(source, &theirs);
         resync.heard[source] = Some(self.drives[source].image.block);
         self.drives[node].process.as_mut()?.resync = Some(resync);
         // A node stores no stamp of a generation that it has not installed.
@@ -65,7 +68,7 @@ impl World {
         let has_heard_all = view.slot.holders().all(|it| it == node || resync.heard[it].is_some());
         let process = self.drives[node].process.as_mut().expect("the node has a view");
         let assignment = view.slot.assignment(node);
-        let may_lower = process.compared != assignment || rules.breaks(Switch::LowerTwice);
+        let may_lower = process.has_old_copy(&view) || rules.breaks(Switch::LowerTwice);
         let block = match resync.reason {
             Reason::Level if is_uncopyable => own,
             Reason::Fill | Reason::Repair if found.version.is_damaged() && !has_heard_all => return Ok(()),
@@ -100,7 +103,7 @@ impl World {
 
     /// The resync that is under way, or a new one if the epoch or the reason has changed.
     fn resync_of(&self, node: DriveId, view: &Cluster) -> Option<Resync> {
-        view.slot.assignment(node).filter(|_| view.is_present[node])?;
+        view.slot.assignment(node).filter(|_| view.is_present[node] && !view.slot.stands_in(node))?;
         let seat = view.slot.seat_of(node);
         let reason = match view.slot.moving.map(|moving| (moving.kind, moving.seat)) {
             Some((MoveKind::Fill { is_reported, .. }, _)) if view.slot.incoming() == Some(node) => {
@@ -110,7 +113,7 @@ impl World {
                     Reason::Fill
                 }
             }
-            Some((MoveKind::Levelling { reported }, freed))
+            Some((MoveKind::Levelling { reported, .. }, freed))
                 if seat.is_some_and(|it| it != freed && !reported[it]) =>
             {
                 Reason::Level
@@ -129,7 +132,10 @@ impl World {
         let count = resync.heard.0.iter().flatten().count();
         match resync.reason {
             Reason::Fill if self.rules.breaks(Switch::FillFromOne) => count > 0,
-            Reason::Fill => replicas.can_fill_from(is_heard) || count >= 2,
+            Reason::Fill => {
+                replicas.can_fill_from(is_heard)
+                    || (count >= 2 && self.rules.breaks(Switch::FillFromUnverified))
+            }
             Reason::Verify if !self.rules.breaks(Switch::VerifyFromOne) => {
                 replicas.can_verify_from(node, is_heard)
             }
@@ -141,7 +147,7 @@ impl World {
     fn found(&self, node: DriveId, view: &Cluster, resync: &Resync) -> Block {
         let own = self.drives[node].image.block;
         let shown = view.slot.seats.map(|seat| {
-            let host = seat.drive;
+            let host = seat.occupant();
             let block = if host == node { Some(own) } else { resync.heard[host] };
             match (seat.standing, block) {
                 (Standing::Vacant, _) => Shown::Vacant,

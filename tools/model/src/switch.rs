@@ -53,6 +53,12 @@ pub enum Switch {
     LevellingOutlastsRejoin,
     /// Levelling: it goes on when a holder that stays leaves, and the absent one is back.
     LevellingOutlastsSwap,
+    /// Stand-in: it keeps its old copy.
+    StandInKeepsOldCopy,
+    /// Stand-in: it gets its seat although it has rejoined during the levelling.
+    StandInOutlastsRejoin,
+    /// Stand-in: the first pass of its home drive's fill ends in the handover.
+    OnePass,
     /// Unclean disk: a read ignores a replica that is silent.
     NoRestamp,
     /// Unclean disk: a read that has heard every replica repairs nothing.

@@ -21,6 +21,7 @@ pub struct Reached {
     pub errors: u64,
     pub fills: u64,
     pub levellings: u64,
+    pub stand_ins: u64,
     pub silent_rollbacks: u64,
     pub accepted_losses: u64,
     pub forced_quorums: u64,
@@ -41,6 +42,8 @@ enum Step {
     AcceptLoss,
     Reclaim,
     OpenFill,
+    Reserve,
+    WriteAround,
     CallOff,
     ChangeGateway,
     AttachHostile,
@@ -54,6 +57,8 @@ enum Step {
     FlipBit,
     LosePower,
     Wipe,
+    /// A stand-in takes a write while the levelling is open, and loses it.
+    WipeNewStandIn,
     RollBack,
     Rot,
     RotEverywhere,
@@ -61,7 +66,10 @@ enum Step {
 }
 
 /// Some runs have only the faults of one of these sets, and many of them. That reaches the longest chains of events.
-const AIMS: [&[Step]; 5] = [
+const AIMS: [&[Step]; 8] = [
+    &[Step::Reserve, Step::WriteAround, Step::Stop, Step::LeaveOrphan],
+    &[Step::Reserve, Step::WriteAround, Step::RollBack, Step::Wipe, Step::WipeNewStandIn],
+    &[Step::Reserve, Step::LeaveOrphan, Step::ForceQuorum],
     &[Step::ForgeSnapshot, Step::ChangeLayers],
     &[Step::LeaveOrphan, Step::ForceQuorum],
     &[Step::OpenFill, Step::RotEverywhere, Step::Reclaim],
@@ -84,6 +92,8 @@ impl Step {
             | Self::Leave
             | Self::LeaveAhead
             | Self::Resume
+            | Self::Reserve
+            | Self::WriteAround
             | Self::AttachHostile => (2, true),
             _ => (1, true),
         };
@@ -199,6 +209,7 @@ impl World {
         });
         match (event, before.slot.incoming()) {
             (Event::HandOver, Some(_)) => self.reached.fills += 1,
+            (Event::HandOver, None) if before.slot.successor().is_some() => self.reached.stand_ins += 1,
             (Event::HandOver, None) => self.reached.levellings += 1,
             _ => {}
         }
@@ -241,7 +252,7 @@ impl World {
             }
             Step::Balance => {
                 let seat = self.rng.usize(..3);
-                _ = self.order(Event::HandOver) || self.order(Event::OpenLevelling { seat });
+                _ = self.order(Event::HandOver) || self.order(Event::OpenLevelling { seat, stand_in: None });
             }
             Step::Rejoin => self.rejoin(any),
             Step::AcceptLoss => self.accept_loss()?,
@@ -250,6 +261,8 @@ impl World {
                 let seat = self.rng.usize(..3);
                 self.order(Event::OpenFill { seat, incoming: any });
             }
+            Step::Reserve => self.reserve(node, any),
+            Step::WriteAround => self.write_around(node)?,
             Step::CallOff => _ = self.order(Event::CallOff),
             Step::ChangeGateway => self.change_gateway(false),
             Step::AttachHostile => self.change_gateway(!self.gateways[self.gateways.len() - 1].is_hostile),
@@ -264,6 +277,12 @@ impl World {
             _ if self.faults >= self.most_faults => {}
             Step::LosePower => self.lose_power(node),
             Step::Wipe => self.replace_image(node, Image::default()),
+            Step::WipeNewStandIn => {
+                if let Some(stand_in) = self.latest().slot.moving.and_then(|it| it.stand_in()) {
+                    self.write_around(node)?;
+                    self.replace_image(stand_in, Image::default());
+                }
+            }
             Step::RollBack => self.roll_back(node),
             Step::Rot => self.rot(node),
             Step::RotEverywhere => self.latest().slot.holders().for_each(|holder| self.rot(holder)),
@@ -283,7 +302,8 @@ impl World {
         slot.homes()
             .get(nth)
             .copied()
-            .or(slot.incoming())
+            .or(slot.successor().filter(|_| !slot.is_home_fill()))
+            .or(slot.stand_in())
             .unwrap_or_else(|| NODES[self.rng.usize(..NODES.len())])
     }
 
@@ -323,7 +343,12 @@ impl World {
     /// Ends the faults, and starts every node. The slot must get back to three verified holders and a clean disk.
     fn heal(&mut self) -> Checked {
         self.note(|| "the faults end".into());
-        NODES.into_iter().for_each(|node| self.rejoin(node));
+        for node in NODES {
+            if self.latest().is_stopping[node] {
+                self.stop(node);
+            }
+            self.rejoin(node);
+        }
         self.review()?;
         self.accept_loss()?;
         if self.latest().awaits_operator() {

@@ -9,7 +9,7 @@ const MOST_BROKEN_RUNS: u64 = 200_000;
 
 #[test]
 fn no_run_fails_while_every_rule_is_kept() {
-    let mut totals = [0; 7];
+    let mut totals = [0; 8];
     for seed in 0..SOUND_RUNS {
         let it = run(seed, None, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
         let reached = [
@@ -17,6 +17,7 @@ fn no_run_fails_while_every_rule_is_kept() {
             it.errors,
             it.fills,
             it.levellings,
+            it.stand_ins,
             it.silent_rollbacks,
             it.accepted_losses,
             it.forced_quorums,

@@ -42,6 +42,8 @@ pub enum Feature {
     Reconnection,
     /// The operators of those two loads also rename disks, use the trash, clone disks and snapshot several at once.
     Catalogue,
+    /// Nodes are reserved for maintenance and rebooted, among the other faults.
+    Waves,
 }
 
 impl Feature {
@@ -50,7 +52,7 @@ impl Feature {
         match self {
             Self::Snapshots | Self::Reconnection | Self::Catalogue => 2,
             Self::HotBlock | Self::Limits | Self::SmallScheduler => 3,
-            Self::SmallStores => 4,
+            Self::SmallStores | Self::Waves => 4,
             Self::Streams => 10,
             Self::LongFaultPhase => 100,
             Self::FullDrives => 6,

@@ -41,6 +41,9 @@ pub enum Work {
     Opens,
     ConsistencyChecks,
     Levellings,
+    StandIns,
+    /// Home drives that took their seats back from stand-ins.
+    Reliefs,
     Epochs,
     Rejoins,
     Departures,
@@ -163,6 +166,8 @@ pub enum Fault {
     DiskRemoval,
     /// A replica loses a write that it has just acknowledged and that another missed, often in a blackout.
     LateRollback,
+    /// A node or a zone is reserved for maintenance, and then rebooted.
+    PlannedWave,
 }
 
 impl Totals {

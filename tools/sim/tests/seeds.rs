@@ -92,6 +92,14 @@ fn nodes_whose_file_systems_fill_keep_running_and_keep_every_promise_through_eve
 }
 
 #[test]
+fn stand_ins_keep_every_promise_through_every_kind_of_fault() {
+    let totals = run_all(&[Feature::Waves], SEEDS);
+    for work in [Work::StandIns, Work::Reliefs] {
+        assert!(totals.work[&work] > SEEDS, "too few {work:?}");
+    }
+}
+
+#[test]
 fn objects_that_are_overwritten_in_order_keep_every_promise_through_every_kind_of_fault() {
     run_all(&[Feature::Streams], SEEDS / 10);
 }

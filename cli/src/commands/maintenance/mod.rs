@@ -7,8 +7,8 @@ mod roll;
 use humantime::format_duration;
 use serde_json::json;
 
-use self::reservation::ReservationArgs;
 pub(crate) use self::reservation::reserve;
+use self::reservation::{ReservationArgs, describe};
 use self::roll::Roll;
 use crate::context::{Context, Outcome};
 use crate::format::{list, table};
@@ -53,11 +53,15 @@ impl Command {
             Self::Begin { nodes, reservation } => {
                 let (names, lasts) = (list(&nodes), format_duration(reservation.lasts));
                 let reservation = reservation.for_nodes(&nodes);
-                reserve(&client, &reservation)?;
+                let stand_ins = reserve(&client, &reservation)?;
+                let cover =
+                    describe(&stand_ins).map(|text| format!("\n  stand-ins:  {text}")).unwrap_or_default();
+                let mut shown = json!(reservation);
+                shown["stand_ins"] = json!(stand_ins);
                 let end = format!("paddock maintenance end {}", nodes.join(" "));
                 context.show(
-                    &reservation,
-                    format!("{names} may stop now; reserved for {lasts}\n  when done:  {end}"),
+                    &shown,
+                    format!("{names} may stop now; reserved for {lasts}{cover}\n  when done:  {end}"),
                 );
             }
             Self::End { nodes } => {

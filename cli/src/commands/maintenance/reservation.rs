@@ -4,9 +4,10 @@ use std::time::{Duration, Instant};
 
 use humantime::parse_duration;
 use paddock_admin_client::Client;
-use paddock_admin_types::MaintenanceReservation;
+use paddock_admin_types::{MaintenanceReservation, StandIns};
 
 use crate::context::Outcome;
+use crate::format::count;
 
 /// How long a replica that misses writes is waited for. With the default lease that is three tries.
 const MISSED_WRITES_WAIT: Duration = Duration::from_secs(15);
@@ -46,12 +47,24 @@ impl ReservationArgs {
 /// Asks for the reservation, and waits a little for a replica that is behind, since that often passes: a busy node
 /// catches up, and one that has only just died is reported gone. Each try is checked in full, and the wait overrules
 /// no gateway.
-pub(crate) fn reserve(client: &Client, reservation: &MaintenanceReservation) -> Outcome {
+pub(crate) fn reserve(client: &Client, reservation: &MaintenanceReservation) -> Outcome<StandIns> {
     repeat_while_behind(MISSED_WRITES_WAIT, || client.begin_maintenance(reservation))
 }
 
+/// What one more failure would cost while the wave is down. `None` if the wave has no slots.
+pub(super) fn describe(stand_ins: &StandIns) -> Option<String> {
+    let &StandIns { covered_slots, uncovered_slots, ref reason } = stand_ins;
+    let all = count(covered_slots + uncovered_slots, "slot");
+    match reason {
+        Some(reason) => Some(format!(
+            "none in {uncovered_slots} of {all}, since {reason}; one more failure would stall guests"
+        )),
+        None => (covered_slots > 0).then(|| format!("in {all}, so one more failure stalls no guest")),
+    }
+}
+
 /// Needs no pause, since a node waits for heartbeats before it refuses.
-fn repeat_while_behind(limit: Duration, mut ask: impl FnMut() -> Outcome) -> Outcome {
+fn repeat_while_behind<T>(limit: Duration, mut ask: impl FnMut() -> Outcome<T>) -> Outcome<T> {
     let began = Instant::now();
     loop {
         match ask() {

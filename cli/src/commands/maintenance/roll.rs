@@ -14,11 +14,11 @@ use std::{io, slice, thread};
 
 use indicatif::ProgressBar;
 use paddock_admin_client::Client;
-use paddock_admin_types::{Intent, Kind, MaintenanceReservation, Node, NodeState, Problem};
+use paddock_admin_types::{Intent, Kind, MaintenanceReservation, Node, NodeState, Problem, StandIns, Status};
 use serde_json::json;
 
 use super::progress::{BootIds, Progress, unusable};
-use super::reservation::ReservationArgs;
+use super::reservation::{ReservationArgs, describe};
 use crate::context::{Confirmation, Context, Outcome, progress_bar};
 use crate::format::{count, list};
 
@@ -120,8 +120,11 @@ impl Roll {
         nodes.retain(|node| names.contains(&node.name) && node.state != NodeState::Out);
         let boot_ids = self.boot_ids(client, &nodes)?;
         let names = Vec::from_iter(nodes.iter().map(|node| node.name.clone()));
-        self.reserve(client, &self.reservation.for_nodes(&names), began)?;
+        let stand_ins = self.reserve(client, &self.reservation.for_nodes(&names), began)?;
         progress.begin_wave(&nodes, &boot_ids)?;
+        if let Some(text) = describe(&stand_ins) {
+            bar.suspend(|| eprintln!("  stand-ins: {text}"));
+        }
         progress.note_reservations(&client.nodes()?)?;
         self.reboot(client, &nodes, progress)?;
         self.await_wave(client, progress, bar)
@@ -188,7 +191,12 @@ impl Roll {
     }
 
     /// Waits for a replica that is behind, as `paddock wait` would, and fails at once for any other refusal.
-    fn reserve(&self, client: &Client, reservation: &MaintenanceReservation, began: Instant) -> Outcome {
+    fn reserve(
+        &self,
+        client: &Client,
+        reservation: &MaintenanceReservation,
+        began: Instant,
+    ) -> Outcome<StandIns> {
         loop {
             let waited = began.elapsed();
             let waited_ms = waited.as_millis().try_into().unwrap_or(u64::MAX);
@@ -303,13 +311,19 @@ impl Roll {
 
     /// Does not wait for slots that are moving. A move takes no copy away, and may last for days.
     fn await_full_replication(&self, client: &Client, bar: &ProgressBar) -> Outcome {
-        let waited = client.wait_for(
-            self.timeout,
-            |status| status.is_fully_replicated(),
-            |status| bar.set_message(status.obstacle().to_owned()),
-        );
+        let waited = client.wait_for(self.timeout, is_ready_for_a_wave, |status| {
+            bar.set_message(status.obstacle().to_owned())
+        });
         waited.map(drop).map_err(|problem| problem.next(RESUME))
     }
+}
+
+/// Stand-ins may last for as long as somebody else's reservation does. The next reservation is then refused, and
+/// otherwise it waits for their end.
+fn is_ready_for_a_wave(status: &Status) -> bool {
+    let mut status = status.clone();
+    status.slots.degraded -= status.slots.with_stand_in;
+    status.is_fully_replicated()
 }
 
 /// Takes out whichever command ends first, so that one that hangs does not keep the others' ends from being noted.

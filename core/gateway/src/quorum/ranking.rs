@@ -37,6 +37,8 @@ pub(super) struct Candidate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum MoveRole {
     Staying,
+    /// It lacks the earlier writes, and only the attached gateway knows that those need no repair.
+    StandIn,
     Outgoing,
     Incoming,
 }
@@ -67,8 +69,9 @@ pub(super) fn best_first(
             promptness = promptness.max(Promptness::Avoided);
         }
         let role = match call.slot.moving {
-            Some(moving) if Some(drive) == moving.incoming() => MoveRole::Incoming,
+            Some(moving) if Some(drive) == moving.successor() => MoveRole::Incoming,
             Some(_) if Some(drive) == call.slot.outgoing() => MoveRole::Outgoing,
+            _ if Some(drive) == call.slot.stand_in() => MoveRole::StandIn,
             _ => MoveRole::Staying,
         };
         candidates.push(Candidate {

@@ -227,7 +227,7 @@ impl QuorumWrite {
         let may_return = |drive| call.slot.is_holder(drive) || !cx.view.is_present(drive) || !is_stuck(drive);
         let awaits_home_drive = || {
             self.write.cause == WriteCause::Guest
-                && call.slot.holders().count() < ReplicaSet::COPIES
+                && !call.slot.seats.iter().all(|seat| seat.is_at_home())
                 && ReplicaSet::new(call.slot.homes())
                     .is_write_quorum(|drive| may_store(drive) && may_return(drive))
         };

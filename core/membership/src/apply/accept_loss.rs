@@ -4,7 +4,7 @@
 use paddock_types::{NodeId, SlotId};
 
 use super::{Change, Outcome};
-use crate::{LossPlan, Refusal, SeatChange, Standing};
+use crate::{LossPlan, Refusal, Seat, SeatChange, Standing};
 
 impl Change<'_> {
     /// Refused unless the loss is still the one that the operator saw.
@@ -59,6 +59,7 @@ impl Change<'_> {
     /// levelled away, it may have the only full copy.
     fn go_on_with_what_is_left(&mut self, slot: SlotId) {
         self.state.slots.set_move(slot, None);
+        self.give_stand_in_a_seat(slot);
         let replacements = self.state.replacements(slot);
         for seat in self.state.slot(slot).expect("the plan lists slots in use").seats {
             let drive = seat.drive;
@@ -75,6 +76,24 @@ impl Change<'_> {
         }
         self.state.slots.note_acceptance(slot, self.epoch, true);
         self.causes.count("slot", "accepted as lost");
+    }
+
+    /// A stand-in may have the last copy of the later writes, and its home drive that of the earlier ones. So each gets
+    /// a seat.
+    fn give_stand_in_a_seat(&mut self, id: SlotId) {
+        let slot = self.state.slot(id).expect("the plan lists slots in use");
+        let Some(stand_in) = slot.stand_in() else { return };
+        let is_left = self.state.has_copy_in_reach(stand_in, id);
+        let is_free = |seat: &Seat| self.state.is_out(seat.drive) || seat.standing == Standing::Lost;
+        let free = slot.seats.into_iter().filter(is_free).max_by_key(|seat| self.state.is_out(seat.drive));
+        self.change_seat_of(stand_in, id, SeatChange::Vacated(self.epoch));
+        if let Some(free) = free.filter(|_| is_left) {
+            self.change_seat_of(free.drive, id, SeatChange::Taken(stand_in, self.epoch));
+            self.state.slots.note_detour(self.state.position);
+            if self.state.has_zone_conflict(id) {
+                self.state.zone_conflicts.insert(id);
+            }
+        }
     }
 
     /// No client may carry on as if its data were still there.

@@ -1,17 +1,17 @@
 //! Applies the steps of a levelling (levelling rule).
 
-use paddock_types::{DriveId, Epoch, SlotId};
+use paddock_types::{DriveId, Epoch, NodeId, SlotId};
 
 use super::{Change, Outcome, apply_each, require};
-use crate::{MAX_LEVELLINGS_OPENED, Move, MoveKind, Refusal};
+use crate::{Levelling, MAX_LEVELLINGS_OPENED, Move, Spares};
 
 impl Change<'_> {
-    /// `except` is in order.
-    pub(super) fn open_levellings(&mut self, except: &[SlotId]) -> Outcome {
-        let due = self.state.slots_to_level().filter(|slot| except.binary_search(slot).is_err());
-        apply_each(&Vec::from_iter(due.take(MAX_LEVELLINGS_OPENED)), |&slot| {
-            let seat = self.state.seat_to_level(slot).ok_or(Refusal::Stale)?;
-            self.open_levelling(slot, seat);
+    /// Both lists are in order.
+    pub(super) fn open_levellings(&mut self, except: &[SlotId], crowded: &[NodeId]) -> Outcome {
+        let spares = Spares::of(self.state, crowded);
+        let due = self.state.levellings_due(&spares).filter(|it| except.binary_search(&it.slot).is_err());
+        apply_each(&Vec::from_iter(due.take(MAX_LEVELLINGS_OPENED)), |&levelling| {
+            self.open_levelling(levelling);
             Ok(())
         })
     }
@@ -23,16 +23,15 @@ impl Change<'_> {
         apply_each(slots, |&slot| {
             require(self.state.may_fill_again(drive, slot))?;
             match self.state.slot(slot).filter(|it| it.moving.is_none()).and_then(|it| it.seat_of(drive)) {
-                Some(seat) => self.open_levelling(slot, seat),
+                Some(seat) => self.open_levelling(Levelling { slot, seat, stand_in: None }),
                 None => self.call_off(slot),
             }
             Ok(())
         })
     }
 
-    fn open_levelling(&mut self, slot: SlotId, seat: usize) {
-        let kind = MoveKind::Levelling { reported: Default::default() };
-        self.state.slots.set_move(slot, Some(Move { epoch: self.epoch, seat, kind }));
+    fn open_levelling(&mut self, Levelling { slot, seat, stand_in }: Levelling) {
+        self.state.slots.set_move(slot, Some(Move::levelling(self.epoch, seat, stand_in)));
         self.causes.count("levelling", "opened");
     }
 
@@ -43,6 +42,7 @@ impl Change<'_> {
     pub(super) fn upsets_levelling(&self, drive: DriveId, slot: SlotId, moving: Move) -> bool {
         let seat =
             self.state.slots.drives(slot).and_then(|homes| homes.iter().position(|&home| home == drive));
+        let seat = seat.or_else(|| (self.state.stand_in_of(slot) == Some(drive)).then_some(moving.seat));
         seat.is_some_and(|seat| seat != moving.seat || self.state.is_present(drive))
     }
 }

@@ -1,12 +1,13 @@
 //! Applies maintenance reservations. The safety check and the reservation are one event, so two operators
 //! cannot both be allowed to stop nodes that are only safe to stop separately.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use paddock_types::{NodeId, Position};
+use paddock_types::{Epoch, NodeId, Position};
 
 use super::{Change, Outcome};
-use crate::{Elapsed, MaintenanceReservation, Refusal};
+use crate::{Elapsed, MaintenanceReservation, Pass, Refusal};
 
 impl Change<'_> {
     pub(super) fn begin_maintenance(
@@ -19,27 +20,54 @@ impl Change<'_> {
         self.check_members(nodes)?;
         let wave = nodes.iter().copied().filter(|&node| !self.state.is_host_out(node)).collect();
         self.state.check_wave(&wave, renews)?;
-        for node in wave {
+        for &node in &wave {
             // The node may be away already, and count on the grace that it was given.
             let (renewed, since) = (self.member(node)?.maintenance, self.state.position);
-            let (id, grace) = renewed.map_or((since, grace), |it| (it.id, it.grace.max(grace)));
-            let reservation = MaintenanceReservation { id, since, lasts, elapsed: Duration::ZERO, grace };
+            // This very entry may have a rejoin, which must not pass for the reboot.
+            let epoch = self
+                .state
+                .drives_of(node)
+                .map(|(_, it)| it.rejoin_epoch)
+                .fold(self.state.epoch(), Epoch::max);
+            let (id, epoch, grace) =
+                renewed.map_or((since, epoch, grace), |it| (it.id, it.epoch, it.grace.max(grace)));
+            let reservation =
+                MaintenanceReservation { id, since, epoch, lasts, elapsed: Duration::ZERO, grace };
             self.state.members.update(node, |member| member.maintenance = Some(reservation));
-            // A handover would give the wave a copy that the check did not count.
-            let steps = self.state.moves().filter_map(|(slot, _)| self.state.planned_move(slot));
-            for step in Vec::from_iter(steps.filter(|step| step.incoming_replica.host() == node)) {
-                self.call_off(step.slot);
-            }
         }
+        self.call_off_moves_into_wave(&wave);
         Ok(())
+    }
+
+    /// A handover would give the wave a copy that the check did not count, or dismiss a stand-in that it needs.
+    fn call_off_moves_into_wave(&mut self, wave: &BTreeSet<NodeId>) {
+        let unwanted = self.state.moves().filter(|&(slot, moving)| {
+            moving.incoming().filter(|drive| wave.contains(&drive.host())).is_some_and(|drive| {
+                self.state.planned_move(slot).is_some()
+                    || (moving.pass() != Some(Pass::Only) && self.state.is_stopping(drive))
+            })
+        });
+        for (slot, _) in Vec::from_iter(unwanted) {
+            self.call_off(slot);
+        }
     }
 
     pub(super) fn end_maintenance(&mut self, nodes: &[NodeId]) -> Outcome {
         self.check_members(nodes)?;
         for &node in nodes {
-            self.state.members.update(node, |member| member.maintenance = None);
+            self.end_reservation(node);
         }
         Ok(())
+    }
+
+    /// A node that has not stopped after all takes its seats back from the stand-ins.
+    fn end_reservation(&mut self, node: NodeId) {
+        let stopping = self.state.drives_of(node).filter(|&(drive, _)| self.state.is_stopping(drive));
+        let slots = Vec::from_iter(stopping.flat_map(|(drive, _)| self.state.unheld_slots(drive)));
+        self.state.members.update(node, |member| member.maintenance = None);
+        for slot in slots {
+            self.open_home_fill(slot);
+        }
     }
 
     pub(super) fn maintenance_elapsed(
@@ -48,9 +76,12 @@ impl Change<'_> {
     ) -> Outcome {
         let member = self.member(node)?;
         let current = member.maintenance.filter(|current| current.since == since).ok_or(Refusal::Stale)?;
-        let updated = (elapsed < current.lasts || !member.state.is_present())
-            .then_some(MaintenanceReservation { elapsed: elapsed.max(current.elapsed), ..current });
-        self.state.members.update(node, |member| member.maintenance = updated);
+        if elapsed < current.lasts || !member.state.is_present() {
+            let updated = MaintenanceReservation { elapsed: elapsed.max(current.elapsed), ..current };
+            self.state.members.update(node, |member| member.maintenance = Some(updated));
+        } else {
+            self.end_reservation(node);
+        }
         Ok(())
     }
 

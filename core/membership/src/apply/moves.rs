@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use paddock_types::{DriveId, Epoch, SlotId};
 
 use super::{Change, Outcome, apply_each, require};
-use crate::{Move, MoveKind, PlannedMove, Rebalance, Refusal, Seat, SeatChange};
+use crate::{Move, MoveKind, Pass, PlannedMove, Rebalance, Refusal, Seat, SeatChange};
 
 /// The most moves that may be open into one drive, whatever a balancer proposes. The balancer stays far below
 /// this when slots are large.
@@ -34,7 +34,7 @@ impl Change<'_> {
         let before = self.state.slot(slot).ok_or(Refusal::Stale)?;
         require(!self.state.settings.recovery.paused && *incoming < MAX_MOVES_INTO_NODE)?;
         require(self.state.is_free_to_move(step))?;
-        require(self.state.is_wanted(step) && self.state.may_open(before.homes(), step))?;
+        require(self.state.is_wanted(step) && self.state.may_open(step))?;
         let seat = before.seat_of(outgoing_replica).expect("a step that is wanted names a seat");
         self.state.slots.set_move(slot, Some(Move::fill(self.epoch, seat, incoming_replica)));
         self.causes.count("move", "opened");
@@ -70,7 +70,16 @@ impl Change<'_> {
             return Ok(());
         }
         let (change, cause) = match moving.kind {
+            MoveKind::Fill { incoming, pass: Pass::First, .. } => {
+                let second = Move::fill_in(Pass::Second, self.epoch, moving.seat, incoming);
+                self.state.slots.set_move(slot, Some(second));
+                self.causes.count("fill", "began a second pass");
+                return Ok(());
+            }
             MoveKind::Fill { incoming, .. } => (SeatChange::Filled(incoming, epoch), "handed over"),
+            MoveKind::Levelling { stand_in: Some(drive), .. } => {
+                (SeatChange::StoodIn(drive, epoch), "got a stand-in")
+            }
             MoveKind::Levelling { .. } => (SeatChange::Vacated(self.epoch), "levelled"),
         };
         self.state.slots.set_move(slot, None);
@@ -80,7 +89,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Begins to return a vacant or lost seat to its home drive, if that is running. It displaces a step towards the
+    /// Begins to return a seat to its home drive, if that is running. It displaces a step towards the
     /// target, which is paced, unless the drive is to have no slots. Call this whenever it may have become due.
     pub(super) fn open_home_fill(&mut self, id: SlotId) {
         self.open_home_fill_after(id, None);
@@ -91,16 +100,14 @@ impl Change<'_> {
         let Some(slot) = self.state.slot(id) else { return };
         let gives_way = |moving: Move| !moving.is_reported() && self.state.planned_move(id).is_some();
         let is_back = |seat: Seat| {
-            let home = self.state.expect_drive(seat.drive);
-            !seat.standing.is_held()
-                && home.state.is_present()
+            self.state.awaits_home_fill(seat)
                 && slot.moving.is_none_or(|moving| gives_way(moving) && self.state.is_target(seat.drive))
         };
-        // A vacant seat comes first, since its drive has most of the data.
+        // A lost seat comes last, since another's drive has most of the data.
         let due = (0..slot.seats.len()).filter(|&seat| is_back(slot.seats[seat]));
         let turn = |&seat: &usize| (called_off == Some(slot.homes()[seat]), slot.seats[seat].standing);
         if let Some(seat) = due.min_by_key(turn) {
-            self.state.slots.set_move(id, Some(Move::fill(self.epoch, seat, slot.seats[seat].drive)));
+            self.state.slots.set_move(id, Some(slot.home_fill(self.epoch, seat)));
             self.causes.count("fill", "opened");
         }
     }
@@ -139,7 +146,7 @@ impl Change<'_> {
     pub(super) fn call_off_moves_into(&mut self, drive: DriveId) {
         let into_node = self.state.moves().filter(|&(slot, moving)| match moving.incoming() {
             Some(incoming) => incoming == drive,
-            None => self.upsets_levelling(drive, slot, moving),
+            None => moving.stand_in() == Some(drive) || self.upsets_levelling(drive, slot, moving),
         });
         for (slot, _) in into_node.collect::<Vec<_>>() {
             self.call_off(slot);

@@ -41,6 +41,7 @@ impl Change<'_> {
         let replaced = self.state.former_store(arrival, record, self.state.doubted_at(drive).is_none());
         let former = self.state.slots.former_store(drive).cloned();
         let lost = self.lose_seats(drive, Vec::from_iter(self.state.slots_of(drive)));
+        self.state.slots.change_stand_in(drive, SeatChange::FellBehind, self.epoch);
         if let Some((former, slots)) = former {
             let verdict = self.state.judge_former(arrival, former);
             for slot in slots.into_iter().filter(|_| verdict != Verdict::Behind) {

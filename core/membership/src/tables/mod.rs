@@ -9,6 +9,7 @@ mod members;
 mod outcomes;
 mod rows;
 mod slots;
+mod stand_ins;
 mod unheld;
 
 pub(crate) use disks::Disks;

@@ -239,7 +239,7 @@ impl Cluster {
             let slot_now = self.state.slot(slot).unwrap();
             let is_awaited = |&drive: &DriveId| match moving.kind {
                 MoveKind::Fill { incoming, .. } => incoming == drive,
-                MoveKind::Levelling { reported } => {
+                MoveKind::Levelling { reported, .. } => {
                     slot_now.seat_of(drive).is_some_and(|it| it != moving.seat && !reported[it])
                 }
             };

@@ -48,7 +48,11 @@ impl AntiEntropy {
     fn plan(&mut self, cx: &Context<impl BlockStore>) {
         for slot in cx.view.slots_of(cx.me) {
             let replicas = cx.view.slot(slot).into_iter().flat_map(|slot| slot.holders());
-            self.remaining.extend(replicas.filter(|&peer| peer != cx.me).map(|peer| (peer, slot)));
+            self.remaining.extend(
+                replicas
+                    .filter(|&peer| peer != cx.me && cx.view.stand_in_of(slot) != Some(peer))
+                    .map(|peer| (peer, slot)),
+            );
         }
         // Each node visits its peers in a different sequence. Otherwise all would visit the same peer at
         // once.

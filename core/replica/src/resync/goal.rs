@@ -89,9 +89,9 @@ impl Reason {
     /// What the slot's move asks of this drive, whether or not that has been done.
     pub(super) fn of_move(cx: &Context<impl BlockStore>, slot: Slot) -> Option<Self> {
         let (me, moving) = (cx.me, slot.moving?);
-        let kind = match slot.seats[moving.seat].standing {
+        let kind = match slot.standing_of(me) {
             _ if !slot.is_home_fill() => FillKind::Move,
-            Standing::Vacant if !cx.view.has_lost_data_on(me) => FillKind::Return,
+            Some(Standing::Vacant) if !cx.view.has_lost_data_on(me) => FillKind::Return,
             _ => FillKind::AfterLoss,
         };
         match moving.incoming() {
@@ -127,9 +127,9 @@ impl Reason {
 }
 
 impl Goal {
-    /// `None` if the drive has nothing to do with the slot.
+    /// `None` if the drive has nothing to do with the slot, or only stands in.
     pub(super) fn new(cx: &Context<impl BlockStore>, scope: Scope, reason: Reason) -> Option<Self> {
-        let slot = scope.slot();
+        let slot = Some(scope.slot()).filter(|&slot| !cx.stands_in(slot))?;
         let priority = match (scope, reason) {
             (Scope::Object(..), _) => Priority::Request,
             (_, Reason::Fill { .. }) if cx.view.is_stalled(slot) => Priority::Stalled,
@@ -179,6 +179,9 @@ impl Goal {
             // A write that an incoming drive has missed is sure to be only on the two seats that stay.
             Reason::Repair if slot.incoming() == Some(me) => {
                 heard.iter().any(|&it| slot.outgoing() != Some(it))
+            }
+            Reason::CatchUp if slot.incoming() == Some(me) && slot.stand_in().is_some() => {
+                slot.replica_set().can_fill_from(is_heard)
             }
             // A write that a lost seat had may be on either other seat alone.
             Reason::CatchUp if slot.incoming() == Some(me) => slot.holders().all(is_heard),

@@ -64,6 +64,8 @@ struct Rank {
     is_given_up: bool,
     is_unasked: bool,
     is_second_choice: bool,
+    /// Its copy differs from every other, so it costs a comparison of all that it has.
+    is_stand_in: bool,
     is_late: bool,
     unanswered_queries: usize,
     /// Depends on the slot, so that the data does not all come from one node.
@@ -232,6 +234,7 @@ impl Hearing {
             is_given_up: has_failed || (is_late && goal.priority == Priority::Request),
             is_unasked: !self.asked.contains(&drive),
             is_second_choice: !is_first_choice,
+            is_stand_in: cx.view.stand_in_of(goal.scope.slot()) == Some(drive),
             is_late,
             unanswered_queries: sources.load(drive),
             tie_break: (drive.host().0 ^ goal.scope.slot().0).reverse_bits(),

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
+use paddock_membership::{Move, Pass};
 use paddock_store_api::BlockStore;
 use paddock_types::{Epoch, SlotId};
 use paddock_wire::{Group, WholeObject};
@@ -32,7 +33,8 @@ impl OldCopies {
     /// Call this before the slot takes a request under the move's epoch.
     pub(super) fn begin_fill(&mut self, cx: &Context<impl BlockStore>, slot: SlotId, move_epoch: Epoch) {
         if self.copies.get(&slot).is_none_or(|copy| copy.move_epoch != move_epoch) {
-            let uncompared = cx.store.assignment(slot).is_none().then(BTreeSet::new);
+            let is_second_pass = cx.view.move_in(slot).and_then(Move::pass) == Some(Pass::Second);
+            let uncompared = (is_second_pass || cx.store.assignment(slot).is_none()).then(BTreeSet::new);
             self.copies.insert(slot, OldCopy { move_epoch, uncompared, too_large: BTreeSet::new() });
         }
     }

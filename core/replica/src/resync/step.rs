@@ -137,8 +137,9 @@ impl<S: BlockStore> Scene<'_, S> {
     }
 
     /// Whether two digests of a part of the slot differ in a way that matters to the task.
-    fn differs(&self, ours: Digest, theirs: Digest) -> bool {
+    fn differs(&self, ours: Digest, (source, theirs): (DriveId, Digest)) -> bool {
         ours != theirs
+            && (theirs != Digest::EMPTY || self.slot.stand_in() != Some(source))
             && match self.goal.reason {
                 Reason::Fill { .. } if self.goal.only_replaces() => ours != Digest::EMPTY,
                 // What only this drive has may be an orphan write.
@@ -407,12 +408,12 @@ fn narrow(scene: &Scene<impl BlockStore>, group: Group, hearing: &Hearing) -> Ne
     let (cx, slot) = (&*scene.cx, scene.goal.scope.slot());
     let stored = |&Part { layer, index, digest }: &Part| (ObjectId { slot, layer, index }, digest);
     let (mut lists, mut groups) = (Vec::new(), Vec::new());
-    for (_, answer) in &hearing.answers {
+    for &(source, ref answer) in &hearing.answers {
         match answer {
             ReplyBody::Summary(Summary::Objects(parts)) => {
-                lists.push(compare::list(cx, parts.iter().map(stored)))
+                lists.push((source, compare::list(cx, parts.iter().map(stored))))
             }
-            ReplyBody::Summary(Summary::Groups(digests)) => groups.push(**digests),
+            ReplyBody::Summary(Summary::Groups(digests)) => groups.push((source, **digests)),
             _ => {}
         }
     }
@@ -421,23 +422,28 @@ fn narrow(scene: &Scene<impl BlockStore>, group: Group, hearing: &Hearing) -> Ne
     }
     let own = scene.own(group);
     if let Some(parts) = group.parts().filter(|_| !groups.is_empty()) {
-        groups.extend(lists.iter().map(|list| compare::parts(group, list)));
+        groups.extend(lists.iter().map(|(source, list)| (*source, compare::parts(group, list))));
         let own = compare::parts(group, &own);
-        let differs = |&nth: &usize| groups.iter().any(|theirs| scene.differs(own[nth], theirs[nth]));
+        let differs = |&nth: &usize| {
+            groups.iter().any(|&(source, theirs)| scene.differs(own[nth], (source, theirs[nth])))
+        };
         return (0..Group::PARTS).filter(differs).map(|nth| Step::Summary { group: parts[nth] }).collect();
     }
     let digest_in = |list: &[Listed], object| {
         list.binary_search_by_key(&object, |it| it.object).map_or(Digest::EMPTY, |at| list[at].digest)
     };
-    let objects = BTreeSet::from_iter(lists.iter().chain([&own]).flatten().map(|it| it.object));
+    let objects =
+        BTreeSet::from_iter(lists.iter().map(|(_, list)| list).chain([&own]).flatten().map(|it| it.object));
     let step = |object: ObjectId| {
         let (ours, theirs) =
-            (digest_in(&own, object), Vec::from_iter(lists.iter().map(|it| digest_in(it, object))));
+            (digest_in(&own, object), Vec::from_iter(lists.iter().map(|(_, it)| digest_in(it, object))));
         let audience = hearing.audience_for(scene.goal, &theirs);
-        theirs.iter().any(|&it| scene.differs(ours, it)).then_some(match ours {
-            Digest::EMPTY => Step::Versions { object, range: BlockRange::OBJECT, audience },
-            _ => Step::Runs { object, audience },
-        })
+        lists.iter().map(|&(source, _)| source).zip(theirs).any(|it| scene.differs(ours, it)).then_some(
+            match ours {
+                Digest::EMPTY => Step::Versions { object, range: BlockRange::OBJECT, audience },
+                _ => Step::Runs { object, audience },
+            },
+        )
     };
     objects.into_iter().rev().filter_map(step).collect()
 }
@@ -445,17 +451,18 @@ fn narrow(scene: &Scene<impl BlockStore>, group: Group, hearing: &Hearing) -> Ne
 /// The steps for those runs of an object that differ from any source's.
 fn differing_runs(scene: &Scene<impl BlockStore>, object: ObjectId, own: &Blocks, hearing: &Hearing) -> Next {
     let ours = compare::runs(scene.cx.store.digest_key(), object, own);
-    let theirs = Vec::from_iter(hearing.answers.iter().filter_map(|(_, answer)| match answer {
-        ReplyBody::Runs(runs) => Some(&**runs),
+    let theirs = Vec::from_iter(hearing.answers.iter().filter_map(|(source, answer)| match answer {
+        ReplyBody::Runs(runs) => Some((*source, &**runs)),
         _ => None,
     }));
     let run_of = |block: u16| usize::from(block / RUN_BLOCKS);
-    let differs: [bool; RUNS] =
-        std::array::from_fn(|run| theirs.iter().any(|it| scene.differs(ours[run], it[run])));
+    let differs: [bool; RUNS] = std::array::from_fn(|run| {
+        theirs.iter().any(|&(source, it)| scene.differs(ours[run], (source, it[run])))
+    });
     let blocks = BlockRange::OBJECT.iter().filter(|&block| differs[run_of(block)]);
     let step = |range: BlockRange| {
         let runs: Range<usize> = run_of(range.start)..run_of(range.end);
-        let digests = Vec::from_iter(theirs.iter().map(|it| &it[runs.clone()]));
+        let digests = Vec::from_iter(theirs.iter().map(|(_, it)| &it[runs.clone()]));
         Step::Versions { object, range, audience: hearing.audience_for(scene.goal, &digests) }
     };
     BlockRange::covering(blocks, BlockRange::OBJECT.count()).map(step).collect()

@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use paddock_membership::{Disk, Seat, Standing, View};
+use paddock_membership::{Disk, View};
 use paddock_store_api::BlockStore;
 use paddock_types::{DriveId, GatewayId, LayerId, Peer, SlotId, Time};
 use paddock_wire::{Request, RequestBody, Target};
@@ -159,8 +159,7 @@ impl Views<'_> {
 
     /// A fill, a levelling and a verification each end in an entry that makes this node's copy count for more.
     fn agree_on_copy(&self, slot: SlotId) -> bool {
-        let is_vacant = |seat: Seat| seat.standing == Standing::Vacant;
-        self.same(|view| view.slot(slot).map(|slot| (slot.standing_of(self.me), slot.seats.map(is_vacant))))
+        self.same(|view| (view.slot(slot).map(|slot| slot.standing_of(self.me)), view.levelled_in(slot)))
     }
 
     fn same<T: PartialEq>(&self, part: impl Fn(&View) -> T) -> bool {

@@ -194,10 +194,13 @@ pub(super) async fn locate(
     }
     let id = disk.slot_of(ObjectIndex::containing(offset));
     let slot = view.slot(id).expect("a disk's slots are in use");
+    let covered = slot.seats.into_iter().find(|seat| seat.stand_in.is_some());
     Ok(Json(Location {
         epoch: view.epoch().0,
         slot: id.0,
-        replicas: slot.homes().map(|node| view.name_of(node.host())).into(),
+        replicas: slot.occupants().map(|node| view.name_of(node.host())).into(),
+        stand_in: covered.map(|seat| view.name_of(seat.occupant().host())),
+        stands_in_for: covered.map(|seat| view.name_of(seat.drive.host())),
         incoming_replica: view.planned_move(id).map(|step| view.name_of(step.incoming_replica.host())),
     }))
 }

@@ -5,13 +5,17 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
-use paddock_admin_types::{Kind, MaintenancePlan, MaintenanceReservation, Problem, VoterState, Wave};
-use paddock_health::{reason_not_to_stop, relied_on_without};
-use paddock_membership::{Command, View};
+use paddock_admin_types::{
+    Kind, MaintenancePlan, MaintenanceReservation, Problem, StandIns, VoterState, Wave,
+};
+use paddock_health::{Cover, reason_not_to_stop, relied_on_without};
+use paddock_membership::{Command, MemberState, View};
 use paddock_types::{NodeId, Peer};
 use tokio::time::sleep;
 
-use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, no_quorum};
+use super::cluster::{
+    Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, no_quorum, run_blocking,
+};
 use super::{ApiError, JsonResult, nodes};
 
 const VOTER_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,6 +25,10 @@ const LEAD_MOVE_TIMEOUT: Duration = Duration::from_secs(15);
 const VOTER_SILENCE_LIMIT: Duration = Duration::from_secs(5);
 /// How long the nodes that stay may take to report that they can do without the wave's voters.
 const LEASE_REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long after the start of its request a wave is approved without the stand-ins that are still missing.
+const STAND_IN_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long the end of a reservation waits for running nodes to get their seats back.
+const RELIEF_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Split the cluster into waves that are safe to stop, one at a time
@@ -31,16 +39,17 @@ pub(super) async fn plan(State(cluster): State<Cluster>) -> JsonResult<Maintenan
     Ok(Json(MaintenancePlan { waves: view.waves().into_iter().map(names).collect() }))
 }
 
-/// Check that nodes are safe to stop, and reserve them for maintenance, in one step
+/// Check that nodes are safe to stop and reserve them, in one step, and then wait for their stand-ins
 #[utoipa::path(
     post, path = "/maintenance/begin", request_body = MaintenanceReservation,
-    params(IdempotencyKeyHeader), responses((status = OK))
+    params(IdempotencyKeyHeader), responses((status = OK, body = StandIns))
 )]
 pub(super) async fn begin(
     State(cluster): State<Cluster>,
     key: IdempotencyKey,
     Json(request): Json<MaintenanceReservation>,
-) -> Result<(), ApiError> {
+) -> JsonResult<StandIns> {
+    let deadline = Instant::now() + STAND_IN_TIMEOUT;
     let (lasts, grace) =
         (Duration::from_secs(request.lasts_seconds), request.grace_seconds.map(Duration::from_secs));
     let begin = |view: &View| {
@@ -58,7 +67,38 @@ pub(super) async fn begin(
     };
     let reserved = cluster.command(key.with(&request), |view| verdict.and_then(|()| begin(view))).await?;
     await_voters_placed(&cluster, &reserved, &request).await?;
-    await_leases(&cluster, &reserved, &request).await
+    await_leases(&cluster, &reserved, &request).await?;
+    await_stand_ins(&cluster, &reserved, &request, deadline).await.map(Json)
+}
+
+/// A wave is as safe without stand-ins, so at the deadline this only says how many are missing.
+async fn await_stand_ins(
+    cluster: &Cluster,
+    reserved: &View,
+    request: &MaintenanceReservation,
+    deadline: Instant,
+) -> Result<StandIns, ApiError> {
+    let wave = find_nodes(reserved, &request.nodes)?;
+    loop {
+        let ClusterReport { view, reports, .. } = cluster.report(Freshness { last_known: true }).await?;
+        check_still_reserved(reserved, &view, &wave, request)?;
+        // The earlier checks have relied on that node.
+        let has_left = |node: &NodeId| !request.force && !view.is_host_present(*node);
+        if let Some(node) = relied_on_without(reserved, &wave).into_keys().find(has_left) {
+            return Err(
+                cut_off(request, &format!("{}, which was to stay, has left", view.name_of(node))).into()
+            );
+        }
+        let cover = run_blocking(move || Cover::of(&view, &reports)).await;
+        if cover.pending == 0 || Instant::now() > deadline {
+            return Ok(StandIns {
+                covered_slots: cover.covered,
+                uncovered_slots: cover.uncovered,
+                reason: cover.reason(),
+            });
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Waits until heartbeats that were sent after the request began show that the other zones have every write
@@ -239,7 +279,18 @@ pub(super) async fn end(
     Json(wave): Json<Wave>,
 ) -> Result<(), ApiError> {
     let end = |view: &View| Ok(Command::EndMaintenance { nodes: find_nodes(view, &wave.nodes)? });
-    cluster.command(key.with(&wave), end).await.map(drop)
+    let nodes = find_nodes(&*cluster.command(key.with(&wave), end).await?, &wave.nodes)?;
+    // A node that has not stopped after all is `Up`, and nothing else would make its operator wait for it.
+    let deadline = Instant::now() + RELIEF_TIMEOUT;
+    while Instant::now() < deadline && is_being_filled(&cluster.handle.view(), &nodes) {
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+fn is_being_filled(view: &View, nodes: &[NodeId]) -> bool {
+    let mut drives = nodes.iter().flat_map(|&node| view.drives_of(node));
+    drives.any(|(drive, record)| record.state == MemberState::Up && view.unheld_slots(drive).next().is_some())
 }
 
 fn find_nodes(view: &View, names: &[String]) -> Result<Vec<NodeId>, Problem> {

@@ -168,6 +168,7 @@ fn describe(report: &ClusterReport, node: NodeId, member: &Member) -> Node {
         session: format!("{:016x}", member.session.0),
         voter: report.voter_state(node),
         slots: report.view.host_slot_count(node),
+        stand_in_slots: report.view.host_stand_in_count(node),
         rebuilding: report.view.drives_of(node).any(|(drive, _)| report.view.has_incomplete_copies(drive)),
         backs_damaged_copies: report
             .view

@@ -184,7 +184,7 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
     // They name other projects' disks.
     exceptions.retain(|_| admin.is_none_or(|admin| admin.scope.project.is_none()));
     let paddock_health::NodeCounts { up, away, catching_up, out } = health.nodes;
-    let paddock_health::SlotCounts { in_use, degraded, moving, stalled, lost } = health.slots;
+    let paddock_health::SlotCounts { in_use, degraded, with_stand_in, moving, stalled, lost } = health.slots;
     Status {
         epoch: health.epoch.0,
         retired_epoch: report.view.retired_epoch(&report.reports).0,
@@ -199,7 +199,7 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
         quorum: report.has_quorum,
         nodes: NodeCounts { up, away, catching_up, out },
         drives: DriveCounts { up: health.drives.up, failed: health.drives.failed },
-        slots: SlotCounts { in_use, degraded, moving, stalled, lost },
+        slots: SlotCounts { in_use, degraded, with_stand_in, moving, stalled, lost },
         voters,
         disks: health.disks,
         used_bytes: health.used_bytes,

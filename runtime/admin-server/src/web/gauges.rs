@@ -68,6 +68,7 @@ fn of_status(out: &mut Exposition<'_>, status: &Status) -> fmt::Result {
     let slots = [
         ("in_use", slots.in_use),
         ("degraded", slots.degraded),
+        ("with_stand_in", slots.with_stand_in),
         ("moving", slots.moving),
         ("stalled", slots.stalled),
         ("lost", slots.lost),

@@ -77,9 +77,10 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     let shape = Shape { nodes, zones, gateways: gateways.into(), disks: disks.into(), disk_bytes: disk_size };
     let mut runs = Vec::new();
     for number in 1..=args.runs {
-        runs.push(args.environment.with_scratch(|dir| {
-            args.play(number, &mut Paddock::up(dir, &args.environment, shape)?)
-        })?);
+        runs.push(
+            args.environment
+                .with_scratch(|dir| args.play(number, &mut Paddock::up(dir, &args.environment, shape)?))?,
+        );
     }
     Ok(Results { plan: args.plan.clone(), cores: crate::cores(), runs })
 }

@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Command, Disk, Event, Intent, MemberState, Move, Standing, State, View};
+use paddock_membership::{Command, Disk, Event, Intent, MemberState, Move, Pass, Standing, State, View};
 use paddock_types::{Epoch, NodeId, Position, SlotId, Time};
 
 use super::Violation;
@@ -152,6 +152,9 @@ impl LogCheck {
         } else {
             self.at_rest.clear();
         }
+        // An accepted loss gives a stand-in a seat, which then has to move back.
+        let accepted = self.head.losses_accepted_since(earlier);
+        self.at_rest.retain(|&slot| !accepted.contains(&slot) || earlier.stand_in_of(slot).is_none());
         let changes_home =
             |slot| self.head.slot(slot).is_some_and(|it| it.incoming().is_some() && !it.is_home_fill());
         match self.head.moves().find(|&(slot, _)| self.at_rest.contains(&slot) && changes_home(slot)) {
@@ -247,6 +250,11 @@ fn count(earlier: &State, later: &View, totals: &mut Totals) {
             && later.slot(id).is_some_and(|slot| slot.seats[moving.seat].standing == Standing::Vacant)
     };
     totals.add_work(Work::Levellings, earlier.moves().filter(is_levelled).count());
+    let has_ended =
+        |&(slot, moving): &(_, Move)| moving.successor().is_some_and(|it| later.is_holder(it, slot));
+    let ended = || earlier.moves().filter(has_ended).map(|(_, moving)| moving);
+    totals.add_work(Work::StandIns, ended().filter_map(Move::stand_in).count());
+    totals.add_work(Work::Reliefs, ended().filter(|it| it.pass() == Some(Pass::Second)).count());
     totals.add_work(Work::Epochs, (earlier.epoch().0..later.epoch().0).count());
     for (node, was) in earlier.members() {
         let Some(is) = later.member(node) else { continue };

@@ -51,6 +51,8 @@ fn placement(world: &World) -> Option<String> {
         head.target(slot).is_some_and(|target| replicas.iter().all(|drive| target.contains(drive)))
     };
     let misplaced = head.slots().find(|&(slot, replicas)| !at_target(slot, replicas)).map(|(slot, _)| slot);
+    let misplaced =
+        misplaced.or(head.slots().map(|(slot, _)| slot).find(|&it| head.stand_in_of(it).is_some()));
     let slot = misplaced.or(head.moves().next().map(|(slot, _)| slot))?;
     Some(format!("slot {slot} is not at its target: {}", describe(world, slot)))
 }

@@ -47,7 +47,8 @@ impl World {
         let head = std::sync::Arc::clone(self.head());
         let slots = head.slots().filter(|_| self.harms.iter().any(|harm| !harm.is_repaired));
         for (id, slot) in Vec::from_iter(slots.filter_map(|(id, _)| Some((id, head.slot(id)?)))) {
-            let nodes = BTreeSet::from_iter(slot.homes().into_iter().chain(slot.incoming()));
+            let nodes =
+                BTreeSet::from_iter(slot.homes().into_iter().chain(slot.successor()).chain(slot.stand_in()));
             let is_here = |&at: &usize| {
                 !self.harms[at].is_repaired
                     && self.host(self.harms[at].host).node().is_some_and(|it| nodes.contains(&it.drive(1)))
@@ -126,7 +127,7 @@ impl World {
             Standing::Vacant => false,
             Standing::Lost => true,
             Standing::Unverified if was_given_up => true,
-            Standing::Verified | Standing::Unverified => self.is_harmed(self.host_of(seat.drive.host())),
+            Standing::Verified | Standing::Unverified => self.is_harmed(self.host_of(seat.occupant().host())),
         }
     }
 

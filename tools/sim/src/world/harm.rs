@@ -132,7 +132,12 @@ impl World {
             let is_whole = harm.has_rejoined
                 && !head.has_lost_data_on(node.drive(1))
                 && (!harm.is_unnoticed || head.doubted_at(node.drive(1)).is_none());
+            let has_failed = |slot| {
+                head.slot(slot).is_some_and(|it| it.seats.iter().any(|&it| head.has_failed_stand_in(it)))
+            };
             harm.is_repaired = match harm.kind {
+                // Only a levelling makes up for what a stand-in has lost.
+                _ if head.stand_in_slots(node.drive(1)).any(has_failed) => false,
                 HarmKind::Rot(..) => false,
                 HarmKind::Reversion if harm.is_unnoticed => false,
                 HarmKind::Destruction => {

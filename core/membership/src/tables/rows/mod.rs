@@ -61,6 +61,7 @@ impl Row {
     pub(super) fn seats(&self) -> [Seat; 3] {
         array::from_fn(|i| Seat {
             drive: self.drives[i],
+            stand_in: None,
             standing: Standing::ALL[usize::from(self.standings >> (2 * i) & 3)],
             since: self.assignments[i].epoch(),
         })

@@ -1,0 +1,104 @@
+//! Who stands in for a wave, and who does not.
+
+mod cluster;
+
+use std::collections::BTreeSet;
+
+use cluster::*;
+use paddock_health::Cover;
+use paddock_membership::*;
+
+/// Reserves the nodes, and lets the balancer do its work.
+fn begin(cluster: &mut Cluster, names: &[&str]) -> Cover {
+    let nodes = names.iter().map(|name| id(name)).collect();
+    cluster
+        .command(Command::BeginMaintenance { nodes, lasts: seconds(900), grace: None, renews: false })
+        .unwrap();
+    cluster.run_for(seconds(2));
+    cluster.state.check_invariants();
+    for (slot, _) in cluster.state.slots() {
+        let occupants = cluster.state.slot(slot).unwrap().occupants();
+        assert_eq!(BTreeSet::from(occupants.map(|it| &cluster.state.host_of(it).zone)).len(), 3);
+    }
+    Cover::of(&cluster.state, &cluster.reports)
+}
+
+fn stand_ins_on(cluster: &Cluster, name: &str) -> usize {
+    cluster.state.host_stand_in_count(id(name))
+}
+
+#[test]
+fn a_zone_s_stand_ins_are_spread_over_all_other_nodes() {
+    let mut cluster = Cluster::new(10, 5).with_disks(400);
+    let cover = begin(&mut cluster, &["n1", "n2"]);
+    let seats = cluster.state.host_slot_count(id("n1")) + cluster.state.host_slot_count(id("n2"));
+    assert_eq!((cover.covered, cover.uncovered), (seats as usize, 0));
+    let shares =
+        Vec::from_iter((3..=10).map(|n| stand_ins_on(&cluster, &format!("n{n}")) * 800 / cover.covered));
+    assert!(shares.iter().all(|percent| (75..125).contains(percent)), "{shares:?}");
+}
+
+#[test]
+fn with_three_zones_a_node_s_own_zone_stands_in_until_all_of_it_is_reserved() {
+    let mut cluster = Cluster::new(9, 3).with_disks(20);
+    assert_eq!(begin(&mut cluster, &["n1"]).reason(), None);
+    assert!(stand_ins_on(&cluster, "n2") > 0);
+
+    let cover = begin(&mut cluster, &["n2"]);
+    assert_eq!((cover.covered, cover.uncovered), (stand_ins_on(&cluster, "n3"), 0));
+    let cover = begin(&mut cluster, &["n3"]);
+    assert_eq!((cover.covered, cover.pending), (0, 0));
+    assert_eq!(cover.reason().unwrap(), "there is no zone to spare");
+}
+
+#[test]
+fn a_cluster_with_no_zone_to_spare_makes_no_epoch_for_a_reservation() {
+    let mut cluster = Cluster::new(6, 3).with_disks(20);
+    let epoch = cluster.state.epoch();
+    assert_eq!(begin(&mut cluster, &["n1", "n2"]).uncovered, cluster.state.slots().count());
+    assert_eq!(cluster.state.epoch(), epoch);
+}
+
+#[test]
+fn a_node_that_is_nearly_full_or_being_drained_does_not_stand_in() {
+    let mut cluster = Cluster::new(6, 6).with_disks(20);
+    cluster.store("n5").utilization.capacity = 85;
+    cluster.command(Command::PauseRecovery(true)).unwrap();
+    cluster.command(Command::SetIntent { node: id("n6"), intent: Intent::Drain }).unwrap();
+    let cover = begin(&mut cluster, &["n1"]);
+    assert_eq!((cover.uncovered, stand_ins_on(&cluster, "n5"), stand_ins_on(&cluster, "n6")), (0, 0, 0));
+}
+
+#[test]
+fn a_crash_appoints_no_stand_in_until_an_operator_reserves_the_node() {
+    let mut cluster = Cluster::new(5, 5).with_disks(20);
+    cluster.stop("n1");
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.state.stand_in_count(), 0);
+    assert_eq!(begin(&mut cluster, &["n1"]).covered, cluster.state.host_slot_count(id("n1")) as usize);
+}
+
+#[test]
+fn a_slot_that_comes_into_use_during_the_wave_gets_a_stand_in_too() {
+    let mut cluster = Cluster::new(5, 5);
+    begin(&mut cluster, &["n1"]);
+    cluster.stop("n1");
+    let mut cluster = cluster.with_disks(4);
+    cluster.run_for(seconds(2));
+    assert!(cluster.state.stand_in_count() > 0);
+    assert_eq!(cluster.state.stand_in_count(), cluster.state.host_slot_count(id("n1")) as usize);
+}
+
+#[test]
+fn a_reservation_that_expires_returns_the_seats_and_the_next_wave_need_not_wait_for_that() {
+    let mut cluster = Cluster::new(5, 5).with_disks(20);
+    begin(&mut cluster, &["n1"]);
+    cluster.fills = false;
+    cluster.run_for(seconds(900));
+    assert!(cluster.member("n1").maintenance.is_none() && cluster.state.stand_in_count() > 0);
+
+    cluster.fills = true;
+    assert_eq!(begin(&mut cluster, &["n2"]).reason(), None);
+    assert_eq!(cluster.state.stand_in_count(), cluster.state.host_slot_count(id("n2")) as usize);
+    assert_eq!(cluster.moves_opened(), 0);
+}

@@ -1,0 +1,408 @@
+//! During a planned wave another drive takes the new writes, so that one more failure stalls nobody (stand-in rule).
+
+use std::time::Duration;
+
+use paddock_health::Code;
+use paddock_membership::{Command, MemberState, Pass, Standing};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
+use paddock_types::BLOCK_BYTES;
+
+use crate::full_cluster::SMALL_BYTES;
+use crate::levelling::await_levelling;
+use crate::{MOMENT, minutes, monday, orphan_tuesday};
+
+/// No guest may wait for longer. It is a fiftieth of the lease.
+const PROMPTLY: Duration = Duration::from_millis(100);
+
+/// A cluster in which each node is a zone, and the replica `home` of a block that says "monday" is to reboot.
+struct Wave {
+    cluster: Cluster,
+    guest: Guest,
+    block: Block,
+    home: HostId,
+    others: [HostId; 2],
+}
+
+impl Wave {
+    fn among(nodes: usize) -> Self {
+        let (cluster, guest, block) = monday(Sim::new().nodes(nodes).zones(nodes).grace(minutes(3)));
+        let [home, others @ ..] = cluster.replicas(block);
+        Self { cluster, guest, block, home, others }
+    }
+
+    fn reserve(&mut self) {
+        let nodes = vec![self.cluster.id(self.home)];
+        self.cluster.command(Command::BeginMaintenance {
+            nodes,
+            lasts: minutes(60),
+            grace: None,
+            renews: false,
+        });
+    }
+
+    /// Returns the stand-in.
+    fn begin(&mut self) -> HostId {
+        self.reserve();
+        self.await_stand_in()
+    }
+
+    fn await_stand_in(&mut self) -> HostId {
+        self.cluster.wait_until(|cluster| cluster.slot(self.block).stand_in().is_some());
+        self.cluster.run_for(MOMENT);
+        let is_it = |&node: &HostId| self.cluster.slot(self.block).stands_in(self.cluster.drive(node));
+        self.cluster.nodes().into_iter().find(is_it).unwrap()
+    }
+
+    fn end(&mut self) {
+        self.cluster.command(Command::EndMaintenance { nodes: vec![self.cluster.id(self.home)] });
+    }
+
+    fn await_return(&mut self) {
+        self.cluster
+            .wait_until(|cluster| cluster.standing(self.home, self.block) == Some(Standing::Verified));
+    }
+
+    /// Starts the home drive, and keeps it from fetching anything in this pass.
+    fn return_up_to(&mut self, pass: Pass) -> Interception {
+        let Self { cluster, block, home, .. } = self;
+        let report = cluster.intercept(Traffic::ResyncReports, &[*home], &cluster.everyone());
+        cluster.launch(*home);
+        cluster.wait_until(|cluster| pass == Pass::First || cluster.has_intercepted(report));
+        let fill = cluster.intercept(Traffic::Resyncs, &[*home], &cluster.nodes());
+        cluster.release(report);
+        cluster.wait_until(|cluster| cluster.slot(*block).pass() == Some(pass));
+        fill
+    }
+
+    #[track_caller]
+    fn assert_served(&mut self, reads: &[(u64, &str)], case: &str) {
+        let Self { cluster, guest, block, .. } = self;
+        let write = (cluster.begin_write(*guest, block.plus(9), "friday"), "");
+        let reads = Vec::from_iter(
+            reads.iter().map(|&(nth, word)| (cluster.begin_read(*guest, block.plus(nth)), word)),
+        );
+        let all = || reads.iter().copied().chain([write]);
+        let have_ended = cluster.comes_within(PROMPTLY, |cluster| all().all(|(it, _)| cluster.has_ended(it)));
+        assert!(have_ended, "{case}: {:?}", Vec::from_iter(all().map(|(it, _)| cluster.wait_reason(it))));
+        for (operation, word) in all() {
+            assert_eq!(cluster.finish(operation), Ok(word), "{case}");
+        }
+    }
+
+    fn assert_nothing_moved(&self) {
+        let moved = |&node: &HostId| self.cluster.counters(node).resync_received_bytes.moves;
+        assert_eq!(self.cluster.nodes().iter().map(moved).sum::<u64>(), 0);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Moment {
+    Reserved,
+    Down,
+    Returning(Pass),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Failure {
+    Stop(Ending),
+    Wipe,
+    /// It answers nothing, and is never reported gone.
+    Limp,
+}
+
+#[test]
+fn one_more_failure_stalls_no_guest_at_any_moment_of_a_wave() {
+    let moments =
+        [Moment::Reserved, Moment::Down, Moment::Returning(Pass::First), Moment::Returning(Pass::Second)];
+    let failures =
+        [Failure::Stop(Ending::Kill), Failure::Stop(Ending::PowerLoss), Failure::Wipe, Failure::Limp];
+    for (moment, failure) in moments.into_iter().flat_map(|moment| failures.map(|it| (moment, it))) {
+        for (nodes, hits_stand_in) in [(4, false), (5, false), (5, true)] {
+            fail_during_wave(nodes, moment, failure, hits_stand_in);
+        }
+    }
+}
+
+fn fail_during_wave(nodes: usize, moment: Moment, failure: Failure, hits_stand_in: bool) {
+    let case = format!("{nodes} nodes, {moment:?}, {failure:?}, of the stand-in: {hits_stand_in}");
+    let mut wave = Wave::among(nodes);
+    let Wave { guest, block, home, others: [second, third], .. } = wave;
+    let stand_in = wave.begin();
+    if moment != Moment::Reserved {
+        wave.cluster.stop(home, Ending::Goodbye);
+    }
+    let fill = if let Moment::Returning(pass) = moment { Some(wave.return_up_to(pass)) } else { None };
+    // Each of the other two misses one write, and cannot fetch it.
+    let lagging = wave.cluster.intercept(Traffic::ResyncData, &wave.cluster.nodes(), &[second, third]);
+    wave.cluster.write_to(&[home, stand_in, second], guest, block.plus(1), "tuesday");
+    wave.cluster.write_to(&[home, stand_in, third], guest, block.plus(2), "wednesday");
+    wave.cluster.run_for(MOMENT);
+
+    let victim = if hits_stand_in { stand_in } else { second };
+    match failure {
+        Failure::Stop(ending) => wave.cluster.stop(victim, ending),
+        Failure::Wipe => wave.cluster.wipe(victim),
+        Failure::Limp => {}
+    }
+    let deaf = wave.cluster.intercept(Traffic::Io, &[guest.gateway], &[victim]);
+    let reads = [(0, "monday"), (1, "tuesday"), (2, "wednesday")];
+    for _ in 0..20 {
+        wave.assert_served(&reads, &case);
+        wave.cluster.run_for(wave.cluster.lease() / 10);
+    }
+    if moment == Moment::Reserved {
+        wave.cluster.stop(home, Ending::Goodbye);
+    }
+    wave.cluster.release(lagging);
+    match fill {
+        Some(fill) => wave.cluster.release(fill),
+        None => wave.cluster.launch(home),
+    }
+    let began = wave.cluster.age();
+    while wave.cluster.standing(home, block) != Some(Standing::Verified) {
+        // The levelling of a failed stand-in may displace a fill that has just ended.
+        assert!(hits_stand_in || wave.cluster.member(home).state != MemberState::Up, "{case}");
+        wave.assert_served(&reads, &case);
+        wave.cluster.run_for(PROMPTLY / 5);
+        assert!(wave.cluster.age() - began < minutes(1), "{case}: the home drive never catches up");
+    }
+
+    wave.cluster.lose(deaf);
+    if failure != Failure::Limp {
+        wave.cluster.start(victim);
+    }
+    wave.cluster.settle();
+    wave.assert_nothing_moved();
+}
+
+#[test]
+fn a_holder_that_limps_before_the_stand_in_has_its_seat_stalls_no_guest() {
+    let mut wave = Wave::among(5);
+    let (limping, everyone) = ([wave.others[0]], wave.cluster.everyone());
+    wave.cluster.intercept(Traffic::Io, &everyone, &limping);
+    wave.cluster.intercept(Traffic::Resyncs, &everyone, &limping);
+    wave.reserve();
+    wave.cluster.wait_until(|cluster| cluster.slot(wave.block).moving.is_some());
+    wave.assert_served(&[(0, "monday")], "during the levelling");
+}
+
+#[test]
+fn a_stand_in_has_a_third_copy_of_new_writes_copies_nothing_old_and_gives_the_space_back() {
+    let mut wave = Wave::among(5);
+    let Wave { guest, block, home, others: [second, third], .. } = wave;
+    let stand_in = wave.begin();
+    wave.cluster.stop(home, Ending::Goodbye);
+    wave.cluster.write(guest, block.plus(1), "tuesday");
+    for node in [stand_in, second, third] {
+        wave.cluster.wait_for_copy(node, block.plus(1), "tuesday");
+    }
+    // Neither a read, nor a hint, nor anti-entropy brings it the old block.
+    assert_eq!(wave.cluster.read_from(&[stand_in, third], guest, block), "monday");
+    wave.cluster.write_to(&[second, third], guest, block.plus(2), "wednesday");
+    wave.cluster.run_for(minutes(2));
+    assert_ne!(wave.cluster.copy_on(stand_in, block), Some("monday"));
+
+    wave.cluster.start(home);
+    wave.cluster.settle();
+    assert_eq!(wave.cluster.objects_on(stand_in), 0);
+    assert_eq!(wave.cluster.counters(stand_in).resync_received_bytes.total(), 0);
+    let blocks = wave.cluster.counters(home).resync_received_bytes.catch_up / BLOCK_BYTES as u64;
+    assert_eq!(blocks, 2);
+    wave.assert_nothing_moved();
+}
+
+#[test]
+fn nothing_is_acknowledged_while_two_of_the_epoch_s_three_replicas_are_unreachable() {
+    for left in 0..3 {
+        let mut wave = Wave::among(7);
+        let mut gone = vec![wave.begin(), wave.others[0], wave.others[1]];
+        gone.remove(left);
+        wave.cluster.stop_all(&gone, Ending::Kill);
+        let write = wave.cluster.begin_write(wave.guest, wave.block, "tuesday");
+        assert!(!wave.cluster.comes_within(minutes(1), |cluster| cluster.has_ended(write)));
+
+        wave.cluster.start(gone[0]);
+        assert_eq!(wave.cluster.finish(write), Ok(""));
+    }
+}
+
+#[test]
+fn a_node_that_does_not_stop_after_all_keeps_its_copy_and_takes_its_seat_back() {
+    let mut wave = Wave::among(5);
+    wave.begin();
+    wave.cluster.write(wave.guest, wave.block.plus(1), "tuesday");
+    wave.cluster.run_for(minutes(2));
+    assert_eq!(wave.cluster.copy_on(wave.home, wave.block), Some("monday"));
+    let health = wave.cluster.health(wave.home);
+    assert_eq!((health.slots.degraded, health.slots.with_stand_in, health.slots.moving), (1, 1, 0));
+    assert!(health.exceptions.iter().any(|it| it.code == Code::StandIns));
+
+    wave.end();
+    wave.cluster.settle();
+    assert_eq!(wave.cluster.copy_on(wave.home, wave.block.plus(1)), Some("tuesday"));
+}
+
+#[test]
+fn a_write_that_the_home_drive_misses_after_its_first_pass_reaches_it_before_the_handover() {
+    let mut wave = Wave::among(5);
+    let Wave { guest, block, home, others: [second, third], .. } = wave;
+    let stand_in = wave.begin();
+    wave.cluster.stop(home, Ending::Goodbye);
+    wave.cluster.stop(second, Ending::Goodbye);
+    let report = wave.cluster.intercept(Traffic::ResyncReports, &[home], &wave.cluster.everyone());
+    wave.cluster.start(home);
+    wave.cluster.wait_until(|cluster| cluster.has_intercepted(report));
+    wave.cluster.intercept(Traffic::Io, &[guest.gateway], &[home]);
+    wave.cluster.write_to(&[stand_in, third], guest, block, "tuesday");
+
+    wave.cluster.release(report);
+    wave.await_return();
+    assert_eq!(wave.cluster.copy_on(home, block), Some("tuesday"));
+}
+
+#[test]
+fn the_orphan_write_of_an_earlier_stand_in_does_not_come_back_when_it_stands_in_again() {
+    let mut wave = Wave::among(4);
+    let Wave { guest, block, home, others: [second, _], .. } = wave;
+    let stand_in = wave.begin();
+    let offer = wave.cluster.intercept(Traffic::Resyncs, &[stand_in], &wave.cluster.nodes());
+    orphan_tuesday(&mut wave.cluster, guest, block, &[stand_in]);
+    wave.cluster.stop(stand_in, Ending::Goodbye);
+    wave.await_return();
+    wave.end();
+    let new = wave.cluster.take_over(wave.cluster.gateway(2), block);
+    wave.cluster.wait_until(|cluster| cluster.is_clean(block) && cluster.member(home).maintenance.is_none());
+    assert_eq!(wave.cluster.read(new, block), "monday");
+    wave.cluster.start(stand_in);
+    wave.cluster.wait_until(|cluster| cluster.member(stand_in).state == MemberState::Up);
+    assert_eq!(wave.cluster.copy_on(stand_in, block), Some("tuesday"));
+
+    assert_eq!(wave.begin(), stand_in);
+    wave.cluster.lose(offer);
+    assert_eq!(wave.cluster.read_from(&[stand_in, second], new, block), "monday");
+}
+
+#[test]
+fn a_stand_in_that_has_gone_back_hides_no_write() {
+    for is_wiped in [false, true] {
+        let mut wave = Wave::among(7);
+        let Wave { guest, block, others: [second, _], .. } = wave;
+        let stand_in = wave.begin();
+        wave.cluster.write(guest, block.plus(1), "sunday");
+        wave.cluster.run_for(minutes(1));
+        let before = wave.cluster.back_up(stand_in);
+        let unheard = wave.cluster.intercept(Traffic::Heartbeats, &[stand_in], &wave.cluster.everyone());
+        let lagging = wave.cluster.intercept_all(Traffic::ResyncData);
+        wave.cluster.write_to(&[stand_in, second], guest, block, "tuesday");
+        if is_wiped {
+            wave.cluster.wipe(stand_in);
+        } else {
+            wave.cluster.restore(stand_in, wave.cluster.back_up(stand_in).with_store_of(before));
+        }
+        wave.cluster.lose(unheard);
+        let silent = wave.cluster.intercept(Traffic::Io, &[guest.gateway], &[second]);
+        wave.cluster.stop(second, Ending::Goodbye);
+        wave.cluster.start(stand_in);
+
+        let read = wave.cluster.begin_read(guest, block);
+        assert!(wave.cluster.stalls(read));
+        wave.cluster.release(silent);
+        wave.cluster.release(lagging);
+        wave.cluster.start(second);
+        assert_eq!(wave.cluster.finish(read), Ok("tuesday"));
+    }
+}
+
+#[test]
+fn a_drive_that_is_wiped_before_its_handover_does_not_stand_in() {
+    let mut wave = Wave::among(4);
+    let reports = wave.cluster.intercept_all(Traffic::ResyncReports);
+    wave.reserve();
+    wave.cluster.run_for(wave.cluster.lease());
+    let spare = wave.cluster.nodes_but(&wave.cluster.replicas(wave.block))[0];
+    wave.cluster.intercept_all(Traffic::ResyncData);
+    wave.cluster.write_to(&[wave.home, spare, wave.others[0]], wave.guest, wave.block, "tuesday");
+    wave.cluster.wipe(spare);
+    wave.cluster.start(spare);
+
+    wave.cluster.release(reports);
+    assert!(!wave.cluster.comes_within(minutes(1), |cluster| cluster.slot(wave.block).stand_in().is_some()));
+}
+
+#[test]
+fn a_stand_in_that_fails_is_levelled_away_and_not_replaced() {
+    let mut wave = Wave::among(7);
+    let stand_in = wave.begin();
+    wave.cluster.stop(wave.home, Ending::Goodbye);
+    wave.cluster.stop(stand_in, Ending::PowerLoss);
+    wave.cluster.start(stand_in);
+    await_levelling(&mut wave.cluster, wave.block);
+    assert!(!wave.cluster.comes_within(minutes(1), |cluster| cluster.slot(wave.block).stand_in().is_some()));
+}
+
+#[test]
+fn a_blackout_during_a_wave_needs_no_operator() {
+    let mut wave = Wave::among(6);
+    let stand_in = wave.begin();
+    wave.cluster.stop(wave.home, Ending::Goodbye);
+    wave.cluster.write_to(&[stand_in, wave.others[0]], wave.guest, wave.block, "tuesday");
+    wave.cluster.stop_all(&wave.cluster.nodes_but(&[wave.home]), Ending::PowerLoss);
+    for node in wave.cluster.nodes() {
+        wave.cluster.launch(node);
+    }
+    wave.cluster.settle();
+    assert_eq!(wave.cluster.copy_on(wave.home, wave.block), Some("tuesday"));
+}
+
+#[test]
+fn on_four_hosts_the_third_copy_returns_whichever_replica_is_lost_for_good() {
+    for loses_home in [true, false] {
+        let mut wave = Wave::among(4);
+        let Wave { guest, block, home, others: [second, _], .. } = wave;
+        let stand_in = wave.begin();
+        wave.cluster.write(guest, block.plus(1), "tuesday");
+        wave.cluster.destroy(if loses_home { home } else { second });
+        wave.cluster.run_for(minutes(4));
+        wave.assert_served(&[(0, "monday"), (1, "tuesday")], "after the grace period");
+
+        wave.end();
+        wave.cluster.wait_until(|cluster| cluster.replicas(block).contains(&stand_in));
+        assert_eq!(wave.cluster.copy_on(stand_in, block), Some("monday"));
+        wave.cluster.audit();
+    }
+}
+
+#[test]
+fn an_accepted_loss_of_both_other_drives_keeps_the_home_drive_s_writes_and_the_stand_in_s() {
+    let mut wave = Wave::among(9);
+    let Wave { guest, block, home, others, .. } = wave;
+    wave.begin();
+    wave.cluster.stop(home, Ending::Goodbye);
+    wave.cluster.write(guest, block.plus(1), "tuesday");
+    wave.cluster.run_for(MOMENT);
+    others.into_iter().for_each(|node| wave.cluster.wipe(node));
+    others.into_iter().for_each(|node| wave.cluster.start(node));
+    wave.cluster.accept_loss();
+
+    wave.cluster.start(home);
+    wave.end();
+    wave.cluster.settle();
+    let new = wave.cluster.take_over(wave.cluster.gateway(2), block);
+    assert_eq!([0, 1].map(|nth| wave.cluster.read(new, block.plus(nth))), ["monday", "tuesday"]);
+}
+
+#[test]
+fn a_stand_in_stops_short_of_filling_its_drive_and_no_write_fails() {
+    let mut wave = Wave::among(4);
+    let spare = wave.cluster.nodes_but(&wave.cluster.replicas(wave.block))[0];
+    wave.cluster.set_capacity(spare, 4 * SMALL_BYTES);
+    wave.cluster.settle();
+    wave.begin();
+    for nth in 0..4 * SMALL_BYTES / BLOCK_BYTES as u64 {
+        wave.cluster.write(wave.guest, wave.block.plus(nth), "tuesday");
+    }
+    wave.cluster.run_for(wave.cluster.lease());
+    let reports = wave.cluster.reports(spare);
+    let store = paddock_membership::store_of(&reports, wave.cluster.drive(spare)).unwrap();
+    assert!((80..=90).contains(&(store.used_bytes * 100 / store.capacity_bytes)), "{store:?}");
+}
