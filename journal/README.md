@@ -66,6 +66,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |
 | [Credentials](security.md) | How does a process prove who it is? |
 | [Projects](projects.md) | How is a credential kept to reading, or to some disks? |
+| [Used bytes](used-bytes.md) | How is a disk's data counted, when it lies on many drives? |
 | [The audit log](audit-log.md) | How does every node come by the same record of commands? |
 | [Exclusions](exclusions.md) | How did reads do without an absent replica before levelling? |
 | [Levelling](levelling.md) | How does a slot do without an absent drive, and give it its seat back? |

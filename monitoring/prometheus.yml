@@ -15,3 +15,12 @@ scrape_configs:
     metrics_path: /metrics/cluster
     static_configs:
       - targets: ["10.0.0.1:7401", "10.0.0.2:7401", "10.0.0.3:7401"]
+
+  # Each disk's size, used bytes and project. It needs a credential, which may be read-only. One node is enough.
+  ## - job_name: paddock-disks
+  ##   scrape_interval: 1m
+  ##   scheme: https
+  ##   metrics_path: /v1/disk-metrics
+  ##   tls_config: {ca_file: admin.pem, cert_file: admin.pem, key_file: admin.pem, server_name: node.paddock}
+  ##   static_configs:
+  ##     - targets: ["10.0.0.1:7400"]

@@ -24,6 +24,10 @@ pub(crate) fn parse_name(text: &str) -> Result<String, &'static str> {
     paddock_types::is_plain_name(text).then(|| text.to_owned()).ok_or(advice)
 }
 
+pub(crate) fn used(bytes: Option<u64>) -> String {
+    bytes.map_or("unknown".to_owned(), size)
+}
+
 pub(crate) fn seconds(seconds: u64) -> String {
     paddock_membership::words::span(Duration::from_secs(seconds))
 }

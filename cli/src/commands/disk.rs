@@ -9,7 +9,7 @@ use paddock_admin_types::{Attachment, Connection, Disk, Limits, NewDisk, Removal
 use super::labels::{self, Filter, NewLabels};
 use super::{images, map, snapshots};
 use crate::context::{Confirmation, Context, Outcome};
-use crate::format::{date, list, parse_size, size};
+use crate::format::{date, list, parse_size, size, used};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -157,17 +157,24 @@ impl Command {
             Self::List(filter) => {
                 let row = |disk: &Disk| {
                     let labels = labels::describe(&disk.labels);
-                    [disk.name.clone(), size(disk.size), attachment(disk), date(disk.created), labels]
+                    [
+                        disk.name.clone(),
+                        size(disk.size),
+                        used(disk.used_bytes),
+                        attachment(disk),
+                        date(disk.created),
+                        labels,
+                    ]
                 };
-                let header = ["NAME", "SIZE", "ATTACHED TO", "CREATED", "LABELS"];
-                context.show_table(&client.find_disks(&filter.into())?, header, row);
+                let header = ["NAME", "SIZE", "USED", "ATTACHED TO", "CREATED", "LABELS"];
+                context.show_table(&client.measure_disks(&filter.into())?, header, row);
             }
             Self::Label(command) => command.run(context, &client)?,
             Self::Rename { old, new } => {
                 context.show(&client.rename_disk(&old, &new)?, format!("renamed {old} to {new}"));
             }
             Self::Info { name, socket } => {
-                let info = Connection::new(client.disk(&name)?, &socket_or_default(socket));
+                let info = Connection::new(client.measure_disk(&name)?, &socket_or_default(socket));
                 context.show(&info, describe(&info));
             }
             Self::Attach { name, to: gateway, socket } => {
@@ -267,6 +274,7 @@ impl Remove {
 fn describe(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
     let (name, size, limits, attached) = (&disk.name, size(disk.size), limits(disk), attachment(disk));
     let notes = [
+        ("used", disk.used_bytes.map(crate::format::size)),
         ("created", Some(date(disk.created))),
         ("labels", (!disk.labels.is_empty()).then(|| labels::describe(&disk.labels))),
         ("clone of", disk.clone_of.clone()),

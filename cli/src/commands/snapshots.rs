@@ -11,7 +11,7 @@ use serde_json::json;
 use super::labels::{NewLabels, Selector};
 use super::snapshot_batches::Snapshot;
 use crate::context::{Confirmation, Context, Outcome, spinner};
-use crate::format::{date, parse_size, size};
+use crate::format::{date, parse_size, size, used};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A wait that is shorter than this needs no explanation.
@@ -106,12 +106,17 @@ impl Command {
             Self::Snapshots { disk, name, selector } => {
                 let filter =
                     SnapshotFilter { disk, name, label: selector.as_parameter(), ..Default::default() };
-                let mut all = client.find_snapshots(&filter)?;
+                let mut all = client.measure_snapshots(&filter)?;
                 all.sort_by(|a, b| (&a.disk, a.snapshot.id).cmp(&(&b.disk, b.snapshot.id)));
                 let row = |ListedSnapshot { disk, snapshot, .. }: &ListedSnapshot| {
-                    [format!("{disk}@{}", snapshot.name), size(snapshot.size), date(snapshot.created)]
+                    [
+                        format!("{disk}@{}", snapshot.name),
+                        size(snapshot.size),
+                        used(snapshot.used_bytes),
+                        date(snapshot.created),
+                    ]
                 };
-                context.show_table(&all, ["NAME", "SIZE", "CREATED"], row);
+                context.show_table(&all, ["NAME", "SIZE", "USED", "CREATED"], row);
             }
             Self::Clone { source, new, size, labels } => {
                 let clone = make_clone(

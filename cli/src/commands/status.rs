@@ -96,7 +96,8 @@ nodes   {} up{other_nodes}
 drives  {} up{}
 voters  {voting} of {} voting
 disks   {disks}, in {} slots{other_slots}
-space   {} of {} used, counting every copy
+space   {} can still be written; {} is provisioned
+        {} of {} used on running drives, counting every copy
 load    {} operations a second; copying {} a second, {} of it to catch up
 ",
         verdict.bold(),
@@ -105,6 +106,8 @@ load    {} operations a second; copying {} a second, {} of it to catch up
         unusual([(drives.failed, "failed")]),
         voters.len(),
         slots.in_use,
+        size(status.writable_bytes),
+        size(status.provisioned_bytes),
         size(status.used_bytes),
         size(status.capacity_bytes),
         status.operations_per_second,

@@ -37,6 +37,7 @@ mod stand_ins;
 mod tokens;
 mod transcripts;
 mod upgrades;
+mod usage;
 mod vhost;
 mod waiting;
 mod web;

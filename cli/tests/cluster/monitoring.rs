@@ -87,6 +87,11 @@ fn a_real_prometheus_has_data_for_every_query_of_the_dashboard_while_a_node_is_a
             }
         }
     }
+    for query in
+        ["(paddock_disk_used_bytes > 0) < paddock_disk_size_bytes", "paddock_disk_operations_per_second > 0"]
+    {
+        until(&format!("{query} holds for both disks"), || prometheus.ask(query).len() == 2);
+    }
     load.stop().assert_clean();
 }
 
@@ -169,6 +174,9 @@ impl Prometheus {
         let config = SCRAPING
             .replacen(examples, &targets(&mut manifest.processes()), 1)
             .replacen(examples, &targets(&mut manifest.processes().take(3)), 1)
+            .replace("## ", "")
+            .replace("10.0.0.1:7400", &rig.member("n1").address)
+            .replace(" 1m", " 1s")
             .replace("15s", "1s");
         fs::write(rig.dir().join("prometheus.yml"), config).unwrap();
         fs::write(rig.dir().join("alerts.yml"), ALERTS).unwrap();

@@ -4,6 +4,7 @@ mod cover;
 mod exception;
 mod hints;
 mod preview;
+mod space;
 mod stopping;
 
 use std::collections::BTreeSet;
@@ -19,6 +20,7 @@ use paddock_membership::{
 use paddock_types::{DriveId, Epoch, GatewayId, Peer};
 pub use preview::Preview;
 use serde::{Deserialize, Serialize};
+pub use space::Space;
 pub use stopping::{reason_not_to_stop, relied_on_without};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

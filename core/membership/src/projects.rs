@@ -4,7 +4,7 @@
 
 use paddock_types::{DiskId, Scope};
 
-use crate::{Command, Label, LabelTotals, Labels, Outcome, Refusal, State, View};
+use crate::{Command, Disk, Label, LabelTotals, Labels, Outcome, Refusal, State, View};
 
 const KEY: &str = "project";
 
@@ -67,6 +67,12 @@ impl State {
             }
         }
         Ok(())
+    }
+}
+
+impl Disk {
+    pub fn project(&self) -> Option<&str> {
+        self.labels.get(KEY)
     }
 }
 

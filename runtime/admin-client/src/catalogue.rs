@@ -19,6 +19,19 @@ impl Client {
         self.send(&Request::get(format!("/snapshots?{}", query(filter))))
     }
 
+    /// This and the next two fill in the used bytes, for which the node has to ask others.
+    pub fn measure_disk(&self, name: &str) -> Result<Disk> {
+        self.send(&Request::get(format!("/disks/{}?usage=true", escaped(name))))
+    }
+
+    pub fn measure_disks(&self, filter: &DiskFilter) -> Result<Vec<Disk>> {
+        self.send(&Request::get(format!("/disks?usage=true&{}", query(filter))))
+    }
+
+    pub fn measure_snapshots(&self, filter: &SnapshotFilter) -> Result<Vec<ListedSnapshot>> {
+        self.send(&Request::get(format!("/snapshots?usage=true&{}", query(filter))))
+    }
+
     pub fn create_labelled_disk(&self, new: &NewDisk) -> Result<Disk> {
         self.send(&Request::new(Method::POST, "/disks").with(new))
     }

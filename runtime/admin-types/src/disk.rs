@@ -9,6 +9,9 @@ super::json! {
         pub id: u64,
         /// In bytes.
         pub size: u64,
+        /// One copy of the data of the disk and its snapshots, without what a clone shares with its origin. It is given only
+        /// with `usage=true`, and only if a replica of each of the disk's slots answers.
+        pub used_bytes: Option<u64>,
         /// In seconds since 1970.
         #[serde(default)]
         pub created: u64,
@@ -86,6 +89,8 @@ super::json! {
         pub name: String,
         /// In bytes.
         pub size: u64,
+        /// Its part of the disk's `used_bytes`: what was written since the snapshot before.
+        pub used_bytes: Option<u64>,
         /// When it was asked for, in seconds since 1970.
         #[serde(default)]
         pub created: u64,

@@ -25,6 +25,10 @@ super::json! {
         /// Summed over the nodes whose heartbeats were received, as is the capacity. Every copy counts.
         pub used_bytes: u64,
         pub capacity_bytes: u64,
+        /// About how much guests can write before the fullest drive is full. Absent drives count as they were last heard.
+        pub writable_bytes: u64,
+        /// The sum of the disks' sizes.
+        pub provisioned_bytes: u64,
         /// An estimate of what recovery and rebalancing have yet to copy.
         pub bytes_to_move: u64,
         /// How long that copying will take at the present rate. Absent if nothing is left, or nothing is
@@ -193,6 +197,8 @@ mod tests {
             disks: 0,
             used_bytes: 0,
             capacity_bytes: 0,
+            writable_bytes: 0,
+            provisioned_bytes: 0,
             bytes_to_move: 0,
             seconds_to_move: None,
             retired_epoch: 0,

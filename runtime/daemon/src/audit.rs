@@ -16,12 +16,14 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use crate::log_thread::LogJob;
+use crate::questions::{self, Question};
 use crate::shared::Shared;
 
 /// How many nodes are asked for a record before it counts as lost. The voters come first.
 const MAX_ASKED: usize = 16;
 /// How long a reader waits for the log's thread, before it asks other nodes for the latest records.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(2);
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -68,10 +70,9 @@ pub(crate) async fn keep_whole_on_voters(shared: Arc<Shared>) {
     }
 }
 
-/// What this node's files have of a segment, encoded for another node.
-pub(crate) async fn serve(shared: Arc<Shared>, segment: u64) -> Vec<u8> {
-    let read = move || postcard::to_stdvec(&files_of(&shared).read(Segment(segment)));
-    spawn_blocking(read).await.expect("a panic ends the process").expect("records can be encoded")
+/// What this node's files have of a segment.
+pub(crate) async fn own_records(shared: Arc<Shared>, segment: u64) -> Vec<AuditRecord> {
+    spawn_blocking(move || files_of(&shared).read(Segment(segment))).await.expect("a panic ends the process")
 }
 
 fn files_of(shared: &Shared) -> &AuditFiles {
@@ -165,8 +166,7 @@ impl<'a> Reader<'a> {
             if !has_gaps {
                 return true;
             }
-            let answer = paddock_net::audit::ask(&self.shared.plane.endpoint, node, segment.0);
-            match answer.and_then(|bytes| postcard::from_bytes(&bytes).map_err(io::Error::other)) {
+            match questions::ask(self.shared, node, &Question::AuditLog(segment.0), PATIENCE) {
                 Ok(records) => {
                     let new;
                     (new, has_gaps) = add(records);

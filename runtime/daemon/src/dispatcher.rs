@@ -6,14 +6,14 @@ use std::sync::Arc;
 use paddock_credentials::{Identity, Role};
 use paddock_event_loop::{caller_of, unix_time};
 use paddock_membership::{Command, Event, ProposalId, Provenance};
-use paddock_net::audit::Reading;
 use paddock_net::enrolment::{Enrolling, Request};
+use paddock_net::questions::Answering;
 use paddock_net::{Accepted, AdminConnection, Dispatcher, Lane};
 use tokio::sync::mpsc;
 
 use crate::drives::Drives;
 use crate::shared::Shared;
-use crate::{audit, enrolment};
+use crate::{enrolment, questions};
 
 const MAX_WAITING_ADMINS: usize = 256;
 
@@ -91,7 +91,7 @@ impl Dispatcher for NodeDispatcher {
         Box::pin(enrolment::issue(&self.shared, request))
     }
 
-    fn read_audit_log(&self, segment: u64) -> Reading<'_> {
-        Box::pin(audit::serve(self.shared.clone(), segment))
+    fn answer(&self, question: Vec<u8>) -> Answering<'_> {
+        Box::pin(questions::answer(self.shared.clone(), question))
     }
 }

@@ -1,5 +1,6 @@
 //! What the admin API may ask of the process that it runs in.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
@@ -16,7 +17,7 @@ use paddock_membership::{EpochRecord, Event, GatewayProcess, Outcome, ProposalId
 use paddock_net::Directory;
 use paddock_process::{ControlRequest, ToNodeControl};
 use paddock_replica::ScrubProgress;
-use paddock_types::{Epoch, NodeId, Position, Time};
+use paddock_types::{Epoch, NodeId, Position, SlotId, Time};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -25,6 +26,7 @@ use crate::audit::{self, AuditExcerpt, AuditQuery};
 use crate::drives::{DriveError, DriveInput, Drives};
 use crate::log_thread::LogJob;
 use crate::shared::Shared;
+use crate::usage::{self, Usage};
 use crate::web_pages::{Origin, PageFuture};
 
 const SCRUB_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -158,6 +160,11 @@ impl Handle {
     /// The audit log as of `view`. Only a node has one.
     pub async fn audit_log(&self, view: Arc<View>, query: AuditQuery) -> AuditExcerpt {
         audit::read(self.0.clone(), view, query).await
+    }
+
+    /// Has the drives count the data in these slots. Unlike the other methods, this blocks.
+    pub fn count_usage(&self, view: &View, slots: BTreeSet<SlotId>) -> Usage {
+        usage::survey(&self.0, view, slots)
     }
 
     /// For registering metrics. Their names get the prefix `paddock_`.

@@ -155,8 +155,8 @@ fn encode_drives(out: &mut Exposition<'_>, shared: &Shared, drives: &Drives) -> 
             || view.as_ref().and_then(|view| view.drive(drive.id)).is_some_and(|it| it.is_failed());
         let labels = [
             ("drive", name(drive)),
-            ("path", escaped(&drive.info.path)),
-            ("serial", escaped(&drive.info.serial)),
+            ("path", escape_label(&drive.info.path)),
+            ("serial", escape_label(&drive.info.serial)),
         ];
         failed.encode_family(&labels)?.encode_gauge(&u64::from(is_failed))?;
     }
@@ -183,7 +183,7 @@ fn current_report(drive: &DriveStatus) -> Option<StoreReport> {
 }
 
 /// The encoder writes a label's value as it is.
-fn escaped(text: &str) -> String {
+pub fn escape_label(text: &str) -> String {
     text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n")
 }
 

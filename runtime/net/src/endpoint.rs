@@ -9,7 +9,7 @@ use paddock_credentials::{Credential, Denied, Identity, RevokedNode, Role};
 use paddock_types::{Generation, NodeId};
 use rustls::{ClientConfig, ServerConfig};
 
-use crate::{Lane, audit, enrolment, revocations};
+use crate::{Lane, enrolment, questions, revocations};
 
 /// A process's identity, its own address, and its directory of the other processes.
 pub struct Endpoint {
@@ -55,8 +55,8 @@ pub(crate) struct Tls {
     pub(crate) enrolling: Arc<ServerConfig>,
     pub(crate) renewing: Arc<ServerConfig>,
     pub(crate) revocations: Arc<ServerConfig>,
-    pub(crate) asking_for_audit: Arc<ClientConfig>,
-    pub(crate) audit: Arc<ServerConfig>,
+    pub(crate) asking: Arc<ClientConfig>,
+    pub(crate) answering: Arc<ServerConfig>,
 }
 
 impl Endpoint {
@@ -139,8 +139,8 @@ impl Tls {
                 .map(|lane| with_protocol(lane.protocol(), admitting(&[Role::Node, Role::Gateway]))),
             admin: with_protocol(b"http/1.1", admitting(&[Role::Admin])),
             revocations: with_protocol(revocations::PROTOCOL, admitting(&[Role::Node, Role::Gateway])),
-            asking_for_audit: dialing(audit::PROTOCOL),
-            audit: with_protocol(audit::PROTOCOL, admitting(&[Role::Node])),
+            asking: dialing(questions::PROTOCOL),
+            answering: with_protocol(questions::PROTOCOL, admitting(&[Role::Node])),
             enrolling: with_protocol(enrolment::ENROL, credential.open_server_config()),
             renewing: with_protocol(enrolment::RENEW, admitting(&[Role::Node, Role::Gateway, Role::Admin])),
         }

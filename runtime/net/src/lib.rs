@@ -7,7 +7,6 @@
 //! The frames on one link arrive whole and in order, or the link is reported down. This crate does not know what
 //! the frames mean, and never sends one again: retrying is the caller's business.
 
-pub mod audit;
 mod endpoint;
 pub mod enrolment;
 mod frames;
@@ -15,6 +14,7 @@ mod lane;
 mod link;
 mod links;
 mod listener;
+pub mod questions;
 pub mod revocations;
 mod session;
 mod socket;

@@ -22,10 +22,10 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::StartHandshake;
 use tracing::{debug, warn};
 
-use crate::audit::{self, Reading};
 use crate::enrolment::{self, Enrolling, Request};
 use crate::frames::Inbox;
 use crate::link::Link;
+use crate::questions::{self, Answering};
 use crate::revocations;
 use crate::session::{MAX_UNFINISHED_BYTES, Session, drive_named, identity_of};
 use crate::{Endpoint, Lane, LinkError, socket};
@@ -50,8 +50,8 @@ pub trait Dispatcher: Send + Sync + 'static {
     fn admin(&self, connection: AdminConnection);
     /// Issues or refuses a credential.
     fn enrol(&self, request: Request) -> Enrolling<'_>;
-    /// Reads a segment of the audit log for another node.
-    fn read_audit_log(&self, _segment: u64) -> Reading<'_> {
+    /// Answers another node's question.
+    fn answer(&self, _question: Vec<u8>) -> Answering<'_> {
         Box::pin(async { Vec::new() })
     }
 }
@@ -196,8 +196,9 @@ async fn authenticate(
     } else if offers(revocations::PROTOCOL) {
         let stream = handshake_here(stream, hello, tls.revocations.clone()).await?;
         revocations::answer(stream, endpoint.directory()).await?;
-    } else if offers(audit::PROTOCOL) {
-        audit::answer(handshake_here(stream, hello, tls.audit.clone()).await?, dispatcher.as_ref()).await?;
+    } else if offers(questions::PROTOCOL) {
+        questions::answer(handshake_here(stream, hello, tls.answering.clone()).await?, dispatcher.as_ref())
+            .await?;
     } else {
         // A peer that offers a lane of another version ends up here too. TLS then tells it that there is no
         // protocol in common.

@@ -262,6 +262,11 @@ impl BlockStore for Store {
         self.state.objects(range)
     }
 
+    fn object_sizes(&self, range: RangeInclusive<ObjectId>) -> impl Iterator<Item = (ObjectId, u64)> {
+        let objects = self.state.map.index.objects(range).filter(|(_, object)| object.is_live());
+        objects.map(|(id, object)| (id, u64::from(object.pages) * paddock_types::BLOCK_BYTES as u64))
+    }
+
     fn slot_digest(&self, slot: SlotId) -> Digest {
         self.state.slot_digest(slot)
     }

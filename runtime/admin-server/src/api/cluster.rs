@@ -43,6 +43,7 @@ pub(crate) struct Cluster {
     pub(super) opened_at: Generation,
     /// The method and path of the connection's one request, for the audit log.
     pub(super) request: Arc<OnceLock<String>>,
+    pub(super) last_count: Arc<super::usage::LastCount>,
 }
 
 /// A command that has taken effect, and a view that includes it.
@@ -93,7 +94,13 @@ pub(super) struct IdempotencyKeyHeader(
 
 impl Cluster {
     pub(crate) fn new(handle: Handle) -> Self {
-        Self { opened_at: handle.view().latest_generation(), handle, caller: None, request: Arc::default() }
+        Self {
+            opened_at: handle.view().latest_generation(),
+            handle,
+            caller: None,
+            request: Arc::default(),
+            last_count: Arc::default(),
+        }
     }
 
     /// A view that includes every change committed before this call. It is obtained by committing a no-op

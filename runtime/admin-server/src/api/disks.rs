@@ -17,6 +17,7 @@ use paddock_types::{DiskId, ObjectIndex};
 
 use super::attachments::await_gateway;
 use super::cluster::{Cluster, Committed, IdempotencyKey, IdempotencyKeyHeader};
+use super::usage::{Used, WithUsage};
 use super::{ApiError, JsonResult};
 
 /// So many fit in an entry of the log, whatever their labels.
@@ -67,10 +68,16 @@ pub(super) async fn create_many(
 /// Show a disk
 #[utoipa::path(
     get, path = "/disks/{name}", operation_id = "show_disk",
-    params(("name" = String, Path)), responses((status = OK, body = Disk))
+    params(("name" = String, Path), WithUsage), responses((status = OK, body = Disk))
 )]
-pub(super) async fn show(State(cluster): State<Cluster>, Path(name): Path<String>) -> JsonResult<Disk> {
-    disk_response(&*cluster.view().await?, &name)
+pub(super) async fn show(
+    State(cluster): State<Cluster>,
+    Path(name): Path<String>,
+    Query(WithUsage { usage }): Query<WithUsage>,
+) -> JsonResult<Disk> {
+    let view = cluster.view().await?;
+    let disk = find_disk(&view, &name)?;
+    Ok(Json(describe(&view, disk, &cluster.used_by(usage.then_some(disk)).await)))
 }
 
 /// Make a disk larger
@@ -252,26 +259,28 @@ fn find_record<'a>(
     })
 }
 
-pub(super) fn disk_response(view: &View, name: &str) -> JsonResult<Disk> {
-    Ok(Json(describe(view, find_disk(view, name)?)))
-}
-
 pub(super) fn changed_disk(committed: &Committed) -> JsonResult<Disk> {
-    Ok(Json(describe(committed, committed.disk()?)))
+    Ok(Json(describe(committed, committed.disk()?, &Used::default())))
 }
 
-pub(super) fn describe_snapshot(view: &View, snapshot: &membership::Snapshot) -> Snapshot {
+pub(super) fn describe_snapshot(
+    view: &View,
+    disk: &membership::Disk,
+    snapshot: &membership::Snapshot,
+    used: &Used,
+) -> Snapshot {
     Snapshot {
         name: snapshot.name.clone(),
         id: snapshot.id.0,
         size: snapshot.size,
+        used_bytes: used.by_snapshot(disk, snapshot),
         created: snapshot.requested.time,
         reconciled: view.is_reconciled(snapshot.layer),
         checksum: snapshot.checksum.map(hex::encode),
     }
 }
 
-pub(super) fn describe(view: &View, disk: &membership::Disk) -> Disk {
+pub(super) fn describe(view: &View, disk: &membership::Disk, used: &Used) -> Disk {
     let name_of = |gateway| view.gateway(gateway).map(|gateway| gateway.name.clone());
     let history = &disk.history;
     let clone_of = view.base(disk.top).and_then(|base| {
@@ -283,6 +292,7 @@ pub(super) fn describe(view: &View, disk: &membership::Disk) -> Disk {
         name: disk.plain_name().to_owned(),
         id: disk.id.0,
         size: disk.size,
+        used_bytes: used.by_disk(disk),
         created: disk.created_at,
         labels: describe_labels(&disk.labels),
         attached_to: disk.attached_to().and_then(name_of),
@@ -291,7 +301,7 @@ pub(super) fn describe(view: &View, disk: &membership::Disk) -> Disk {
         held: disk.ownership.protector().is_some_and(|it| it.hold != Hold::Unneeded),
         needs_token: disk.ownership.writer().is_some_and(|it| it.key.is_token()),
         barred_hosts: view.owners().barred_hosts(&disk.name).map(|host| view.host_name(host)).collect(),
-        snapshots: history.snapshots.iter().map(|each| describe_snapshot(view, each)).collect(),
+        snapshots: history.snapshots.iter().map(|each| describe_snapshot(view, disk, each, used)).collect(),
         pending_snapshot: history.pending.clone(),
         clone_of,
         flattening: history.flattening,

@@ -9,20 +9,25 @@ use paddock_membership::{self as membership, Label, View};
 use super::ApiError;
 use super::cluster::{Cluster, run_blocking};
 use super::disks::{describe, describe_snapshot, find_disk_of_snapshots};
+use super::usage::WithUsage;
 
 /// List disks, in order of name
 #[utoipa::path(
     get, path = "/disks", operation_id = "list_disks",
-    params(DiskFilter), responses((status = OK, body = [Disk]))
+    params(DiskFilter, WithUsage), responses((status = OK, body = [Disk]))
 )]
 pub(super) async fn disks(
     State(cluster): State<Cluster>,
     Query(filter): Query<DiskFilter>,
+    Query(WithUsage { usage }): Query<WithUsage>,
 ) -> Result<Response, ApiError> {
     let view = cluster.view().await?;
+    let is_listed = |disk: &membership::Disk| !disk.is_removed();
+    let counted = usage.then(|| page_of_disks(&view, &filter, is_listed).map(Vec::from_iter)).transpose()?;
+    let used = cluster.used_by(counted.unwrap_or_default()).await;
     run_blocking(move || {
-        let page = page_of_disks(&view, &filter, |disk| !disk.is_removed())?;
-        Ok(Json(Vec::from_iter(page.map(|disk| describe(&view, disk)))).into_response())
+        let page = page_of_disks(&view, &filter, is_listed)?;
+        Ok(Json(Vec::from_iter(page.map(|disk| describe(&view, disk, &used)))).into_response())
     })
     .await
 }
@@ -30,14 +35,26 @@ pub(super) async fn disks(
 /// List snapshots, also those that were kept when their disks were removed
 #[utoipa::path(
     get, path = "/snapshots", operation_id = "list_snapshots",
-    params(SnapshotFilter), responses((status = OK, body = [ListedSnapshot]))
+    params(SnapshotFilter, WithUsage), responses((status = OK, body = [ListedSnapshot]))
 )]
 pub(super) async fn snapshots(
     State(cluster): State<Cluster>,
     Query(filter): Query<SnapshotFilter>,
+    Query(WithUsage { usage }): Query<WithUsage>,
 ) -> Result<Response, ApiError> {
     let view = cluster.view().await?;
-    run_blocking(move || Ok(Json(page_of_snapshots(&view, &filter)?).into_response())).await
+    let page = if usage { page_of_snapshots(&view, &filter)? } else { Vec::new() };
+    let used =
+        cluster.used_by(Vec::from_iter(page.chunk_by(|a, b| a.0.id == b.0.id).map(|it| it[0].0))).await;
+    run_blocking(move || {
+        let describe = |(disk, snapshot): (&membership::Disk, _)| ListedSnapshot {
+            disk: disk.name.clone(),
+            exact_disk: format!("{}:{}", disk.plain_name(), disk.id.0),
+            snapshot: describe_snapshot(&view, disk, snapshot, &used),
+        };
+        Ok(Json(Vec::from_iter(page_of_snapshots(&view, &filter)?.into_iter().map(describe))).into_response())
+    })
+    .await
 }
 
 pub(super) fn page_of_disks<'a>(
@@ -51,7 +68,10 @@ pub(super) fn page_of_disks<'a>(
     Ok(disks.filter(move |disk| disk.name != after && counts(disk)).take(filter.limit.unwrap_or(usize::MAX)))
 }
 
-fn page_of_snapshots(view: &View, filter: &SnapshotFilter) -> Result<Vec<ListedSnapshot>, Problem> {
+fn page_of_snapshots<'a>(
+    view: &'a View,
+    filter: &'a SnapshotFilter,
+) -> Result<Vec<(&'a membership::Disk, &'a membership::Snapshot)>, Problem> {
     let after = filter.after.as_deref().unwrap_or("@").split_once('@');
     let after = after.ok_or_else(|| bad_filter("`after` must be DISK@SNAPSHOT"))?;
     let only = filter.disk.as_deref().map(|name| find_disk_of_snapshots(view, name)).transpose()?;
@@ -63,11 +83,7 @@ fn page_of_snapshots(view: &View, filter: &SnapshotFilter) -> Result<Vec<ListedS
         };
         let mut wanted = Vec::from_iter(disk.history.snapshots.iter().filter(is_wanted));
         wanted.sort_by_key(|snapshot| &snapshot.name);
-        wanted.into_iter().map(|snapshot| ListedSnapshot {
-            disk: disk.name.clone(),
-            exact_disk: format!("{}:{}", disk.plain_name(), disk.id.0),
-            snapshot: describe_snapshot(view, snapshot),
-        })
+        wanted.into_iter().map(move |snapshot| (disk, snapshot))
     });
     Ok(snapshots.take(filter.limit.unwrap_or(usize::MAX)).collect())
 }

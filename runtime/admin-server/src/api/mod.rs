@@ -25,6 +25,7 @@ mod status;
 mod strictness;
 mod tokens;
 mod trash;
+mod usage;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,14 +72,20 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
         .layer(middleware::from_fn_with_state(Arc::new(description()), strictness::refuse_undescribed))
         .layer(middleware::from_fn_with_state(handle.clone(), refuse_revoked))
         .layer(middleware::map_response(error::explain_rejection));
+    let last_count = Arc::<usage::LastCount>::default();
     loop {
         // A node with no view had nothing to tell. Hanging up sends the client to the next node.
         let AdminConnection { stream, admin, opened_at: Some(opened_at) } = listener.accept().await else {
             continue;
         };
         let caller = caller_of(&admin);
-        let cluster =
-            Cluster { handle: handle.clone(), caller: Some(caller), opened_at, request: Arc::default() };
+        let cluster = Cluster {
+            handle: handle.clone(),
+            caller: Some(caller),
+            opened_at,
+            request: Arc::default(),
+            last_count: last_count.clone(),
+        };
         let router = router
             .clone()
             .layer(middleware::from_fn_with_state(cluster.clone(), outages::guard))
@@ -180,6 +187,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(credentials::list))
         .routes(routes!(projects::list))
         .routes(routes!(projects::set_quota))
+        .routes(routes!(usage::metrics))
         .routes(routes!(audit::show))
         .routes(routes!(local::epochs))
         .routes(routes!(local::boot))

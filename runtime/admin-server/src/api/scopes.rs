@@ -14,9 +14,10 @@ use super::ApiError;
 use super::cluster::{Cluster, IdempotencyKey};
 
 /// With all that lies beneath them.
-const PROJECTS_ROUTES: [&str; 11] = [
+const PROJECTS_ROUTES: &[&str] = &[
     "attachments",
     "disk-batches",
+    "disk-metrics",
     "disks",
     "position",
     "projects",

@@ -185,6 +185,8 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
     exceptions.retain(|_| admin.is_none_or(|admin| admin.scope.project.is_none()));
     let paddock_health::NodeCounts { up, away, catching_up, out } = health.nodes;
     let paddock_health::SlotCounts { in_use, degraded, with_stand_in, moving, stalled, lost } = health.slots;
+    let paddock_health::Space { writable_bytes, provisioned_bytes } =
+        paddock_health::Space::of(&report.view, &report.reports);
     Status {
         epoch: health.epoch.0,
         retired_epoch: report.view.retired_epoch(&report.reports).0,
@@ -202,6 +204,8 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
         slots: SlotCounts { in_use, degraded, with_stand_in, moving, stalled, lost },
         voters,
         disks: health.disks,
+        writable_bytes,
+        provisioned_bytes,
         used_bytes: health.used_bytes,
         capacity_bytes: health.capacity_bytes,
         bytes_to_move: health.bytes_to_move,

@@ -52,6 +52,12 @@ fn of_status(out: &mut Exposition<'_>, status: &Status) -> fmt::Result {
     out.gauge("disks", "Disks that exist", status.disks as u64)?;
     out.gauge("used_bytes", "Space holding data on running nodes, counting every copy", status.used_bytes)?;
     out.gauge("capacity_bytes", "The most data that the running nodes hold", status.capacity_bytes)?;
+    out.gauge(
+        "writable_bytes",
+        "What guests can write before the fullest drive is full",
+        status.writable_bytes,
+    )?;
+    out.gauge("provisioned_bytes", "The sum of the disks' sizes", status.provisioned_bytes)?;
     out.gauge("to_move_bytes", "What moves and rebuilds have yet to copy, estimated", status.bytes_to_move)?;
     out.gauge("voters", "Nodes that are members of Raft", voters.len() as u64)?;
     out.gauge(

@@ -15,6 +15,7 @@ use paddock_types::{DriveId, Time};
 use tokio::sync::{Notify, oneshot};
 
 use super::DriveConfig;
+use crate::usage::Counter;
 
 /// One entry of the node's configuration, from the start until the drive is removed or replaced.
 pub(crate) struct Drive {
@@ -77,6 +78,8 @@ pub(crate) enum DriveInput {
     },
     /// The number of drives that share the stores' memory has changed.
     ReviewMemory,
+    /// Advance this count a little, and send it back.
+    Count(Box<Counter>, oneshot::Sender<Box<Counter>>),
 }
 
 #[derive(Default)]

@@ -123,6 +123,10 @@ impl DriveThread {
                 self.replica.handle(self.handle.now(), self.drives.lease(), self.views.changed(), input);
                 _ = answer.send(self.replica.machine().scrub_progress());
             }
+            DriveInput::Count(mut counter, answer) => {
+                counter.advance(self.replica.store_mut());
+                _ = answer.send(counter);
+            }
             DriveInput::ReviewMemory => {
                 self.replica.store_mut().set_memory(self.drives.memory_for_one_store())
             }

@@ -1,4 +1,5 @@
-//! Asking another node for one segment of its audit log. The request is the segment's number.
+//! One node's question to another, for answers that are too large or too rare for heartbeats. Each has a connection of
+//! its own, and this crate decodes neither question nor answer.
 
 use std::io::{self, Read, Write};
 use std::pin::Pin;
@@ -14,21 +15,24 @@ use crate::listener::TlsStream;
 use crate::session::identity_of;
 use crate::{Dispatcher, Endpoint, LinkError, socket};
 
-pub(crate) const PROTOCOL: &[u8] = b"paddock/audit/1";
-const TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const PROTOCOL: &[u8] = b"paddock/question/1";
+const MAX_QUESTION_BYTES: u64 = 4 << 20;
 const MAX_ANSWER_BYTES: u64 = 128 << 20;
 
-/// A segment's records, which this crate does not decode.
-pub type Reading<'a> = Pin<Box<dyn Future<Output = Vec<u8>> + Send + 'a>>;
+pub type Answering<'a> = Pin<Box<dyn Future<Output = Vec<u8>> + Send + 'a>>;
 
-/// Blocks until the node has answered, or has been silent for two seconds.
-pub fn ask(endpoint: &Endpoint, node: NodeId, segment: u64) -> io::Result<Vec<u8>> {
+/// Blocks until the node has answered, or has been silent for `patience`.
+pub fn ask(endpoint: &Endpoint, node: NodeId, question: &[u8], patience: Duration) -> io::Result<Vec<u8>> {
     let address = endpoint.directory().address(node).ok_or(io::ErrorKind::NotFound)?;
-    let socket = socket::connect(endpoint.source(), address, TIMEOUT)?;
+    let socket = socket::connect(endpoint.source(), address, patience)?;
+    socket.set_nodelay(true)?;
+    socket.set_write_timeout(Some(patience))?;
     let name = NODE_HOST_NAME.try_into().expect("a valid host name");
-    let tls = ClientConnection::new(Arc::clone(&endpoint.tls().asking_for_audit), name);
+    let tls = ClientConnection::new(Arc::clone(&endpoint.tls().asking), name);
     let mut stream = StreamOwned::new(tls.map_err(io::Error::other)?, socket);
-    stream.write_all(&segment.to_be_bytes())?;
+    stream.write_all(question)?;
+    stream.conn.send_close_notify();
+    stream.flush()?;
     let mut answer = Vec::new();
     (&mut stream).take(MAX_ANSWER_BYTES).read_to_end(&mut answer)?;
     let sender = identity_of(&stream.conn).map_err(io::Error::other)?;
@@ -40,7 +44,8 @@ pub fn ask(endpoint: &Endpoint, node: NodeId, segment: u64) -> io::Result<Vec<u8
 
 /// The side of the node that is asked. TLS admits only nodes.
 pub(crate) async fn answer(mut stream: TlsStream, dispatcher: &dyn Dispatcher) -> Result<(), LinkError> {
-    let segment = stream.read_u64().await?;
-    stream.write_all(&dispatcher.read_audit_log(segment).await).await?;
+    let mut question = Vec::new();
+    (&mut stream).take(MAX_QUESTION_BYTES).read_to_end(&mut question).await?;
+    stream.write_all(&dispatcher.answer(question).await).await?;
     Ok(stream.shutdown().await?)
 }
