@@ -44,6 +44,8 @@ pub enum Feature {
     Catalogue,
     /// Nodes are reserved for maintenance and rebooted, among the other faults.
     Waves,
+    /// Nodes have up to four drives, which fail and change one by one.
+    ManyDrives,
 }
 
 impl Feature {
@@ -51,7 +53,7 @@ impl Feature {
     fn rarity(self) -> u32 {
         match self {
             Self::Snapshots | Self::Reconnection | Self::Catalogue => 2,
-            Self::HotBlock | Self::Limits | Self::SmallScheduler => 3,
+            Self::HotBlock | Self::Limits | Self::SmallScheduler | Self::ManyDrives => 3,
             Self::SmallStores | Self::Waves => 4,
             Self::Streams => 10,
             Self::LongFaultPhase => 100,

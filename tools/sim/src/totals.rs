@@ -48,6 +48,8 @@ pub enum Work {
     Rejoins,
     Departures,
     Expiries,
+    /// A drive went `Out` while its node ran.
+    DriveFailures,
     MovesOpened,
     Handovers,
     HandoverBatches,
@@ -168,6 +170,14 @@ pub enum Fault {
     LateRollback,
     /// A node or a zone is reserved for maintenance, and then rebooted.
     PlannedWave,
+    /// One drive fails every write, or is pulled, and later works again.
+    BrokenDrive,
+    /// The thread of one drive stands still, as in a system call that does not return.
+    StuckDrive,
+    /// A running node's drive is exchanged for a blank one, or for an old copy of itself.
+    ExchangedDrive,
+    /// A drive is added, removed or resized.
+    DriveChange,
 }
 
 impl Totals {

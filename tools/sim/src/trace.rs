@@ -54,15 +54,20 @@ impl Trace {
     }
 }
 
-/// The epoch and the members in one line. `*` marks a voter, `-` a node without some seat, and `?` one that is
-/// unverified.
+/// The epoch and the members in one line. `*` marks a voter. A drive is listed if it differs from its node, lacks
+/// some seat (`-`) or is unverified (`?`).
 pub(crate) fn summary(state: &State) -> String {
     let mut line = format!("epoch {} ({}):", state.epoch(), state.epoch_record().cause);
     for (node, member) in state.members() {
         let voter = if state.is_voter(node) { "*" } else { "" };
-        let unheld = if state.unheld_slots(node.drive(1)).next().is_some() { "-" } else { "" };
-        let doubt = if state.doubted_at(node.drive(1)).is_some() { "?" } else { "" };
-        let _ = write!(line, " {}{voter}{unheld}{doubt}={:?}", member.name, member.state);
+        let _ = write!(line, " {}{voter}={:?}", member.name, member.state);
+        for (drive, record) in state.drives_of(node) {
+            let unheld = if state.unheld_slots(drive).next().is_some() { "-" } else { "" };
+            let doubt = if state.doubted_at(drive).is_some() { "?" } else { "" };
+            if record.state != member.state || (unheld, doubt) != ("", "") {
+                let _ = write!(line, "/{}{unheld}{doubt}:{:?}", drive.number(), record.state);
+            }
+        }
     }
     line
 }

@@ -6,8 +6,10 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Command, Disk, Event, Intent, MemberState, Move, Pass, Standing, State, View};
-use paddock_types::{Epoch, NodeId, Position, SlotId, Time};
+use paddock_membership::{
+    Command, Disk, Event, Intent, MemberState, Move, Pass, Standing, State, Stock, View,
+};
+use paddock_types::{DriveId, Epoch, NodeId, Position, SlotId, Time};
 
 use super::Violation;
 use super::commands::CommandCheck;
@@ -127,12 +129,12 @@ impl LogCheck {
         Ok(())
     }
 
-    /// Checks that no slot moves unless a member's zone, weight or eligibility has changed since the slot was
-    /// placed.
+    /// Checks that no slot moves to another node unless a member's zone, weight, drives or eligibility has changed since
+    /// the slot was placed.
     fn check_moves(&mut self, earlier: &State) -> Result<(), Violation> {
-        fn shape(state: &State) -> impl Iterator<Item = (NodeId, &str, u32)> {
+        fn shape(state: &State) -> impl Iterator<Item = (NodeId, &str, u32, Stock)> {
             let targets = state.members().filter(|(_, member)| member.is_target());
-            targets.map(|(node, member)| (node, member.zone.as_str(), member.weight))
+            targets.map(|(node, member)| (node, member.zone.as_str(), member.weight, member.stock))
         }
         if shape(earlier).eq(shape(&self.head)) {
             // A member may be changed and changed back between the two states. A slot that was placed in between is
@@ -155,8 +157,11 @@ impl LogCheck {
         // An accepted loss gives a stand-in a seat, which then has to move back.
         let accepted = self.head.losses_accepted_since(earlier);
         self.at_rest.retain(|&slot| !accepted.contains(&slot) || earlier.stand_in_of(slot).is_none());
-        let changes_home =
-            |slot| self.head.slot(slot).is_some_and(|it| it.incoming().is_some() && !it.is_home_fill());
+        let changes_home = |slot| {
+            self.head.slot(slot).is_some_and(|it| {
+                it.incoming().is_some_and(|to| !it.homes().map(DriveId::host).contains(&to.host()))
+            })
+        };
         match self.head.moves().find(|&(slot, _)| self.at_rest.contains(&slot) && changes_home(slot)) {
             Some((slot, _)) => Err(Violation::NeedlessMove { slot }),
             None => Ok(()),
@@ -203,7 +208,8 @@ fn changes_a_member(event: &Event) -> bool {
             Command::SetIntent { .. }
                 | Command::RemoveNode { .. }
                 | Command::SetWeight { .. }
-                | Command::SetZone { .. },
+                | Command::SetZone { .. }
+                | Command::RemoveDrive { .. },
             _
         )
     )
@@ -262,9 +268,19 @@ fn count(earlier: &State, later: &View, totals: &mut Totals) {
         totals
             .add_work(Work::Departures, usize::from(was.state.is_present() && is.state == MemberState::Away));
         totals.add_work(Work::Expiries, usize::from(has_expired(earlier, later, node)));
+    }
+    for (drive, was) in earlier.drives() {
+        totals.add_work(
+            Work::DriveFailures,
+            usize::from(
+                was.state == MemberState::Away
+                    && later.drive(drive).is_some_and(|is| is.state == MemberState::Out)
+                    && later.is_host_present(drive.host()),
+            ),
+        );
         let refilled = earlier
-            .unheld_slots(node.drive(1))
-            .filter(|&slot| earlier.has_lost_data_on(node.drive(1)) && later.is_holder(node.drive(1), slot));
+            .unheld_slots(drive)
+            .filter(|&slot| earlier.has_lost_data_on(drive) && later.is_holder(drive, slot));
         totals.add_work(Work::SeatsRefilled, refilled.count());
     }
     totals.add_work(

@@ -22,17 +22,14 @@ impl World {
         let is_overridden =
             head.forced_at() > earlier.epoch() || !head.losses_accepted_since(earlier).is_empty();
         for (drive, was) in earlier.drives() {
-            let (id, has_rejoined) = (
-                self.host_of(drive.host()),
-                head.drive(drive).is_some_and(|is| is.rejoin_epoch != was.rejoin_epoch),
-            );
-            let host = || self.host(id).name.clone();
+            let has_rejoined = head.drive(drive).is_some_and(|is| is.rejoin_epoch != was.rejoin_epoch);
+            let host = || self.label(drive);
             let is_newly_lost = |slot| {
                 let standing = |state: &State| state.slot(slot).and_then(|it| it.standing_of(drive));
                 standing(head) == Some(Standing::Lost) && standing(earlier) != Some(Standing::Lost)
             };
             let is_harmed =
-                self.harms.iter().any(|harm| harm.host == id && (!harm.is_repaired || harm.is_rot()));
+                self.harms.iter().any(|harm| harm.drive == drive && (!harm.is_repaired || harm.is_rot()));
             let has_lost_seats = head.unheld_slots(drive).any(is_newly_lost)
                 || (head.has_lost_data_on(drive) && !earlier.has_lost_data_on(drive));
             if has_lost_seats && !is_harmed && !self.log.has_given_up_entries {
@@ -58,27 +55,26 @@ impl World {
         let has_rejoined_twice = events.iter().any(|event| {
             matches!(event, Event::Arrive(it) if it.listed().any(|(id, it)| id == drive && it.previous_rejoin > Some(was.rejoin_epoch)))
         });
-        let host = self.host_of(drive.host());
+
         // A process that died in the moment of its rejoin has left the drive as provable as it found it.
         let has_no_proof = self
-            .host(host)
-            .drive
+            .bay(drive)
+            .facts
             .provable
             .is_none_or(|boot| boot != was.rejoin_epoch && was.is_boot_logged());
         was.rejoin_epoch < head.forced_at()
-            || (was.opening != is.opening && (has_no_proof || has_rejoined_twice || self.is_harmed(host)))
+            || (was.opening != is.opening && (has_no_proof || has_rejoined_twice || self.is_harmed(drive)))
     }
 
     /// Notes whether the cluster has noticed an old drive, and checks that it has if it could.
     fn judge_rejoin(&mut self, drive: DriveId, earlier: &State, head: &State) -> Result<(), Violation> {
-        let id = self.host_of(drive.host());
         let Some((was, is)) = earlier.drive(drive).zip(head.drive(drive)) else { return Ok(()) };
         let life = 1 + self
-            .host(id)
-            .sessions
+            .bay(drive)
+            .openings
             .iter()
             .position(|&it| it == is.opening)
-            .expect("sessions are recorded");
+            .expect("openings are recorded");
         let held = Vec::from_iter(head.slots_of(drive).filter(|&slot| head.is_holder(drive, slot)));
         // A lost seat that goes back to the store that had it is not kept, and has no assignment before.
         let is_kept = |&slot: &_| {
@@ -92,7 +88,7 @@ impl World {
             && held.iter().all(|&slot| !head.is_verified(drive, slot));
         let mut last_erasure = None;
         for harm in
-            self.harms.iter_mut().filter(|harm| harm.host == id && harm.life < life && !harm.has_rejoined)
+            self.harms.iter_mut().filter(|harm| harm.drive == drive && harm.life < life && !harm.has_rejoined)
         {
             harm.has_rejoined = true;
             harm.is_unnoticed =
@@ -106,13 +102,13 @@ impl World {
         let has_kept = held.iter().any(is_kept);
         self.totals.add_work(Work::UnnoticedRollbacks, has_kept.into());
         // A drive that has been put in since then replaces one on which that process never stored anything.
-        for later in self.harms.iter_mut().filter(|harm| harm.host == id && !harm.has_rejoined) {
+        for later in self.harms.iter_mut().filter(|harm| harm.drive == drive && !harm.has_rejoined) {
             if let HarmKind::Erasure { known_since } = &mut later.kind {
                 *known_since = paddock_types::Time::ZERO;
             }
         }
         if has_kept && self.voters_forgot_at < known_since && !is_hidden_by_forced_quorum {
-            return Err(Violation::OldDriveKeptSeat { host: self.host(id).name.clone() });
+            return Err(Violation::OldDriveKeptSeat { host: self.label(drive) });
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! What outlasts a process: the store's device and the consensus log.
+//! What outlasts a process: the stores' devices and the consensus log.
 
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ use crate::rng::Rng;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Media {
-    pub(crate) device: MemoryDevice,
+    /// One for each of the host's bays.
+    pub(crate) devices: Vec<MemoryDevice>,
     /// The durable contents of the log's file.
     pub(crate) log: Vec<u8>,
     /// A write to that file which is not durable yet.
@@ -20,8 +21,12 @@ pub(crate) struct Media {
 }
 
 impl Media {
-    pub(crate) fn blank(rng: &mut Rng) -> Self {
-        Self { device: MemoryDevice::new(rng.bits()), log: Vec::new(), writing: None }
+    pub(crate) fn blank(rng: &mut Rng, drives: usize) -> Self {
+        Self {
+            devices: (0..drives).map(|_| MemoryDevice::new(rng.bits())).collect(),
+            log: Vec::new(),
+            writing: None,
+        }
     }
 
     pub(crate) fn finish_writing(&mut self) {
@@ -49,28 +54,30 @@ impl Media {
         self.writing = None;
     }
 
-    /// Whether the file system has filled before a store was made in it.
-    pub(crate) fn cannot_be_formatted(&self) -> bool {
-        self.device.is_filled() && self.device.pages().is_empty()
-    }
-
     /// A copy of these media as they would be if the power failed now.
     pub(crate) fn after_power_loss(&self) -> Self {
         let mut copy = Self { writing: None, ..self.clone() };
-        copy.device.lose_power();
+        copy.devices.iter_mut().for_each(MemoryDevice::lose_power);
         copy
     }
+}
 
-    /// Every block that would have a stamp after a loss of power, in any layer. `None` if some stamps cannot be read.
-    pub(crate) fn blocks(&self) -> Option<Vec<(ObjectId, InspectedBlock)>> {
-        let mut store = paddock_page_store::Inspection::open(self.after_power_loss().device).ok()?;
-        let mut found = Vec::new();
-        for (object, _) in Vec::from_iter(store.objects()) {
-            let blocks = store.blocks(object, BlockRange::OBJECT).ok()??.into_iter();
-            found.extend(blocks.filter(|it| it.version != Version::UNWRITTEN).map(|block| (object, block)));
-        }
-        Some(found)
+/// Whether the file system has filled before a store was made in it.
+pub(crate) fn cannot_be_formatted(device: &MemoryDevice) -> bool {
+    device.is_filled() && device.pages().is_empty()
+}
+
+/// Every block that would have a stamp after a loss of power, in any layer. `None` if some stamps cannot be read.
+pub(crate) fn blocks_on(device: &MemoryDevice) -> Option<Vec<(ObjectId, InspectedBlock)>> {
+    let mut device = device.clone();
+    device.lose_power();
+    let mut store = paddock_page_store::Inspection::open(device).ok()?;
+    let mut found = Vec::new();
+    for (object, _) in Vec::from_iter(store.objects()) {
+        let blocks = store.blocks(object, BlockRange::OBJECT).ok()??.into_iter();
+        found.extend(blocks.filter(|it| it.version != Version::UNWRITTEN).map(|block| (object, block)));
     }
+    Some(found)
 }
 
 /// A copy of a store, recovered as if the power had failed now. The original is not touched.

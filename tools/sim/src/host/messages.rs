@@ -18,13 +18,22 @@ use crate::world::Processes;
 pub enum Thread {
     Control,
     Liveness,
-    /// The replica and its store.
+    /// The replicas and their stores. Each drive has a thread of its own.
     Data,
     Gateway,
 }
 
 impl Thread {
     pub const ALL: &[Self] = &[Self::Control, Self::Liveness, Self::Data, Self::Gateway];
+}
+
+/// One thread of a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Strand {
+    Control,
+    Liveness,
+    Drive(DriveId),
+    Gateway,
 }
 
 #[derive(Clone, Debug)]
@@ -34,7 +43,7 @@ pub(crate) enum Input {
     /// For the control thread too. It is a variant of its own so that a story can intercept it.
     ReplicaProposal(Event),
     Liveness(ToLiveness),
-    Data(ToData),
+    Data(DriveId, ToData),
     Gateway(ToGateway),
 }
 
@@ -70,16 +79,16 @@ impl Input {
         Self::Control(ToControl::Request(ControlRequest::Propose(event)))
     }
 
-    pub(crate) fn replica(input: ToReplica) -> Self {
-        Self::Data(ToData::Replica(input))
+    pub(crate) fn replica(drive: DriveId, input: ToReplica) -> Self {
+        Self::Data(drive, ToData::Replica(input))
     }
 
-    pub(crate) fn thread(&self) -> Thread {
+    pub(crate) fn strand(&self) -> Strand {
         match self {
-            Self::Control(_) | Self::NodeControl(_) | Self::ReplicaProposal(_) => Thread::Control,
-            Self::Liveness(_) => Thread::Liveness,
-            Self::Data(_) => Thread::Data,
-            Self::Gateway(_) => Thread::Gateway,
+            Self::Control(_) | Self::NodeControl(_) | Self::ReplicaProposal(_) => Strand::Control,
+            Self::Liveness(_) => Strand::Liveness,
+            Self::Data(drive, _) => Strand::Drive(*drive),
+            Self::Gateway(_) => Strand::Gateway,
         }
     }
 }
@@ -117,9 +126,9 @@ pub(crate) enum Effect {
         kept_to_limits: bool,
     },
     Stop(Stop),
-    /// The replica has closed its drive.
+    /// Every replica has closed its drive.
     Closed,
-    SyncFailed,
+    SyncFailed(DriveId),
 }
 
 #[derive(Clone, Debug)]
@@ -130,6 +139,8 @@ pub(crate) enum Packet {
     Reply(Link, Reply),
     /// The sender's process has ended, or its host refused a dial because no process runs there.
     Closed(Lane),
+    /// The same for one drive of a running process.
+    DriveClosed(Lane, DriveId),
 }
 
 impl Packet {
@@ -138,7 +149,7 @@ impl Packet {
             Self::Message(_) => Lane::Control,
             Self::Liveness(_) => Lane::Liveness,
             Self::Request(link, _) | Self::Reply(link, _) => link.lane,
-            Self::Closed(lane) => lane,
+            Self::Closed(lane) | Self::DriveClosed(lane, _) => lane,
         }
     }
 
@@ -166,7 +177,7 @@ impl Packet {
                 let payload = reply.encode(&mut head);
                 Self::Reply(link, Reply::decode(frame(head, &payload)).expect(MUST_DECODE))
             }
-            Self::Closed(_) => self,
+            Self::Closed(_) | Self::DriveClosed(..) => self,
         }
     }
 }
@@ -183,21 +194,25 @@ pub(crate) struct Link {
     pub(crate) host: HostId,
     pub(crate) life: usize,
     pub(crate) lane: Lane,
-    /// Each of a gateway's workers has links of its own.
+    /// Each of a gateway's workers has links of its own. So has each drive, which is named by its bay here.
     pub(crate) worker: usize,
+    /// The bay of the drive that was dialled.
+    pub(crate) bay: usize,
 }
 
 impl Link {
     /// Packs the link into the number by which a replica knows it. [`Self::numbered`] is the inverse.
     pub(crate) fn number(self) -> u64 {
-        let dialler = (self.worker as u64) << 56 | (self.host.0 as u64) << 32 | (self.life as u64) << 1;
+        let dialler = (self.worker as u64) << 56
+            | (self.bay as u64) << 48
+            | (self.host.0 as u64) << 32
+            | (self.life as u64) << 1;
         dialler | u64::from(self.lane == Lane::Resync)
     }
 
     pub(crate) fn numbered(number: u64) -> Self {
         let lane = if number & 1 == 1 { Lane::Resync } else { Lane::Guest };
-        let (host, life) =
-            (HostId((number >> 32 & 0xff_ffff) as usize), (number >> 1 & 0x7fff_ffff) as usize);
-        Self { host, life, lane, worker: (number >> 56) as usize }
+        let (host, life) = (HostId((number >> 32 & 0xffff) as usize), (number >> 1 & 0x7fff_ffff) as usize);
+        Self { host, life, lane, bay: (number >> 48 & 0xff) as usize, worker: (number >> 56) as usize }
     }
 }

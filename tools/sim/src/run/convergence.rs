@@ -1,6 +1,6 @@
 //! What it means for a cluster to have converged.
 
-use paddock_membership::{Intent, MemberState};
+use paddock_membership::{Drive, Intent, MemberState};
 use paddock_replica::Replica;
 use paddock_store_api::BlockStore;
 use paddock_types::{DriveId, SlotId};
@@ -10,7 +10,7 @@ use crate::world::World;
 /// Describes what keeps the cluster from having converged. `None` once every node is `Up` or gone for good, and
 /// every slot is at its target with three equal copies and no fourth.
 pub(crate) fn unconverged(world: &World) -> Option<String> {
-    members(world).or_else(|| placement(world)).or_else(|| copies(world))
+    members(world).or_else(|| drives(world)).or_else(|| placement(world)).or_else(|| copies(world))
 }
 
 fn members(world: &World) -> Option<String> {
@@ -31,18 +31,37 @@ fn members(world: &World) -> Option<String> {
                 ));
             }
         }
-        if head.has_incomplete_copies(node.drive(1)) {
-            let (unheld, unverified) =
-                (head.unheld_slots(node.drive(1)).next(), head.unverified_slots(node.drive(1)).next());
-            return Some(format!(
-                "{name} has no seat in slot {unheld:?}, and is unverified in slot {unverified:?}"
-            ));
-        }
     }
     if let Some(host) = world.running().find(|&host| world.reports_rollback(host)) {
         return Some(format!("the gateway of {} still reports a rollback", world.host(host).name));
     }
     (head.voters().len() < 3).then(|| format!("there are {} voters", head.voters().len()))
+}
+
+fn drives(world: &World) -> Option<String> {
+    let head = world.head();
+    world.drives().into_iter().find_map(|drive| {
+        let (name, record) = (world.label(drive), head.drive(drive));
+        let is_up = |it: &Drive| {
+            it.state == MemberState::Up
+                && it.removal.is_none()
+                && world.bay(drive).openings.last() == Some(&it.opening)
+                && world.replica(drive).is_some()
+        };
+        if head.is_host_present(drive.host())
+            && !record.is_some_and(|it| {
+                is_up(it)
+                    || it.is_removed()
+                    || (it.state == MemberState::Out && world.bay(drive).defect.is_some())
+            })
+        {
+            return Some(format!("{name} is {record:?}"));
+        }
+        head.has_incomplete_copies(drive).then(|| {
+            let (unheld, unverified) = (head.unheld_slots(drive).next(), head.unverified_slots(drive).next());
+            format!("{name} has no seat in slot {unheld:?}, and is unverified in slot {unverified:?}")
+        })
+    })
 }
 
 fn placement(world: &World) -> Option<String> {
@@ -78,7 +97,7 @@ pub(super) fn have_equal_copies(world: &World, slot: SlotId, replicas: [DriveId;
 }
 
 fn store_of(world: &World, drive: DriveId) -> Option<&impl BlockStore> {
-    world.host(world.host_of(drive.host())).process.as_ref()?.replica().map(Replica::store)
+    world.replica(drive).map(Replica::store)
 }
 
 fn describe(world: &World, slot: SlotId) -> String {

@@ -78,7 +78,7 @@ fn cannot_recover_from_loss(world: &World, operation: &Operation, disk: &Disk, b
 /// overwrites take none.
 fn cannot_catch_up(world: &World, drive: DriveId, id: SlotId) -> bool {
     let versions_on = |drive: DriveId| {
-        let blocks = world.layered_blocks(world.host_of(drive.host())).into_iter().flatten();
+        let blocks = world.layered_blocks(drive).into_iter().flatten();
         blocks.filter(|(place, _)| place.object.slot == id).map(|(place, it)| (place, it.version))
     };
     let own = BTreeMap::from_iter(versions_on(drive));
@@ -96,15 +96,7 @@ fn cannot_catch_up(world: &World, drive: DriveId, id: SlotId) -> bool {
 
 /// `None` unless the node runs.
 fn free_bytes(world: &World, drive: DriveId, reserve_access: ReserveAccess) -> Option<u64> {
-    Some(
-        world
-            .host(world.host_of(drive.host()))
-            .process
-            .as_ref()?
-            .replica()?
-            .store()
-            .free_bytes(reserve_access),
-    )
+    Some(world.replica(drive)?.store().free_bytes(reserve_access))
 }
 
 /// Whether resolving the block needs a write of `bytes` for which some replica has no space. A block whose newest
@@ -114,7 +106,7 @@ fn lacks_space(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
     let slot = head.slot(id).expect("a disk's slots are in use");
     let version = |drive: DriveId| {
         let answers = head.is_present(drive);
-        let mut copy = world.inspect(world.host_of(drive.host())).ok().filter(|_| answers)?;
+        let mut copy = world.inspect(drive).ok().filter(|_| answers)?;
         Some(copy.read_block(head, disk, block)?.spans[0].version)
     };
     let versions = Vec::from_iter(slot.all_replicas().map(version));

@@ -4,7 +4,7 @@ use paddock_store_api::MemoryDevice;
 use paddock_types::{BLOCK_BYTES, ObjectId, Time};
 
 use super::{Block, Cluster, Ending, HostId, Thread, Traffic};
-use crate::host::{Input, Media, ToReplica, locate};
+use crate::host::{Media, blocks_on, locate};
 use crate::network::Lane;
 use crate::totals::Fault;
 use crate::world::Interceptor;
@@ -21,7 +21,7 @@ impl Backup {
     /// This folder with the store of `other`. The consensus log stays as it is.
     #[must_use]
     pub fn with_store_of(self, other: Self) -> Self {
-        Self(Media { device: other.0.device, ..self.0 })
+        Self(Media { devices: other.0.devices, ..self.0 })
     }
 }
 
@@ -84,13 +84,17 @@ impl Cluster {
     }
 
     pub fn hang_drive(&mut self, node: HostId) {
-        self.world.hang_drive(node, Time::NEVER);
+        for drive in self.world.host(node).drives() {
+            self.world.hang_drive(drive, Time::NEVER);
+        }
     }
 
     /// Ends a pause of the host's threads, or a hang of its drive.
     pub fn resume(&mut self, host: HostId) {
         self.world.suspend(host, Thread::ALL, self.world.now());
-        self.world.hang_drive(host, self.world.now());
+        for drive in self.world.host(host).drives() {
+            self.world.hang_drive(drive, self.world.now());
+        }
     }
 
     /// Stops a process, and waits until it has ended.
@@ -129,8 +133,12 @@ impl Cluster {
     }
 
     pub fn takes_requests(&self, node: HostId) -> bool {
-        let process = self.world.host(node).process.as_ref();
-        process.and_then(|process| process.replica()).is_some_and(|replica| replica.has_rejoined())
+        self.world
+            .host(node)
+            .drives()
+            .next()
+            .and_then(|drive| self.world.replica(drive))
+            .is_some_and(|replica| replica.has_rejoined())
     }
 
     /// As [`Self::launch`], with a store of this size.
@@ -152,16 +160,16 @@ impl Cluster {
     /// Another program fills the node's file system at once.
     pub fn fill_drive(&mut self, node: HostId) {
         self.world.totals.add_fault(Fault::FullDrive);
-        self.world.fill_drive(node, 0);
+        self.world.fill_drive(self.drive(node), 0);
     }
 
     pub fn free_drive(&mut self, node: HostId) {
-        self.world.free_drive(node);
+        self.world.free_drive(self.drive(node));
     }
 
     /// Cuts the node's power, and empties its data folder.
     pub fn wipe(&mut self, node: HostId) {
-        let blank = Media::blank(&mut self.world.rng);
+        let blank = Media::blank(&mut self.world.rng, self.world.hosts[node.0].bays.len());
         self.restore(node, Backup(blank));
     }
 
@@ -188,7 +196,7 @@ impl Cluster {
     /// an unusable store.
     #[track_caller]
     pub fn interrupt_formatting(&mut self, node: HostId) {
-        self.world.interrupt_formatting(node);
+        self.world.interrupt_formatting(self.drive(node));
     }
 
     /// From its next start the node lists no contacts, as a cluster's first node does in production.
@@ -215,7 +223,7 @@ impl Cluster {
     /// As [`Self::back_up`], without any write that was not synced, such as the marker of the last commit.
     pub fn back_up_what_is_synced(&self, node: HostId) -> Backup {
         let mut media = self.world.host(node).media.clone();
-        crate::host::lose_seal(&mut media.device);
+        media.devices.iter_mut().for_each(crate::host::lose_seal);
         Backup(media.after_power_loss())
     }
 
@@ -230,16 +238,17 @@ impl Cluster {
     #[track_caller]
     pub fn restore_with_its_note(&mut self, node: HostId, backup: Backup) {
         self.restore(node, backup);
-        self.world.revert_note(node);
+        self.world.revert_note(self.drive(node));
     }
 
     /// As [`Self::restore`], while the host stays up and keeps its notes.
     #[track_caller]
     pub fn exchange_drive(&mut self, node: HostId, backup: Backup) {
-        let notes = (self.world.host(node).latest_note(), self.world.host(node).voter_note.clone());
+        let notes = (self.world.host(node).latest_notes(), self.world.host(node).voter_note.clone());
         self.restore(node, backup);
         let host = &mut self.world.hosts[node.0];
-        (host.note, host.voter_note) = notes;
+        host.set_notes(notes.0);
+        host.voter_note = notes.1;
     }
 
     /// Deletes a stopped voter's notes of the other nodes' heartbeats.
@@ -263,16 +272,16 @@ impl Cluster {
 
     #[track_caller]
     pub fn corrupt_block_unnoticed(&mut self, node: HostId, block: Block) {
-        let (mut device, page) = (self.world.host(node).media.device.clone(), self.page_of(node, block));
+        let (mut device, page) = (self.world.device(self.drive(node)).clone(), self.page_of(node, block));
         device.damage(page, &[0xff; BLOCK_BYTES]);
-        self.world.put_corrupt(node, device, page);
+        self.world.put_corrupt(self.drive(node), device, page);
     }
 
     /// Makes the node's drive fail the reads of the block's newest data, until [`Self::restore_reads`].
     #[track_caller]
     pub fn fail_reads_of(&mut self, node: HostId, block: Block) {
         let page = self.page_of(node, block);
-        self.world.hosts[node.0].media.device.fail_reads_of(page);
+        self.world.device_mut(self.drive(node)).fail_reads_of(page);
     }
 
     /// The same for both copies of the leaf with the block's stamp in the disk's top layer.
@@ -282,14 +291,14 @@ impl Cluster {
     }
 
     pub fn restore_reads(&mut self, node: HostId) {
-        self.world.hosts[node.0].media.device.restore_reads();
+        self.world.device_mut(self.drive(node)).restore_reads();
     }
 
     /// Where the node's drive has the block's newest data.
     #[track_caller]
     fn page_of(&self, node: HostId, block: Block) -> u64 {
         let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
-        let mut copies = self.world.host(node).media.blocks().expect("the stamps can be read");
+        let mut copies = blocks_on(self.world.device(self.drive(node))).expect("the stamps can be read");
         copies
             .retain(|&(of, it)| ObjectId { layer: object.layer, ..of } == object && it.block == range.start);
         let newest = copies.into_iter().map(|(_, copy)| copy).max_by_key(|copy| copy.version);
@@ -307,7 +316,8 @@ impl Cluster {
     pub fn await_leaf(&mut self, node: HostId, block: Block) -> [u64; 2] {
         let (object, range) = locate(self.disk(block), block.number);
         let leaf = |cluster: &Self| {
-            let store = paddock_page_store::Inspection::open(cluster.world.host(node).media.device.clone());
+            let store =
+                paddock_page_store::Inspection::open(cluster.world.device(cluster.drive(node)).clone());
             store.expect("the store can be read").leaf_offsets(object, range.start)
         };
         self.wait_until(|cluster| leaf(cluster).is_some());
@@ -316,12 +326,12 @@ impl Cluster {
 
     #[track_caller]
     fn spoil_leaf(&mut self, node: HostId, block: Block, spoil: impl Fn(&mut MemoryDevice, u64)) {
-        let (pages, mut device) = (self.await_leaf(node, block), self.world.host(node).media.device.clone());
+        let (pages, mut device) = (self.await_leaf(node, block), self.world.device(self.drive(node)).clone());
         pages.into_iter().for_each(|page| spoil(&mut device, page));
-        self.world.put_corrupt(node, device, pages[0]);
+        self.world.put_corrupt(self.drive(node), device, pages[0]);
     }
 
     pub fn scrub(&mut self, node: HostId) {
-        self.world.enqueue(node, Input::replica(ToReplica::StartScrub));
+        self.world.scrub(self.drive(node));
     }
 }

@@ -16,6 +16,7 @@
 //! assert_eq!(cluster.read(guest, block), "monday");
 //! ```
 
+mod drives;
 mod faults;
 mod guests;
 mod hostile;
@@ -83,6 +84,12 @@ impl Sim {
     #[must_use]
     pub fn nodes(self, nodes: usize) -> Self {
         Self(Setup { nodes, ..self.0 })
+    }
+
+    /// How many drives the nodes have, in turn.
+    #[must_use]
+    pub fn drives(self, drives: &'static [usize]) -> Self {
+        Self(Setup { drives, ..self.0 })
     }
 
     #[must_use]
@@ -203,6 +210,10 @@ impl Cluster {
         self.state().drive(self.drive(node)).expect("the drive has joined")
     }
 
+    pub fn host_with(&self, drive: DriveId) -> HostId {
+        self.world.host_with(drive)
+    }
+
     pub fn member(&self, node: HostId) -> &Member {
         self.state().member(self.id(node)).expect("the node has joined")
     }
@@ -224,20 +235,17 @@ impl Cluster {
 
     /// What a running node has counted since it started.
     pub fn counters(&self, node: HostId) -> Counters {
-        let process = self.world.host(node).process.as_ref();
-        process.and_then(|process| process.replica()).expect("the node runs").counters()
+        self.world.replica(self.drive(node)).expect("the node runs").counters()
     }
 
     /// What a running node would tell `paddock scrub`.
     pub fn scrub_progress(&self, node: HostId) -> ScrubProgress {
-        let process = self.world.host(node).process.as_ref();
-        process.and_then(|process| process.replica()).expect("the node runs").scrub_progress()
+        self.world.replica(self.drive(node)).expect("the node runs").scrub_progress()
     }
 
     /// How many objects a running node stores, counting each layer's apart.
     pub fn objects_on(&self, node: HostId) -> usize {
-        let process = self.world.host(node).process.as_ref();
-        let store = process.and_then(|process| process.replica()).expect("the node runs").store();
+        let store = self.world.replica(self.drive(node)).expect("the node runs").store();
         store.slots().map(|(slot, _)| store.objects(whole_slot(slot)).count()).sum()
     }
 
@@ -249,8 +257,7 @@ impl Cluster {
 
     /// How many objects the node stores under aliases, if it runs.
     pub fn unmerged_on(&self, node: HostId) -> usize {
-        let Some(replica) = self.world.host(node).process.as_ref().and_then(|process| process.replica())
-        else {
+        let Some(replica) = self.world.replica(self.drive(node)) else {
             return 0;
         };
         let objects = replica.store().slots().flat_map(|(slot, _)| replica.store().objects(whole_slot(slot)));
@@ -259,8 +266,7 @@ impl Cluster {
 
     /// Whether a running node has found that its drive cannot read some stamps of the block's slot.
     pub fn has_unreadable_stamps(&self, node: HostId, block: Block) -> bool {
-        let process = self.world.host(node).process.as_ref();
-        let store = process.and_then(|process| process.replica()).expect("the node runs").store();
+        let store = self.world.replica(self.drive(node)).expect("the node runs").store();
         store.unreadable(self.slot_id(block)).next().is_some()
     }
 

@@ -17,7 +17,7 @@ use paddock_types::{Content, DiskId, DriveId, Lineage, ObjectId, ObjectIndex, Sl
 
 use super::World;
 use crate::check::{Anomaly, Discontinuity, Inspections, Violation};
-use crate::host::{HostId, locate};
+use crate::host::{blocks_on, locate};
 
 #[derive(Debug, Default)]
 pub(super) struct FaultModel {
@@ -49,20 +49,19 @@ impl World {
         for (id, slot) in Vec::from_iter(slots.filter_map(|(id, _)| Some((id, head.slot(id)?)))) {
             let nodes =
                 BTreeSet::from_iter(slot.homes().into_iter().chain(slot.successor()).chain(slot.stand_in()));
-            let is_here = |&at: &usize| {
-                !self.harms[at].is_repaired
-                    && self.host(self.harms[at].host).node().is_some_and(|it| nodes.contains(&it.drive(1)))
-            };
+            let is_here = |&at: &usize| !self.harms[at].is_repaired && nodes.contains(&self.harms[at].drive);
             let harms = Vec::from_iter((0..self.harms.len()).filter(is_here));
             // A vacant seat had no write that the other two lack, so its drive's absence excuses nothing.
             let is_missed = |node| is_out(&head, node) && slot.standing_of(node) != Some(Standing::Vacant);
-            let is_short = |&&node: &&DriveId| self.is_harmed(self.host_of(node.host())) || is_missed(node);
-            if nodes.iter().filter(is_short).count() >= 2 || self.has_open_acceptance(id) {
+            let is_short = |&&node: &&DriveId| self.is_harmed(node) || is_missed(node);
+            if BTreeSet::from_iter(nodes.iter().filter(is_short).map(|drive| drive.host())).len() >= 2
+                || self.has_open_acceptance(id)
+            {
                 self.fault_model.beyond.entry(id).or_default().insert(harms);
                 continue;
             }
             for at in harms.into_iter().filter(|&at| self.harms[at].is_rot()) {
-                let blocks = self.rotten_only_copies(self.harms[at].host, id, slot);
+                let blocks = self.rotten_only_copies(self.harms[at].drive, id, slot);
                 self.fault_model
                     .only_copies
                     .extend(blocks.into_iter().map(|(index, block)| (id, index, block, at)));
@@ -82,9 +81,7 @@ impl World {
         for &id in &slots {
             // To vouch for two sound drives costs nothing.
             let is_costly = head.data_given_up_at(id).is_some()
-                || head
-                    .slot(id)
-                    .is_some_and(|slot| slot.holders().any(|node| self.is_harmed(self.host_of(node.host()))))
+                || head.slot(id).is_some_and(|slot| slot.holders().any(|node| self.is_harmed(node)))
                 || self.fault_model.accepted.get(&id).is_some_and(|it| it.is_costly);
             self.fault_model
                 .accepted
@@ -127,7 +124,7 @@ impl World {
             Standing::Vacant => false,
             Standing::Lost => true,
             Standing::Unverified if was_given_up => true,
-            Standing::Verified | Standing::Unverified => self.is_harmed(self.host_of(seat.occupant().host())),
+            Standing::Verified | Standing::Unverified => self.is_harmed(seat.occupant()),
         }
     }
 
@@ -157,8 +154,9 @@ impl World {
 
     /// Whether such a block is still stored, perhaps on other nodes than those where it was corrupted.
     pub(crate) fn has_lost_blocks(&self) -> bool {
-        let has_some = |host| self.bad_blocks(host).is_some_and(|bad| !bad.is_empty());
-        self.has_lasting_rot() && self.nodes().any(|(host, _)| self.host(host).is_running() && has_some(host))
+        let has_some = |drive| self.bad_blocks(drive).is_some_and(|bad| !bad.is_empty());
+        self.has_lasting_rot()
+            && self.drives().into_iter().any(|drive| self.thread_of(drive).is_some() && has_some(drive))
     }
 
     /// The slots in which an operator has accepted a loss between the two states, and that may really have lost a write.
@@ -191,7 +189,7 @@ impl World {
         };
         let are_two_unnoticed = |harms: &Vec<usize>| {
             let unnoticed = harms.iter().map(|&at| &self.harms[at]).filter(|harm| harm.is_unnoticed);
-            BTreeSet::from_iter(unnoticed.map(|harm| harm.host)).len() >= 2
+            BTreeSet::from_iter(unnoticed.map(|harm| harm.drive.host())).len() >= 2
         };
         let slots =
             disks.into_iter().flat_map(|disk| self.line_of(disk)).map(|disk| locate(disk, block).0.slot);
@@ -213,17 +211,17 @@ impl World {
         self.fault_model.accepted.get(&slot).is_some_and(|it| it.is_open)
     }
 
-    /// The host's bad blocks whose stamp no other holder has, if one of those is unverified. Once that has resynced,
+    /// The drive's bad blocks whose stamp no other holder has, if one of those is unverified. Once that has resynced,
     /// nothing shows any more that one replica had the stamp alone.
-    fn rotten_only_copies(&self, host: HostId, id: SlotId, slot: Slot) -> Vec<(ObjectIndex, u16)> {
-        let others = slot.holders().filter(|&node| self.host_of(node.host()) != host);
+    fn rotten_only_copies(&self, rotten: DriveId, id: SlotId, slot: Slot) -> Vec<(ObjectIndex, u16)> {
+        let others = slot.holders().filter(|&node| node != rotten);
         if !others.clone().any(|node| slot.standing_of(node) == Some(Standing::Unverified)) {
             return Vec::new();
         }
-        let blocks_on =
-            |host| self.host(host).media.blocks().into_iter().flatten().filter(|it| it.0.slot == id);
-        let elsewhere = Vec::from_iter(others.flat_map(|node| blocks_on(self.host_of(node.host()))));
-        let bad = blocks_on(host).filter(|(_, it)| !it.intact || it.version.content == Content::Damaged);
+        let in_slot =
+            |drive| blocks_on(self.device(drive)).into_iter().flatten().filter(|it| it.0.slot == id);
+        let elsewhere = Vec::from_iter(others.flat_map(in_slot));
+        let bad = in_slot(rotten).filter(|(_, it)| !it.intact || it.version.content == Content::Damaged);
         let only = bad.filter(|(object, it)| {
             let mut copies = elsewhere.iter().filter(|(of, copy)| (of, copy.block) == (object, it.block));
             copies.all(|(_, copy)| copy.version.stamp < it.version.stamp)

@@ -4,28 +4,28 @@
 //! audit then checks that claim. [`super::fault_model`] says what open harms excuse.
 
 use bytes::Bytes;
-use paddock_membership::{BlockId, State};
+use paddock_membership::{BlockId, Drive, State};
 use paddock_page_store::InspectedBlock;
 use paddock_store_api::{BlockStore, MemoryDevice};
-use paddock_types::{Content, Losses, Time, Watermark};
+use paddock_types::{Content, DriveId, Losses, Peer, Time, Watermark};
 use std::collections::BTreeMap;
 
 use super::World;
-use crate::host::HostId;
+use crate::host::{HostId, blocks_on};
 use crate::totals::Fault;
 
-/// One fault that took data from a node.
+/// One fault that took data from a drive.
 #[derive(Clone, Debug)]
 pub(crate) struct Harm {
-    pub(crate) host: HostId,
+    pub(crate) drive: DriveId,
     pub(crate) kind: HarmKind,
-    /// The number of the last process that used the drive before the fault.
+    /// How often the drive had been opened before the fault.
     pub(crate) life: usize,
     /// Whether the consensus log is affected too.
     takes_log: bool,
     /// The harm can affect only writes with a lower tag than this.
     pub(super) next_tag: u64,
-    /// Whether a later process of the node has rejoined.
+    /// Whether a later opening has rejoined.
     pub(crate) has_rejoined: bool,
     /// It has, with the old drive, and has kept seats.
     pub(crate) is_unnoticed: bool,
@@ -60,8 +60,8 @@ impl Harm {
 }
 
 impl World {
-    pub(crate) fn is_harmed(&self, host: HostId) -> bool {
-        self.open_harms().any(|harm| harm.host == host)
+    pub(crate) fn is_harmed(&self, drive: DriveId) -> bool {
+        self.open_harms().any(|harm| harm.drive == drive)
     }
 
     pub(crate) fn has_open_harm(&self) -> bool {
@@ -79,15 +79,34 @@ impl World {
     }
 
     pub(super) fn was_reverted(&self, host: HostId) -> bool {
-        self.open_harms().any(|harm| harm.host == host && harm.kind == HarmKind::Reversion)
+        self.open_harms().any(|harm| self.host_with(harm.drive) == host && harm.kind == HarmKind::Reversion)
     }
 
     pub(super) fn open_harms(&self) -> impl Iterator<Item = &Harm> {
         self.harms.iter().filter(|harm| !harm.is_repaired)
     }
 
-    pub(super) fn record(&mut self, host: HostId, kind: HarmKind, takes_log: bool) {
-        if self.open_harms().any(|harm| harm.host != host) {
+    /// Records a harm of each of the host's drives that has joined and has not been removed. The host has only one log.
+    pub(super) fn record_for_host(
+        &mut self,
+        host: HostId,
+        kind: impl Fn(DriveId) -> Option<HarmKind>,
+        mut takes_log: bool,
+    ) {
+        let mut drives = Vec::from_iter(
+            self.host(host).drives().filter(|&it| self.head().drive(it).is_none_or(|it| !it.is_removed())),
+        );
+        drives.sort_by_key(|&it| self.head().drive(it).is_none_or(|it| it.removal.is_some()));
+        for drive in drives {
+            if let Some(kind) = kind(drive) {
+                self.record(drive, kind, std::mem::take(&mut takes_log));
+            }
+        }
+    }
+
+    pub(super) fn record(&mut self, drive: DriveId, kind: HarmKind, takes_log: bool) {
+        let host = self.host_with(drive);
+        if self.open_harms().any(|harm| harm.drive.host() != drive.host()) {
             self.totals.add_fault(Fault::SecondLoss);
         }
         if takes_log && self.host(host).node().is_some_and(|node| self.head().is_voter(node)) {
@@ -96,10 +115,10 @@ impl World {
         if takes_log {
             self.recoveries.insert(host, None);
         }
-        let (life, next_tag) = (self.host(host).life(), self.guests.next_tag);
+        let (life, next_tag) = (self.bay(drive).openings.len(), self.guests.next_tag);
         let (has_rejoined, is_unnoticed, is_repaired) = Default::default();
         self.harms.push(Harm {
-            host,
+            drive,
             kind,
             life,
             takes_log,
@@ -111,11 +130,10 @@ impl World {
         self.follow_fault_model();
     }
 
-    /// The harm that it would do to give the node a store with the watermark `found`. `None` unless it is a member.
-    pub(super) fn erasure(&self, host: HostId, found: Watermark) -> Option<HarmKind> {
-        let &paddock_membership::Drive { watermark: logged, rejoin_epoch, .. } =
-            self.head().drive(self.host(host).node()?.drive(1))?;
-        let heard = self.host(host).process.as_ref().and_then(|process| process.watermark_heard);
+    /// The harm that it would do to give the drive a store with the watermark `found`. `None` unless it has joined.
+    pub(super) fn erasure(&self, drive: DriveId, found: Watermark) -> Option<HarmKind> {
+        let &Drive { watermark: logged, rejoin_epoch, .. } = self.head().drive(drive)?;
+        let heard = self.thread_of(drive).and_then(|thread| thread.watermark_heard);
         let shows_it = |heard: Watermark| {
             heard.store == logged.store && heard.boot == rejoin_epoch && !found.covers(heard)
         };
@@ -127,23 +145,28 @@ impl World {
     pub(super) fn close_harms(&mut self, head: &State) -> bool {
         let open = self.open_harms().count();
         for harm in self.harms.iter_mut().filter(|harm| !harm.is_repaired) {
-            let node = self.hosts[harm.host.0].node().expect("only nodes lose data");
-            let is_gone = head.slot_count(node.drive(1)) == 0 && !head.is_voter(node);
+            let (drive, node) = (harm.drive, harm.drive.host());
+            let is_gone = head.slot_count(drive) == 0 && !head.is_voter(node);
             let is_whole = harm.has_rejoined
-                && !head.has_lost_data_on(node.drive(1))
-                && (!harm.is_unnoticed || head.doubted_at(node.drive(1)).is_none());
+                && !head.has_lost_data_on(drive)
+                && (!harm.is_unnoticed || head.doubted_at(drive).is_none());
             let has_failed = |slot| {
                 head.slot(slot).is_some_and(|it| it.seats.iter().any(|&it| head.has_failed_stand_in(it)))
             };
             harm.is_repaired = match harm.kind {
                 // Only a levelling makes up for what a stand-in has lost.
-                _ if head.stand_in_slots(node.drive(1)).any(has_failed) => false,
+                _ if head.stand_in_slots(drive).any(has_failed) => false,
+                HarmKind::Rot(..) | HarmKind::Erasure { .. } | HarmKind::OldLog
+                    if head.drive(drive).is_some_and(Drive::is_removed) =>
+                {
+                    true
+                }
                 HarmKind::Rot(..) => false,
                 HarmKind::Reversion if harm.is_unnoticed => false,
                 HarmKind::Destruction => {
                     is_gone && head.member(node).is_some_and(|member| !member.is_target())
                 }
-                _ => is_whole || (is_gone && self.retired.contains(&harm.host)),
+                _ => is_whole || (is_gone && self.retired.contains(&self.by_peer[&Peer::Node(node)])),
             };
         }
         self.open_harms().count() < open
@@ -155,23 +178,23 @@ impl World {
             let harm = &self.harms[at];
             // Corruption of a redundant page does no harm until its twin is torn, so the harm stays open for as
             // long as the bytes are there.
-            if harm.is_rot() && !harm.is_repaired && !harm.is_on(&self.host(harm.host).media.device) {
-                self.harms[at].is_repaired = self.is_sound(harm.host);
+            if harm.is_rot() && !harm.is_repaired && !harm.is_on(self.device(harm.drive)) {
+                self.harms[at].is_repaired = self.is_sound(harm.drive);
             }
         }
     }
 
-    /// The node's blocks that cannot be read back, in any layer that still exists. `None` if even some of its
+    /// The drive's blocks that cannot be read back, in any layer that still exists. `None` if even some of its
     /// stamps cannot be read.
-    pub(crate) fn bad_blocks(&self, host: HostId) -> Option<Vec<BlockId>> {
-        let blocks = self.layered_blocks(host)?.into_iter();
+    pub(crate) fn bad_blocks(&self, drive: DriveId) -> Option<Vec<BlockId>> {
+        let blocks = self.layered_blocks(drive)?.into_iter();
         let bad = blocks.filter(|(_, block)| !block.intact || block.version.content == Content::Damaged);
         Some(bad.map(|(id, _)| id).collect())
     }
 
-    /// What the node would have of each layer that still exists, if it had merged every alias.
-    pub(crate) fn layered_blocks(&self, host: HostId) -> Option<BTreeMap<BlockId, InspectedBlock>> {
-        let mut blocks = self.host(host).media.blocks()?;
+    /// What the drive would have of each layer that still exists, if it had merged every alias.
+    pub(crate) fn layered_blocks(&self, drive: DriveId) -> Option<BTreeMap<BlockId, InspectedBlock>> {
+        let mut blocks = blocks_on(self.device(drive))?;
         blocks.sort_by_key(|(_, block)| block.version);
         let resolved = |(object, it): (_, InspectedBlock)| {
             Some((BlockId { object: self.head().resolve_object(object)?, block: it.block }, it))
@@ -179,15 +202,12 @@ impl World {
         Some(blocks.into_iter().filter_map(resolved).collect())
     }
 
-    /// Whether the node has lost no seat, and everything in its store reads back.
-    fn is_sound(&self, host: HostId) -> bool {
-        let (Some(node), Ok(copy)) = (self.host(host).node(), self.inspect(host)) else { return false };
-        let Some(replica) = self.host(host).process.as_ref().and_then(|process| process.replica()) else {
-            return false;
-        };
-        self.head().member(node).is_some_and(|member| replica.report().watermark.boot == member.rejoin_epoch)
-            && !self.head().has_lost_data_on(node.drive(1))
-            && self.bad_blocks(host).is_some_and(|bad| bad.is_empty())
+    /// Whether the drive has lost no seat, and everything in its store reads back.
+    fn is_sound(&self, drive: DriveId) -> bool {
+        let (Some(replica), Ok(copy)) = (self.replica(drive), self.inspect(drive)) else { return false };
+        self.head().drive(drive).is_some_and(|record| replica.report().watermark.boot == record.rejoin_epoch)
+            && !self.head().has_lost_data_on(drive)
+            && self.bad_blocks(drive).is_some_and(|bad| bad.is_empty())
             && copy.store.lost() == Losses::None
             && copy.store.watermark().covers(replica.report().watermark)
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use paddock_types::Time;
 
 use super::World;
-use crate::host::{HostId, Thread};
+use crate::host::HostId;
 use crate::network::Lane;
 
 /// For how many leases a voter may stay unrecovered beside a majority, while no fault is aimed at them. The slowest
@@ -45,7 +45,7 @@ impl World {
         let voters = Vec::from_iter(self.voters());
         let is_awake = |host| {
             let process = self.host(host).process.as_ref();
-            process.is_some_and(|it| it.threads[Thread::Control as usize].suspended_until <= self.now())
+            process.is_some_and(|it| it.schedules.control.suspended_until <= self.now())
         };
         let awake = Vec::from_iter(voters.iter().copied().filter(|&it| is_awake(it)));
         let is_cut = |from, to| {

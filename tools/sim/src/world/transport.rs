@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use paddock_process::LinkLoss;
 use paddock_replica::Caller;
-use paddock_types::Peer;
+use paddock_types::{DriveId, Peer};
 use paddock_wire::{Request, RequestBody};
 
 use super::{Scheduled, World};
@@ -58,7 +58,7 @@ impl World {
             (Delivery::Blocked, _) => return self.trace_packet(from, "-x", to, &packet),
             // The closing of a connection is neither lost nor much delayed. Delivered late, it would be taken for
             // the closing of a newer connection.
-            (_, Packet::Closed(_)) => self.network.conditions.latency,
+            (_, Packet::Closed(_) | Packet::DriveClosed(..)) => self.network.conditions.latency,
             (Delivery::Lost, _) => {
                 self.totals.add_fault(Fault::MessageLost);
                 return self.trace_packet(from, "-x", to, &packet);
@@ -104,23 +104,42 @@ impl World {
     pub(super) fn arrive(&mut self, from: HostId, to: HostId, packet: Packet) -> Result<(), Violation> {
         let (peer, lane, life) = (self.host(from).peer, packet.lane(), self.host(to).life());
         if !self.host(to).is_running() {
-            if self.host(to).powered && !matches!(packet, Packet::Closed(_) | Packet::Reply(..)) {
+            if self.host(to).powered
+                && !matches!(packet, Packet::Closed(_) | Packet::DriveClosed(..) | Packet::Reply(..))
+            {
                 self.transmit(to, from, Packet::Closed(lane));
             }
             return Ok(());
         }
         self.trace_packet(from, "->", to, &packet);
+        let drive_in = |host: HostId, bay| self.host(host).drives().nth(bay).expect("links end at drives");
         let input = match (packet, peer) {
             (Packet::Message(message), _) => Input::Control(ToControl::Message(peer, message)),
             (Packet::Liveness(message), _) => Input::Liveness(ToLiveness::Message(peer, message)),
             (Packet::Request(link, request), _) => {
-                Input::replica(ToReplica::Request(Caller { link: link.number(), peer }, request))
+                let drive = drive_in(to, link.bay);
+                if self.thread_of(drive).is_some_and(|thread| !thread.is_open()) {
+                    self.transmit(to, from, Packet::DriveClosed(lane, drive));
+                    return Ok(());
+                }
+                Input::replica(drive, ToReplica::Request(Caller { link: link.number(), peer }, request))
             }
-            (Packet::Reply(link, reply), Peer::Node(node)) if link.life == life => match lane {
-                Lane::Resync => Input::replica(ToReplica::Reply(node.drive(1), reply)),
-                _ => Input::Gateway(ToGateway::Reply { worker: link.worker, from: node.drive(1), reply }),
+            (Packet::Reply(link, reply), _) if link.life == life => match lane {
+                Lane::Resync => Input::replica(
+                    drive_in(to, link.worker),
+                    ToReplica::Reply(drive_in(from, link.bay), reply),
+                ),
+                _ => Input::Gateway(ToGateway::Reply {
+                    worker: link.worker,
+                    from: drive_in(from, link.bay),
+                    reply,
+                }),
             },
             (Packet::Reply(..), _) => return Ok(()),
+            (Packet::DriveClosed(_, drive), _) => {
+                self.disconnect_from_drive(to, drive, lane);
+                return Ok(());
+            }
             (Packet::Closed(_), _) => {
                 self.disconnect(to, peer, lane);
                 return Ok(());
@@ -132,7 +151,7 @@ impl World {
     /// Gives a thread an input from the network. A thread that waits on its sockets runs at once, but one time in
     /// eight it is busy and gets to the input later.
     fn receive(&mut self, host: HostId, from: Peer, lane: Lane, input: Input) -> Result<(), Violation> {
-        let (now, thread) = (self.now(), input.thread());
+        let (now, thread) = (self.now(), input.strand());
         let busy = self.rng.one_in(8);
         let Some(process) = &mut self.hosts[host.0].process else { return Ok(()) };
         if matches!(lane, Lane::Control | Lane::Liveness) {
@@ -166,11 +185,24 @@ impl World {
         let input = match (lane, peer) {
             (Lane::Control, _) => Input::Control(ToControl::Disconnected(peer)),
             (Lane::Liveness, _) => Input::Liveness(ToLiveness::LinkLost(peer, LinkLoss::Refused)),
-            (Lane::Guest, Peer::Node(node)) => Input::Gateway(ToGateway::Disconnected(node.drive(1))),
-            (Lane::Resync, Peer::Node(node)) => Input::replica(ToReplica::Disconnected(node.drive(1))),
+            (Lane::Guest | Lane::Resync, Peer::Node(node)) => {
+                return self
+                    .host(self.host_of(node))
+                    .drives()
+                    .for_each(|drive| self.disconnect_from_drive(host, drive, lane));
+            }
             (Lane::Guest | Lane::Resync, Peer::Gateway(_)) => return,
         };
         self.enqueue(host, input);
+    }
+
+    fn disconnect_from_drive(&mut self, host: HostId, drive: DriveId, lane: Lane) {
+        if lane == Lane::Guest {
+            return self.enqueue(host, Input::Gateway(ToGateway::Disconnected(drive)));
+        }
+        for own in self.host(host).drives() {
+            self.enqueue(host, Input::replica(own, ToReplica::Disconnected(drive)));
+        }
     }
 
     fn trace_packet(&mut self, from: HostId, arrow: &str, to: HostId, packet: &Packet) {

@@ -1,7 +1,6 @@
 //! The simulated control and liveness threads.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use paddock_process::{ControlEffect, LivenessEffect, StorageEffect};
 use paddock_types::Time;
@@ -11,19 +10,7 @@ use crate::host::{Effect, Input, Packet, ToControl, ToData, ToNodeControl, ToRep
 
 impl Process {
     pub(super) fn handle_control(&mut self, now: Time, input: ToControl) {
-        let drives =
-            if matches!(input, ToControl::Goodbye) { self.statuses(Duration::ZERO) } else { Vec::new() };
-        self.control.handle(now, input, || drives);
-    }
-
-    fn statuses(&self, stalled_for: Duration) -> Vec<paddock_process::DriveStatus> {
-        Vec::from_iter(self.node.map(|node| paddock_process::DriveStatus {
-            id: node.drive(1),
-            info: paddock_membership::DriveInfo { size_bytes: self.size_bytes, ..Default::default() },
-            report: self.published.store(),
-            condition: paddock_process::Condition::Serving { stalled_for },
-            problem: String::new(),
-        }))
+        self.control.handle(now, input, || self.drives.iter().map(|it| it.status(Time::NEVER)).collect());
     }
 
     pub(super) fn poll_control(&mut self, now: Time, out: &mut Vec<Effect>) -> Time {
@@ -40,7 +27,7 @@ impl Process {
                 ControlEffect::SaveSeedPeers(addresses) => Effect::SaveSeedPeers(addresses),
                 ControlEffect::Committed { .. } => continue,
                 ControlEffect::Rejoined { drive, opening, epoch } => {
-                    Effect::Enqueue(Input::replica(ToReplica::Rejoined { drive, opening, epoch }))
+                    Effect::Enqueue(Input::replica(drive, ToReplica::Rejoined { drive, opening, epoch }))
                 }
                 ControlEffect::QuorumStatus(status) => Effect::QuorumStatus(status),
                 ControlEffect::ToLiveness(input) => Effect::Enqueue(Input::Liveness(input)),
@@ -60,15 +47,16 @@ impl Process {
         for (worker, gateway) in self.gateways.iter().enumerate() {
             self.reports.set_gateway(worker, gateway.report(local_now), local_now);
         }
-        if let Some(store) = self.published.store()
-            && self.watermarks_sent.back().is_none_or(|&(.., last)| last != store.watermark)
-        {
-            self.watermarks_sent.push_back((local_now, now, store.watermark));
+        let statuses = Vec::from_iter(self.drives.iter().map(|drive| drive.status(now)));
+        for (drive, status) in self.drives.iter_mut().zip(&statuses) {
+            if let Some(store) = status.report
+                && drive.watermarks_sent.back().is_none_or(|&(.., last)| last != store.watermark)
+            {
+                drive.watermarks_sent.push_back((local_now, now, store.watermark));
+            }
         }
-        // A hang is noticed at once here, whether or not the drive has work.
-        let stalled_for = if now < self.drive_hung_until { Duration::MAX } else { Duration::ZERO };
         let view = self.control.machine().view().map(Arc::as_ref);
-        self.liveness.begin_turn(local_now, &self.reports, &self.statuses(stalled_for), view);
+        self.liveness.begin_turn(local_now, &self.reports, &statuses, view);
         if local_now >= self.lease {
             self.last_without_lease = now;
         }
@@ -86,10 +74,12 @@ impl Process {
                 LivenessEffect::Probe(node) => Effect::Probe(node),
                 LivenessEffect::Lease(until) => {
                     self.record_lease(until);
-                    Effect::Enqueue(Input::Data(ToData::Lease(until)))
+                    self.tell_drives(&ToData::Lease(until), out);
+                    continue;
                 }
                 LivenessEffect::Answered(sent) => {
-                    Effect::Enqueue(Input::replica(ToReplica::HeartbeatAnswered(sent)))
+                    self.tell_drives(&ToData::Replica(ToReplica::HeartbeatAnswered(sent)), out);
+                    continue;
                 }
                 LivenessEffect::ToControl(input) => Effect::Enqueue(Input::Control(input)),
             });
@@ -98,16 +88,22 @@ impl Process {
         self.liveness.deadline()
     }
 
+    fn tell_drives(&self, input: &ToData, out: &mut Vec<Effect>) {
+        out.extend(self.drives.iter().map(|drive| Effect::Enqueue(Input::Data(drive.id, input.clone()))));
+    }
+
     /// A lease runs from when a heartbeat was sent, so it shows which watermarks a majority of voters have heard.
     fn record_lease(&mut self, until: Time) {
         self.lease = until;
-        let Some(lease) = self.replica.as_ref().map(|replica| replica.view().settings().lease) else {
+        let Some(lease) = self.published_view.as_ref().map(|view| view.settings().lease) else {
             return;
         };
-        while let Some((_, at, watermark)) =
-            self.watermarks_sent.pop_front_if(|(sent, ..)| *sent + lease <= until)
-        {
-            self.watermark_heard = Some((at, watermark));
+        for drive in &mut self.drives {
+            while let Some((_, at, watermark)) =
+                drive.watermarks_sent.pop_front_if(|(sent, ..)| *sent + lease <= until)
+            {
+                drive.watermark_heard = Some((at, watermark));
+            }
         }
     }
 }

@@ -1,0 +1,195 @@
+//! A node's drives fail, come and go one by one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use paddock_health::Code;
+use paddock_membership::{Command, MemberState, Refusal, Standing};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Thread, Traffic};
+use paddock_store_api::MemoryDevice;
+use paddock_types::{DriveId, SlotId};
+
+use crate::{minutes, monday};
+
+/// Also has enough slots for every drive. Returns one of the block's drives.
+fn monday_on(nodes: usize, drives: &'static [usize]) -> (Cluster, Guest, Block, DriveId) {
+    let (mut cluster, guest, block) =
+        monday(Sim::new().nodes(nodes).drives(drives).grace(Duration::from_secs(90)));
+    cluster.create_disk_of("large", 400 << 30);
+    cluster.settle();
+    let drive = cluster.slot(block).homes()[0];
+    (cluster, guest, block, drive)
+}
+
+fn seats(cluster: &Cluster) -> BTreeSet<(SlotId, DriveId)> {
+    cluster.state().slots().flat_map(|(slot, homes)| homes.map(|home| (slot, home))).collect()
+}
+
+fn codes(cluster: &mut Cluster) -> Vec<Code> {
+    cluster.health(cluster.leader().unwrap()).exceptions.iter().map(|it| it.code).collect()
+}
+
+#[test]
+fn a_drive_that_fails_or_hangs_is_soon_recovered_by_other_nodes_and_no_other_seat_moves() {
+    for (fault, seconds) in [(Cluster::fail as fn(&mut Cluster, DriveId), 15), (Cluster::jam, 30)] {
+        let (mut cluster, guest, block, drive) = monday_on(5, &[3]);
+        let (before, node) = (seats(&cluster), cluster.host_with(drive));
+        let rejoin_epoch = cluster.member(node).rejoin_epoch;
+        fault(&mut cluster, drive);
+        cluster.write(guest, block, "tuesday");
+        let held = cluster.state().slot_count(drive);
+        assert!(cluster.comes_within(Duration::from_secs(seconds), |it| it.state().slot_count(drive) < held));
+        cluster.settle();
+
+        let after = seats(&cluster);
+        assert!(before.difference(&after).all(|&(_, home)| home == drive));
+        assert!(after.difference(&before).all(|&(_, home)| home.host() != drive.host()));
+        assert!(BTreeSet::from_iter(after.difference(&before).map(|it| it.1)).len() > 4);
+        assert_eq!(
+            (cluster.member(node).state, cluster.member(node).rejoin_epoch),
+            (MemberState::Up, rejoin_epoch)
+        );
+        cluster.run_for(cluster.lease());
+        let health = cluster.health(node);
+        assert!(
+            health.is_settled(cluster.lease()) && (health.drives.up, health.drives.failed) == (14, 1),
+            "{health:?}"
+        );
+        assert_eq!(codes(&mut cluster), [Code::DrivesFailed]);
+        assert_eq!(cluster.read(guest, block), "tuesday");
+
+        cluster.mend(drive);
+        cluster.swap_in(drive, MemoryDevice::new(1));
+        cluster.settle();
+        let by_node = |seats: BTreeSet<(SlotId, DriveId)>| {
+            BTreeSet::from_iter(seats.into_iter().map(|it| (it.0, it.1.host())))
+        };
+        assert_eq!(by_node(seats(&cluster)), by_node(before));
+        assert!(cluster.state().slot_count(drive) + 1 >= held);
+    }
+}
+
+#[test]
+fn among_three_nodes_a_failed_drive_is_recovered_within_its_node_and_its_replacement_is_filled() {
+    let (mut cluster, guest, block, drive) = monday_on(3, &[3]);
+    let held = cluster.state().slot_count(drive);
+    cluster.fail(drive);
+    cluster.wait_until(|it| it.state().slot_count(drive) == 0);
+    cluster.settle();
+
+    cluster.swap_in(drive, MemoryDevice::new(1));
+    cluster.wait_until(|it| it.state().slot_count(drive) >= held * 3 / 4);
+    cluster.settle();
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn an_only_drive_most_of_a_nodes_drives_and_one_that_is_missing_get_the_nodes_grace_period() {
+    type Fault = fn(&mut Cluster, DriveId);
+    let cases: [(&[usize], u16, Fault); 3] =
+        [(&[1], 1, Cluster::fail), (&[3], 2, Cluster::fail), (&[3], 1, Cluster::unplug)];
+    for (drives, count, fault) in cases {
+        let (mut cluster, guest, block, drive) = monday_on(4, drives);
+        let (before, first) = (seats(&cluster), drive.host().drive(1));
+        (1..=count).for_each(|number| fault(&mut cluster, drive.host().drive(number)));
+        assert!(!cluster.comes_within(Duration::from_secs(85), |it| it.state().is_out(first)));
+        assert!(seats(&cluster) == before && cluster.state().is_host_present(drive.host()));
+
+        cluster.wait_until(|it| it.state().slot_count(first) == 0);
+        assert_eq!(cluster.read(guest, block), "monday");
+    }
+}
+
+#[test]
+fn a_failed_drive_stays_failed_over_a_reboot_and_a_node_with_no_working_drive_still_rejoins() {
+    let (mut cluster, _, _, drive) = monday_on(4, &[2]);
+    let node = cluster.host_with(drive);
+    cluster.fail(drive);
+    cluster.wait_until(|it| it.state().is_out(drive));
+    cluster.stop(node, Ending::Goodbye);
+    (1..=2).for_each(|number| cluster.unplug(drive.host().drive(number)));
+    cluster.launch(node);
+    cluster.wait_until(|it| it.member(node).state == MemberState::Up);
+    assert!(cluster.state().is_out(drive));
+    assert!(codes(&mut cluster).starts_with(&[Code::DrivesAway, Code::DrivesFailed]));
+}
+
+#[test]
+fn a_nodes_drives_rejoin_in_one_epoch_and_do_not_wait_long_for_one_that_is_stuck() {
+    let (mut cluster, _, _, stuck) = monday_on(3, &[4]);
+    let node = cluster.host_with(stuck);
+    cluster.stop(node, Ending::Goodbye);
+    cluster.start(node);
+    let epoch = cluster.member(node).rejoin_epoch;
+    assert!(cluster.state().drives_of(stuck.host()).all(|(_, it)| it.rejoin_epoch == epoch));
+
+    cluster.stop(node, Ending::Goodbye);
+    cluster.launch(node);
+    cluster.starve(stuck);
+    assert!(cluster.comes_within(cluster.lease(), |it| it.member(node).state.is_present()));
+    assert!(
+        cluster.state().drives_of(stuck.host()).all(|(drive, it)| it.state.is_present() == (drive != stuck))
+    );
+    cluster.mend(stuck);
+    cluster.settle();
+}
+
+#[test]
+fn a_drive_that_is_exchanged_for_an_old_copy_is_not_proven_by_its_nodes_process() {
+    let (mut cluster, guest, block, drive) = monday_on(3, &[2]);
+    let [_, partner, third] = cluster.replicas(block);
+    let image = cluster.image_of(drive);
+    let missed = cluster.intercept(Traffic::Io, &[guest.gateway], &[third]);
+    let resyncs = cluster.intercept(Traffic::Resyncs, &[partner], &cluster.nodes());
+    cluster.write(guest, block, "tuesday");
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.lose(missed);
+    // Neither a heartbeat nor the drive's departure tells of the write.
+    cluster.pause(cluster.host_with(drive), &[Thread::Liveness]);
+    cluster.swap_in(drive, image);
+    cluster.wait_until(|it| it.is_open(drive));
+    let rejoin_epoch = |it: &Cluster| it.state().drive(drive).unwrap().rejoin_epoch;
+    let earlier = rejoin_epoch(&cluster);
+    cluster.resume(cluster.host_with(drive));
+    cluster.wait_until(|it| rejoin_epoch(it) > earlier);
+    assert_eq!(cluster.slot(block).standing_of(drive), Some(Standing::Unverified));
+
+    cluster.release(resyncs);
+    cluster.settle();
+}
+
+#[test]
+fn no_node_of_another_zone_may_stop_while_a_drive_is_away() {
+    let (mut cluster, _, block, drive) = monday_on(3, &[2]);
+    cluster.intercept_all(Traffic::Notices);
+    cluster.unplug(drive);
+    cluster.wait_until(|it| !it.state().is_present(drive));
+    let nodes = vec![cluster.slot(block).homes()[1].host()];
+    let wave = Command::BeginMaintenance { nodes, lasts: minutes(5), grace: None, renews: false };
+    assert!(matches!(cluster.state().dry_run_command(&wave), Err(Refusal::Unsafe(_))));
+}
+
+#[test]
+fn a_new_drive_and_one_that_grows_take_their_share_and_one_that_is_removed_hands_its_seats_over() {
+    let (mut cluster, guest, block, old) = monday_on(3, &[1]);
+    let (all, node) = (cluster.state().slot_count(old), cluster.host_with(old));
+    let removal = Command::RemoveDrive { drive: old };
+    assert!(matches!(cluster.state().dry_run_command(&removal), Err(Refusal::LastDrive { .. })));
+
+    let new = cluster.add_drive(node);
+    cluster.wait_until(|it| it.state().is_present(new));
+    assert!(!cluster.health(node).is_settled(minutes(1)));
+    cluster.wait_until(|it| it.state().slot_count(new) >= all * 2 / 5);
+    cluster.grow(new, 3);
+    cluster.wait_until(|it| it.state().slot_count(new) >= all * 3 / 5);
+
+    cluster.command(removal);
+    cluster.wait_until(|it| it.state().drive(old).unwrap().is_removed());
+    cluster.settle();
+    assert_eq!((cluster.state().slot_count(new), cluster.objects_on(node)), (all, 0));
+    cluster.stop(node, Ending::Kill);
+    cluster.launch(node);
+    cluster.settle();
+    assert!(cluster.state().drive(old).unwrap().is_removed());
+    assert_eq!(cluster.read(guest, block), "monday");
+}
