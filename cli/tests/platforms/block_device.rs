@@ -122,7 +122,7 @@ fn ext4_verifies_while_zones_and_the_gateway_fail_and_is_clean_after_the_host_s_
     keeps_verifying();
 
     // This is more than the host's memory, which the gateway shares.
-    host.run("systemctl stop load; rm /mnt/{direct,buffered}*; head -c 600M /dev/zero >/mnt/large");
+    host.run("systemctl stop load; rm -f /mnt/{direct,buffered}*; head -c 600M /dev/zero >/mnt/large");
     host.run("echo unsynced >/mnt/last; systemd-run --on-active 1 --timer-property AccuracySec=1 systemctl poweroff");
     until("the host is off", || host.has_ended());
     let image = rig.dir().join("image");

@@ -1,5 +1,5 @@
 //! An emulated Debian 13 host for the tests that need a kernel of their own: with systemd, udev, Linux's NVMe driver,
-//! and Paddock's package joined to a `paddock dev` cluster. Tests in other languages use the `paddock-guest` program.
+//! and Paddock's package joined to a `paddock dev` cluster.
 //!
 //! It is for tests, so a failure is a panic.
 
@@ -46,9 +46,10 @@ impl Guest {
             folder.join("ssh"),
         );
         fs::write(folder.join("ssh_config"), ssh).unwrap();
-        // KVM is not even tried, since some machines have one that cannot boot Linux.
+        // KVM is not even tried, since some machines have one that cannot boot Linux. There is one processor,
+        // because an emulated second one can lose its timer, which hangs the boot.
         let line = format!(
-            "--pdeathsig KILL qemu-system-x86_64 -accel tcg,thread=multi -cpu Westmere -smp 2 -m {memory_mib} -machine q35 \
+            "--pdeathsig KILL qemu-system-x86_64 -accel tcg -cpu Westmere -m {memory_mib} -machine q35 \
              -nodefaults -display none -serial file:console -drive file=root,if=virtio,cache=unsafe,discard=unmap \
              -device virtio-rng-pci -nic user,model=virtio-net-pci,ipv6=off,hostfwd=tcp:127.0.0.1:{port}-:22"
         );
@@ -174,8 +175,9 @@ pub fn package(program: &Path, folder: &Path) -> PathBuf {
     succeed(script.arg(program).arg(folder).env("DPKG_DEB_COMPRESSOR_TYPE", "none")).into()
 }
 
+/// Runs any program that must succeed, and returns what it printed, trimmed.
 #[track_caller]
-fn succeed(command: &mut Command) -> String {
+pub fn succeed(command: &mut Command) -> String {
     let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
     let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     assert!(output.status.success(), "{command:?}: {}\n{stdout}{stderr}", output.status);

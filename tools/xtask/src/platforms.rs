@@ -1,4 +1,4 @@
-//! Runs the slow tests in `cli/tests/platforms`, under real kernels and real platforms.
+//! Runs the slow tests in the folders `tests/platforms`, under real kernels and real platforms.
 
 use std::error::Error;
 
@@ -7,7 +7,12 @@ use xshell::{Shell, cmd};
 use crate::tools;
 
 /// Each program that the other tests do not need, and the Debian package that has it.
-const PROGRAMS: &[(&str, &str)] = &[("mmdebstrap", "mmdebstrap"), ("ssh", "openssh-client")];
+const PROGRAMS: &[(&str, &str)] =
+    &[("modprobe", "kmod"), ("mmdebstrap", "mmdebstrap"), ("openssl", "openssl"), ("ssh", "openssh-client")];
+
+/// From conda-forge, since Debian has no kubelet.
+const KUBERNETES: [&str; 5] =
+    ["kubernetes-server=1.34", "kubernetes-node=1.34", "kubernetes-client=1.34", "etcd", "kubernetes-helm"];
 
 #[derive(clap::Args)]
 pub(crate) struct Platforms {
@@ -23,8 +28,23 @@ impl Platforms {
         }
         tools::install_missing(shell)?;
         tools::install_packages(shell, PROGRAMS)?;
+        install_from_conda_forge(shell, "kubernetes", &KUBERNETES)?;
         let _path = shell.push_env("PATH", format!("{}:/usr/sbin", shell.var("PATH")?));
         let filter = &self.filter;
-        Ok(cmd!(shell, "cargo test --locked --package paddock --test platforms -- --show-output --skip cleanup:: {filter}").run()?)
+        Ok(cmd!(shell, "cargo test --locked --package paddock --package paddock-csi --no-fail-fast --test platforms -- --show-output --skip cleanup:: {filter}").run()?)
     }
+}
+
+/// Installs into `~/.cache/paddock/NAME`, unless that has been done.
+fn install_from_conda_forge(shell: &Shell, name: &str, packages: &[&str]) -> Result<(), Box<dyn Error>> {
+    let folder = std::env::home_dir().ok_or("there is no home folder")?.join(".cache/paddock").join(name);
+    let (record, wanted) = (folder.join("installed"), packages.join(" "));
+    if shell.read_file(&record).is_ok_and(|installed| installed == wanted) {
+        return Ok(());
+    }
+    which::which("micromamba")
+        .map_err(|_| format!("install micromamba, with which these tests get {name}"))?;
+    cmd!(shell, "micromamba create --yes --quiet --prefix {folder} --channel conda-forge {packages...}")
+        .run()?;
+    Ok(shell.write_file(record, wanted)?)
 }

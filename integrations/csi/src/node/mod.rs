@@ -1,0 +1,172 @@
+//! The node plugin. *Staging* a volume maps its disk and mounts its file system, once for the node. *Publishing* binds
+//! that file system, or the raw device, to a pod's path.
+//!
+//! Its only state is a file with the token in the staging folder, under the mount, since unstaging is told no token.
+
+mod device;
+mod mounts;
+
+use std::collections::HashMap;
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::Path;
+
+use paddock_mapper::Mapping;
+use tonic::Status;
+
+use self::device::Device;
+use crate::access::{PORTAL, TOKEN};
+use crate::proto::access::Mode;
+use crate::proto::usage::Unit;
+use crate::proto::{
+    Access, Capabilities, Empty, Id, NodeGrown, NodeGrowth, Publish, Stage, Statistics, Usage, VolumePath,
+};
+use crate::services::{Outcome, missing, required};
+
+pub(crate) struct Node {
+    pub(crate) gateway: String,
+}
+
+impl Node {
+    pub(crate) fn node_get_capabilities(&self, _: &Empty) -> Outcome<Capabilities> {
+        const STAGING: i32 = 1;
+        const STATISTICS: i32 = 2;
+        const GROWTH: i32 = 3;
+        const MODES_FOR_PODS: i32 = 5;
+        Ok(Capabilities::of(&[STAGING, STATISTICS, GROWTH, MODES_FOR_PODS]))
+    }
+
+    pub(crate) fn node_get_info(&self, _: &Empty) -> Outcome<Id> {
+        Ok(Id { id: self.gateway.clone() })
+    }
+
+    pub(crate) fn node_stage_volume(&self, wanted: &Stage) -> Outcome {
+        let (staging, access) = (path(&wanted.staging_path)?, Access::required(wanted.access.as_ref())?);
+        let device = stage(staging, &wanted.attachment, access)?;
+        if access.kind()?.is_some() {
+            // A clone may be larger than its source.
+            device.grow_file_system(staging)?;
+        }
+        Ok(Empty {})
+    }
+
+    pub(crate) fn node_unstage_volume(&self, staged: &VolumePath) -> Outcome {
+        unstage(path(&staged.path)?, None)?;
+        Ok(Empty {})
+    }
+
+    pub(crate) fn node_publish_volume(&self, wanted: &Publish) -> Outcome {
+        let (staging, target, access) =
+            (path(&wanted.staging_path)?, path(&wanted.path)?, Access::required(wanted.access.as_ref())?);
+        let read_only = wanted.read_only || access.sharing.unwrap_or_default().mode() == Mode::OneNodeReads;
+        // A kubelet that was cut off does not know that the volume has been elsewhere, and has a new token.
+        let device = stage(staging, &wanted.attachment, access)?;
+        if !device.is_at(target) {
+            mounts::unmount(target)?;
+            if access.kind()?.is_some() {
+                fs::create_dir_all(target).map_err(failed)?;
+                mounts::bind(staging, target)?;
+            } else {
+                File::create(target).map_err(failed)?;
+                mounts::bind(&device.0, target)?;
+            }
+        }
+        if read_only {
+            mounts::make_read_only(target)?;
+        }
+        Ok(Empty {})
+    }
+
+    pub(crate) fn node_unpublish_volume(&self, published: &VolumePath) -> Outcome {
+        let target = path(&published.path)?;
+        mounts::unmount(target)?;
+        match if target.is_dir() { fs::remove_dir(target) } else { fs::remove_file(target) } {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(failed(error)),
+            _ => Ok(Empty {}),
+        }
+    }
+
+    pub(crate) fn node_get_volume_stats(
+        &self,
+        VolumePath { volume, path }: &VolumePath,
+    ) -> Outcome<Statistics> {
+        let path = Path::new(required(volume, "volume id").and(required(path, "path"))?);
+        let device = Device::at(path)?;
+        if !path.is_dir() {
+            return Ok(Statistics {
+                usage: vec![Usage { total: device.bytes()?, unit: Unit::Bytes.into(), ..Usage::default() }],
+            });
+        }
+        let counts = rustix::fs::statvfs(path).map_err(failed)?;
+        let usage = |unit: Unit, [total, free, available]: [u64; 3]| Usage {
+            total,
+            used: total - free,
+            available,
+            unit: unit.into(),
+        };
+        let bytes = [counts.f_blocks, counts.f_bfree, counts.f_bavail].map(|blocks| blocks * counts.f_frsize);
+        let inodes = [counts.f_files, counts.f_ffree, counts.f_ffree];
+        Ok(Statistics { usage: vec![usage(Unit::Bytes, bytes), usage(Unit::Inodes, inodes)] })
+    }
+
+    pub(crate) fn node_expand_volume(&self, wanted: &NodeGrowth) -> Outcome<NodeGrown> {
+        let (published, staging) =
+            (Path::new(required(&wanted.path, "path")?), Path::new(&wanted.staging_path));
+        let device = Device::at(published)?;
+        let bytes = device.bytes()?;
+        if bytes.cast_signed() < wanted.size.unwrap_or_default().min_bytes {
+            return Err(Status::unavailable(
+                "this node's gateway has yet to tell its kernel of the new size",
+            ));
+        }
+        if published.is_dir() {
+            // A pod's mount may be read-only.
+            device.grow_file_system(if device.is_at(staging) { staging } else { published })?;
+        }
+        Ok(NodeGrown { bytes })
+    }
+}
+
+fn stage(staging: &Path, attachment: &HashMap<String, String>, access: &Access) -> Outcome<Device> {
+    let (kind, field) = (access.kind()?, |key| attachment.get(key).ok_or_else(|| missing("publish context")));
+    let (token, portal) = (field(TOKEN)?, field(PORTAL)?.parse().map_err(|_| missing("valid portal"))?);
+    // This comes first, so that a late call with a removed token fails before it can disturb the present one's mount.
+    let device = Device(paddock_mapper::map(token, portal).map_err(failed)?);
+    if device.is_at(staging) {
+        return Ok(device);
+    }
+    unstage(staging, Some(token))?;
+    fs::write(staging.join(TOKEN), token).map_err(failed)?;
+    if let (Some(kind), Some(wanted)) = (kind, &access.file_system)
+        && let Err(refusal) = device
+            .format_if_blank(kind)
+            .and_then(|()| mounts::mount(&device.0, staging, kind, &wanted.options))
+    {
+        // The kubelet does not unstage what it could not stage.
+        unstage(staging, None)?;
+        return Err(refusal);
+    }
+    Ok(device)
+}
+
+/// Unmounts and unmaps what is staged in this folder, but leaves the device of the token `kept`.
+fn unstage(staging: &Path, kept: Option<&str>) -> Outcome<()> {
+    mounts::unmount(staging)?;
+    match fs::read_to_string(staging.join(TOKEN)) {
+        Ok(token) if Some(&*token) != kept => {
+            Mapping::of_token(&token).map_or(Ok(()), |mapping| mapping.unmap()).map_err(failed)?;
+            fs::remove_file(staging.join(TOKEN)).map_err(failed)
+        }
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(failed(error)),
+        _ => Ok(()),
+    }
+}
+
+fn path(field: &str) -> Outcome<&Path> {
+    Some(Path::new(field)).filter(|path| path.is_absolute()).ok_or_else(|| missing("absolute path"))
+}
+
+fn failed(error: impl Display) -> Status {
+    Status::internal(error.to_string())
+}
