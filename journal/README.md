@@ -43,6 +43,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The catalogue](catalogue.md) | How can disks be renamed, removed under their clones, restored, and snapshotted together? |
 | [Snapshots](snapshots.md) | How do snapshots, clones and migration avoid new ways to lose a write? |
 | [Backups through pipes](backup-streams.md) | How does a diff know its base without reading it, and who undoes a killed restore? |
+| [Object maps](object-maps.md) | How do discards, block status and clones of clones skip what is unwritten? |
 | [Sealed layers](sealed-layers.md) | How is a snapshot kept from the hypervisor that wrote it? |
 | **Serving guests** | |
 | [The transport](transport.md) | How do processes talk, and on which threads? |

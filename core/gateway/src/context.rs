@@ -7,6 +7,7 @@ use paddock_membership::{Event, GatewayProcess, MoveKind, View};
 use paddock_types::{DiskId, Generation, ObjectIndex, Stamp, Time};
 
 use crate::jobs::pacer::Pacer;
+use crate::object_map::ObjectMaps;
 use crate::quorum::rollbacks::Rollbacks;
 use crate::{Output, Tuning};
 
@@ -29,6 +30,7 @@ pub(crate) struct Context {
     /// abandons it again.
     pub abandoned: BTreeSet<Stamp>,
     pub rollbacks: Rollbacks,
+    pub object_maps: ObjectMaps,
     pub transfer_pacer: Pacer,
     /// Until when each disk's reads wait for a levelling, instead of restamping.
     levelling_waits: BTreeMap<DiskId, Time>,
@@ -56,6 +58,7 @@ impl Context {
             out: VecDeque::new(),
             abandoned: BTreeSet::new(),
             rollbacks: Rollbacks::default(),
+            object_maps: ObjectMaps::default(),
             levelling_waits: BTreeMap::new(),
             sequence: 0,
             serial: 0,

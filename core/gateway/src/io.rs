@@ -66,10 +66,12 @@ pub enum Io {
         offset: u64,
         length: u32,
     },
-    /// Which parts read as zeroes. The answer may cover only the start of the range.
+    /// Which parts read as zeroes. The answer may cover only the start of the range: it ends once the gateway has looked
+    /// at `horizon` bytes of objects that may exist.
     Status {
         offset: u64,
         length: u32,
+        horizon: u32,
     },
     /// Which parts are unchanged since the snapshot with this
     /// [`sealed`](paddock_membership::Snapshot::sealed) generation, which must be one that the export
@@ -77,6 +79,7 @@ pub enum Io {
     Changes {
         offset: u64,
         length: u32,
+        horizon: u32,
         since: Generation,
     },
 }

@@ -25,6 +25,7 @@ mod gateway;
 mod io;
 mod jobs;
 mod numbered;
+mod object_map;
 mod operation;
 mod qos;
 mod quorum;

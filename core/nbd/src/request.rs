@@ -19,10 +19,24 @@ const STATUS_HORIZON_BYTES: u32 = 256 << 20;
 /// There is no flush, and no FUA: a command may be completed only once it is durable.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
-    Read { offset: u64, length: u32 },
-    Write { offset: u64, data: Bytes },
-    Zero { offset: u64, length: u32 },
-    Status { offset: u64, length: u32 },
+    Read {
+        offset: u64,
+        length: u32,
+    },
+    Write {
+        offset: u64,
+        data: Bytes,
+    },
+    Zero {
+        offset: u64,
+        length: u32,
+    },
+    /// The answer should end once `horizon` bytes have been looked at. Those that are known to be holes do not count.
+    Status {
+        offset: u64,
+        length: u32,
+        horizon: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +57,7 @@ pub(crate) enum Plan {
     /// Zeroing that must not leave a hole.
     WriteZeroes,
     Status {
-        length: u32,
+        horizon: u32,
         one_extent: bool,
     },
     Flush,
@@ -81,7 +95,7 @@ impl Header {
             Plan::Read | Plan::Write => RequestCost::of_data(self.length),
             Plan::WriteZeroes => RequestCost::of_data(self.length.min(ZEROES_PART_BYTES)),
             Plan::Zero => RequestCost::of_range(self.length),
-            Plan::Status { length, .. } => RequestCost::of_range(length),
+            Plan::Status { horizon, .. } => RequestCost::of_range(horizon),
             Plan::Flush | Plan::Fail(_) => RequestCost::NO_IO,
         }
     }
@@ -98,7 +112,7 @@ impl Header {
             cmd::BLOCK_STATUS if terms.block_status.is_some() => {
                 let one_extent = self.has(REQ_ONE);
                 let horizon = if one_extent { ONE_EXTENT_HORIZON_BYTES } else { STATUS_HORIZON_BYTES };
-                (Plan::Status { length: self.length.min(horizon), one_extent }, REQ_ONE)
+                (Plan::Status { horizon: self.length.min(horizon), one_extent }, REQ_ONE)
             }
             _ => return Err(Failure::UnknownCommand),
         };

@@ -224,7 +224,7 @@ impl Transmission {
             Plan::Write => Command::Write { offset, data },
             Plan::Zero => Command::Zero { offset, length },
             Plan::WriteZeroes => request.next_zeroes(),
-            Plan::Status { length, .. } => Command::Status { offset, length },
+            Plan::Status { horizon, .. } => Command::Status { offset, length, horizon },
             Plan::Flush => {
                 self.reply(request, Ok(Answer::Done));
                 return None;

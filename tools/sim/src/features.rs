@@ -46,6 +46,8 @@ pub enum Feature {
     Waves,
     /// Nodes have up to four drives, which fail and change one by one.
     ManyDrives,
+    /// Discards and block statuses reach over many objects that do not exist, and so use the object maps.
+    LongRequests,
 }
 
 impl Feature {
@@ -57,7 +59,7 @@ impl Feature {
             Self::SmallStores | Self::Waves => 4,
             Self::Streams => 10,
             Self::LongFaultPhase => 100,
-            Self::FullDrives => 6,
+            Self::FullDrives | Self::LongRequests => 6,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Cuts a guest's request into pieces that each lie within one object, and puts their results together.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -7,14 +8,16 @@ use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BYTES, ObjectIndex, 
 use paddock_wire::MAX_DATA_BLOCKS;
 use smallvec::SmallVec;
 
-use crate::operation::piece::{Piece, PieceResult, Purpose};
+use crate::context::Context;
+use crate::object_map::Coverage;
+use crate::operation::piece::{MapUse, Piece, PieceResult, Purpose};
+use crate::operation::target::IoTarget;
 use crate::qos::FlowId;
 use crate::{ClientId, Extent, Io, IoError, Outcome};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const MAX_DATA_BYTES: usize = MAX_DATA_BLOCKS as usize * BLOCK_BYTES;
-/// A status locks the blocks that it looks at, so one request covers no more than this, however much it asks
-/// for.
+/// A status locks the blocks that it looks at, so one request looks at no more than this, whatever its horizon.
 const MAX_STATUS_BYTES: u64 = 64 * OBJECT_BYTES;
 
 static ZEROES: [u8; MAX_DATA_BYTES] = [0; MAX_DATA_BYTES];
@@ -33,12 +36,14 @@ pub(crate) struct GuestRequest {
     /// Its client has lost the disk, so no further piece may start.
     pub is_fenced: bool,
     pub submitted_at: Time,
+    /// What the request was aimed at when it was submitted.
+    io_target: IoTarget,
     parts: SmallVec<[Part; 1]>,
     remaining: usize,
     outcome: Outcome,
 }
 
-/// What a request knows of one of its pieces.
+/// What a request knows of one of its pieces, or of a run of objects that need none.
 #[derive(Debug)]
 struct Part {
     /// Which of the piece's bytes the guest asked for.
@@ -49,7 +54,14 @@ struct Part {
 }
 
 impl GuestRequest {
-    pub(crate) fn new(now: Time, client: ClientId, tag: u64, flow: FlowId, io: &Io) -> Self {
+    pub(crate) fn new(
+        now: Time,
+        client: ClientId,
+        tag: u64,
+        flow: FlowId,
+        io_target: IoTarget,
+        io: &Io,
+    ) -> Self {
         let outcome = match io {
             Io::Read { .. } => Outcome::Data(SmallVec::new()),
             Io::Write { .. } | Io::Zero { .. } => Outcome::Done,
@@ -65,38 +77,68 @@ impl GuestRequest {
             is_given_up: false,
             is_fenced: false,
             submitted_at: now,
+            io_target,
             parts,
             remaining: 0,
             outcome,
         }
     }
 
-    /// Cuts the request into pieces, none of which carries the data of more than `max_blocks`.
+    /// Cuts the request into pieces, none of which carries the data of more than `max_blocks`. Returns each with the number
+    /// of its part.
     pub(crate) fn split(
         &mut self,
+        cx: &mut Context,
         io: &Io,
-        disk_size: u64,
         max_blocks: u16,
-    ) -> Result<SmallVec<[Piece; 1]>, IoError> {
-        let offset = io.offset();
-        let mut end = offset
-            .checked_add(io.length().into())
-            .filter(|&end| end <= disk_size)
-            .ok_or(IoError::OutOfRange)?;
-        if let Io::Status { .. } | Io::Changes { .. } = io {
-            end = end.min(offset + MAX_STATUS_BYTES);
-        }
-        let (mut pieces, mut at) = (SmallVec::new(), offset);
-        while at < end {
-            let bytes = at..piece_end(io, at..end, max_blocks);
-            let (piece, wanted) = piece(io, offset, bytes.clone());
-            let weight = io.weight(wanted.len().try_into().expect("a piece lies within one object"));
-            pieces.push(piece);
-            self.parts.push(Part { wanted, weight: Some(weight), result: None });
+        may_use_maps: bool,
+    ) -> Result<SmallVec<[(usize, Piece); 1]>, IoError> {
+        let (offset, size) = (io.offset(), self.io_target.size(&cx.view).ok_or(IoError::Fenced)?);
+        let end =
+            offset.checked_add(io.length().into()).filter(|&end| end <= size).ok_or(IoError::OutOfRange)?;
+        let (horizon, since) = match *io {
+            Io::Status { horizon, .. } => (MAX_STATUS_BYTES.min(horizon.into()), None),
+            Io::Changes { horizon, since, .. } => (MAX_STATUS_BYTES.min(horizon.into()), Some(since)),
+            _ => (u64::MAX, None),
+        };
+        let coverage =
+            (may_use_maps && io.data_bytes() == 0).then(|| Coverage::of(cx, self.io_target, since)).flatten();
+        let mapped = coverage.and_then(|coverage| Some((coverage, cx.view.disk(self.io_target.disk())?)));
+        let (mut pieces, mut at, mut looked_at, mut slots) = (SmallVec::new(), offset, 0, BTreeSet::new());
+        while at < end && (looked_at < horizon || at == offset) {
+            let (bytes, index) = (at..piece_end(io, at..end, max_blocks), ObjectIndex::containing(at));
+            let (mut map_use, mut is_absent) = (MapUse::default(), false);
+            if let Some((coverage, disk)) = &mapped {
+                // Only a slot's replicas can tell that another gateway has taken the disk, and written there.
+                let is_first = slots.insert(disk.slot_of(index));
+                map_use.may_skip = !is_first || self.io_target.fencing_token().is_none();
+                map_use.scouts = is_first && io.length() > cx.tuning.unlisted_bytes;
+                is_absent = coverage.lacks(cx, index);
+            }
+            let (piece, wanted) = piece(io, offset, bytes.clone(), map_use);
+            if is_absent && piece.purpose.map_use().may_skip {
+                self.skip(wanted.len());
+            } else {
+                let weight = io.weight(wanted.len().try_into().expect("a piece lies within one object"));
+                pieces.push((self.parts.len(), piece));
+                self.parts.push(Part { wanted, weight: Some(weight), result: None });
+            }
+            looked_at += if is_absent { 0 } else { bytes.end - at };
             at = bytes.end;
         }
         self.remaining = pieces.len();
         Ok(pieces)
+    }
+
+    fn skip(&mut self, bytes: usize) {
+        match self.parts.last_mut() {
+            Some(Part { wanted, result: Some(_), .. }) => wanted.end += bytes,
+            _ => self.parts.push(Part {
+                wanted: 0..bytes,
+                weight: None,
+                result: Some(Ok(PieceResult::Skipped)),
+            }),
+        }
     }
 
     pub(crate) fn weight(&self, part: usize) -> u64 {
@@ -120,14 +162,22 @@ impl GuestRequest {
         self.remaining == 0
     }
 
-    pub(crate) fn finish(mut self) -> Result<Outcome, IoError> {
+    /// `io_target` is what the client's requests are aimed at by now. In another generation, a node may have recovered blocks
+    /// in an object that was skipped, so a status then ends before the first of those.
+    pub(crate) fn finish(mut self, io_target: impl Fn() -> Option<IoTarget>) -> Result<Outcome, IoError> {
         for Part { wanted, result, .. } in self.parts {
             match (&mut self.outcome, result.expect("every piece has ended")?) {
+                (Outcome::Extents(extents), PieceResult::Skipped) => {
+                    if self.io_target.fencing_token().is_some() && io_target() != Some(self.io_target) {
+                        break;
+                    }
+                    append_extent(extents, wanted.len().try_into().expect("it is part of the request"), true);
+                }
                 (Outcome::Data(data), PieceResult::Blocks(blocks)) => append_data(data, &blocks, &wanted),
                 (Outcome::Extents(extents), PieceResult::Zeroes(zeroes)) => {
                     append_extents(extents, &zeroes, &wanted)
                 }
-                (Outcome::Done, PieceResult::Done) => {}
+                (Outcome::Done, PieceResult::Done | PieceResult::Skipped) => {}
                 (outcome, result) => unreachable!("{result:?} is no part of {outcome:?}"),
             }
         }
@@ -162,7 +212,7 @@ fn piece_end(io: &Io, Range { start, end }: Range<u64>, max_blocks: u16) -> u64 
     limit.min(end)
 }
 
-fn piece(io: &Io, request_offset: u64, bytes: Range<u64>) -> (Piece, Range<usize>) {
+fn piece(io: &Io, request_offset: u64, bytes: Range<u64>, map_use: MapUse) -> (Piece, Range<usize>) {
     let small = |n: u64| usize::try_from(n).expect("a request fits in memory");
     let block = |n: u64| u16::try_from(n).expect("a piece lies within one object");
     let index = ObjectIndex::containing(bytes.start);
@@ -172,9 +222,9 @@ fn piece(io: &Io, request_offset: u64, bytes: Range<u64>) -> (Piece, Range<usize
     let whole = length == range.bytes();
     let purpose = match io {
         Io::Read { .. } => Purpose::Read,
-        Io::Status { .. } => Purpose::Status { since: None },
-        Io::Changes { since, .. } => Purpose::Status { since: Some(*since) },
-        Io::Zero { .. } if whole => Purpose::Zero,
+        Io::Status { .. } => Purpose::Status { since: None, map_use },
+        Io::Changes { since, .. } => Purpose::Status { since: Some(*since), map_use },
+        Io::Zero { .. } if whole => Purpose::Zero(map_use),
         Io::Zero { .. } => Purpose::Patch { at, data: Bytes::from_static(&ZEROES[..length]) },
         Io::Write { data, .. } => {
             let data = data.slice(small(bytes.start - request_offset)..small(bytes.end - request_offset));
@@ -209,10 +259,13 @@ fn append_data(out: &mut SmallVec<[Bytes; 1]>, blocks: &Blocks, wanted: &Range<u
 fn append_extents(out: &mut Vec<Extent>, zeroes: &[bool], wanted: &Range<usize>) {
     for (at, &zero) in (0..).step_by(BLOCK_BYTES).zip(zeroes) {
         let Some(part) = clip(at..at + BLOCK_BYTES, wanted) else { continue };
-        let length = u32::try_from(part.len()).expect("at most a block");
-        match out.last_mut() {
-            Some(last) if last.zero == zero => last.length += length,
-            _ => out.push(Extent { length, zero }),
-        }
+        append_extent(out, part.len().try_into().expect("at most a block"), zero);
+    }
+}
+
+fn append_extent(out: &mut Vec<Extent>, length: u32, zero: bool) {
+    match out.last_mut() {
+        Some(last) if last.zero == zero => last.length += length,
+        _ => out.push(Extent { length, zero }),
     }
 }

@@ -76,7 +76,7 @@ impl RunningStep {
         match &mut self.phase {
             Phase::Resting(_) | Phase::Paced(_) => {}
             Phase::Listing(listing) => listing.accept(cx, drive, reply),
-            Phase::Reading(chain) => chain.read.accept(cx, drive, reply),
+            Phase::Reading(chain) => chain.accept(cx, drive, reply),
             Phase::Surveying(survey) => survey.accept(cx, drive, reply),
             Phase::Writing(write) => write.accept(cx, drive, reply),
         }
@@ -133,7 +133,7 @@ impl RunningStep {
     pub(super) fn call(&self) -> Option<&QuorumCall> {
         match &self.phase {
             Phase::Resting(_) | Phase::Paced(_) => None,
-            Phase::Reading(chain) => Some(&chain.read.call),
+            Phase::Reading(chain) => Some(chain.call()),
             Phase::Listing(Listing { call, .. })
             | Phase::Surveying(Survey { call, .. })
             | Phase::Writing(QuorumWrite { call, .. }) => Some(call),

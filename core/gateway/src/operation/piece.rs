@@ -16,10 +16,11 @@ pub(crate) enum Purpose {
     /// Which blocks are zeroes or, with `since`, were not written in that generation or later.
     Status {
         since: Option<Generation>,
+        map_use: MapUse,
     },
     Write(Bytes),
     /// Reads the versions, and writes zeroes where the blocks may hold anything else.
-    Zero,
+    Zero(MapUse),
     /// Changes part of one block: a read, then a write.
     Patch {
         at: usize,
@@ -35,11 +36,33 @@ pub(crate) enum Purpose {
     Recover,
 }
 
+/// What a piece of a block status or a discard does with the [object maps](crate::object_map).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct MapUse {
+    /// It first [lists](crate::object_map::scout) its slots.
+    pub scouts: bool,
+    /// It asks no replica if its object does not exist.
+    pub may_skip: bool,
+}
+
 impl Purpose {
+    pub(crate) fn map_use(&self) -> MapUse {
+        if let Self::Status { map_use, .. } | Self::Zero(map_use) = *self {
+            map_use
+        } else {
+            MapUse::default()
+        }
+    }
+
+    /// The generation from which on a status looks for changes.
+    pub(crate) fn since(&self) -> Option<Generation> {
+        if let Self::Status { since, .. } = *self { since } else { None }
+    }
+
     /// Whether the piece writes nothing but zeroes, and so may find that it has nothing to do.
     pub(crate) fn zeroes(&self) -> bool {
         match self {
-            Self::Zero => true,
+            Self::Zero(_) => true,
             Self::Patch { data, .. } => data.iter().all(|&byte| byte == 0),
             _ => false,
         }
@@ -56,4 +79,6 @@ pub(crate) enum PieceResult {
     Blocks(Blocks),
     /// For each block, whether it is sure to read as zeroes.
     Zeroes(Vec<bool>),
+    /// The object maps show that there is nothing to report or to discard.
+    Skipped,
 }

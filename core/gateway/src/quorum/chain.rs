@@ -1,26 +1,51 @@
 //! A read through a clone and its bases. It makes one [`QuorumRead`] of the clone, and then one of each base for as
 //! long as blocks are left that the layers above have not written.
+//!
+//! It skips a base whose [object map](crate::object_map) shows those blocks as unwritten. On its way it adds to the map of
+//! each base that is itself a clone, so later reads cost as much at any depth as in the first clone.
 
-use paddock_types::{BlockRange, Blocks, DiskId, LayerId, ObjectIndex, Version};
-use paddock_wire::Target;
+use paddock_types::{BlockRange, Blocks, DiskId, DriveId, LayerId, ObjectIndex, Version};
+use paddock_wire::{Reply, Target};
 
 use crate::context::{Context, OperationId};
+use crate::object_map::lineage::Presence;
+use crate::object_map::{SharedMap, Stack};
 use crate::operation::compose::overlay;
 use crate::quorum::call::QuorumCall;
-use crate::quorum::read::{QuorumRead, ReadLevel, ReadSpec, Wanted};
+use crate::quorum::listing::Listing;
+use crate::quorum::read::{QuorumRead, ReadLevel, ReadSpec, Wanted, target_now};
 use crate::quorum::resolver::ReadResult;
 use crate::quorum::tracker::{ReplicaTracker, Turn};
-use crate::{IoError, WaitReason};
+use crate::{IoError, Need, WaitReason};
 
 #[derive(Debug)]
 pub(crate) struct ChainRead {
-    /// Of the lineage of `layer`.
-    pub read: QuorumRead,
-    pub layer: LayerId,
-    /// What the clone and any nearer bases have, if `layer` is a base.
-    above: Option<ReadResult>,
+    step: Step,
+    /// Set once the read has gone on to the bases.
+    descent: Option<Descent>,
+    reads_bases: bool,
     caller: (OperationId, Turn),
     spec: ReadSpec,
+    /// The one that the spec's target means.
+    layer: LayerId,
+}
+
+/// What is being asked of one lineage.
+#[derive(Debug)]
+enum Step {
+    Reading(QuorumRead),
+    Listing(Listing),
+    /// A read of the whole object's versions, for the map.
+    Mapping(QuorumRead),
+}
+
+#[derive(Debug)]
+struct Descent {
+    /// What the clone and the nearer bases have.
+    above: ReadResult,
+    bases: Stack,
+    /// The base that the step is for.
+    depth: usize,
 }
 
 /// Why a read or a write cannot go on.
@@ -66,7 +91,30 @@ impl ChainRead {
         spec: ReadSpec,
         layer: LayerId,
     ) -> Result<Self, Halt> {
-        Ok(Self { read: read_lineage(cx, caller, spec, layer)?, layer, above: None, caller, spec })
+        let (step, reads_bases) = (
+            Step::Reading(read_lineage(cx, caller, spec, layer)?),
+            !matches!(spec.target, Target::OwnCopy(_)),
+        );
+        Ok(Self { step, descent: None, reads_bases, caller, spec, layer })
+    }
+
+    /// Leaves unwritten what only a base has.
+    pub(crate) fn without_bases(self) -> Self {
+        Self { reads_bases: false, ..self }
+    }
+
+    pub(crate) fn call(&self) -> &QuorumCall {
+        match &self.step {
+            Step::Reading(read) | Step::Mapping(read) => &read.call,
+            Step::Listing(listing) => &listing.call,
+        }
+    }
+
+    pub(crate) fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
+        match &mut self.step {
+            Step::Reading(read) | Step::Mapping(read) => read.accept(cx, drive, reply),
+            Step::Listing(listing) => listing.accept(cx, drive, reply),
+        }
     }
 
     /// Sends whatever requests are needed now, and returns the result once there is one.
@@ -76,46 +124,93 @@ impl ChainRead {
         tracker: &mut ReplicaTracker,
     ) -> Result<Option<ReadResult>, Halt> {
         loop {
-            let covered = self.above.as_ref().map(|above| &above.blocks);
-            let Some(resolved) = self.read.advance(cx, tracker, covered) else { return Ok(None) };
-            self.read.call.end(tracker);
-            let resolved = resolved?;
-            let resolved = match self.above.take() {
-                Some(above) => ReadResult { blocks: overlay(&above.blocks, &resolved.blocks), ..above },
-                None => resolved,
+            let found = match &mut self.step {
+                Step::Reading(read) | Step::Mapping(read) => {
+                    let covered = self.descent.as_ref().map(|descent| &descent.above.blocks);
+                    let Some(found) = read.advance(cx, tracker, covered) else { return Ok(None) };
+                    read.call.end(tracker);
+                    Some(found?)
+                }
+                Step::Listing(listing) => {
+                    let Descent { bases, depth, .. } = self.descent.as_ref().expect("only bases are listed");
+                    if bases[*depth].get().list(cx, tracker, listing).is_pending() {
+                        return Ok(None);
+                    }
+                    None
+                }
             };
-            let Some(base) = self.base_showing_through(cx, &resolved.blocks) else {
-                return Ok(Some(resolved));
-            };
-            let spec = ReadSpec {
-                target: Target::Sealed(base),
-                read_level: ReadLevel::Quorum,
-                may_undo_orphans: false,
-                ..self.spec
-            };
-            self.read = read_lineage(cx, self.caller, spec, base)?;
-            (self.layer, self.above) = (base, Some(resolved));
+            if let Some(result) = found.and_then(|found| self.take_in(cx, found)) {
+                return Ok(Some(result));
+            }
+            match self.next_step(cx)? {
+                Some(step) => self.step = step,
+                None => return Ok(self.descent.take().map(|descent| descent.above)),
+            }
         }
+    }
+
+    pub(crate) fn is_stalled(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
+        matches!(&self.step, Step::Reading(read) | Step::Mapping(read) if read.is_stalled(cx, tracker))
     }
 
     pub(crate) fn wait_reason(&self, cx: &Context) -> WaitReason {
-        self.read.call.wait_reason(cx, self.read.need(cx, self.above.as_ref().map(|above| &above.blocks)))
+        let need = match &self.step {
+            Step::Reading(read) => read.need(cx, self.descent.as_ref().map(|descent| &descent.above.blocks)),
+            Step::Mapping(read) => read.need(cx, None),
+            Step::Listing(_) => Need::ReadQuorum,
+        };
+        self.call().wait_reason(cx, need)
     }
 
-    /// The base to read next, if the layer is a clone's and some of these blocks are unwritten or damaged in
-    /// it. A reconciliation reads one layer alone.
-    fn base_showing_through(&self, cx: &Context, blocks: &Blocks) -> Option<LayerId> {
-        let is_unwritten = blocks.spans.iter().any(|span| span.version == Version::UNWRITTEN);
-        if matches!(self.spec.target, Target::OwnCopy(_)) || !(is_unwritten || blocks.has_damage()) {
+    /// Takes in what one lineage has. Returns the result if no base can add to it.
+    fn take_in(&mut self, cx: &mut Context, found: ReadResult) -> Option<ReadResult> {
+        let Some(Descent { above, bases, depth }) = &mut self.descent else {
+            let goes_on = self.reads_bases && has_gaps(&found.blocks);
+            let Some(base) = goes_on.then(|| cx.view.base(self.layer)).flatten() else { return Some(found) };
+            self.descent =
+                Some(Descent { above: found, bases: cx.object_maps.of_bases(&cx.view, base), depth: 0 });
             return None;
-        }
-        // A clone that has grown has objects beyond the end of its base, for which the base has no slots.
-        let reaches = |&base: &LayerId| {
-            let disk = cx.view.layer(base).and_then(|base| cx.view.disk_of(base.lineage));
-            disk.is_some_and(|disk| self.spec.index.offset() < disk.size)
         };
-        cx.view.base(self.layer).filter(reaches)
+        bases[*depth].get().learn(cx, self.spec.index, &found.blocks);
+        if let Step::Reading(_) = self.step {
+            above.blocks = overlay(&above.blocks, &found.blocks);
+            *depth += 1;
+        }
+        self.descent.take_if(|descent| !has_gaps(&descent.above.blocks)).map(|descent| descent.above)
     }
+
+    /// Passes the bases that have none of the blocks, and begins to ask the next.
+    fn next_step(&mut self, cx: &Context) -> Result<Option<Step>, Halt> {
+        let Descent { bases, depth, .. } = self.descent.as_mut().expect("the clone has been read");
+        let (caller, ReadSpec { disk, index, range, .. }) = (self.caller, self.spec);
+        while let Some(map) = bases.get(*depth).map(SharedMap::get) {
+            let (layer, target) = (map.layer, Target::Sealed(map.layer));
+            let spec =
+                ReadSpec { target, read_level: ReadLevel::Quorum, may_undo_orphans: false, ..self.spec };
+            // The last base has most of the data, and a map of it would seldom save a read.
+            let is_clone = *depth + 1 < bases.len();
+            return Ok(Some(match map.presence(cx.now, index, range) {
+                Presence::Unwritten => {
+                    *depth += 1;
+                    continue;
+                }
+                Presence::Unlisted(from) if is_clone => {
+                    Step::Listing(list_lineage(cx, caller, (disk, target), (layer, index), from)?)
+                }
+                Presence::Unmapped if is_clone && range != BlockRange::OBJECT => {
+                    let whole = ReadSpec { range: BlockRange::OBJECT, wanted: Wanted::Versions, ..spec };
+                    Step::Mapping(read_lineage(cx, caller, whole, layer)?)
+                }
+                _ => Step::Reading(read_lineage(cx, caller, spec, layer)?),
+            }));
+        }
+        Ok(None)
+    }
+}
+
+/// Whether a base may show through some of these blocks.
+fn has_gaps(blocks: &Blocks) -> bool {
+    blocks.has_damage() || blocks.spans.iter().any(|span| span.version == Version::UNWRITTEN)
 }
 
 fn read_lineage(
@@ -124,13 +219,27 @@ fn read_lineage(
     spec: ReadSpec,
     layer: LayerId,
 ) -> Result<QuorumRead, Halt> {
-    let awaits_reconciliation = match spec.target {
+    check_reconciled(cx, spec.target, layer)?;
+    Ok(QuorumRead::new(QuorumCall::for_object(cx, caller, layer, spec.index)?, spec))
+}
+
+/// Begins to list the slot that has this object of the layer, for a reader of `disk`.
+pub(crate) fn list_lineage(
+    cx: &Context,
+    caller: (OperationId, Turn),
+    (disk, target): (DiskId, Target),
+    (layer, index): (LayerId, ObjectIndex),
+    from: ObjectIndex,
+) -> Result<Listing, Halt> {
+    check_reconciled(cx, target, layer)?;
+    Ok(Listing::new(QuorumCall::for_object(cx, caller, layer, index)?, target_now(cx, disk, target), from))
+}
+
+fn check_reconciled(cx: &Context, target: Target, layer: LayerId) -> Result<(), Halt> {
+    let awaits_reconciliation = match target {
         Target::Sealed(_) => cx.view.awaits_reconciliation(layer, cx.me.gateway),
         Target::Disk(token) => cx.view.awaits_reconciliation_of_rollback(token.disk, cx.me.gateway),
         Target::Base { .. } | Target::OwnCopy(_) => false,
     };
-    if awaits_reconciliation {
-        return Err(Halt::Wait(WaitReason::Reconciliation));
-    }
-    Ok(QuorumRead::new(QuorumCall::for_object(cx, caller, layer, spec.index)?, spec))
+    if awaits_reconciliation { Err(Halt::Wait(WaitReason::Reconciliation)) } else { Ok(()) }
 }

@@ -1,12 +1,13 @@
-//! Lists the objects that exist in one slot of a sealed layer, so that a transfer reads only those.
+//! Lists the objects that exist in one slot of a chain, so that only those need be read.
 //!
 //! Every acknowledged write is on a write quorum, so the union of the lists of a read quorum misses no
 //! object.
 
 use std::collections::BTreeMap;
+use std::task::Poll;
 
 use paddock_membership::MemberState;
-use paddock_types::{DriveId, ObjectIndex};
+use paddock_types::{DriveId, Generation, ObjectIndex};
 use paddock_wire::{IndexPage, Reply, ReplyBody, RequestBody, Target};
 
 use crate::context::Context;
@@ -18,6 +19,7 @@ pub(crate) struct Listing {
     pub call: QuorumCall,
     target: Target,
     from: ObjectIndex,
+    since: Option<Generation>,
     answers: BTreeMap<DriveId, ReplicaList>,
 }
 
@@ -30,7 +32,12 @@ struct ReplicaList {
 
 impl Listing {
     pub(crate) fn new(call: QuorumCall, target: Target, from: ObjectIndex) -> Self {
-        Self { call, target, from, answers: BTreeMap::new() }
+        Self { call, target, from, since: None, answers: BTreeMap::new() }
+    }
+
+    /// Lets the replicas leave out the objects that have only stamps of generations before this one.
+    pub(crate) fn since(self, since: Option<Generation>) -> Self {
+        Self { since, ..self }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
@@ -55,10 +62,48 @@ impl Listing {
         for (&drive, _) in self.answers.iter().filter(|(_, list)| !list.caught_up) {
             self.call.reopen_later(cx, drive);
         }
-        let (Self { target, from, .. }, slot) = (&*self, self.call.slot_id());
-        let request = RequestBody::List { target: *target, slot, from: *from };
-        self.call.ask_all(cx, tracker, |_| request.clone());
+        self.ask(cx, tracker);
         None
+    }
+
+    /// As [`Self::advance`], for a guest. It gives up where it would have to wait for a fault to end, since reads may get on
+    /// all the same: a replica that is catching up answers them object by object.
+    pub(crate) fn attempt(
+        &mut self,
+        cx: &mut Context,
+        tracker: &mut ReplicaTracker,
+    ) -> Poll<Option<IndexPage>> {
+        if self.rules_out_others(cx, |drive| self.answers.get(&drive).is_some_and(|list| list.caught_up)) {
+            return Poll::Ready(Some(self.union()));
+        }
+        if self.may_succeed(cx, tracker) {
+            self.ask(cx, tracker);
+        }
+        // Trying to send is what marks a silent replica as down.
+        if self.may_succeed(cx, tracker) { Poll::Pending } else { Poll::Ready(None) }
+    }
+
+    fn may_succeed(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
+        self.rules_out_others(cx, |drive| match self.answers.get(&drive) {
+            Some(list) => list.caught_up,
+            None => tracker.may_answer(cx, drive) && !self.call.has_refused(drive),
+        })
+    }
+
+    /// Whether no read can find an object that these replicas lack. An unclean disk may have an orphan write on any one
+    /// replica (unclean-disk rule).
+    fn rules_out_others(&self, cx: &Context, counts: impl Fn(DriveId) -> bool) -> bool {
+        let is_unclean = self
+            .target
+            .fencing_token()
+            .is_some_and(|it| cx.view.disk(it.disk).is_none_or(|disk| disk.unclean));
+        let replicas = self.call.replicas();
+        replicas.is_read_quorum(&counts) && (!is_unclean || replicas.is_every_replica(&counts))
+    }
+
+    fn ask(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) {
+        let (&Self { target, from, since, .. }, slot) = (&*self, self.call.slot_id());
+        self.call.ask_all(cx, tracker, |_| RequestBody::List { target, slot, from, since });
     }
 
     /// A replica that has not caught up may lack a write that it once acknowledged (catch-up rule), so its

@@ -102,7 +102,7 @@ fn inside_the_disk(command: Command) -> Command {
         Command::Write { offset, ref data } => (offset, data.len() as u64),
         Command::Read { offset, length }
         | Command::Zero { offset, length }
-        | Command::Status { offset, length } => (offset, length.into()),
+        | Command::Status { offset, length, .. } => (offset, length.into()),
     };
     assert!(length > 0 && offset + length <= DISK.size, "{offset}+{length} is not part of the disk");
     match command {

@@ -1,7 +1,7 @@
 //! Which of this node's layers a request's target means.
 
 use paddock_membership::{Disk, View};
-use paddock_types::{LayerId, Position};
+use paddock_types::{Generation, LayerId, Position};
 use paddock_wire::Target;
 use smallvec::SmallVec;
 
@@ -29,4 +29,9 @@ pub(super) fn shown(view: &View, target: Target, top: LayerId) -> SmallVec<[Laye
         Target::Disk(_) | Target::Sealed(_) | Target::Base { .. } => usize::MAX,
     };
     view.chain(top).take(most).collect()
+}
+
+/// Whether the layer and those below it have only stamps of generations before this one.
+pub(super) fn ends_before(disk: &Disk, layer: LayerId, generation: Generation) -> bool {
+    disk.history.snapshots.iter().any(|snapshot| snapshot.layer == layer && snapshot.sealed <= generation)
 }

@@ -69,8 +69,13 @@ fn as_io(command: Command, since: Option<Generation>) -> Io {
         Command::Read { offset, length } => Io::Read { offset, length },
         Command::Write { offset, data } => Io::Write { offset, data },
         Command::Zero { offset, length } => Io::Zero { offset, length },
-        Command::Status { offset, length } => {
-            since.map_or(Io::Status { offset, length }, |since| Io::Changes { offset, length, since })
+        Command::Status { offset, length, horizon } => {
+            since.map_or(Io::Status { offset, length, horizon }, |since| Io::Changes {
+                offset,
+                length,
+                horizon,
+                since,
+            })
         }
     }
 }

@@ -164,7 +164,7 @@ fn serve(command: &Command, export: Export, held_bytes: usize, reached: &mut Rea
             ("a write", offset, data.len(), Answer::Done)
         }
         Command::Zero { offset, length } => ("a zeroing", offset, length as usize, Answer::Done),
-        Command::Status { offset, length } => {
+        Command::Status { offset, length, .. } => {
             ("a block status", offset, length as usize, Answer::Extents(vec![Extent { length, zero: true }]))
         }
     };

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use paddock_gateway::{ClientId, Extent, Io, IoError, Outcome};
 use paddock_membership::Key;
-use paddock_types::{DiskId, Epoch, Time};
+use paddock_types::{DiskId, Epoch, Generation, Time};
 
 pub(crate) use self::sector::Sectors;
 pub use self::sector::Value;
@@ -50,6 +50,8 @@ pub(crate) struct Operation {
     pub(crate) rank: Rank,
     /// For a read, each sector's [`History::floor`] when the read began.
     floors: Vec<Rank>,
+    /// Where the request begins, which may be before its `sectors`.
+    pub(crate) offset: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +60,8 @@ pub(crate) enum Kind {
     Write,
     Zero,
     Status,
+    /// Only stories ask for these, and judge the answer themselves.
+    Changes(Generation),
 }
 
 impl Guests {
@@ -83,7 +87,7 @@ impl Guests {
         &mut self,
         client: ClientId,
         kind: Kind,
-        sectors: Range<u64>,
+        (first, sectors): (u64, Range<u64>),
         epoch: Epoch,
         began: Time,
     ) -> (u64, Io) {
@@ -97,20 +101,22 @@ impl Guests {
             match kind {
                 Kind::Read | Kind::Status => floors.push(history.floor()),
                 Kind::Write => history.begin_write(rank, Value::Tagged(tag)),
+                Kind::Changes(_) => {}
                 Kind::Zero => history.begin_write(rank, Value::Zero),
             }
         }
-        let offset = self.sectors.offset(sectors.start);
-        let length = self.sectors.bytes(&sectors).try_into().expect("operations are small");
+        let offset = self.sectors.offset(first);
+        let length = self.sectors.bytes(&(first..sectors.end)).try_into().expect("operations are small");
         let io = match kind {
             Kind::Read => Io::Read { offset, length },
             Kind::Write => Io::Write { offset, data: self.sectors.encode(sectors.clone(), tag).into() },
             Kind::Zero => Io::Zero { offset, length },
-            Kind::Status => Io::Status { offset, length },
+            Kind::Status => Io::Status { offset, length, horizon: length },
+            Kind::Changes(since) => Io::Changes { offset, length, horizon: length, since },
         };
         self.pending.insert(
             tag,
-            Operation { client, host, disk, kind, sectors, admission, epoch, began, rank, floors },
+            Operation { client, host, disk, kind, sectors, admission, epoch, began, rank, floors, offset },
         );
         (tag, io)
     }
@@ -131,8 +137,12 @@ impl Guests {
                 }
                 self.sectors.decode(operation.sectors.clone(), &data).collect()
             }
-            (Kind::Status, Ok(Outcome::Extents(extents))) => self.zeroes(&operation.sectors, extents),
-            (Kind::Read | Kind::Status, Err(_)) => Vec::new(),
+            (Kind::Status, Ok(Outcome::Extents(extents))) => self.zeroes(&operation, extents),
+            (Kind::Changes(_), Ok(Outcome::Extents(extents))) => {
+                let unchanged = vec![Value::Zero; self.zeroes(&operation, extents).len()];
+                return Ok((operation, unchanged));
+            }
+            (Kind::Read | Kind::Status | Kind::Changes(_), Err(_)) => Vec::new(),
             (Kind::Write | Kind::Zero, Ok(Outcome::Done) | Err(_)) => {
                 for (&(_, sector), history) in self.histories.range_mut(keys(disk, &operation.sectors)) {
                     match result {
@@ -163,8 +173,8 @@ impl Guests {
     }
 
     /// The sectors that lie in extents of zeroes. Block status counts as a read that returned zeroes for those.
-    fn zeroes(&self, sectors: &Range<u64>, extents: &[Extent]) -> Vec<(u64, Value)> {
-        let mut start = self.sectors.offset(sectors.start);
+    fn zeroes(&self, operation: &Operation, extents: &[Extent]) -> Vec<(u64, Value)> {
+        let (sectors, mut start) = (&operation.sectors, operation.offset);
         let mut zeroes = Vec::new();
         for extent in extents {
             let end = start + u64::from(extent.length);

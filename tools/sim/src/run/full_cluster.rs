@@ -8,7 +8,7 @@ use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, DriveId, ReserveAccess, SlotId};
 
 use super::Run;
-use super::healing::{blocks_of, changes_part_of, reads_versions};
+use super::healing::{blocks_of, changes_part_of, reads_versions, slots_of};
 use crate::check::Violation;
 use crate::guest::{Kind, Operation};
 use crate::host::locate;
@@ -34,11 +34,11 @@ fn may_await_space(world: &World) -> bool {
         let mut blocks = blocks_of(world, operation);
         let bytes = (blocks.end - blocks.start) * BLOCK_BYTES as u64;
         let may_resolve_orphans = operation.kind == Kind::Read && disk.unclean;
-        blocks.any(|block| {
-            cannot_fill_second_seat(world, locate(disk, block).0.slot)
-                || cannot_recover_from_loss(world, operation, disk, block)
-                || (may_resolve_orphans && lacks_space(world, disk, block, bytes))
-        })
+        slots_of(world, operation, disk).any(|slot| cannot_fill_second_seat(world, slot))
+            || blocks.any(|block| {
+                cannot_recover_from_loss(world, operation, disk, block)
+                    || (may_resolve_orphans && lacks_space(world, disk, block, bytes))
+            })
     };
     let pending = || world.guests.pending.values();
     let disks = BTreeSet::from_iter(pending().filter(is_stuck).map(|operation| operation.disk));

@@ -27,6 +27,8 @@ pub(super) struct Workload {
     max_think_time: Duration,
     /// After one answer in this many, the guest closes its disk and opens it on a random host.
     move_host: u32,
+    /// Each discard and block status also covers the unused sectors before its patch.
+    is_lengthened: bool,
     pub(super) activity: Activity,
 }
 
@@ -95,6 +97,7 @@ impl Workload {
             mix,
             depth,
             max_think_time,
+            is_lengthened: false,
             activity: Activity::Busy,
         }
     }
@@ -107,6 +110,20 @@ impl Workload {
     pub(super) fn stream(&mut self, world: &World) {
         self.disks[0].stream = Some(0);
         self.disks[0].patches.push(world.guests.sectors.of_blocks(0..OBJECT_BLOCKS.into()));
+    }
+
+    /// Gives the first disk some patches that lie a whole stripe apart, so that a request which reaches from one to the next
+    /// may skip its last object. The limits of [`Self::limit`] allow for no request of so many objects.
+    pub(super) fn lengthen(&mut self, world: &World) {
+        let plan = &mut self.disks[0];
+        for _ in 0..self.rng.pick(&[2, 6, 12]) {
+            plan.size = plan.size.next_multiple_of(OBJECT_BYTES) + 18 * OBJECT_BYTES;
+            let block = (plan.size - OBJECT_BYTES) / BLOCK_BYTES as u64;
+            plan.patches.push(world.guests.sectors.of_blocks(block..block + 1));
+        }
+        self.mix =
+            [(Kind::Read, 4), (Kind::Write, self.rng.pick(&[1, 4])), (Kind::Zero, 2), (Kind::Status, 8)];
+        self.is_lengthened = true;
     }
 
     /// Makes the guests pause for a small part of their usual time.
@@ -207,7 +224,12 @@ impl Workload {
             (sectors, end) =
                 (sectors - sectors % in_a_block, end.next_multiple_of(in_a_block).min(patch.end));
         }
-        world.submit(id, kind, sectors..end);
+        let mut first = sectors;
+        if self.is_lengthened && matches!(kind, Kind::Zero | Kind::Status) {
+            let earlier = plan.patches.iter().filter(|patch| patch.start < sectors);
+            first = earlier.map(|patch| patch.end.min(sectors)).max().unwrap_or(0);
+        }
+        world.submit_from(id, kind, first, sectors..end);
         Some(sectors..end)
     }
 

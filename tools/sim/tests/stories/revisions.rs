@@ -159,7 +159,7 @@ fn a_replica_lists_nothing_of_a_snapshot_that_is_removed_while_its_drive_works_o
         slow,
         slow,
         cluster.state().epoch(),
-        RequestBody::List { target, slot, from: ObjectIndex(0) },
+        RequestBody::List { target, slot, from: ObjectIndex(0), since: None },
     );
 
     remove_snapshot(&mut cluster, block, "first");

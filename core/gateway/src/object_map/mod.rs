@@ -1,0 +1,135 @@
+//! Object maps: what the gateway knows to be unwritten, so that it need not ask the replicas (object-map rule).
+//!
+//! A map holds the answers of quorums, and lasts as long as they would in a slow read: until the epoch, the generation
+//! or a revision changes. Meanwhile a sealed layer does not change, and a top layer only by this gateway's writes.
+//!
+//! A map only saves requests. What it does not know is read as usual, so it may be dropped at any time.
+
+pub(crate) mod lineage;
+pub(crate) mod scout;
+
+use std::collections::BTreeMap;
+use std::iter;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use paddock_membership::State;
+use paddock_types::{DiskId, Epoch, Generation, LayerId, ObjectIndex, Position};
+
+use self::lineage::LineageMap;
+use crate::context::Context;
+use crate::operation::target::IoTarget;
+
+/// All maps are dropped when they take about this much.
+const MAX_BYTES: usize = 64 << 20;
+/// Roughly the memory that a lineage's map takes before it knows anything.
+const LINEAGE_BYTES: usize = 2048;
+
+/// The maps of some lineages that lie on each other, from the top down. An operation that uses them keeps them, so it
+/// gets on even if they are dropped from the [`ObjectMaps`].
+pub(crate) type Stack = Arc<[SharedMap]>;
+
+/// Only one thread ever uses it. The lock lets a gateway be handed to its thread.
+#[derive(Debug)]
+pub(crate) struct SharedMap(Mutex<LineageMap>);
+
+#[derive(Debug, Default)]
+pub(crate) struct ObjectMaps {
+    epoch: Epoch,
+    /// Each with the position at which it was last found current.
+    stacks: BTreeMap<(LayerId, Scope), (Stack, Position)>,
+    /// Roughly the memory that has been added to `stacks` since it was last emptied.
+    bytes: usize,
+    /// A bit for each object that a request has begun to write since its disk was attached, in words of 64.
+    touched: BTreeMap<(DiskId, u32), u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Scope {
+    /// The layer's chain, or with `since` those of its layers that may have such stamps. `generation` is set for a top layer.
+    Chain { generation: Option<Generation>, since: Option<Generation> },
+    /// The chains of a base and of every base under it.
+    Bases,
+}
+
+/// The maps of all that a block status or a discard looks at.
+#[derive(Debug)]
+pub(crate) struct Coverage {
+    io_target: IoTarget,
+    since: Option<Generation>,
+    own: Stack,
+    /// `None` also where only changes matter, since a base is older than any snapshot of its clone.
+    bases: Option<Stack>,
+}
+
+impl ObjectMaps {
+    pub(crate) fn of_bases(&mut self, state: &State, base: LayerId) -> Stack {
+        self.stack(state, base, Scope::Bases)
+    }
+
+    /// Must be called before a write's request is queued, or a later request could skip the object and so overtake it.
+    pub(crate) fn touch(&mut self, disk: DiskId, index: ObjectIndex) {
+        *self.touched.entry((disk, index.0 / u64::BITS)).or_default() |= 1 << (index.0 % u64::BITS);
+    }
+
+    /// The gateway no longer has the disk. Its next attachment has another generation, and so lists anew.
+    pub(crate) fn forget_writes(&mut self, disk: DiskId) {
+        self.touched.extract_if((disk, 0)..=(disk, u32::MAX), |_, _| true).for_each(drop);
+    }
+
+    fn is_touched(&self, disk: DiskId, index: ObjectIndex) -> bool {
+        self.touched
+            .get(&(disk, index.0 / u64::BITS))
+            .is_some_and(|word| word >> (index.0 % u64::BITS) & 1 == 1)
+    }
+
+    fn stack(&mut self, state: &State, layer: LayerId, scope: Scope) -> Stack {
+        if self.epoch != state.epoch() || self.bytes > MAX_BYTES {
+            self.stacks.clear();
+            (self.epoch, self.bytes) = (state.epoch(), 0);
+        }
+        if let Some((stack, checked)) = self.stacks.get_mut(&(layer, scope))
+            && (*checked == state.position() || stack.iter().all(|map| map.get().is_current(state)))
+        {
+            *checked = state.position();
+            return Arc::clone(stack);
+        }
+        let layers =
+            iter::successors(Some(layer), |&above| state.base(above).filter(|_| scope == Scope::Bases));
+        let stack = Stack::from_iter(layers.map(|layer| SharedMap(LineageMap::new(state, layer).into())));
+        self.bytes += stack.len() * LINEAGE_BYTES;
+        self.stacks.insert((layer, scope), (Arc::clone(&stack), state.position()));
+        stack
+    }
+}
+
+impl SharedMap {
+    pub(crate) fn get(&self) -> MutexGuard<'_, LineageMap> {
+        self.0.try_lock().expect("a map is used in one place at a time")
+    }
+}
+
+impl Coverage {
+    /// `None` for a disk that another gateway may be writing.
+    pub(crate) fn of(cx: &mut Context, io_target: IoTarget, since: Option<Generation>) -> Option<Self> {
+        let generation = match io_target {
+            IoTarget::Disk(token) => Some(token.generation),
+            IoTarget::Snapshot { .. } => None,
+            IoTarget::Unattached(_) => return None,
+        };
+        let (_, layer) = io_target.resolve(&cx.view).ok()?;
+        let own = cx.object_maps.stack(&cx.view, layer, Scope::Chain { generation, since });
+        let base = cx.view.base(layer).filter(|_| since.is_none());
+        Some(Self { io_target, since, own, bases: base.map(|base| cx.object_maps.of_bases(&cx.view, base)) })
+    }
+
+    /// Whether the object is sure to read as zeroes, or with `since` to be unchanged.
+    pub(crate) fn lacks(&self, cx: &Context, index: ObjectIndex) -> bool {
+        let is_touched =
+            self.io_target.fencing_token().is_some_and(|it| cx.object_maps.is_touched(it.disk, index));
+        !is_touched && self.lineages().all(|map| map.get().lacks(index))
+    }
+
+    fn lineages(&self) -> impl Iterator<Item = &SharedMap> {
+        self.own.iter().chain(self.bases.as_deref().unwrap_or_default())
+    }
+}
