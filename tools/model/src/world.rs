@@ -49,6 +49,8 @@ enum Step {
     AttachHostile,
     ChangeLayers,
     LeaveOrphan,
+    /// The same, while the stand-in's levelling is open.
+    OrphanOnNewStandIn,
     Leave,
     LeaveAhead,
     ForgeSnapshot,
@@ -66,7 +68,8 @@ enum Step {
 }
 
 /// Some runs have only the faults of one of these sets, and many of them. That reaches the longest chains of events.
-const AIMS: [&[Step]; 8] = [
+const AIMS: [&[Step]; 9] = [
+    &[Step::Reserve, Step::OrphanOnNewStandIn],
     &[Step::Reserve, Step::WriteAround, Step::Stop, Step::LeaveOrphan],
     &[Step::Reserve, Step::WriteAround, Step::RollBack, Step::Wipe, Step::WipeNewStandIn],
     &[Step::Reserve, Step::LeaveOrphan, Step::ForceQuorum],
@@ -222,6 +225,7 @@ impl World {
         // Mostly the newest gateway, and sometimes the one before it.
         let gateway = self.gateways.len().saturating_sub(1 + usize::from(self.rng.usize(..3) == 0));
         let position = self.latest().position.saturating_sub(self.rng.usize(..5) / 3);
+        let new_stand_in = self.latest().slot.moving.and_then(|it| it.stand_in());
         match step {
             Step::Ask | Step::AskLate if self.paused == Some(gateway) => {}
             Step::Ask | Step::AskLate => self.operate(gateway, node, matches!(step, Step::AskLate)),
@@ -268,6 +272,7 @@ impl World {
             Step::AttachHostile => self.change_gateway(!self.gateways[self.gateways.len() - 1].is_hostile),
             Step::ChangeLayers => self.change_layers(),
             Step::LeaveOrphan => self.leave_orphan(node),
+            Step::OrphanOnNewStandIn => new_stand_in.into_iter().for_each(|it| self.leave_orphan(it)),
             Step::Leave => _ = self.order(Event::Leave(node)),
             Step::LeaveAhead => self.leave_ahead(gateway)?,
             Step::ForgeSnapshot => self.forge_snapshot(node)?,
@@ -278,7 +283,7 @@ impl World {
             Step::LosePower => self.lose_power(node),
             Step::Wipe => self.replace_image(node, Image::default()),
             Step::WipeNewStandIn => {
-                if let Some(stand_in) = self.latest().slot.moving.and_then(|it| it.stand_in()) {
+                if let Some(stand_in) = new_stand_in {
                     self.write_around(node)?;
                     self.replace_image(stand_in, Image::default());
                 }
