@@ -7,7 +7,7 @@
 use paddock_types::{DriveId, Epoch, SlotId};
 use rustc_hash::FxHashSet;
 
-use crate::{Drive, Move, ReplicaSet, Seat, Spares, Standing, State};
+use crate::{Drive, MemberState, Move, ReplicaSet, Seat, Spares, Standing, State};
 
 /// The most levellings that one event opens, so that applying it holds up no process for long.
 pub const MAX_LEVELLINGS_OPENED: usize = 8192;
@@ -51,10 +51,11 @@ impl State {
     /// In order of slot. This visits every slot in use.
     pub fn levellings_due(&self, spares: &Spares) -> impl Iterator<Item = Levelling> {
         let homes = self.drives().filter(|&(drive, record)| self.may_be_levelled_away(drive, record));
-        let (homes, any_failed) =
-            (FxHashSet::from_iter(homes.map(|(drive, _)| drive)), self.has_failed_stand_ins());
+        let homes = FxHashSet::from_iter(homes.map(|(drive, _)| drive));
+        let unsettled = FxHashSet::from_iter(self.unsettled_stand_ins(&homes));
         let candidates = self.slots().filter(move |(slot, drives)| {
-            drives.iter().any(|it| homes.contains(it)) || (any_failed && self.stand_in_of(*slot).is_some())
+            unsettled.contains(slot)
+                || (drives.iter().any(|it| homes.contains(it)) && self.stand_in_of(*slot).is_none())
         });
         candidates.filter_map(move |(slot, _)| self.levelling_in(slot, spares))
     }
@@ -85,11 +86,19 @@ impl State {
     }
 
     fn may_be_levelled_away(&self, drive: DriveId, record: &Drive) -> bool {
-        let unheld = self.slots.unheld_count(drive);
-        (!record.state.is_present() && self.slot_count(drive) as usize > unheld)
+        let unheld = || self.slots.unheld_count(drive);
+        (!record.state.is_present() && self.slot_count(drive) as usize > unheld())
             || self.has_lost_data_on(drive)
             || self.is_stopping(drive)
-            || (unheld > 0 && self.stand_in_count() > 0 && self.is_out(drive))
+            || (record.state == MemberState::Out && unheld() > 0 && self.stand_in_count() > 0)
+    }
+
+    /// The slots whose stand-ins may have to go. No other slot that has one can be levelled.
+    fn unsettled_stand_ins(&self, homes: &FxHashSet<DriveId>) -> impl Iterator<Item = SlotId> {
+        let is_unfit = |&(drive, since): &_| self.has_left_since(drive, since) || !self.may_stand_in(drive);
+        let unfit =
+            self.slots.stand_ins().drives().filter(is_unfit).flat_map(|(it, _)| self.stand_in_slots(it));
+        unfit.chain(homes.iter().filter(|&&it| self.is_out(it)).flat_map(|&it| self.unheld_slots(it)))
     }
 
     fn has_failed_stand_ins(&self) -> bool {

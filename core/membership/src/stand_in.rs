@@ -84,7 +84,7 @@ impl State {
         !self.is_present(drive) || self.expect_drive(drive).rejoin_epoch >= epoch
     }
 
-    fn may_stand_in(&self, drive: DriveId) -> bool {
+    pub(crate) fn may_stand_in(&self, drive: DriveId) -> bool {
         let record = self.expect_drive(drive);
         record.state == MemberState::Up
             && self.is_target(drive)

@@ -161,6 +161,9 @@ impl History {
 }
 
 fn check_state(state: &State, in_three_zones: bool) {
+    let spares = Spares::of(state, &[]);
+    let due = state.slots().filter_map(|(slot, _)| state.levelling_in(slot, &spares));
+    assert!(state.levellings_due(&spares).eq(due), "the search for levellings skips one");
     state.check_invariants();
     let used: BTreeSet<_> = state.disks().flat_map(Disk::slots).collect();
     assert!(state.slots().map(|(slot, _)| slot).eq(used), "exactly the slots of disks have rows");

@@ -102,3 +102,20 @@ fn a_reservation_that_expires_returns_the_seats_and_the_next_wave_need_not_wait_
     assert_eq!(cluster.state.stand_in_count(), cluster.state.host_slot_count(id("n2")) as usize);
     assert_eq!(cluster.moves_opened(), 0);
 }
+
+#[test]
+fn a_large_wave_that_never_stopped_is_released_over_several_entries() {
+    let mut cluster = Cluster::new(16, 4);
+    for disk in 0..120 {
+        cluster.command(Command::create_disk(&format!("d{disk}"), 4096 * GIB)).unwrap();
+    }
+    let wave = ["n1", "n2", "n3", "n4"];
+    begin(&mut cluster, &wave);
+    cluster.run_for(seconds(10));
+    let covered = cluster.state.stand_in_count();
+    cluster.command(Command::EndMaintenance { nodes: wave.map(id).into() }).unwrap();
+    assert!((1..covered * 2 / 3).contains(&cluster.state.moves().count()), "of {covered}");
+    cluster.run_for(seconds(10));
+    assert!(wave.iter().all(|name| cluster.member(name).maintenance.is_none()));
+    assert_eq!(cluster.state.stand_in_count(), 0);
+}

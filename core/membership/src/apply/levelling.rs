@@ -31,7 +31,7 @@ impl Change<'_> {
     }
 
     fn open_levelling(&mut self, Levelling { slot, seat, stand_in }: Levelling) {
-        self.state.slots.set_move(slot, Some(Move::levelling(self.epoch, seat, stand_in)));
+        self.open_move(slot, Move::levelling(self.epoch, seat, stand_in));
         self.causes.count("levelling", "opened");
     }
 

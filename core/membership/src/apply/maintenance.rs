@@ -9,6 +9,10 @@ use paddock_types::{Epoch, NodeId, Position};
 use super::{Change, Outcome};
 use crate::{Elapsed, MaintenanceReservation, Pass, Refusal};
 
+/// Once an entry has ended reservations with this many seats, further ones only expire. The balancer ends them with its
+/// next tick, so that no entry holds up a process for long.
+const MAX_SEATS_RELEASED: usize = 8192;
+
 impl Change<'_> {
     pub(super) fn begin_maintenance(
         &mut self,
@@ -64,6 +68,14 @@ impl Change<'_> {
     fn end_reservation(&mut self, node: NodeId) {
         let stopping = self.state.drives_of(node).filter(|&(drive, _)| self.state.is_stopping(drive));
         let slots = Vec::from_iter(stopping.flat_map(|(drive, _)| self.state.unheld_slots(drive)));
+        if self.seats_released >= MAX_SEATS_RELEASED && self.state.expect_member(node).state.is_present() {
+            let expire = |it| MaintenanceReservation { lasts: Duration::ZERO, ..it };
+            return self
+                .state
+                .members
+                .update(node, |member| member.maintenance = member.maintenance.map(expire));
+        }
+        self.seats_released += slots.len();
         self.state.members.update(node, |member| member.maintenance = None);
         for slot in slots {
             self.open_home_fill(slot);

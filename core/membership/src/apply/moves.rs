@@ -36,7 +36,7 @@ impl Change<'_> {
         require(self.state.is_free_to_move(step))?;
         require(self.state.is_wanted(step) && self.state.may_open(step))?;
         let seat = before.seat_of(outgoing_replica).expect("a step that is wanted names a seat");
-        self.state.slots.set_move(slot, Some(Move::fill(self.epoch, seat, incoming_replica)));
+        self.open_move(slot, Move::fill(self.epoch, seat, incoming_replica));
         self.causes.count("move", "opened");
         *incoming += 1;
         Ok(())
@@ -72,7 +72,7 @@ impl Change<'_> {
         let (change, cause) = match moving.kind {
             MoveKind::Fill { incoming, pass: Pass::First, .. } => {
                 let second = Move::fill_in(Pass::Second, self.epoch, moving.seat, incoming);
-                self.state.slots.set_move(slot, Some(second));
+                self.open_move(slot, second);
                 self.causes.count("fill", "began a second pass");
                 return Ok(());
             }
@@ -107,7 +107,7 @@ impl Change<'_> {
         let due = (0..slot.seats.len()).filter(|&seat| is_back(slot.seats[seat]));
         let turn = |&seat: &usize| (called_off == Some(slot.homes()[seat]), slot.seats[seat].standing);
         if let Some(seat) = due.min_by_key(turn) {
-            self.state.slots.set_move(id, Some(slot.home_fill(self.epoch, seat)));
+            self.open_move(id, slot.home_fill(self.epoch, seat));
             self.causes.count("fill", "opened");
         }
     }
@@ -133,7 +133,7 @@ impl Change<'_> {
     /// Follows a rejoin that leaves the drive's seats unverified. A fill may have taken an orphan write from its drive,
     /// which that has now lost. A check does not look into an old copy, and so would rule the write out.
     pub(super) fn call_off_fills_from(&mut self, drive: DriveId) {
-        let from_node = self.state.moves().filter(|&(slot, moving)| {
+        let from_node = self.moves_near(drive).filter(|&(slot, moving)| {
             moving.incoming().is_some() && !moving.is_reported() && self.state.is_holder(drive, slot)
         });
         for (slot, _) in from_node.collect::<Vec<_>>() {
@@ -144,7 +144,7 @@ impl Change<'_> {
     /// Follows every departure and rejoin of a drive. An incoming replica that restarts may have lost what it
     /// had copied, so a move never outlasts the run of the store that it was opened for.
     pub(super) fn call_off_moves_into(&mut self, drive: DriveId) {
-        let into_node = self.state.moves().filter(|&(slot, moving)| match moving.incoming() {
+        let into_node = self.moves_near(drive).filter(|&(slot, moving)| match moving.incoming() {
             Some(incoming) => incoming == drive,
             None => moving.stand_in() == Some(drive) || self.upsets_levelling(drive, slot, moving),
         });
