@@ -27,7 +27,8 @@ Both are tested on every combination. A drive that the others have done without 
 
 - A lost seat beside an unverified one waits for the operator. Before, a drive that had recorded a later epoch than the loss did not. The window lasts until the lost seat is levelled, normally seconds.
 - If that happens beside a vacant seat, one holder is left, so `accept-loss` cuts the guests off.
-- When the operator vouches for two drives, what the third has left is ignored. Before, it was merged, with its orphan writes.
+- When the operator vouches for two drives, the third is merged only if it has gone back no further than its last rejoin and its last move or verification. Before, any image was merged, with its orphan writes.
+  We first put such a seat back as an ordinary unverified one. The model refuted that after 46,000 runs: a second acceptance then vouched for a drive that was known to lack writes. So that one now cuts the guests off.
 - A corrupt orphan write on any holder fails its block while another is unverified. `disk recover` brings the older data back.
 
 Seeds also found that code which asked whether no quorum was left had assumed three replicas. With one holder a discard failed as corrupt, and beside a vacant seat a write got `ENOSPC` during a reboot.

@@ -37,9 +37,12 @@ Counting only the process that rejoined, as for gateways, is simpler. We did not
 
 Test: `a_node_whose_processes_keep_dying_before_they_rejoin_is_reported_gone`.
 
-## What remains
+## A node that seldom rejoins
 
-Each rejoin that gets through begins the grace period anew, and only the sixth makes the node flapping. With a lease of 5 s and a grace of 10 s, the node above lost its slots after 52 s and 83 s, and in two more runs not within 60 s.
-With the old store, a whole run took 26 s. Two cures are untried: the grace could run on until a node has caught up, or the store could wait with its growth until the node has rejoined.
+Each rejoin that got through began the grace period anew, and only the sixth made the node flapping. With a lease of 5 s and a grace of 10 s, the node above lost its slots after 52 s and 83 s, and in two more runs not within 60 s.
 
-`a_node_that_seldom_rejoins_and_never_catches_up_is_replaced_within_two_grace_periods` is expected to fail.
+A rejoin after an absence of half a grace period now counts twice. Such a node is therefore absent for at most three grace periods before it is flapping, where it was six.
+
+We first let the grace run on until the node had caught up. That brought back [an earlier bug](two-short-reboots-move-data.md), whose test failed.
+
+Test: `a_node_that_seldom_rejoins_and_never_catches_up_is_replaced_within_two_grace_periods`.

@@ -15,7 +15,7 @@ Each absence has a grace period of its own. [Counting rejoins](crashing-node-is-
 
 ## Cost
 
-A node that returns briefly just before each grace period ends is replaced after six of them, and not one.
+A node that returns briefly just before each grace period ends is replaced after three of them, and not one.
 
 ## Test
 

@@ -8,4 +8,4 @@
 | `every_backend_keeps_what_was_answered_when_the_drive_is_cut_off_in_the_middle_of_writes_as_root` | Opening the store gave `EIO` once. A mount namespace that another program makes keeps the crashed file system alive across the remount. We reproduced that by hand, but cannot prove that it was this run's cause. | The test mounts in a namespace of its own. |
 | `the_api_s_description_has_the_body_of_every_request_that_takes_one` | The new recovery request takes no body. | It is listed. |
 
-A second reader (model-labelled) found these as strict, and [the snapshot's](snapshot-beside-an-absent-zone.md) too, but for one. The test of the heartbeats does not show which of the three nodes was verified.
+A second reader (model-labelled) found these as strict, and [the snapshot's](snapshot-beside-an-absent-zone.md) too, but for one. The test of the heartbeats did not show which of the three nodes was verified. `paddock epochs` now names the drive, and the test asserts that it is that one alone.

@@ -33,6 +33,11 @@ pub struct Drive {
     pub left_at: Epoch,
     /// The last epoch in which it stopped serving with data that it has lost since.
     pub lost_at: Epoch,
+    /// The watermark at which it last reported a move or a verification. An image from before may have orphan
+    /// writes that were ruled out.
+    pub last_report: Watermark,
+    /// It has gone back to a state in which it held the seats that it has lost, so it has nothing that is ruled out.
+    pub is_earlier_state: bool,
 }
 
 /// What a node has found out about a drive. The texts are only shown.
@@ -71,7 +76,8 @@ pub enum DriveRemoval {
 }
 
 impl Drive {
-    /// A drive that rejoins this often without catching up once is flapping.
+    /// A drive that rejoins this often without catching up once is flapping. A rejoin counts twice if its node had
+    /// been absent for half a grace period, so that long absences cannot add up to more than three of those.
     pub const FLAPPING_REJOINS: u8 = 6;
 
     /// Whether it may be given seats, if its node may. See [`State::is_target`].
@@ -83,6 +89,10 @@ impl Drive {
     /// drive need last for a grace period, so its slots move away until it has caught up.
     pub fn is_flapping(&self) -> bool {
         self.rejoins_while_behind >= Self::FLAPPING_REJOINS
+    }
+
+    pub(crate) fn count_rejoin(&mut self) {
+        self.rejoins_while_behind = self.rejoins_while_behind.saturating_add(1);
     }
 
     /// Whether the operator should replace it.

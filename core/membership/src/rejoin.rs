@@ -3,10 +3,10 @@
 //! Evidence that a drive has gone back can always be missing, so it only raises the alarm. Safety rests on this: a
 //! drive counts at once only if it proves that it is complete.
 
-use paddock_types::{Epoch, Losses, Watermark};
+use paddock_types::{DriveId, Epoch, Losses, Watermark};
 use serde::{Deserialize, Serialize};
 
-use crate::{Drive, DriveArrival, State};
+use crate::{Drive, DriveArrival, Standing, State};
 
 /// What a rejoin finds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +51,18 @@ impl State {
             || !record.is_boot_logged();
         // A forced quorum may have given up a later rejoin, of any drive or host, and uses the numbers of epochs again.
         if has_proof && record.rejoin_epoch >= self.forced_at() { Verdict::Proven } else { Verdict::Unproven }
+    }
+
+    /// Whether a store that is behind was as it is now at some time since the drive's last rejoin and its last report.
+    /// The drive has held its seats ever since, so whatever has been ruled out since was outranked on a quorum.
+    pub(crate) fn is_earlier_state(&self, arrival: &DriveArrival, drive: DriveId) -> bool {
+        let (found, record) = (arrival.watermark, self.expect_drive(drive));
+        let is_lost = |slot| self.slot(slot).and_then(|it| it.standing_of(drive)) == Some(Standing::Lost);
+        (found.store, found.boot) == (record.watermark.store, record.rejoin_epoch)
+            && (record.last_report.boot != found.boot || found.covers(record.last_report))
+            && arrival.losses == Losses::None
+            && !self.is_of_other_history(arrival, record)
+            && !self.unheld_slots(drive).any(is_lost)
     }
 
     /// What to remember of the store that the node had before it arrived with one that is behind.

@@ -137,8 +137,7 @@ fn a_node_that_seldom_rejoins_and_never_catches_up_is_replaced_within_two_grace_
     }
     cluster.run_for(seconds(40));
 
-    let slots = cluster.state.slot_count(id("n1").drive(1));
-    paddock_known_issue::expect_failure("keeps its slots", || assert_eq!(slots, 0, "n1 keeps its slots"));
+    assert_eq!(cluster.state.slot_count(id("n1").drive(1)), 0);
 }
 
 #[test]

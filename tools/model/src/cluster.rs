@@ -69,13 +69,17 @@ pub(crate) struct Cluster {
     /// When a seat last became vacant, or got a stand-in.
     pub levelled_in: Epoch,
     pub watermarks: PerNode<Watermark>,
+    /// The watermark of each drive's last report of a move or a verification.
+    last_reports: PerNode<Watermark>,
+    /// Each drive's lost seat, if it has one, was once as the drive is now.
+    is_earlier_state: PerNode<bool>,
     pub generation: Generation,
     /// The layer awaits a check. For a sealed one, that is its reconciliation.
     pub is_unclean: bool,
     pub is_sealed: bool,
     /// The first and last of the entries that a forced quorum gave up.
     pub given_up: Option<(usize, usize)>,
-    is_doubted_since_forced: bool,
+    is_doubted_since_override: bool,
 }
 
 impl Cluster {
@@ -90,11 +94,13 @@ impl Cluster {
             is_stopping: PerNode::default(),
             levelled_in: Epoch(0),
             watermarks: PerNode::default(),
+            last_reports: PerNode::default(),
+            is_earlier_state: PerNode::default(),
             generation: Generation(0),
             is_unclean: false,
             is_sealed: false,
             given_up: None,
-            is_doubted_since_forced: false,
+            is_doubted_since_override: false,
         }
     }
 
@@ -125,7 +131,7 @@ impl Cluster {
     }
 
     pub(crate) fn acceptance_cuts_off(&self) -> bool {
-        self.slot.seats.iter().filter(|seat| seat.is_at_home()).count() < 2 || self.is_doubted_since_forced
+        self.slot.seats.iter().filter(|seat| seat.is_at_home()).count() < 2 || self.is_doubted_since_override
     }
 
     /// This state as the first of a new era, which gives up the entries from here to `latest`.
@@ -134,7 +140,7 @@ impl Cluster {
         (self.position, self.epoch, self.generation) =
             (latest.position + 1, latest.epoch.next(), latest.generation);
         (self.slot.moving, self.is_present) = (None, PerNode::default());
-        (self.is_unclean, self.is_doubted_since_forced) = (true, true);
+        (self.is_unclean, self.is_doubted_since_override) = (true, true);
         for seat in 0..ReplicaSet::COPIES {
             self.change(seat, SeatChange::Doubted);
         }
@@ -159,7 +165,14 @@ impl Cluster {
                     self.given_up.is_some_and(|(first, last)| (first..=last).contains(&recorded));
                 let (boot, commits) = self.watermarks[node];
                 let logged = (boot, if rules.breaks(Switch::NoReportWatermark) { 0 } else { commits });
-                self.rejoin(node, is_abandoned || watermark < logged, is_proven, rules);
+                let is_behind = is_abandoned || watermark < logged;
+                if is_behind {
+                    self.is_earlier_state[node] = !is_abandoned
+                        && self.slot.standing_of(node) != Some(Standing::Lost)
+                        && watermark.0 == boot
+                        && watermark >= self.last_reports[node];
+                }
+                self.rejoin(node, is_behind, is_proven, rules);
             }
             Event::OpenFill { seat, incoming } => {
                 require(self.slot.moving.is_none() && self.is_present[incoming])?;
@@ -173,7 +186,7 @@ impl Cluster {
                 self.log_watermark(report)?;
                 require(self.doubted_at[report.node] == report.since)?;
                 self.change(self.slot.seat_of(report.node)?, SeatChange::Verified)?;
-                self.is_doubted_since_forced &= NODES.iter().any(|&node| self.is_unverified(node));
+                self.is_doubted_since_override &= NODES.iter().any(|&node| self.is_unverified(node));
             }
             Event::HandOver => self.hand_over(rules)?,
             Event::CallOff => _ = self.slot.moving.take()?,
@@ -297,7 +310,7 @@ impl Cluster {
     fn accept_loss(&mut self, rules: Rules) -> Option<()> {
         require(self.awaits_operator())?;
         let cuts_off = self.acceptance_cuts_off();
-        (self.slot.moving, self.is_doubted_since_forced) = (None, false);
+        (self.slot.moving, self.is_doubted_since_override) = (None, false);
         self.is_unclean |= cuts_off;
         self.give_stand_in_a_seat();
         for index in 0..ReplicaSet::COPIES {
@@ -307,6 +320,13 @@ impl Cluster {
             let change = match seat.standing {
                 Standing::Verified if rules.breaks(Switch::AcceptVerifiesNobody) => continue,
                 Standing::Verified | Standing::Unverified => SeatChange::Doubted,
+                Standing::Lost
+                    if self.is_earlier_state[seat.drive] && seat.stand_in.is_none() && !cuts_off =>
+                {
+                    // It is known to lack writes, so nobody can vouch for it.
+                    self.is_doubted_since_override = true;
+                    SeatChange::Taken(seat.drive, self.epoch)
+                }
                 Standing::Vacant | Standing::Lost if !cuts_off => SeatChange::Vacated(self.epoch),
                 Standing::Vacant if is_skipped => SeatChange::Taken(spare?, self.epoch),
                 Standing::Vacant | Standing::Lost => SeatChange::Taken(seat.drive, self.epoch),
@@ -329,6 +349,7 @@ impl Cluster {
     fn log_watermark(&mut self, Report { node, watermark, .. }: Report) -> Option<()> {
         require(watermark.0 == self.watermarks[node].0)?;
         self.watermarks[node] = self.watermarks[node].max(watermark);
+        self.last_reports[node] = self.watermarks[node];
         Some(())
     }
 

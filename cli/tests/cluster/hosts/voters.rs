@@ -309,5 +309,8 @@ fn a_node_that_cannot_save_its_heartbeats_at_a_clean_stop_is_verified_after_a_re
         site.start("node", name);
     }
     site.run("wait --timeout 120s");
-    until("n3 has been verified", || site.run("epochs --node n1").contains("verified"));
+    until("n3 has been verified", || site.run("epochs --node n1").contains("n3 verified"));
+    let epochs = site.run("epochs --node n1");
+    assert_eq!(epochs.matches("verified").count(), 1, "{epochs}");
+    assert!(!epochs.contains("and n3 verified"), "{epochs}");
 }

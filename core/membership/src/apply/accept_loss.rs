@@ -39,16 +39,22 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// The two holders make themselves equal, as in a levelling.
+    /// The two holders make themselves equal, as in a levelling. A third drive that has merely gone back a little takes
+    /// part, since it may have a write that one of them has lost unnoticed.
     fn go_on_with_two_holders(&mut self, slot: SlotId) {
         self.state.slots.set_move(slot, None);
-        for drive in self.state.slots.drives(slot).expect("the plan lists slots in use") {
-            let is_left = self.state.has_copy_in_reach(drive, slot);
-            self.change_seat_of(
-                drive,
-                slot,
-                if is_left { SeatChange::Doubted } else { SeatChange::Vacated(self.epoch) },
-            );
+        let before = self.state.slot(slot).expect("the plan lists slots in use");
+        for Seat { drive, .. } in before.seats {
+            let is_earlier_state = before.standing_of(drive) == Some(Standing::Lost)
+                && self.state.expect_drive(drive).is_earlier_state;
+            let change = if self.state.has_copy_in_reach(drive, slot) {
+                SeatChange::Doubted
+            } else if is_earlier_state && self.state.is_present(drive) {
+                SeatChange::Taken(drive, self.epoch)
+            } else {
+                SeatChange::Vacated(self.epoch)
+            };
+            self.change_seat_of(drive, slot, change);
         }
         self.open_home_fill(slot);
         self.state.slots.note_acceptance(slot, self.epoch, false);

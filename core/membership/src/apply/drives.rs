@@ -72,7 +72,7 @@ impl Change<'_> {
             }
             (record.state, record.outage) = (MemberState::CatchingUp, None);
             record.removal = record.removal.map(|_| DriveRemoval::Draining);
-            record.rejoins_while_behind = record.rejoins_while_behind.saturating_add(1);
+            record.count_rejoin();
             let previous_rejoin = std::mem::replace(&mut record.rejoin_epoch, self.epoch);
             (record.opening, record.info) = (arrival.opening, Arc::new(arrival.info.clone()));
             // Take the drive's watermark even if it is lower. What the drive has lost now shows in its
@@ -99,6 +99,8 @@ impl Change<'_> {
             rejoins_while_behind: 0,
             left_at: Epoch::default(),
             lost_at: Epoch::default(),
+            last_report: arrival.watermark,
+            is_earlier_state: false,
         };
         self.state.members.insert_drive(drive, record);
     }

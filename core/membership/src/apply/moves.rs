@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_types::{DriveId, Epoch, SlotId};
+use paddock_types::{DriveId, Epoch, SlotId, Watermark};
 
 use super::{Change, Outcome, apply_each, require};
 use crate::{Move, MoveKind, Pass, PlannedMove, Rebalance, Refusal, Seat, SeatChange};
@@ -47,6 +47,7 @@ impl Change<'_> {
         drive: DriveId,
         rejoin_epoch: Epoch,
         moves: &[(SlotId, Epoch)],
+        watermark: Watermark,
     ) -> Outcome {
         self.reporter(drive, rejoin_epoch)?;
         apply_each(moves, |&(slot, epoch)| {
@@ -59,7 +60,9 @@ impl Change<'_> {
                 self.hand_over(slot, epoch)?;
             }
             Ok(())
-        })
+        })?;
+        self.rely_on_report(drive, watermark);
+        Ok(())
     }
 
     fn hand_over(&mut self, slot: SlotId, epoch: Epoch) -> Outcome {

@@ -40,6 +40,8 @@ impl Change<'_> {
         let (drive, record) = (drive, self.state.expect_drive(drive));
         let replaced = self.state.former_store(arrival, record, self.state.doubted_at(drive).is_none());
         let former = self.state.slots.former_store(drive).cloned();
+        let is_earlier_state = self.state.is_earlier_state(arrival, drive);
+        self.state.members.update_drive(drive, |record| record.is_earlier_state = is_earlier_state);
         let lost = self.lose_seats(drive, Vec::from_iter(self.state.slots_of(drive)));
         self.state.slots.change_stand_in(drive, SeatChange::FellBehind, self.epoch);
         if let Some((former, slots)) = former {
@@ -80,10 +82,15 @@ impl Change<'_> {
         let except = BTreeSet::from_iter(except.iter().copied());
         require(self.state.slots.would_verify(drive, as_of, &except))?;
         self.state.slots.verify_drive(drive, as_of, &except);
-        // The cluster now relies on what the drive has resynced, so a copy of it from before must be noticed.
-        _ = self.watermark(drive, watermark);
-        self.causes.count("drive", "verified");
+        self.rely_on_report(drive, watermark);
+        self.causes.name(self.state.drive_name(drive), "verified");
         Ok(())
+    }
+
+    /// The cluster now relies on what the drive has resynced, so a copy of it from before must be noticed.
+    pub(super) fn rely_on_report(&mut self, drive: DriveId, watermark: Watermark) {
+        _ = self.watermark(drive, watermark);
+        self.state.members.update_drive(drive, |record| record.last_report = record.watermark);
     }
 
     /// Refuses a report unless it is of the drive's latest rejoin, and no quorum has been forced since. A forced quorum

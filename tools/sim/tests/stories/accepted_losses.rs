@@ -228,10 +228,9 @@ fn an_accepted_loss_in_an_image_cuts_off_the_guests_of_its_clones() {
     assert_eq!(cluster.finish(read), Err(IoError::Fenced));
 }
 
-/// Both drives that acknowledged "tuesday" go back, but only that of `unnoticed` goes back far enough to lose it. What
-/// `noticed` has left may be an orphan write, so it must not reach a guest that runs on.
+/// Both drives that acknowledged "tuesday" go back, but only that of `unnoticed` goes back far enough to lose it.
 #[test]
-fn an_operator_who_vouches_for_two_drives_gives_up_what_the_third_has_left() {
+fn an_operator_who_vouches_for_two_drives_keeps_what_the_third_has_left() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [unnoticed, noticed, behind] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
@@ -260,9 +259,44 @@ fn an_operator_who_vouches_for_two_drives_gives_up_what_the_third_has_left() {
     assert!(cluster.stalls(read));
     assert_eq!(cluster.copy_on(noticed, block), Some("tuesday"));
     cluster.accept_loss_of(&[noticed]);
-    assert_eq!(cluster.finish(read), Ok("monday"));
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
     cluster.settle();
-    assert_eq!(cluster.read_from(&[noticed, behind], guest, block), "monday");
+    assert_eq!(cluster.read_from(&[unnoticed, behind], guest, block), "tuesday");
+}
+
+/// The image is from before the drive's last rejoin, or from between that and its fill.
+#[test]
+fn an_operator_who_vouches_for_two_drives_revives_no_orphan_write_of_the_third() {
+    for is_of_last_rejoin in [false, true] {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        let [old, ..] = cluster.replicas(block);
+        orphan_tuesday(&mut cluster, guest, block, &[old]);
+        cluster.stop(old, Ending::Goodbye);
+        let mut with_orphan = cluster.back_up(old);
+        cluster.wait_until(|cluster| cluster.standing(old, block) == Some(Standing::Vacant));
+        let guest = cluster.take_over(cluster.gateway(2), block);
+        assert_eq!(cluster.read(guest, block), "monday");
+        cluster.run_for(cluster.lease());
+        let fill = cluster.intercept_all(Traffic::Resyncs);
+        cluster.launch(old);
+        cluster.run_for(cluster.lease());
+        if is_of_last_rejoin {
+            with_orphan = cluster.back_up(old);
+        }
+        cluster.lose(fill);
+        cluster.wait_until(|cluster| cluster.standing(old, block) == Some(Standing::Verified));
+
+        cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
+        cluster.restore(old, with_orphan);
+        for node in cluster.nodes() {
+            cluster.launch(node);
+        }
+        cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+        assert_eq!(cluster.copy_on(old, block), Some("tuesday"));
+        cluster.accept_loss_of(&[old]);
+        assert_eq!(cluster.read(guest, block), "monday");
+        cluster.wait_for_copy(old, block, "monday");
+    }
 }
 
 #[test]
