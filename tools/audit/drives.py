@@ -26,7 +26,7 @@ def failing(t: Trial, drives: list[str], how: str) -> Iterator[None]:
 
 
 def dying(how: str) -> Callable[[Trial], None]:
-    """Two drives of one host die. No guest waits, no process ends, and no operator is needed until they are replaced."""
+    """Two drives of one host die. No guest waits, no process ends, and they are recovered with no operator."""
 
     def run(t: Trial) -> None:
         node = random.choice(t.nodes())
@@ -65,7 +65,6 @@ for word in ("errors", "hang"):
     scenario(OPTIONS, f"drives_{word}")(dying(word))
 
 
-@scenario(f"{OPTIONS} --lease 1s --grace 5s")
 def drives_in_a_mix(t: Trial) -> None:
     """Drives fail and come back, while hosts crash, hang and are cut off."""
     t.allowed_errors.add("hangup")
@@ -76,3 +75,6 @@ def drives_in_a_mix(t: Trial) -> None:
         until("every drive is back", lambda: are_all_back(t), 120)
         t.settle()
         t.read_everything()
+
+
+scenario(f"{OPTIONS} --lease 1s --grace 5s")(drives_in_a_mix)

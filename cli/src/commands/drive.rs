@@ -135,7 +135,7 @@ impl Command {
 fn replace(context: &Context, client: &Client, old: Old, new: New, moves: &Moves) -> Outcome {
     let drive = find(client, &old.drive)?;
     let new = new.check(client, &drive.node)?;
-    if matches!(drive.state, NodeState::Away | NodeState::Out) {
+    if !drive.is_present() {
         return moves.make(context, client, &rebuilding(client, &drive)?, |amount| {
             old.confirm(&drive, amount)?;
             let whole = new.replace(client, &drive, old.force)?;
@@ -217,7 +217,7 @@ impl Checked {
     fn add(self, client: &Client, node: &str) -> Outcome<String> {
         let tell_node = || Ok(client.add_drive(node, &self.request)?.name);
         let Some(local) = self.local else { return tell_node() };
-        let number = local.unused_number(client, node)?;
+        let number = local.number()?;
         local.hand_over(number, tell_node)
     }
 

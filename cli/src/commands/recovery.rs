@@ -198,8 +198,7 @@ pub(super) fn await_node(client: &Client, is_it: impl Fn(&Node) -> bool) -> Outc
 /// Waits until a drive that its node has just opened has joined.
 pub(super) fn await_drive(client: &Client, name: &str) -> Outcome {
     let (_waiting, began) = (spinner("waiting for the drive to join"), Instant::now());
-    let has_joined =
-        |drive: &Drive| drive.name == name && matches!(drive.state, NodeState::Up | NodeState::CatchingUp);
+    let has_joined = |drive: &Drive| drive.name == name && drive.is_present();
     while !client.drives()?.iter().any(has_joined) {
         if began.elapsed() > JOIN_TIMEOUT {
             let problem = Problem::new(

@@ -3,9 +3,10 @@
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
+use paddock_dev::{Fault, Options};
 use serde_json::Value;
 
-use crate::rig::{Rig, keeps_writing, steady, succeed, until};
+use crate::rig::{Rig, keeps_writing, options, steady, succeed, until};
 
 #[test]
 fn the_page_shows_a_zone_that_is_away_the_busy_disks_and_then_the_stalled_ones() {
@@ -38,6 +39,22 @@ fn the_page_shows_a_zone_that_is_away_the_busy_disks_and_then_the_stalled_ones()
     rig.start(&replicas).unwrap();
     keeps_writing(&load);
     load.stop().assert_clean();
+}
+
+#[test]
+fn the_page_names_a_failed_drive_with_its_path_as_text_and_marks_its_node() {
+    let rig = Rig::with(&Options { nodes: 3, ..options() });
+    let folder = rig.dir().join("<i>bay");
+    std::fs::create_dir(&folder).unwrap();
+    rig.run(&format!("drive add n2 {} --wait", folder.display()));
+    rig.fail_drive("n2/2", Some(Fault::Errors)).unwrap();
+    rig.until_status("the idle drive is missed", |status| status.drives.failed == 1);
+
+    let page = in_a_browser(&rig, &rig.run("web --node n1"));
+
+    let (_, list) = page.split_once(r#"<ul id="failed-drives">"#).unwrap();
+    assert!(list.contains("n2/2") && list.contains("/&lt;i&gt;bay/store"), "{page}");
+    assert_eq!(page.matches("1 failed drive").count(), 1, "{page}");
 }
 
 #[test]

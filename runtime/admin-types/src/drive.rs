@@ -50,3 +50,9 @@ super::json! {
         pub failed: usize,
     }
 }
+
+impl Drive {
+    pub fn is_present(&self) -> bool {
+        matches!(self.state, NodeState::Up | NodeState::CatchingUp)
+    }
+}

@@ -49,9 +49,9 @@ fn drives_are_added_to_and_removed_from_a_file_that_lists_none_and_its_comments_
         let (first, second) =
             (drives().remove(0), DriveConfig::new(2.try_into().unwrap(), "/mnt/b/store".into()));
 
-        Config::set_drive(&file, second.number, Some(&second)).unwrap();
+        Config::set_drive(&file, second.number, Some(&second), &[]).unwrap();
         assert_eq!(drives(), [first.clone(), second.clone()]);
-        Config::set_drive(&file, first.number, None).unwrap();
+        Config::set_drive(&file, first.number, None, &[]).unwrap();
         assert_eq!(drives(), [second]);
 
         assert_eq!(Config::load(&file).unwrap().nbd, before.nbd);

@@ -107,10 +107,10 @@ pub(crate) fn may_be_formatted(device: &File, bytes: u64, blank_bytes: u64) -> i
 /// Reads one step further into a device that is blank at both ends. Returns how many bytes are then known to be blank,
 /// or `None` if [`may_be_formatted`] has little left to do. That also reports any error.
 pub(crate) fn extend_blank_part(device: &File, bytes: u64, blank_bytes: u64) -> Option<u64> {
+    if read_ends(device, bytes).ok()? != Ends::Blank {
+        return None;
+    }
     if blank_bytes == 0 {
-        if read_ends(device, bytes).ok()? != Ends::Blank {
-            return None;
-        }
         tracing::warn!(
             "the device was not set aside for a store, so all of it is read to see that it is empty; to skip that, \
              run paddock drive replace or, on a node with one drive, paddock node replace-drive"

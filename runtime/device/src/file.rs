@@ -4,7 +4,7 @@ use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, IoSlice, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -128,6 +128,16 @@ impl StoreFile {
         let Some(blank_bytes) = self.fixed_bytes.and_then(extend) else { return false };
         self.blank_bytes = blank_bytes;
         true
+    }
+
+    /// Counts what was found blank through another handle, if that is of the same device.
+    pub fn adopt_blank_part(&mut self, other: &Self) {
+        // A device that is pulled loses its size, even if another gets its number.
+        let identity =
+            |it: &Self| Some((it.file.metadata().ok()?.rdev(), block_device::size(&it.file).ok()?));
+        if identity(self).is_some_and(|own| identity(other) == Some(own)) {
+            self.blank_bytes = other.blank_bytes;
+        }
     }
 
     /// Whether the next start would not find this file. Fails if the file or device has shrunk, which no

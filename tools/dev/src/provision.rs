@@ -197,7 +197,10 @@ impl Provisioner<'_> {
         let data = self.dir.join(&process.name).join("data");
         // Notes in the cluster's own folder go away with it.
         let memory = if notes::is_in_memory(self.dir) { self.dir } else { Path::new("/dev/shm") };
-        let notes = notes::paths(&notes::new_folder(memory, &process.name)).into();
+        let folder = notes::new_folder(memory, &process.name);
+        let of_other_drives =
+            (2..=self.options.drives.get()).map(|number| notes::path_for_drive(&folder, number));
+        let notes = notes::paths(&folder).into_iter().chain(of_other_drives).collect();
         let node = Node { process, zone: self.options.zone_of(number), data, drives: Vec::new(), notes };
         self.configure(Role::Node, &node.process, Some(self.node_config(number, &node)))?;
         Ok(node)

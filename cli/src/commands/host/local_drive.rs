@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use paddock_admin_client::Client;
 use paddock_admin_server::drive_problem;
-use paddock_admin_types::{Kind, NewDrive, Problem};
+use paddock_admin_types::{Drive, Kind, NewDrive, Problem};
 use paddock_credentials::{Credential, Role};
 use paddock_daemon::{Config, DriveConfig, DriveError, Offer};
 
@@ -21,6 +21,8 @@ pub(crate) struct LocalDrive {
     file: PathBuf,
     offer: Offer,
     is_for_service: bool,
+    /// The node's drives, as the cluster knows them.
+    joined: Vec<Drive>,
 }
 
 impl LocalDrive {
@@ -44,20 +46,26 @@ impl LocalDrive {
             return Ok(None);
         }
         let offer = Offer::check(new.path.as_ref(), new.capacity_bytes, may_erase).map_err(drive_problem)?;
-        Ok(Some(Self { file: file.into(), offer, is_for_service }))
+        let joined = client.drives()?.into_iter().filter(|drive| drive.node == node).collect();
+        Ok(Some(Self { file: file.into(), offer, is_for_service, joined }))
     }
 
     pub(crate) fn capacity_bytes(&self) -> u64 {
         self.offer.capacity_bytes()
     }
 
-    /// A drive that was added a moment ago is in the configuration, and not yet in the cluster's list.
-    pub(crate) fn unused_number(&self, client: &Client, node: &str) -> Outcome<u16> {
+    /// The number under which the node will add the drive. One in the place of an absent drive replaces that.
+    pub(crate) fn number(&self) -> Outcome<u16> {
         let config = Config::load(&self.file).map_err(failed("bad_config"))?;
-        let listed = config.node.iter().flat_map(|node| node.all_drives()).map(|drive| drive.number.get());
-        let joined =
-            client.drives()?.into_iter().filter(|drive| drive.node == node).map(|drive| drive.number);
-        let used = Vec::from_iter(listed.chain(joined));
+        let listed = config.node.map(|node| node.all_drives()).unwrap_or_default();
+        let is_absent = |number| self.joined.iter().any(|it| it.number == number && !it.is_present());
+        if let Some(old) = listed.iter().find(|it| is_absent(it.number.get()) && it.is_at(self.offer.path()))
+        {
+            return Ok(old.number.get());
+        }
+        // A drive that was added a moment ago is listed, and has not joined yet.
+        let listed = listed.iter().map(|drive| drive.number.get());
+        let used = Vec::from_iter(listed.chain(self.joined.iter().map(|drive| drive.number)));
         let next = used.iter().max().map_or(1, |highest| highest + 1);
         let mut numbers = (next..=DriveConfig::MAX_NUMBER).chain(1..next);
         numbers.find(|number| !used.contains(number)).ok_or_else(|| drive_problem(DriveError::NoNumber))
@@ -71,7 +79,10 @@ impl LocalDrive {
             return tell_node();
         }
         let before = fs::read(&self.file).map_err(failed("bad_config"))?;
-        Config::set_drive(&self.file, drive.number, Some(&drive)).map_err(failed("cannot_write"))?;
+        let serving =
+            self.joined.iter().filter(|it| it.is_present()).map(|it| (it.number, PathBuf::from(&it.path)));
+        Config::set_drive(&self.file, drive.number, Some(&drive), &Vec::from_iter(serving))
+            .map_err(failed("cannot_write"))?;
         Service::await_udev();
         let outcome = Account::named(SERVICE_USER)?.give(&drive.path).and_then(|()| tell_node());
         // After any other failure the node may be using the drive.

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use super::config::capacity_of;
+use super::config::{capacity_of, is_same};
 use super::drive::Phase;
 use super::search::{Contents, peek};
 use super::supervisor::Supervisor;
@@ -98,7 +98,10 @@ impl Drives {
             Found::Known { drive, config, capacity_bytes } => {
                 self.reopen(&drive, config, capacity_bytes).await
             }
-            Found::Blank(offer) => self.install(self.number_for(&Offer::store_path(&path))?, offer).await,
+            Found::Blank(offer) => {
+                let (this, store) = (Arc::clone(&self), offer.path().to_owned());
+                self.install(self.ask_device(&path, move || this.number_for(&store)).await?, offer).await
+            }
         }
     }
 
@@ -116,26 +119,18 @@ impl Drives {
         if recorded.is_none() && old.is_none() {
             return Err(DriveError::Unknown(name));
         }
-        // Its supervisor may have the new device open, to read whether all of it is blank.
-        let idle = old.filter(|old| old.open().is_none());
-        retire(idle.as_slice()).await;
-        let outcome = match self.examine(&path, capacity).await {
-            Ok(Found::Known { drive, config, capacity_bytes }) if config.number == number => {
+        let works =
+            old.is_some_and(|old| old.open().is_some()) && recorded.is_some_and(|it| it.state.is_present());
+        match self.examine(&path, capacity).await? {
+            Found::Known { drive, config, capacity_bytes } if config.number == number => {
                 self.reopen(&drive, config, capacity_bytes).await
             }
-            Ok(Found::Known { drive, .. }) => {
+            Found::Known { drive, .. } => {
                 Err(DriveError::Duplicate { path, name: self.host.drive_name(drive.id.number()) })
             }
-            Ok(Found::Blank(_)) if idle.is_none() && recorded.is_some_and(|it| it.state.is_present()) => {
-                Err(DriveError::StillWorks(name))
-            }
-            Ok(Found::Blank(offer)) => self.install(number, offer).await,
-            Err(error) => Err(error),
-        };
-        if let Some(old) = self.get(number.get()).filter(|drive| drive.state().is_retired) {
-            Supervisor::start(&self, self.enlist(old.config.clone()))?;
+            Found::Blank(_) if works => Err(DriveError::StillWorks(name)),
+            Found::Blank(offer) => self.install(number, offer).await,
         }
-        outcome
     }
 
     /// By how much the node's capacity would grow. It fails as [`Self::add`] would.
@@ -207,26 +202,32 @@ impl Drives {
         };
         let Some(drive) = known else { return Offer::check(offered, capacity, false).map(Found::Blank) };
         let current = drive.state().path.clone();
-        let config = if current.canonicalize().ok() == path.canonicalize().ok() {
-            drive.config.clone()
-        } else if drive.open().is_some() {
+        if drive.open().is_some() && !is_same(&current, &path) {
             return Err(DriveError::Duplicate { path, name: self.host.drive_name(drive.id.number()) });
-        } else {
-            let serial = serial_of(&path).filter(|_| is_block_device(&path));
-            DriveConfig { path: path.clone(), serial, ..drive.config.clone() }
-        };
-        let config = DriveConfig { capacity_bytes: capacity.or(config.capacity_bytes), ..config };
+        }
+        let mut config =
+            DriveConfig { capacity_bytes: capacity.or(drive.config.capacity_bytes), ..drive.config.clone() };
+        if !config.locate().is_some_and(|listed| is_same(&listed, &path)) {
+            (config.path, config.serial) =
+                (path.clone(), serial_of(&path).filter(|_| is_block_device(&path)));
+        }
         let capacity_bytes = StoreFile::peek(&path)
             .and_then(|file| capacity_of(config.capacity_bytes, &path, file.fixed_bytes()))
             .map_err(|cause| CandidateError::Io { path, cause })?;
         Ok(Found::Known { drive, config, capacity_bytes })
     }
 
-    /// Root may have listed the drive already, for a node that cannot write its configuration.
     fn number_for(&self, path: &Path) -> Result<NonZeroU16, DriveError> {
+        // A blank drive in the place of an absent one replaces that.
+        if let Some(old) =
+            self.all().iter().find(|it| !self.view().is_present(it.id) && it.config.is_at(path))
+        {
+            return Ok(old.config.number);
+        }
         let listed =
             Config::load(&self.host.config_file)?.node.map(|node| node.all_drives()).unwrap_or_default();
         let unused = unused_drive_numbers(&self.view(), self.host.identity(1).drive.host());
+        // Root may have listed the drive already, for a node that cannot write its configuration.
         let prepared = listed.iter().find(|it| it.path == path && self.get(it.number.get()).is_none());
         let is_unlisted = |number: &NonZeroU16| {
             listed.iter().all(|it| it.number != *number) && self.get(number.get()).is_none()
@@ -237,8 +238,7 @@ impl Drives {
 
     async fn install(self: &Arc<Self>, number: NonZeroU16, offer: Offer) -> Result<u16, DriveError> {
         let config = self.host.config.with_capacity(offer.as_drive(number));
-        self.ask_device(&config.path, || offer.set_aside()).await?;
-        self.start(config).await
+        self.start(config, Some(offer)).await
     }
 
     async fn reopen(
@@ -248,18 +248,21 @@ impl Drives {
         capacity_bytes: u64,
     ) -> Result<u16, DriveError> {
         if drive.open().is_some() && drive.state().size_bytes == capacity_bytes {
+            self.record(config.number, Some(config.clone())).await.map_err(DriveError::NotRecorded)?;
             return Ok(config.number.get());
         }
-        self.start(config).await
+        self.start(config, None).await
     }
 
     /// Records the drive, closes any that has its number, and opens it.
-    async fn start(self: &Arc<Self>, config: DriveConfig) -> Result<u16, DriveError> {
+    async fn start(self: &Arc<Self>, config: DriveConfig, offer: Option<Offer>) -> Result<u16, DriveError> {
         let number = config.number.get();
         self.record(config.number, Some(config.clone())).await.map_err(DriveError::NotRecorded)?;
         retire(self.get(number).as_slice()).await;
+        let set_aside = self.ask_device(&config.path, || offer.map_or(Ok(()), Offer::set_aside)).await;
         let drive = self.enlist(config);
         Supervisor::start(self, Arc::clone(&drive))?;
+        set_aside?;
         comes_within(DEVICE_TIMEOUT, || !matches!(drive.state().phase, Phase::Opening)).await;
         let problem = drive.state().problem.clone();
         if !problem.is_empty() {
@@ -270,8 +273,11 @@ impl Drives {
     }
 
     async fn record(&self, number: NonZeroU16, drive: Option<DriveConfig>) -> Result<(), DaemonError> {
-        let file = self.host.config_file.clone();
-        let recorded = tokio::task::spawn_blocking(move || Config::set_drive(&file, number, drive.as_ref()));
+        let (file, open) =
+            (self.host.config_file.clone(), self.all().into_iter().filter(|it| it.open().is_some()));
+        let serving = Vec::from_iter(open.map(|it| (it.id.number(), it.state().path.clone())));
+        let recorded =
+            tokio::task::spawn_blocking(move || Config::set_drive(&file, number, drive.as_ref(), &serving));
         recorded.await.expect("a panic ends the process")
     }
 

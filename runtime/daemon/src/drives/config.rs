@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::{fs, io, mem};
 
 use paddock_device::{device_with_serial, serial_of};
 use paddock_types::DriveId;
@@ -41,6 +41,15 @@ impl DriveConfig {
             _ => Some(self.path.clone()),
         }
     }
+
+    /// Where the node looks first for the drive, or for a blank one that has taken its place.
+    pub(super) fn place(&self) -> PathBuf {
+        self.locate().unwrap_or_else(|| self.path.clone())
+    }
+
+    pub fn is_at(&self, path: &Path) -> bool {
+        is_same(&self.place(), path)
+    }
 }
 
 impl NodeConfig {
@@ -77,16 +86,29 @@ impl NodeConfig {
 impl Config {
     /// Adds, replaces or removes one drive, and keeps all but the list of drives as the operator wrote it. It writes
     /// nothing if the file says so already.
+    ///
+    /// `serving` has the number and path of each drive that serves. Those that were found in each other's places are
+    /// listed where they are, or the change would drop the place of another drive.
     pub fn set_drive(
         file: &Path,
         number: NonZeroU16,
         drive: Option<&DriveConfig>,
+        serving: &[(u16, PathBuf)],
     ) -> Result<(), DaemonError> {
         let config = Self::load(&std::path::absolute(file)?)?;
         let node = config.node.ok_or(DaemonError::MissingSection("node"))?;
         let (mut drives, drive) = (node.all_drives(), drive.map(|drive| node.with_capacity(drive.clone())));
         if drives.iter().find(|listed| listed.number == number) == drive.as_ref() {
             return Ok(());
+        }
+        for (number, path) in serving {
+            let own = drives.iter().position(|it| it.number.get() == *number);
+            let pair = own.zip(drives.iter().position(|it| it.is_at(path)));
+            if let Some(Ok([own, other])) = pair.map(|pair| drives.get_disjoint_mut(<[usize; 2]>::from(pair)))
+            {
+                mem::swap(&mut own.path, &mut other.path);
+                mem::swap(&mut own.serial, &mut other.serial);
+            }
         }
         // A removed drive stays listed where the node cannot write the file. Its hardware may be added again.
         let place = drive.as_ref().and_then(DriveConfig::locate);
@@ -119,6 +141,10 @@ impl Config {
             list_drives(document, &[])
         })
     }
+}
+
+pub(super) fn is_same(one: &Path, other: &Path) -> bool {
+    one == other || one.canonicalize().is_ok_and(|one| other.canonicalize().is_ok_and(|other| one == other))
 }
 
 /// Keeps the rest of the file as the operator wrote it.

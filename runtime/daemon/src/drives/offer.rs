@@ -16,6 +16,7 @@ use crate::store_in;
 #[derive(Debug)]
 pub struct Offer {
     path: PathBuf,
+    serial: Option<String>,
     configured_bytes: Option<u64>,
     capacity_bytes: u64,
     device: Option<Candidate>,
@@ -37,12 +38,17 @@ impl Offer {
         }
         let bytes = capacity_of(capacity_bytes, path, device.as_ref().map(Candidate::bytes))
             .map_err(|cause| CandidateError::Io { path: path.into(), cause })?;
-        Ok(Self { path: store, configured_bytes: capacity_bytes, capacity_bytes: bytes, device })
+        let serial = device.as_ref().and_then(|_| serial_of(path));
+        Ok(Self { path: store, serial, configured_bytes: capacity_bytes, capacity_bytes: bytes, device })
     }
 
     /// The device itself, or the store's file in a folder.
-    pub fn store_path(offered: &Path) -> PathBuf {
+    pub(super) fn store_path(offered: &Path) -> PathBuf {
         if is_folder(offered) { store_in(offered) } else { offered.to_owned() }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     pub fn capacity_bytes(&self) -> u64 {
@@ -51,8 +57,12 @@ impl Offer {
 
     /// Its entry in the node's configuration.
     pub fn as_drive(&self, number: NonZeroU16) -> DriveConfig {
-        let serial = self.device.as_ref().and_then(|_| serial_of(&self.path));
-        DriveConfig { number, path: self.path.clone(), serial, capacity_bytes: self.configured_bytes }
+        DriveConfig {
+            number,
+            path: self.path.clone(),
+            serial: self.serial.clone(),
+            capacity_bytes: self.configured_bytes,
+        }
     }
 
     /// Lets the node format the drive, which erases a device that is not blank. This cannot be undone, so callers do it

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use paddock_device::StoreFile;
 use paddock_page_store::format::Superblock;
 use paddock_store_api::{Identity, OpenError};
+use tracing::warn;
 
 use super::DriveConfig;
 
@@ -53,13 +54,21 @@ impl Search {
     }
 
     /// The path to open for the drive. If nothing better is found, that is its own, and opening it says what is wrong.
-    pub(super) fn run(&mut self, own: &DriveConfig, all: &[DriveConfig]) -> std::io::Result<PathBuf> {
-        let place = |drive: &DriveConfig| drive.locate().unwrap_or_else(|| drive.path.clone());
-        let (number, own_place) = (own.number.get(), place(own));
-        if all.len() == 1 || self.peek_all([own_place.clone()])?[&own_place] == Contents::Drive(number) {
+    pub(super) fn run(
+        &mut self,
+        own: &DriveConfig,
+        last: PathBuf,
+        all: &[DriveConfig],
+    ) -> std::io::Result<PathBuf> {
+        let (number, own_place) = (own.number.get(), own.place());
+        if all.len() == 1 && last == own.path {
             return Ok(own_place);
         }
-        let places = BTreeMap::from_iter(all.iter().map(|drive| (drive.number.get(), place(drive))));
+        let found = self.peek_all([own_place.clone(), last.clone()])?;
+        if let Some(path) = [&own_place, &last].into_iter().find(|&it| found[it] == Contents::Drive(number)) {
+            return Ok(path.clone());
+        }
+        let places = BTreeMap::from_iter(all.iter().map(|drive| (drive.number.get(), drive.place())));
         let found = self.peek_all(places.values().cloned())?;
         let contents = places.iter().map(|(&number, path)| (number, found[path])).collect();
         Ok(choose(number, &contents).map_or(own_place, |other| places[&other].clone()))
@@ -82,7 +91,10 @@ impl Search {
         for (path, answered) in answers {
             match answered.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
                 Ok(contents) => _ = found.insert(path, contents),
-                Err(RecvTimeoutError::Timeout) => _ = self.unanswered.insert(path, answered),
+                Err(RecvTimeoutError::Timeout) => {
+                    warn!("{} does not answer", path.display());
+                    self.unanswered.insert(path, answered);
+                }
                 Err(RecvTimeoutError::Disconnected) => panic!("a peek has panicked"),
             }
         }

@@ -4,6 +4,7 @@
 //! device alone, and rejoins with its note as proof (rejoin rule).
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 use paddock_client::Environment;
 use paddock_device::{Driver, FileError, StoreFile, serial_of};
 use paddock_event_loop::EventLoop;
+use paddock_page_store::format::Superblock;
 use paddock_page_store::{Keys, Secret, Settings, Store};
 use paddock_process::{ControlRequest, ToReplica};
 use paddock_store_api::{Device, OpenError};
@@ -83,7 +85,9 @@ impl Supervisor {
     fn open(&mut self) -> Result<Parts, DaemonError> {
         let (host, config) = (&self.drives.host, &self.drive.config);
         let all = Vec::from_iter(self.drives.all().iter().map(|drive| drive.config.clone()));
-        let path = self.search.run(config, &all)?;
+        let last = self.drive.state().path.clone();
+        let path = self.search.run(config, last, &all)?;
+        let seen = self.look_at(&path)?;
         let is_created =
             path.parent() == Some(&host.config.data) && host.config.device.as_ref() != Some(&path);
         let mut file = if is_created { StoreFile::open(&path)? } else { StoreFile::open_existing(&path)? };
@@ -97,10 +101,8 @@ impl Supervisor {
         if host.config.inject_faults {
             file.obey_faults();
         }
-        while file.read_on_while_blank() {
-            if self.drive.state().is_retired {
-                return Err(DaemonError::Device(io::ErrorKind::Interrupted.into()));
-            }
+        if let Some(seen) = seen {
+            file.adopt_blank_part(&seen);
         }
         let digests = host.credential.digest_key().ok_or(DaemonError::NoDigestKey)?;
         let keys = Keys { digests, checksums: Secret(rand::random()) };
@@ -113,6 +115,23 @@ impl Supervisor {
             event_loop: EventLoop::new(host.clock)?,
             note: host.notes.open(config.number.get())?,
         })
+    }
+
+    /// Reads a device without locking it, so that the node keeps nobody from a device that is not its own. Nor does it
+    /// keep the operator from setting a blank one aside, which ends the long read of that.
+    fn look_at(&self, path: &Path) -> Result<Option<StoreFile>, DaemonError> {
+        let Some(mut device) = StoreFile::peek(path).ok().filter(|it| it.fixed_bytes().is_some()) else {
+            return Ok(None);
+        };
+        if let Err(cause @ OpenError::Foreign) = Superblock::find(&mut device) {
+            return Err(FileError::Refused { path: path.into(), cause }.into());
+        }
+        while device.read_on_while_blank() {
+            if self.drive.state().is_retired {
+                return Err(DaemonError::Device(io::ErrorKind::Interrupted.into()));
+            }
+        }
+        Ok(Some(device))
     }
 
     /// Returns once the drive's thread has ended, and closed the store.

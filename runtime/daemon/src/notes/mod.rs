@@ -81,6 +81,9 @@ impl Notes {
         let cluster = u64::from_le_bytes(*credential.authority().0.first_chunk().expect("it has 32 bytes"));
         let owner = [cluster, NodeId::of(&identity.name).0.into(), identity.serial.0];
         let (store, voter) = (Arc::new(Note { has_trail: true, ..open(STORE)? }), open(VOTER)?);
+        if store.read::<1>().is_none() {
+            store.empty()?;
+        }
         // What a voter has heard stays true.
         let clock = ClockGuard::open(open(CLOCK)?, lead, || store.empty().and_then(|()| voter.empty()))?;
         Ok(Self {

@@ -77,7 +77,11 @@ fn notes_outlive_the_process_but_not_the_host() {
 
 #[test]
 fn each_drive_has_a_note_of_its_own_which_is_forgotten_with_the_others() {
-    let forgetting: [fn(&Host); 2] = [|host| remove(&host.folder()), |host| host.shift_hardware_clock(5000)];
+    let forgetting: [fn(&Host); 3] = [
+        |host| fs::remove_file(&paths(&host.folder())[0]).unwrap(),
+        |host| remove(&host.folder()),
+        |host| host.shift_hardware_clock(5000),
+    ];
     for forget in forgetting {
         let (host, later) = (Host::new(), Watermark { commits: 99, ..COMMITS });
         let finds = || [1, 7, 8].map(|it| host.start().unwrap().stores.open(it).unwrap().read(COMMITS.store));

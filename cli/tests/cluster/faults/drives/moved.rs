@@ -19,7 +19,12 @@ fn drives_that_have_changed_bays_keep_their_names_and_their_data() {
         assert!(rig.drive("n2/1").path.ends_with("/store-4") && rig.drive("n2/4").path.ends_with("/store-2"));
         assert_eq!(rig.total(&rig.nodes(), MOVED_BYTES), 0);
         assert!(!rig.run("epochs --node n1").contains("data missing"));
+
+        // The configuration lists this drive at the path where another is now, which the next start must still find.
+        rig.run("drive remove n2/1 --yes --wait");
+        until("it is closed", || rig.log_of("n2").contains("can be pulled"));
     });
+    assert_eq!(rig.status().drives.up, 11);
 }
 
 #[test]
@@ -89,6 +94,34 @@ fn as_root_a_device_that_is_pulled_is_recovered_and_serves_again_when_it_is_put_
         rig.shell("n2", "mv pulled drive-2");
         until("it has slots again", || rig.drive("n2/2").slots > 0);
         assert_eq!(rig.status().drives.failed, 0);
+    });
+}
+
+#[test]
+fn as_root_a_blank_device_in_a_dead_one_s_bay_replaces_it_by_itself_or_at_once_when_told() {
+    let rig = hosts(3, true);
+    rig.under_load(|_| {
+        // The second would take many minutes to read.
+        for (number, size) in [(1, "512M"), (2, "4T")] {
+            let resize = |size| {
+                let line = format!(
+                    "truncate -s {size} drive-{number}.img; losetup --set-capacity $(readlink drive-{number})"
+                );
+                rig.shell("n2", &line);
+            };
+            let name = format!("n2/{number}");
+            resize("0");
+            until("it has failed", || rig.drive(&name).failed);
+            resize(size);
+            until("the new one is being read", || {
+                rig.log_of("n2").matches("all of it is read").count() == number
+            });
+            if number == 2 {
+                rig.run(&format!("drive replace {name} {} --capacity 512M --yes", rig.drive(&name).path));
+            }
+            rig.until_up(&name);
+            rig.settle();
+        }
     });
 }
 
