@@ -368,4 +368,5 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A write that waited for a reconciliation landed on newer data](waiting-write-was-overtaken.md)
 - [A wiped or corrupt voter took an old one's word](wiped-voter-believes-an-old-one.md)
 - [A voter that was wiped forgot the boot of a copy, and helped the original](wiped-voter-forgets-a-boot.md)
+- [A worker dropped a job from a view that it had not seen](worker-drops-a-job.md)
 - [After a clock had been wrong, a revocation revoked nothing, or no host could join](wrong-clock-defeats-revocation.md)

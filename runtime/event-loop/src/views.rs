@@ -42,15 +42,23 @@ impl Views {
     }
 
     /// Publishes the view, and wakes each subscriber that has seen the previous one.
+    ///
+    /// Every subscription has the view before any thread can read it. So a loop that is sent work which was
+    /// found in a view knows that view.
     pub fn install(&self, view: Arc<View>) {
-        self.latest.send_replace(Some(view));
         let mut subscribers = self.subscribers.lock().expect("a panic stops the process");
         subscribers.retain(|subscriber| subscriber.strong_count() > 0);
-        for subscriber in subscribers.iter().filter_map(Weak::upgrade) {
-            if !subscriber.changed.swap(true, Ordering::AcqRel) {
-                (subscriber.wake)();
-            }
+        let mut idle = Vec::from_iter(subscribers.iter().filter_map(Weak::upgrade));
+        let mut previous = None;
+        self.latest.send_modify(|latest| {
+            previous = latest.replace(view);
+            idle.retain(|subscriber| !subscriber.changed.swap(true, Ordering::AcqRel));
+        });
+        for subscriber in idle {
+            (subscriber.wake)();
         }
+        // Freeing a view can take long, so no reader should wait for it.
+        drop(previous);
     }
 
     pub fn record_epoch_start(&self, epoch: Epoch) {
@@ -148,5 +156,27 @@ impl Subscription {
         } else {
             None
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::OnceLock;
+
+    use paddock_membership::{Settings, State};
+
+    use super::*;
+
+    #[test]
+    fn once_one_subscriber_can_act_on_a_view_every_subscription_has_it() {
+        let (views, second) = (Arc::new(Views::default()), Arc::new(OnceLock::<Subscription>::new()));
+        let first = views.subscribe({
+            let second = Arc::clone(&second);
+            move || assert!(second.get().is_none_or(|second| second.changed().is_some()))
+        });
+        let subscription = views.subscribe(|| {});
+        assert!(first.changed().is_none() && subscription.changed().is_none());
+        second.get_or_init(|| subscription);
+        views.install(Arc::new(View::new(State::genesis(Settings::default()))));
     }
 }
