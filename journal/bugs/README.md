@@ -148,6 +148,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A VM never booted from vhost-user-blk with a queue of 256 or more](firmware-hangs-on-a-large-queue.md)
 - [A first node that had once failed to save the voters' addresses never tried again](first-node-does-not-save-the-voters.md)
 - [An entry of a forced log passed for the lost one at the same position](forced-log-s-own-entry-passes-for-a-lost-one.md)
+- [An orphan write came back after a forced quorum had given up a handover](forced-quorum-gives-up-a-handover.md)
 - [A hidden block showed after a forced quorum had given up a reconciliation](forced-quorum-gives-up-a-reconciliation.md)
 - [An unanswered write appeared after a forced quorum had given up an exclusion](forced-quorum-gives-up-an-exclusion.md)
 - [After a forced quorum, an exclusion ruled out the last copy of an acknowledged write](forced-quorum-hides-a-drive-from-before-an-exclusion.md)

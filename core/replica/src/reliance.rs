@@ -1,14 +1,17 @@
 //! Keeps a forced quorum from giving up, unnoticed, an entry on which an answer has relied (voter-recovery rule).
 //!
-//! A read that does without a vacant seat (levelling rule) leaves no trace on the replicas. If the log then lost that
-//! levelling, the seat's orphan writes would show. So a replica answers such a read only once its store has recorded the entry.
+//! A read that does without a drive that was levelled away, or has handed its seat over, leaves no trace on the replicas.
+//! If the log then lost that entry, the drive's orphan writes would show.
+//! So a replica answers such a read only once its store has recorded the entry.
 //! A store that has recorded an entry which the log has not had loses its seats (voter-recovery rule).
 //!
 //! The same goes for each entry that changes where writes go. A removed snapshot would come back, and show later data
 //! (sealed-layer rule). Writes to a new layer, beyond a disk's old end or to new replicas would vanish.
 
-use paddock_membership::{Disk, Era, Move, State};
-use paddock_types::{Epoch, LayerId, Peer, Position, SlotId};
+use std::collections::BTreeMap;
+
+use paddock_membership::{Disk, Era, Move, Slot, State};
+use paddock_types::{DriveId, Epoch, LayerId, Peer, Position, SlotId};
 use paddock_wire::WriteKind;
 
 use crate::fencing::Blocked;
@@ -19,15 +22,28 @@ pub(crate) struct Reliance {
     recorded: Position,
     recorded_epoch: Epoch,
     wanted: Position,
+    /// The slots in which a seat has gone to another drive since the last record, and an entry that shows that.
+    handovers: BTreeMap<SlotId, Position>,
 }
 
 impl Reliance {
+    /// Call this for each view that begins an epoch. The fill's sources have all seen it open, or have rejoined since.
+    pub(crate) fn note_handovers(&mut self, me: DriveId, earlier: &State, state: &State) {
+        for (id, moving) in earlier.moves() {
+            let is_holder = |drive| state.is_holder(drive, id);
+            let has_left = |slot: Slot| !slot.holders().all(is_holder);
+            if is_holder(me) && moving.incoming().is_some() && earlier.slot(id).is_some_and(has_left) {
+                self.handovers.insert(id, state.position());
+            }
+        }
+    }
+
     /// Whether an answer may be given that rules out orphan writes: to a read of an unclean disk, or to a check.
     pub(crate) fn check_vacancy(&mut self, state: &State, slot: SlotId) -> Result<(), Blocked> {
         if state.levelled_in(slot) > Some(self.recorded_epoch) {
             return self.require(state.position());
         }
-        Ok(())
+        self.handovers.get(&slot).copied().map_or(Ok(()), |entry| self.require(entry))
     }
 
     /// Whether a gateway's write may be stored in one of the disk's layers. If the disk's creation were given up, its
@@ -79,5 +95,6 @@ impl Reliance {
     pub(crate) fn recorded(&mut self, position: Position, epoch: Epoch) {
         self.recorded_epoch = self.recorded_epoch.max(epoch);
         self.recorded = self.recorded.max(position);
+        self.handovers.retain(|_, entry| *entry > position);
     }
 }

@@ -68,6 +68,8 @@ pub(crate) struct Cluster {
     pub is_stopping: PerNode<bool>,
     /// When a seat last became vacant, or got a stand-in.
     pub levelled_in: Epoch,
+    /// When a fill last took a seat from its holder.
+    pub handed_over_in: Epoch,
     pub watermarks: PerNode<Watermark>,
     /// The watermark of each drive's last report of a move or a verification.
     last_reports: PerNode<Watermark>,
@@ -93,6 +95,7 @@ impl Cluster {
             is_present: PerNode([true; NODES.len()]),
             is_stopping: PerNode::default(),
             levelled_in: Epoch(0),
+            handed_over_in: Epoch(0),
             watermarks: PerNode::default(),
             last_reports: PerNode::default(),
             is_earlier_state: PerNode::default(),
@@ -355,6 +358,9 @@ impl Cluster {
 
     fn change(&mut self, index: usize, change: SeatChange) -> Option<()> {
         let seat = self.slot.seats[index].after(change)?;
+        if matches!(change, SeatChange::Filled(..)) && self.slot.seats[index].standing.is_held() {
+            self.handed_over_in = self.epoch;
+        }
         self.slot.seats[index] = seat;
         self.doubted_at[seat.occupant()] = self.epoch;
         if matches!(change, SeatChange::Vacated(_) | SeatChange::StoodIn(..)) {

@@ -129,7 +129,8 @@ impl World {
             return None;
         }
         let recorded = self.log[drive.image.recorded].epoch;
-        let is_unrecorded = view.levelled_in > recorded && !view.slot.seats.iter().all(|it| it.is_at_home());
+        let is_unrecorded = view.handed_over_in > recorded
+            || (view.levelled_in > recorded && !view.slot.seats.iter().all(|it| it.is_at_home()));
         if view.is_unclean && is_unrecorded && !rules.breaks(Switch::NoRecordOfVacancy) {
             drive.record(view.position);
         }

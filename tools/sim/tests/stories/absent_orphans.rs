@@ -13,7 +13,7 @@ use paddock_wire::{Refusal, ReplyBody, RequestBody, Target};
 use crate::full_cluster::{SMALL_BYTES, fill};
 use crate::layers::{finish_transfers, remove_snapshot, take_snapshot};
 use crate::levelling::{await_levelling, is_levelled};
-use crate::{MOMENT, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
+use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
 fn write_blocks(cluster: &mut Cluster, guest: Guest, first: Block, blocks: u64) {
     let write = cluster.begin_long_write(guest, first, blocks, "tuesday");
@@ -903,6 +903,34 @@ fn an_orphan_write_stays_ruled_out_although_a_forced_quorum_gives_up_the_levelli
         assert_eq!(cluster.read_from(&quorum, guest, block), first);
         assert_eq!(cluster.read_from(&quorum, guest, block.plus(1)), "sunday");
     }
+}
+
+#[test]
+fn an_orphan_write_stays_ruled_out_although_a_forced_quorum_gives_up_the_handover_of_its_seat() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let replicas @ [lucky, ..] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    let resyncs = cluster.intercept(Traffic::Resyncs, &cluster.nodes_but(&[lucky]), &[lucky]);
+    let moving = begin_move(&mut cluster, block);
+    moving.await_fill(&mut cluster);
+    orphan_tuesday(&mut cluster, old, block, &[lucky]);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.run_for(MOMENT);
+    let is_bystander = |node: &HostId| {
+        !replicas.contains(node) && ![cluster.leader(), Some(moving.incoming_replica)].contains(&Some(*node))
+    };
+    let stale = cluster.voters().into_iter().find(is_bystander).unwrap_or(lucky);
+    let events = cluster.intercept(Traffic::Events, &cluster.everyone(), &[stale, lucky]);
+    moving.hand_over(&mut cluster, block);
+    assert_eq!(cluster.read(guest, block), "monday");
+    assert_eq!(cluster.copy_on(lucky, block), Some("tuesday"));
+    cluster.lose(resyncs);
+
+    let story = BeforeVacancy { cluster, guest, block, reports: moving.handover, stale, events };
+    let (mut cluster, read) = story.give_up_vacancy_and_read();
+    assert!(cluster.stalls(read), "the read returns {:?}", cluster.finish(read));
+    cluster.accept_loss();
+    assert!(cluster.finish(read).is_err());
 }
 
 #[test]
