@@ -228,3 +228,8 @@ They have since been tightened:
 - The hung-replica trial is repeated only if every waiting request is of a disk that has a waiting read, and whose reconciliation must hear the hung replica.
 
 The ownership check also let any revoked key lapse again on a gateway's word that its writer had not written. It now demands that the key had lapsed before, and watches the links for the writes itself.
+
+## A lost seat in a full cluster
+
+A seed with stand-ins stalled in the trial of a full cluster. Its read had to restamp, because a seat was lost and the two holders had no room to become equal.
+That is the listed wait for a drive whose fill does not fit, but `lacks_space` took the wiped drive's answer for the seat's. It now excuses exactly that case. The seed passed with nothing else changed.

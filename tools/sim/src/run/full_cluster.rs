@@ -113,7 +113,11 @@ fn lacks_space(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
     let highest = versions.iter().max();
     let has_highest =
         |drive| iter::zip(slot.all_replicas(), &versions).any(|it| (it.0, Some(it.1)) == (drive, highest));
-    let reserve_access = match (versions.contains(&None), slot.replica_set().is_write_quorum(has_highest)) {
+    // A lost seat cannot be heard, and is given up only once the holders have had room to become equal.
+    let is_any_unheard = versions.contains(&None)
+        || (!slot.replica_set().is_every_replica(|_| true)
+            && slot.holders().any(|drive| cannot_catch_up(world, drive, id)));
+    let reserve_access = match (is_any_unheard, slot.replica_set().is_write_quorum(has_highest)) {
         (false, true) => return false,
         (false, false) if slot.moving.is_none() => ReserveAccess::WholeReserve,
         _ => ReserveAccess::HalfReserve,
