@@ -62,7 +62,8 @@ impl Snapshot {
             let taken = self.take(client, &batch)?;
             if self.names.len() != 1 {
                 let text = format!("took {name} of {}", count(taken.len(), "disk"));
-                context.show(&json!({ "name": name, "disks": taken }), text);
+                let disks = Vec::from_iter(taken.iter().filter_map(|disk| disk.split(':').next()));
+                context.show(&json!({ "name": name, "disks": disks }), text);
                 return Ok(());
             }
         }
@@ -72,6 +73,7 @@ impl Snapshot {
         Ok(())
     }
 
+    /// A selected disk goes by `NAME:ID`, so that no other disk that gets its name meanwhile loses snapshots.
     fn groups(&self, client: &Client) -> Outcome<Vec<Vec<String>>> {
         let label = self.selector.as_parameter();
         let selects = self.all || label.is_some();
@@ -86,12 +88,12 @@ impl Snapshot {
         }
         let (mut groups, mut by_value) = (Vec::new(), BTreeMap::<String, Vec<String>>::new());
         for mut disk in client.find_disks(&DiskFilter { label, ..DiskFilter::default() })? {
-            if let Some(unfinished) = disk.unfinished {
+            if let Some(unfinished) = &disk.unfinished {
                 eprintln!("leaving out {}: its {} has not finished", disk.name, unfinished.command);
             } else if let Some(value) = self.group_by.as_ref().and_then(|key| disk.labels.remove(key)) {
-                by_value.entry(value).or_default().push(disk.name);
+                by_value.entry(value).or_default().push(disk.exact_name());
             } else {
-                groups.push(vec![disk.name]);
+                groups.push(vec![disk.exact_name()]);
             }
         }
         groups.extend(by_value.into_values());

@@ -6,7 +6,7 @@
 //! A store that has recorded an entry which the log has not had loses its seats (voter-recovery rule).
 //!
 //! The same goes for each entry that changes where writes go. A removed snapshot would come back, and show later data
-//! (sealed-layer rule). Writes to a new layer, beyond a disk's old end or to new replicas would vanish.
+//! (sealed-layer rule). Writes to a new layer, under a new name, beyond a disk's old end or to new replicas would vanish.
 
 use std::collections::BTreeMap;
 
@@ -56,7 +56,7 @@ impl Reliance {
         kind: WriteKind,
     ) -> Result<(), Blocked> {
         let (_, top_since) = Era::and_position(state.oldest_writable_generation(disk));
-        let changed_at = top_since.max(disk.history.grown_at).max(disk.created);
+        let changed_at = top_since.max(disk.history.grown_at).max(disk.named);
         if layer == disk.top && (changed_at > disk.created || !matches!(kind, WriteKind::Transfer(_))) {
             self.require(changed_at)?;
         }

@@ -209,6 +209,21 @@ fn writes_after_a_roll_back_that_was_given_up_are_reported_lost() {
     assert!(is_reported_lost(&mut cluster, block), "a write is lost in silence");
 }
 
+#[test]
+fn writes_under_a_name_that_was_given_up_are_reported_lost() {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    cluster.close(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    cluster.command(Command::RenameDisk { disk: block.disk, name: "web-2".into() });
+    cluster.wait_until(|cluster| cluster.disk(block).name == "web-2");
+    let guest = cluster.open(guest.gateway, block);
+    cluster.write(guest, block, "tuesday");
+    force_back_to(&mut cluster, stale, &[entries]);
+
+    assert!(is_reported_lost(&mut cluster, block), "the guest's disk has vanished in silence");
+}
+
 /// A block is written beyond the disk's old end, in the slot of its first.
 fn give_up_a_growth() -> (Cluster, Block) {
     let (mut cluster, guest, block) = monday(six_nodes());
