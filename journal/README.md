@@ -41,6 +41,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Shadows](shadows.md) | Must a large overwrite be written twice? |
 | [Stalls on a disk](disk-stalls.md) | When a guest waits for over 100 ms, is it the store or the device? |
 | [The catalogue](catalogue.md) | How can disks be renamed, removed under their clones, restored, and snapshotted together? |
+| [The Cinder driver](cinder.md) | How do OpenStack's attachments and images map onto tokens? |
 | [Snapshots](snapshots.md) | How do snapshots, clones and migration avoid new ways to lose a write? |
 | [Backups through pipes](backup-streams.md) | How does a diff know its base without reading it, and who undoes a killed restore? |
 | [Object maps](object-maps.md) | How do discards, block status and clones of clones skip what is unwritten? |

@@ -1,9 +1,12 @@
 //! The slow tests, under real kernels and real platforms. `cargo xtask platforms` installs what they need, and runs them.
 
 mod block_device;
+mod cinder;
 #[path = "../cluster/cleanup.rs"]
 mod cleanup;
 mod hosts;
+#[path = "../cluster/pytest.rs"]
+mod pytest;
 #[path = "../cluster/rig.rs"]
 #[expect(dead_code, reason = "the tests in `cluster` use the rest")]
 mod rig;

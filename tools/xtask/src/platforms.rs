@@ -14,6 +14,10 @@ const PROGRAMS: &[(&str, &str)] =
 const KUBERNETES: [&str; 5] =
     ["kubernetes-server=1.34", "kubernetes-node=1.34", "kubernetes-client=1.34", "etcd", "kubernetes-helm"];
 
+/// What Cinder needs beside it, and the tests of Tempest's.
+const OPENSTACK: [&str; 5] =
+    ["keystone==30.0.0", "glance==33.0.0", "gunicorn", "tempest==47.0.0", "cinder-tempest-plugin==1.23.0"];
+
 #[derive(clap::Args)]
 pub(crate) struct Platforms {
     /// Run only the tests with this in their names, such as `block_device::`
@@ -27,24 +31,17 @@ impl Platforms {
             return Err("only root can build the guests of these tests".into());
         }
         tools::install_missing(shell)?;
+        tools::install_openstack(shell, &OPENSTACK)?;
+        tools::install_from_conda_forge(
+            shell,
+            &shell.current_dir().join("target/rabbitmq"),
+            &["rabbitmq-server=4.2"],
+        )?;
         tools::install_packages(shell, PROGRAMS)?;
-        install_from_conda_forge(shell, "kubernetes", &KUBERNETES)?;
+        let home = std::env::home_dir().ok_or("there is no home folder")?;
+        tools::install_from_conda_forge(shell, &home.join(".cache/paddock/kubernetes"), &KUBERNETES)?;
         let _path = shell.push_env("PATH", format!("{}:/usr/sbin", shell.var("PATH")?));
         let filter = &self.filter;
         Ok(cmd!(shell, "cargo test --locked --package paddock --package paddock-csi --no-fail-fast --test platforms -- --show-output --skip cleanup:: {filter}").run()?)
     }
-}
-
-/// Installs into `~/.cache/paddock/NAME`, unless that has been done.
-fn install_from_conda_forge(shell: &Shell, name: &str, packages: &[&str]) -> Result<(), Box<dyn Error>> {
-    let folder = std::env::home_dir().ok_or("there is no home folder")?.join(".cache/paddock").join(name);
-    let (record, wanted) = (folder.join("installed"), packages.join(" "));
-    if shell.read_file(&record).is_ok_and(|installed| installed == wanted) {
-        return Ok(());
-    }
-    which::which("micromamba")
-        .map_err(|_| format!("install micromamba, with which these tests get {name}"))?;
-    cmd!(shell, "micromamba create --yes --quiet --prefix {folder} --channel conda-forge {packages...}")
-        .run()?;
-    Ok(shell.write_file(record, wanted)?)
 }

@@ -1,6 +1,6 @@
 //! What the build and the tests need besides Rust. Only what is missing gets installed.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use xshell::{Cmd, Shell, cmd};
 
@@ -43,20 +43,28 @@ pub(crate) fn install_missing(shell: &Shell) -> xshell::Result<()> {
     install_packages(shell, PROGRAMS)?;
     install_rust_tools(shell)?;
     install_s3_tools(shell)?;
+    install_openstack(shell, &["cinder==29.0.0", "pytest"])?;
     install_python_tools(shell)
 }
 
 /// An S3 server and a client of it, for the test of backups. Debian has no such server that runs by itself.
 fn install_s3_tools(shell: &Shell) -> xshell::Result<()> {
-    let environment = shell.current_dir().join("target/s3");
-    if !environment.join("bin/weed").exists() {
-        cmd!(
-            shell,
-            "micromamba create --yes --quiet --prefix {environment} --channel conda-forge seaweedfs rclone"
-        )
-        .run()?;
+    install_from_conda_forge(shell, &shell.current_dir().join("target/s3"), &["seaweedfs", "rclone"])
+}
+
+/// Makes `folder` an environment with these packages, unless that has been done.
+pub(crate) fn install_from_conda_forge(
+    shell: &Shell,
+    folder: &Path,
+    packages: &[&str],
+) -> xshell::Result<()> {
+    let (record, wanted) = (folder.join("installed"), packages.join(" "));
+    if shell.read_file(&record).is_ok_and(|installed| installed == wanted) {
+        return Ok(());
     }
-    Ok(())
+    cmd!(shell, "micromamba create --yes --quiet --prefix {folder} --channel conda-forge {packages...}")
+        .run()?;
+    shell.write_file(record, wanted)
 }
 
 fn install_rust_tools(shell: &Shell) -> xshell::Result<()> {
@@ -83,7 +91,16 @@ fn python_environment(shell: &Shell) -> PathBuf {
 }
 
 fn install_python_tools(shell: &Shell) -> xshell::Result<()> {
-    let (environment, pip) = (python_environment(shell), python_tool(shell, "pip"));
+    pip_install(shell, &python_environment(shell), &PYTHON_TOOLS)
+}
+
+/// The Cinder driver's tests have an environment of their own, since OpenStack pins many libraries.
+pub(crate) fn install_openstack(shell: &Shell, packages: &[&str]) -> xshell::Result<()> {
+    pip_install(shell, &shell.current_dir().join("target/openstack"), packages)
+}
+
+fn pip_install(shell: &Shell, environment: &Path, packages: &[&str]) -> xshell::Result<()> {
+    let pip = environment.join("bin/pip");
     if !pip.exists() {
         if cmd!(shell, "python3 -c 'import ensurepip'").quiet().output().is_err() {
             apt_get(shell)?.arg("update").run()?;
@@ -91,7 +108,7 @@ fn install_python_tools(shell: &Shell) -> xshell::Result<()> {
         }
         cmd!(shell, "python3 -m venv {environment}").run()?;
     }
-    cmd!(shell, "{pip} install --quiet --disable-pip-version-check {PYTHON_TOOLS...}").quiet().run()
+    cmd!(shell, "{pip} install --quiet --disable-pip-version-check {packages...}").quiet().run()
 }
 
 pub(crate) fn install_packages(shell: &Shell, programs: &[(&str, &str)]) -> xshell::Result<()> {

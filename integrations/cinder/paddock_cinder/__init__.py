@@ -1,0 +1,1 @@
+"""A Cinder volume driver for Paddock."""

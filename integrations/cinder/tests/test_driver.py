@@ -1,0 +1,230 @@
+"""The driver with Cinder's own objects and database, against a real cluster. QEMU uses its tokens over NBD."""
+
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cinder import context, exception, objects, privsep, rpc
+from oslo_config import cfg
+
+objects.register_all()
+
+from cinder.db import migration  # noqa: E402
+from cinder.volume import configuration, qos_specs, volume_types  # noqa: E402
+from paddock_cinder.driver import GIB, OPTIONS, PaddockDriver  # noqa: E402
+
+
+class Backend:
+    """Plays Cinder's volume manager."""
+
+    def __init__(self, cluster):
+        self.cluster, self.context = cluster, context.get_admin_context()
+        self.driver = PaddockDriver(configuration=configuration.Configuration(OPTIONS, config_group="paddock"))
+        self.driver.do_setup(self.context)
+        self.driver.check_for_setup_error()
+
+    def record(self, size=1, kind=None):
+        kind = kind or volume_types.get_default_volume_type()
+        volume = objects.Volume(self.context, size=size, volume_type_id=kind["id"])
+        volume.create()
+        return volume
+
+    def volume(self, pattern=None, **fields):
+        volume = self.record(**fields)
+        self.driver.create_volume(volume)
+        if pattern:
+            assert self.use(volume, f"write -P {pattern} 0 1M")
+        return volume
+
+    def snapshot(self, volume):
+        snapshot = objects.Snapshot(self.context, volume_id=volume.id, volume_type_id=volume.volume_type_id)
+        snapshot.create()
+        self.driver.create_snapshot(snapshot)
+        return snapshot
+
+    def attach(self, volume, host):
+        self.driver.initialize_connection(volume, {"host": host})
+        return self.cluster.uri(volume.name, host)
+
+    def use(self, volume, *commands):
+        has_worked = works(self.attach(volume, "g1"), *commands)
+        self.driver.terminate_connection(volume, {"host": "g1"})
+        return has_worked
+
+    def disk(self, volume):
+        return self.cluster.run(f"disk info {volume.name}")
+
+
+class OneImage:
+    """Stands in for Glance."""
+
+    def __init__(self, data=b""):
+        self.data, self.temp_images = data, None
+        self.meta = {"id": "image", "disk_format": "qcow2", "container_format": "bare", "size": len(data)}
+
+    def show(self, context, image_id):
+        return self.meta
+
+    def download(self, context, image_id, file):
+        file.write(self.data)
+
+    def update(self, context, image_id, meta, file, **kwargs):
+        self.data = file.read()
+
+
+def works(uri, *commands):
+    arguments = [word for command in commands for word in ("-c", command)]
+    return subprocess.run(["qemu-io", "-f", "raw", *arguments, uri]).returncode == 0
+
+
+@pytest.fixture(scope="module")
+def backend(cluster, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("cinder")
+    (folder / "cinder.conf").write_text(
+        f"[DEFAULT]\nstate_path = {folder}\ntransport_url = fake:/\n"
+        f"[oslo_concurrency]\nlock_path = {folder}\n"
+        f"[database]\nconnection = sqlite:///{folder}/cinder.db\n"
+        f"[paddock]\npaddock_config = {cluster.driver_config}\npaddock_gateway = g2\n"
+    )
+    cfg.CONF([], project="cinder", default_config_files=[str(folder / "cinder.conf")], default_config_dirs=[])
+    # Cinder inspects images in a helper that runs as root. These are the tests' own files, so that can stay in here.
+    privsep.sys_admin_pctxt.set_client_mode(False)
+    migration.db_sync()
+    rpc.init(cfg.CONF)
+    return Backend(cluster)
+
+
+def test_every_call_can_be_repeated_and_a_deleted_volume_can_be_restored(backend, cluster):
+    driver, volume, clone = backend.driver, backend.volume(pattern=1), backend.record()
+    snapshot = backend.snapshot(volume)
+    cluster.run(f"disk snapshot {volume.name} nightly")
+    for call, *arguments in [
+        (driver.create_volume, volume),
+        (driver.create_snapshot, snapshot),
+        (driver.create_cloned_volume, clone, volume),
+        (driver.initialize_connection, volume, {"host": "g1"}),
+        (driver.extend_volume, volume, 2),
+        (driver.terminate_connection, volume, {"host": "g1"}),
+        (driver.delete_snapshot, snapshot),
+        (driver.delete_volume, volume),
+        (driver.terminate_connection, volume, None),
+    ]:
+        assert call(*arguments) == call(*arguments)
+    restored = cluster.run(f"trash restore {volume.name}")
+    assert (restored["size"], restored["labels"]["project"]) == (2 * GIB, "openstack")
+    assert [it["name"] for it in restored["snapshots"]] == ["nightly"]
+    assert backend.use(volume, "read -P 1 0 1M")
+
+
+def test_clones_of_a_volume_in_use_and_of_its_snapshot_outlive_both(backend):
+    driver, volume = backend.driver, backend.volume(pattern=1)
+    uri, older, newer = backend.attach(volume, "g1"), backend.record(size=2), backend.record(size=3)
+    snapshot = backend.snapshot(volume)
+    assert works(uri, "write -P 2 0 1M")
+    driver.create_volume_from_snapshot(older, snapshot)
+    driver.create_cloned_volume(newer, volume)
+    with pytest.raises(exception.VolumeBackendAPIException, match="in use"):
+        driver.revert_to_snapshot(backend.context, volume, snapshot)
+    with pytest.raises(exception.VolumeIsBusy):
+        driver.delete_volume(volume)
+
+    driver.terminate_connection(volume, {"host": "g1"})
+    driver.revert_to_snapshot(backend.context, volume, snapshot)
+    assert backend.use(volume, "read -P 1 0 1M")
+    driver.delete_snapshot(snapshot)
+    driver.delete_volume(volume)
+
+    assert backend.use(older, "read -P 1 0 1M", "read -P 0 2047M 1M")
+    assert backend.use(newer, "read -P 2 0 1M", "read -P 0 3071M 1M")
+
+
+@pytest.mark.parametrize("ended", ["g1", "g2", None])
+def test_ending_either_side_of_a_migration_fences_it_and_a_forced_detach_fences_both(backend, ended):
+    volume = backend.volume(pattern=1)
+    uris = {host: backend.attach(volume, host) for host in ("g1", "g2")}
+    assert works(uris["g2"], "read -P 1 0 1M") and works(uris["g1"], "write -P 2 0 1M")
+
+    backend.driver.terminate_connection(volume, ended and {"host": ended})
+
+    for host, uri in uris.items():
+        assert works(uri, "read -P 2 0 1M", "write -P 2 0 1M") == (ended not in (host, None))
+
+
+def test_a_host_keeps_the_volume_until_the_last_of_its_attachments_ends(backend):
+    volume, connector = backend.volume(), {"host": "g1"}
+    records = [objects.VolumeAttachment(backend.context, volume_id=volume.id) for _ in range(2)]
+    for record in records:
+        record.create()
+        record.connector = connector
+        record.save()
+        uri = backend.attach(volume, "g1")
+    for record, is_kept in zip(records, (True, False), strict=True):
+        backend.driver.terminate_connection(objects.Volume.get_by_id(backend.context, volume.id), connector)
+        record.destroy()
+        assert works(uri, "write 0 4k") == is_kept
+
+
+def test_a_host_without_a_gateway_is_refused_with_that_reason(backend):
+    with pytest.raises(exception.VolumeBackendAPIException, match="no gateway is named 'compute-9'"):
+        backend.attach(backend.volume(), "compute-9")
+
+
+def test_a_volume_has_the_limits_of_its_type(backend):
+    limited = volume_types.create(backend.context, "limited")
+    specs = {"consumer": "back-end", "total_iops_sec": "500", "total_bytes_sec": "1000000"}
+    qos_specs.associate_qos_with_type(backend.context, qos_specs.create(backend.context, "q", specs).id, limited["id"])
+    volume = backend.volume(kind=limited)
+    limits = backend.disk(volume)["limits"]
+    assert (limits["operations_per_second"], limits["bytes_per_second"]) == (500, 1000000)
+
+    assert backend.driver.retype(backend.context, volume, volume_types.get_default_volume_type(), {}, {})
+    assert backend.disk(volume)["limits"]["operations_per_second"] is None
+
+
+def test_an_image_of_a_volume_in_use_replaces_all_of_another(backend):
+    source, target, glance = backend.volume(), backend.volume(pattern=9), OneImage()
+    uri = backend.attach(source, "g1")
+    assert works(uri, "write -P 1 700M 1M")
+
+    backend.driver.copy_volume_to_image(backend.context, source, glance, glance.meta)
+    backend.driver.copy_image_to_volume(backend.context, target, glance, "image")
+
+    assert len(glance.data) < 2 << 20
+    assert backend.use(target, "read -P 0 0 1M", "read -P 1 700M 1M")
+    assert works(uri, "write 0 4k") and not backend.disk(source)["snapshots"]
+
+
+def test_the_scheduler_sees_what_is_provisioned_and_free(backend):
+    before = backend.driver.get_volume_stats(refresh=True)
+    backend.volume(size=50)
+    after = backend.driver.get_volume_stats(refresh=True)
+    assert after["provisioned_capacity_gb"] == before["provisioned_capacity_gb"] + 50
+    assert 0 < after["free_capacity_gb"] <= after["total_capacity_gb"]
+
+
+def test_many_snapshots_and_clones_of_one_volume_in_use_can_be_asked_for_at_once(backend):
+    volume = backend.volume(pattern=1)
+    clones = [backend.record() for _ in range(8)]
+    command = ["qemu-io", "-f", "raw", backend.attach(volume, "g1")]
+    with (
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as guest,
+        ThreadPoolExecutor(16) as pool,
+    ):
+        assert guest.stdout.read(8) == b"qemu-io>"
+        calls = [pool.submit(backend.snapshot, volume) for _ in clones]
+        calls += [pool.submit(backend.driver.create_cloned_volume, clone, volume) for clone in clones]
+        for call in calls:
+            call.result()
+    assert len(backend.disk(volume)["snapshots"]) == 8
+    assert all(backend.use(clone, "read -P 1 0 1M") for clone in clones)
+
+
+@pytest.mark.parametrize(("fault", "cure"), [("pause", "resume"), ("kill", "start")])
+def test_the_driver_works_while_the_node_that_it_asks_first_is_down(backend, cluster, fault, cure):
+    cluster.dev(f"{fault} n1")
+    try:
+        fresh = Backend(cluster)
+        assert fresh.use(fresh.volume(pattern=1), "read -P 1 0 1M")
+    finally:
+        cluster.dev(f"{cure} n1")
+        cluster.run("wait")
