@@ -233,3 +233,7 @@ The ownership check also let any revoked key lapse again on a gateway's word tha
 
 A seed with stand-ins stalled in the trial of a full cluster. Its read had to restamp, because a seat was lost and the two holders had no room to become equal.
 That is the listed wait for a drive whose fill does not fit, but `lacks_space` took the wiped drive's answer for the seat's. It now excuses exactly that case. The seed passed with nothing else changed.
+
+## A lost block in the clone of a running disk
+
+A seed failed because a clone read a block as damaged that had rotted on every replica of its origin. The check had noted each disk's origin when it first saw the disk, and such a clone has none until its snapshot is taken. It now looks again.

@@ -109,10 +109,10 @@ impl World {
 
     pub(super) fn note_ancestry(&mut self, head: &State) {
         for disk in head.disks() {
-            self.fault_model.ancestry.entry(disk.lineage).or_insert_with(|| {
-                let base = head.base(disk.top).and_then(|base| head.layer(base));
-                (disk.clone(), base.map(|layer| layer.lineage))
-            });
+            // A clone of a running disk gets its base only once that has been sealed.
+            let (_, origin) =
+                self.fault_model.ancestry.entry(disk.lineage).or_insert_with(|| (disk.clone(), None));
+            *origin = origin.or_else(|| Some(head.layer(head.base(disk.top)?)?.lineage));
         }
     }
 
