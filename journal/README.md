@@ -27,6 +27,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Old drives](old-drives.md) | When should a read wait for a drive that cannot be checked? (Replaced by [the rejoin rule](../docs/design.md#the-rejoin-rule).) |
 | [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |
 | [Placement](placement.md) | Which three nodes get a slot? |
+| [Many drives](many-drives.md) | How does the cluster know drives, and which drive gets a slot? |
 | [The store](store.md) | How are blocks laid out, against power loss and rot? |
 | [The page store](page-store.md) | How does a block take one page, be written once, and survive the loss of a leaf? |
 | [The page store's log](page-store-log.md) | How does a commit with one page of data and one frame survive power cuts and rot? |

@@ -72,7 +72,7 @@ def commands_race_for_a_few_names(t):
     t.say(sorted(outcomes.items()))
     require(all(outcomes[verb, 0] for verb, _ in outcomes), "a command never succeeded")
     until("everything is removed", lambda: remove_all_of(t, NAMES))
-    until("only the guests' disks have slots", lambda: t.ask("status")["slots"]["in_use"] <= 48)
+    until("only the guests' disks have slots", lambda: t.ask("status")["slots"]["in_use"] <= 24)
 
 
 def write_marker(t, disk, offset, byte):

@@ -151,7 +151,7 @@ impl Rig {
         Client::open(&self.uri(disk), WAIT_TIMEOUT).unwrap()
     }
 
-    /// Creates `vm-1`, `vm-2`, ... of 64 MiB, so that each has 16 slots, and writes to every one of those.
+    /// Creates `vm-1`, `vm-2`, ... of 64 MiB, so that each has 8 slots, and writes to every one of those.
     #[track_caller]
     pub(crate) fn filled_disks(&self, count: usize) -> Disks {
         let create = |number| {

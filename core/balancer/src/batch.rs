@@ -177,7 +177,7 @@ impl Batch {
     }
 
     /// A routine move waits for the node's least crowded drive. An urgent one takes the least busy, so that a lost copy is
-    /// made anew by as many drives as there are.
+    /// made anew by as many drives as there are, and then the emptiest, so that it can stay.
     fn choose_drive(
         &self,
         state: &State,
@@ -191,7 +191,7 @@ impl Batch {
         let best = fit.map(|(drive, _)| drive).min_by_key(|&drive| {
             let moves = self.moves_into(drive);
             (
-                needed.urgent.then_some(moves),
+                needed.urgent.then(|| (moves, space.percent_with(drive, moves + 1))),
                 state.crowding(drive, i64::try_from(moves + 1).expect("moves are bounded")),
                 tie_break(needed.slot, drive),
             )

@@ -19,9 +19,12 @@ use crate::scan::NeededMove;
 const TOLERANCE_PERCENT: u128 = 3;
 /// A node's drives are compared only after it has had no move for this many ticks. Until then they may have old copies.
 const QUIET_TICKS: u32 = 60;
+const DRIVES_PER_TICK: usize = 500;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Evening {
+    /// When the nodes are next looked at. That visits every drive, so it is rarer in a large cluster.
+    pub(crate) due: Time,
     /// When the drives are next compared by their bytes.
     comparison_due: Option<Time>,
     /// The nodes that have had a move since they were last compared.
@@ -47,10 +50,15 @@ impl Evening {
         batch: &mut Batch,
         tuning: &Tuning,
     ) {
-        let receiving = BTreeSet::from_iter(needed_moves.iter().map(|needed| needed.to));
         let steps = state.moves().filter_map(|(slot, _)| state.planned_move(slot));
         self.disturbed
             .extend(steps.flat_map(|step| [step.outgoing_replica.host(), step.incoming_replica.host()]));
+        if now < self.due {
+            return;
+        }
+        self.due = now
+            + tuning.tick * u32::try_from(state.drives().len() / DRIVES_PER_TICK).expect("drives are few");
+        let receiving = BTreeSet::from_iter(needed_moves.iter().map(|needed| needed.to));
         let next = now + tuning.tick * QUIET_TICKS;
         let disturbed = (*self.comparison_due.get_or_insert(next) <= now).then(|| {
             self.comparison_due = Some(next);
@@ -60,7 +68,7 @@ impl Evening {
         for (node, _) in state.members().filter(|(node, _)| !receiving.contains(node)) {
             let by_seats = shifts_by_seats(state, space, node);
             if by_seats.is_empty() && disturbed.as_ref().is_some_and(|nodes| !nodes.contains(&node)) {
-                shifts.extend(shift_by_bytes(state, reports, node));
+                shifts.extend(shifts_by_bytes(state, reports, node).into_iter().flatten());
             }
             shifts.extend(by_seats);
         }
@@ -115,7 +123,8 @@ fn shifts_by_seats(state: &State, space: &SpaceEstimate, node: NodeId) -> Vec<Sh
     shifts
 }
 
-fn shift_by_bytes(state: &State, reports: &Reports, node: NodeId) -> Option<Shift> {
+/// Pairs the fullest drive with the emptiest, the second fullest with the second emptiest, and so on.
+fn shifts_by_bytes(state: &State, reports: &Reports, node: NodeId) -> Option<Vec<Shift>> {
     let drives = state.spare_seats(node).into_iter().map(|(drive, spare)| {
         let store = store_of(reports, drive)?;
         Some(Load {
@@ -125,16 +134,26 @@ fn shift_by_bytes(state: &State, reports: &Reports, node: NodeId) -> Option<Shif
             capacity: store.capacity_bytes.max(1).into(),
         })
     });
-    let loads: Vec<_> = drives.collect::<Option<_>>()?;
-    let from = loads.iter().filter(|it| it.spare > 0).max_by_key(|it| it.fill_with(0))?;
-    let to = loads.iter().min_by_key(|it| it.fill_with(0))?;
+    let mut loads: Vec<_> = drives.collect::<Option<_>>()?;
+    loads.sort_by_key(|it| it.fill_with(0));
     let (used, capacity): (u128, u128) =
         (loads.iter().map(|it| it.used).sum(), loads.iter().map(|it| it.capacity).sum());
-    let share = used * from.capacity / capacity;
+    let pairs = loads.iter().rev().filter(|it| it.spare > 0).zip(&loads);
+    Some(
+        pairs
+            .filter_map(|(from, to)| shift_by_bytes(state, from, to, used * from.capacity / capacity))
+            .collect(),
+    )
+}
+
+/// `share` is what the fuller drive would have, if all were equally full.
+fn shift_by_bytes(state: &State, from: &Load, to: &Load, share: u128) -> Option<Shift> {
     let (excess, slot_bytes) =
         (from.used.saturating_sub(share), from.used / u128::from(state.slot_count(from.drive)));
     // Drives that are nearly empty differ by many percent, and that does no harm.
-    let is_worth_it = excess * 100 > (share * TOLERANCE_PERCENT).max(from.capacity);
+    // An excess of a slot or two would only pass from drive to drive for ever.
+    let is_worth_it =
+        excess * 100 > (share * TOLERANCE_PERCENT).max(from.capacity) && excess > 2 * slot_bytes;
     let helps = |&seats: &u128| {
         to.fill_with(seats * slot_bytes) < from.fill_with(0) && seats <= from.spare.unsigned_abs().into()
     };

@@ -168,7 +168,7 @@ impl MovePlanner {
             || state.members().any(|(node, _)| state.may_retire(node))
             || state.drives_to_retire().next().is_some();
         if !has_work && has_nodes_with_several_drives(state) {
-            self.last_batch_finished + self.tuning.tick
+            self.evening.due.max(self.last_batch_finished + self.tuning.tick)
         } else if !has_work {
             Time::NEVER
         } else if self.last_batch_position == state.position() {

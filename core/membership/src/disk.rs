@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use paddock_placement::{self as placement, Salts};
+use paddock_placement::{Salts, Stripes};
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ pub struct Disk {
     pub lineage: Lineage,
     /// These keep the disk out of the slots that were stalled when it was created, or grew.
     pub salts: LazyBox<Salts>,
+    /// Over how many slots each 64 GiB are striped.
+    pub stripe_width: u8,
     /// The layer that takes writes.
     pub top: LayerId,
     /// The latest generation, attached or not. Replicas refuse every earlier one.
@@ -94,16 +96,20 @@ impl Disk {
     pub const SECTOR_BYTES: u64 = 512;
 
     pub fn slot_of(&self, index: ObjectIndex) -> SlotId {
-        placement::slot_of(self.lineage, &self.salts, index)
+        self.stripes().slot_of(index)
     }
 
     /// In order, each once.
     pub fn slots(&self) -> Vec<SlotId> {
-        placement::slots_of(self.lineage, &self.salts, self.size)
+        self.stripes().slots(self.size)
     }
 
     pub fn objects_in(&self, slot: SlotId) -> impl Iterator<Item = ObjectIndex> {
-        placement::objects_in(self.lineage, &self.salts, self.size, slot)
+        self.stripes().objects_in(self.size, slot)
+    }
+
+    pub(crate) fn stripes(&self) -> Stripes<'_> {
+        Stripes { lineage: self.lineage, width: self.stripe_width, salts: &self.salts }
     }
 }
 

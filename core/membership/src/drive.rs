@@ -27,6 +27,8 @@ pub struct Drive {
     /// Lasts from when its running node is found without it, until it rejoins.
     pub outage: Option<Outage>,
     pub removal: Option<DriveRemoval>,
+    /// How often it has ever rejoined, as far as that fits.
+    pub rejoins: u16,
     /// How often it has rejoined since it was last `Up`.
     pub rejoins_while_behind: u8,
     /// The epoch in which it last left.

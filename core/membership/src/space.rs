@@ -55,6 +55,13 @@ impl<'a> SpaceEstimate<'a> {
         Some(slots.try_into().unwrap_or(usize::MAX))
     }
 
+    /// How full the drive would be with so many more slots, in whole percent. `None` until it has been heard.
+    pub fn percent_with(&self, drive: DriveId, slots: usize) -> Option<u128> {
+        let store = store_of(self.reports, drive)?;
+        let bytes = u128::from(store.used_bytes) + u128::from(self.slot_bytes) * slots as u128;
+        (bytes * 100).checked_div(store.capacity_bytes.into())
+    }
+
     /// How many seats the node's drives have yet to take over from its others, as far as they fit.
     pub fn owed_seats(&self, node: NodeId) -> impl Iterator<Item = (DriveId, usize)> {
         self.state.spare_seats(node).into_iter().filter_map(|(drive, spare)| {

@@ -40,7 +40,7 @@ fn growing_into_new_slots_makes_no_epoch() {
     cluster.command(Command::GrowDisk { disk, size: 64 * GIB }).unwrap();
     assert_eq!(cluster.state.epoch(), epoch);
     cluster.command(Command::GrowDisk { disk, size: 65 * GIB }).unwrap();
-    assert_eq!((cluster.state.epoch(), cluster.state.slots().count()), (epoch, 32));
+    assert_eq!((cluster.state.epoch(), cluster.state.slots().count()), (epoch, 16));
     assert!(matches!(cluster.command(Command::GrowDisk { disk, size: GIB }), Err(Refusal::Shrinks { .. })));
 }
 

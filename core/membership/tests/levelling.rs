@@ -146,7 +146,7 @@ fn a_seat_whose_home_drive_is_too_full_to_get_it_back_can_move_to_a_newcomer() {
 #[test]
 fn a_wave_of_thirty_among_six_hundred_takes_few_and_small_events_and_no_move() {
     let mut cluster = Cluster::new(600, 20);
-    let create = |i| Event::command(Command::create_disk(&format!("d{i}"), 4096 * GIB), Position(600));
+    let create = |i| Event::command(Command::create_disk(&format!("d{i}"), 8192 * GIB), Position(600));
     cluster.order_all((0..800).map(create).collect());
     let (wave, epoch) = (Vec::from_iter((1..=30).map(|i| format!("n{i}"))), cluster.state.epoch());
     let unheld = |cluster: &Cluster| {

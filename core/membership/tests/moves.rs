@@ -73,7 +73,7 @@ fn status_says_that_a_move_may_wait_for_a_node_that_is_out_while_another_copy_is
 
 #[test]
 fn a_join_storm_is_one_quick_rebalance_in_few_epochs() {
-    let mut cluster = Cluster::new(9, 3).with_disks(400);
+    let mut cluster = Cluster::new(9, 3).with_disks(800);
     for i in 10..=15 {
         cluster.join(&format!("n{i}"), &format!("z{}", i % 3 + 1));
         cluster.run_for(seconds(1));
@@ -186,7 +186,7 @@ fn with_two_zones_left_slots_keep_their_replicas() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     cluster.stop("n1");
     cluster.run_for(seconds(700));
-    assert_eq!(cluster.health().slots, SlotCounts { in_use: 16, degraded: 16, ..SlotCounts::default() });
+    assert_eq!(cluster.health().slots, SlotCounts { in_use: 8, degraded: 8, ..SlotCounts::default() });
     assert_eq!(cluster.codes(), [Code::NodesOut, Code::TooFewZones]);
 }
 

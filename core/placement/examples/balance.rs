@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use paddock_placement::{Candidate, Placement, Salts, slots_of};
+use paddock_placement::{Candidate, Placement, Stripes};
 use paddock_types::{Lineage, NodeId, SlotId};
 
 const NODES: u32 = 600;
@@ -14,7 +14,7 @@ const CLUSTERS: u32 = 100;
 
 fn main() {
     let used: BTreeSet<SlotId> =
-        (1..=40_000).flat_map(|disk| slots_of(Lineage(disk), Salts::NONE, 50 << 30)).collect();
+        (1..=40_000).flat_map(|disk| Stripes::plain(Lineage(disk)).slots(50 << 30)).collect();
     println!("40,000 disks of 50 GiB use {} slots", used.len());
     let zones: Vec<_> = (0..20).map(|zone| format!("z{zone}")).collect();
     let place = |cluster: u32, weights: u32| {

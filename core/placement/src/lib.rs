@@ -1,6 +1,6 @@
 //! Which slot an object is in, and which nodes should store a slot.
 //!
-//! Both are pure functions in integer arithmetic, so every processor gets the same answer. They are part of
+//! Both are pure functions in integers and exactly rounded arithmetic, so every processor gets the same answer. They are part of
 //! the data format: if either changed, nobody would find the blocks that are already stored. This crate knows
 //! nothing of epochs, or of which nodes store a slot right now.
 
@@ -11,4 +11,4 @@ mod weights;
 
 pub use draw::tie_break;
 pub use rendezvous::{Candidate, Placement};
-pub use stripe::{SLOT_COUNT, STRIPE_WIDTH, Salts, max_slots, objects_in, slot_of, slots_of};
+pub use stripe::{SLOT_COUNT, STRIPE_WIDTH, Salts, Stripes, max_slots};

@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_placement::{Candidate, Placement, SLOT_COUNT, Salts, objects_in, slot_of, slots_of};
+use paddock_placement::{Candidate, Placement, SLOT_COUNT, Salts, Stripes};
 use paddock_types::{Lineage, NodeId, OBJECT_BYTES, ObjectIndex, SlotId};
 
 /// Nodes n1, n2, ..., dealt out to the zones in turn.
@@ -11,6 +11,10 @@ fn cluster(nodes: u32, zones: u32, weight: impl Fn(u32) -> u32) -> Placement {
         zone,
         weight: weight(i).into(),
     }))
+}
+
+fn wide(lineage: Lineage, salts: &Salts) -> Stripes<'_> {
+    Stripes { lineage, width: 16, salts }
 }
 
 fn node(i: u32) -> NodeId {
@@ -32,11 +36,13 @@ fn shares(targets: &[[NodeId; 3]]) -> BTreeMap<NodeId, f64> {
 /// If this fails, the change would strand the data of every existing cluster.
 #[test]
 fn placement_never_changes() {
-    let slots = [0, 1, 16, 16_384].map(|index| slot_of(Lineage(1), Salts::NONE, ObjectIndex(index)).0);
+    let slots = [0, 1, 16, 16_384].map(|index| wide(Lineage(1), Salts::NONE).slot_of(ObjectIndex(index)).0);
     assert_eq!(slots, [96518, 239605, 96518, 100624]);
+    let slots = [0, 1, 8, 16_384].map(|index| Stripes::plain(Lineage(1)).slot_of(ObjectIndex(index)));
+    assert_eq!(slots, [0, 1, 0, 8].map(|index| wide(Lineage(1), Salts::NONE).slot_of(ObjectIndex(index))));
     let mut salts = Salts::default();
-    salts.choose(Lineage(1), 0..512, |slot| slot != SlotId(96518));
-    assert_eq!(slot_of(Lineage(1), &salts, ObjectIndex(0)), SlotId(33835));
+    salts = wide(Lineage(1), &salts).salts_after_growth(0..512, |slot| slot != SlotId(96518));
+    assert_eq!(wide(Lineage(1), &salts).slot_of(ObjectIndex(0)), SlotId(33835));
 
     let checksum = |placement: Placement| {
         let nodes = targets(&placement, 1).concat();
@@ -119,19 +125,21 @@ fn a_lost_nodes_slots_are_shared_out_among_all_the_others() {
 }
 
 #[test]
-fn a_disk_uses_sixteen_slots_for_each_64_gib_and_every_object_is_in_one() {
+fn a_disk_uses_its_width_of_slots_for_each_64_gib_and_every_object_is_in_one() {
     let lineage = Lineage(7);
     assert_eq!(
-        [512, OBJECT_BYTES + 512, 50 << 30, 200 << 30].map(|size| slots_of(lineage, Salts::NONE, size).len()),
+        [512, OBJECT_BYTES + 512, 50 << 30, 200 << 30]
+            .map(|size| wide(lineage, Salts::NONE).slots(size).len()),
         [1, 2, 16, 64]
     );
 
     let size = (64 << 30) + 5 * OBJECT_BYTES;
     let mut objects = Vec::new();
-    for slot in slots_of(lineage, Salts::NONE, size) {
+    for slot in wide(lineage, Salts::NONE).slots(size) {
         objects.extend(
-            objects_in(lineage, Salts::NONE, size, slot)
-                .inspect(|&index| assert_eq!(slot_of(lineage, Salts::NONE, index), slot)),
+            wide(lineage, Salts::NONE)
+                .objects_in(size, slot)
+                .inspect(|&index| assert_eq!(wide(lineage, Salts::NONE).slot_of(index), slot)),
         );
     }
     objects.sort();
@@ -143,23 +151,46 @@ fn a_disk_that_grows_salts_only_its_new_columns_and_every_object_is_still_in_one
     let (lineage, mut salts, mut size) = (Lineage(7), Salts::default(), 0);
     let slots = |salts: &Salts, size: u64| {
         let indices = (0..).map(ObjectIndex).take_while(|index| index.offset() < size);
-        Vec::from_iter(indices.map(|index| slot_of(lineage, salts, index)))
+        Vec::from_iter(indices.map(|index| wide(lineage, salts).slot_of(index)))
     };
     for (step, larger) in
         [512, 3 * OBJECT_BYTES + 512, 50 << 30, (64 << 30) + 512, 200 << 30].into_iter().enumerate()
     {
         let is_usable = |slot: SlotId| slot.0 as usize % 3 != step % 3;
-        let (before, used_before) = (slots(&salts, size), slots_of(lineage, &salts, size));
-        salts.choose(lineage, size..larger, is_usable);
+        let (before, used_before) = (slots(&salts, size), wide(lineage, &salts).slots(size));
+        salts = wide(lineage, &salts).salts_after_growth(size..larger, is_usable);
         assert_eq!(slots(&salts, size), before, "an object has changed its slot");
 
         size = larger;
         let mut objects = 0;
-        for slot in slots_of(lineage, &salts, size) {
+        for slot in wide(lineage, &salts).slots(size) {
             assert!(is_usable(slot) || used_before.contains(&slot));
-            assert!(objects_in(lineage, &salts, size, slot).all(|it| slot_of(lineage, &salts, it) == slot));
-            objects += objects_in(lineage, &salts, size, slot).count();
+            assert!(
+                wide(lineage, &salts)
+                    .objects_in(size, slot)
+                    .all(|it| wide(lineage, &salts).slot_of(it) == slot)
+            );
+            objects += wide(lineage, &salts).objects_in(size, slot).count();
         }
         assert_eq!(objects, slots(&salts, size).len());
+    }
+}
+
+#[test]
+fn a_few_nodes_of_unequal_size_fill_alike_as_far_as_three_zones_allow() {
+    // The sizes, and the part of the slots that each should hold.
+    let table: [(&[u32], &[f64]); 4] = [
+        (&[64, 64, 64, 32], &[0.857, 0.857, 0.857, 0.429]),
+        (&[15, 15, 8, 8, 4, 4], &[0.833, 0.833, 0.444, 0.444, 0.222, 0.222]),
+        (&[100, 10, 10, 10, 10], &[1.0, 0.5, 0.5, 0.5, 0.5]),
+        (&[u32::MAX, u32::MAX, 3000, 1000], &[1.0, 1.0, 0.77, 0.23]),
+    ];
+    for (sizes, fair) in table {
+        let nodes = u32::try_from(sizes.len()).unwrap();
+        let shares = shares(&targets(&cluster(nodes, nodes, |i| sizes[i as usize]), 1));
+        assert!(
+            (0..nodes).zip(fair).all(|(i, fair)| (shares[&node(i)] - fair).abs() < 0.025),
+            "{sizes:?}: {shares:?}"
+        );
     }
 }

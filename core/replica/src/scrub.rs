@@ -1,13 +1,12 @@
 //! Reads every block periodically, so that damage is found while good copies still exist.
 //!
 //! A pass reads the whole store once. It begins where the previous pass stopped, and after a restart at a
-//! random slot. If every pass began at the first slot, a node that restarts often would never reach the last.
+//! new place. If every pass began at the first slot, a node that restarts often would never reach the last.
 
 use std::mem;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use paddock_placement::SLOT_COUNT;
 use paddock_store_api::{BlockStore, Done};
 use paddock_types::{BLOCK_BYTES, BlockRange, Content, ObjectId, SlotId, Time, whole_slot};
 
@@ -67,9 +66,8 @@ impl ScrubProgress {
 
 impl Scrub {
     pub(crate) fn new(cx: &Context<impl BlockStore>) -> Self {
-        let slot = fastrand::Rng::with_seed(cx.view.position().0 << 32 ^ cx.me.to_bits()).u32(..SLOT_COUNT);
         Self {
-            object: *whole_slot(SlotId(slot)).start(),
+            object: starting_point(cx).unwrap_or_default(),
             pages: Vec::new(),
             remaining: Vec::new(),
             due: Some(cx.now + cx.tuning.scrub_rest),
@@ -182,4 +180,16 @@ impl Scrub {
         };
         self.due = Some(cx.now + Duration::from_micros(bytes.max(min_bytes) * 1_000_000 / rate));
     }
+}
+
+/// Each rejoin moves it round the store by the golden ratio, which leaves the shortest gaps. Random places would miss
+/// some objects for many restarts.
+fn starting_point(cx: &Context<impl BlockStore>) -> Option<ObjectId> {
+    const GOLDEN: u16 = 40_503;
+    let turn = usize::from(cx.view.drive(cx.me)?.rejoins.wrapping_mul(GOLDEN));
+    let place = turn * cx.store.slots().count();
+    let (slot, _) = cx.store.slots().nth(place >> u16::BITS)?;
+    let objects = || cx.store.objects(whole_slot(slot)).map(|(object, _)| object);
+    let within = ((place % (1 << u16::BITS)) * objects().count()) >> u16::BITS;
+    objects().nth(within).or(Some(*whole_slot(slot).start()))
 }

@@ -119,7 +119,7 @@ pub(crate) struct NodeArgs {
     /// Shared by nodes that can fail or reboot together [default: that of this host's other nodes, or else its own]
     #[arg(long, value_parser = parse_name)]
     zone: Option<String>,
-    /// Its share of the data, relative to the other nodes'
+    /// Its share of the data, in percent of what its drives' size would give it
     #[arg(long, default_value_t = NodeConfig::DEFAULT_WEIGHT, value_parser = clap::value_parser!(u32).range(1..))]
     weight: u32,
     /// Where to keep the node's state

@@ -191,7 +191,7 @@ fn an_honest_gateway_has_five_thousand_events_ordered_at_once() {
 
 #[test]
 fn a_batch_of_the_largest_disks_takes_many_entries_and_other_events_pass_it() {
-    let mut cluster = Cluster::new(1, 3, 3, Tuning { entry_work: 20_000, ..Tuning::default() });
+    let mut cluster = Cluster::new(1, 3, 3, Tuning { entry_work: 10_000, ..Tuning::default() });
     let leader = cluster.leader();
     let seen = cluster.newest.position();
     cluster.tell(leader, |process, now| {

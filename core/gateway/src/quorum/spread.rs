@@ -5,7 +5,7 @@
 //! leave out: slot by slot, the replica that has the most left to serve.
 
 use paddock_membership::{MemberState, State};
-use paddock_placement::STRIPE_WIDTH;
+
 use paddock_types::{BlockRange, DriveId, LayerId, ObjectIndex};
 use smallvec::SmallVec;
 
@@ -19,16 +19,17 @@ pub(crate) fn left_out(
     index: ObjectIndex,
     range: BlockRange,
 ) -> Option<DriveId> {
-    let (disk, column) = (state.disk_of_layer(layer)?, index.0 % STRIPE_WIDTH);
+    let disk = state.disk_of_layer(layer)?;
+    let width = u32::from(disk.stripe_width);
     let replicas = |column: u32| {
-        let slot = state.slot(disk.slot_of(ObjectIndex(index.0 / STRIPE_WIDTH * STRIPE_WIDTH + column)));
+        let slot = state.slot(disk.slot_of(ObjectIndex(index.0 / width * width + column)));
         // In a move there is no choice: only the two replicas that stay are a quorum by themselves.
         slot.filter(|slot| slot.moving.is_none()).map(|slot| slot.homes())
     };
-    let stripe: [_; STRIPE_WIDTH as usize] = std::array::from_fn(|at| replicas(at.try_into().ok()?));
+    let stripe: SmallVec<[_; 16]> = (0..width).map(replicas).collect();
     let is_up = |drive| state.drive(drive).is_some_and(|record| record.state == MemberState::Up);
-    let part = (index.0 / STRIPE_WIDTH + u32::from(range.start)) % PARTS;
-    plan(&stripe, is_up).nth((part * STRIPE_WIDTH + column) as usize)?
+    let part = (index.0 / width + u32::from(range.start)) % PARTS;
+    plan(&stripe, is_up).nth((part * width + index.0 % width) as usize)?
 }
 
 /// The replica that each slot leaves out for its first part, then for its second, and so on.

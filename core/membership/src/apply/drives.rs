@@ -73,6 +73,7 @@ impl Change<'_> {
             (record.state, record.outage) = (MemberState::CatchingUp, None);
             record.removal = record.removal.map(|_| DriveRemoval::Draining);
             record.count_rejoin();
+            record.rejoins = record.rejoins.wrapping_add(1);
             let previous_rejoin = std::mem::replace(&mut record.rejoin_epoch, self.epoch);
             (record.opening, record.info) = (arrival.opening, Arc::new(arrival.info.clone()));
             // Take the drive's watermark even if it is lower. What the drive has lost now shows in its
@@ -96,6 +97,7 @@ impl Change<'_> {
             opening: arrival.opening,
             outage: None,
             removal: None,
+            rejoins: 0,
             rejoins_while_behind: 0,
             left_at: Epoch::default(),
             lost_at: Epoch::default(),

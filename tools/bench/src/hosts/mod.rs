@@ -231,7 +231,7 @@ impl Host {
 
     /// Returns whether the load met no error and no wrong answer.
     fn load(&self, label: &str, count: u32, options: &[String]) -> Result<bool, Error> {
-        // 64 KiB in each of the first 16 objects gives every disk data in all of its 16 slots.
+        // 64 KiB in each of the first 16 objects gives every disk data in all of its slots.
         const FIXED_OPTIONS: &str = "load --yes --span 64M --piece 64K --skew 0";
         let socket = self.socket_of(&self.gateway_name());
         let uris = (1..=count).map(|disk| nbd_uri(&socket, &format!("load-{}-{disk}", self.number)));

@@ -21,7 +21,7 @@ use crate::system::{Environment, OBJECT_BYTES};
 use crate::{Error, cores, interrupt};
 
 /// A disk's first objects lie in this many different slots, which are all that it has.
-const STRIPE_WIDTH: u64 = 16;
+const LOADED_OBJECTS: u64 = 16;
 /// A node is not at rest until its links for guests and resyncs have closed for being idle.
 const IDLE_LINK_TIMEOUT: Duration = Duration::from_secs(45);
 
@@ -53,7 +53,7 @@ pub(crate) struct Args {
     /// How long the other absences last, and each measurement at rest
     #[arg(long, default_value = "30s", default_value_if("quick", "true", "7s"), value_parser = humantime::parse_duration)]
     outage: Duration,
-    /// How much data each loaded disk holds in each of its 16 slots
+    /// How much data each loaded disk holds in each of its first 16 objects
     #[arg(long, default_value = "64K", value_name = "SIZE", value_parser = parse_size)]
     piece: u64,
     /// What happens, in this order
@@ -126,7 +126,7 @@ impl Args {
     fn replay(&self, testbed: &Testbed, results: &mut Results) -> Result<(), Error> {
         let mut disks = Disks::blank(testbed.loaded_uris()?);
         disks.options = Options {
-            area: Area::first(STRIPE_WIDTH * OBJECT_BYTES).thinned_to(self.piece),
+            area: Area::first(LOADED_OBJECTS * OBJECT_BYTES).thinned_to(self.piece),
             threads: cores().div_ceil(8),
             reconnect: true,
             timeout: interrupt::CLUSTER_TIMEOUT,

@@ -122,13 +122,13 @@ fn a_slow_start_holds_up_no_read_while_the_replicas_have_no_space_for_an_earlier
 
 #[test]
 fn a_guest_on_a_slow_link_makes_progress_while_a_rebalance_makes_epochs() {
-    write_beside_a_rebalance(1 << 40, |_| Duration::from_millis(600));
+    write_beside_a_rebalance(2 << 40, |_| Duration::from_millis(600));
 }
 
 #[test]
 fn a_guest_makes_progress_beside_a_rebalance_although_its_round_trips_take_longer_than_two_leases() {
     // Only every other batch of moves makes an epoch, so this must be over twice the ordinary gap.
-    write_beside_a_rebalance(6 << 40, |lease| lease * 6);
+    write_beside_a_rebalance(12 << 40, |lease| lease * 6);
 }
 
 fn write_beside_a_rebalance(bytes_to_move: u64, round_trip_by_lease: impl Fn(Duration) -> Duration) {

@@ -12,7 +12,7 @@ const SECOND: Duration = Duration::from_secs(1);
 /// A cluster with about a thousand slots whose nodes have lost power and rejoined. Their resyncs are held.
 fn after_a_blackout(nodes: usize) -> (Cluster, Interception) {
     let mut cluster = Sim::new().nodes(nodes).start();
-    cluster.create_disk_of("web-1", 4 << 40);
+    cluster.create_disk_of("web-1", 8 << 40);
     cluster.settle();
     cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);

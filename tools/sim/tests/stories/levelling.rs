@@ -3,7 +3,6 @@
 
 use paddock_membership::{MemberState, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
-use paddock_types::OBJECT_BYTES;
 
 use crate::full_cluster::{SMALL_BYTES, fill};
 use crate::{MOMENT, minutes, monday, seven_nodes};
@@ -183,7 +182,7 @@ fn assert_nothing_moves(cluster: &mut Cluster, case: &str) {
 #[test]
 fn nodes_that_are_falsely_reported_gone_get_their_seats_back_without_a_move() {
     let mut cluster = Sim::new().nodes(12).zones(4).start();
-    let block = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
+    let block = cluster.create_disk_of("web-1", 128 << 30);
     let guest = cluster.open(cluster.gateway(1), block);
     cluster.write(guest, block, "monday");
     let [first, second, _] = cluster.replicas(block);

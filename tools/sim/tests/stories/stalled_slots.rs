@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use paddock_gateway::{IoError, Need, WaitReason};
 use paddock_membership::{Command, Event};
-use paddock_placement::{Salts, slot_of};
+use paddock_placement::Stripes;
 use paddock_sim::story::{
     Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Thread, Traffic,
 };
@@ -286,7 +286,7 @@ fn a_read_whose_repair_was_ended_for_a_switch_over_is_answered_if_that_is_called
 
 #[test]
 fn a_disk_that_grows_while_slots_are_stalled_is_served_throughout_and_keeps_its_data_when_they_are_back() {
-    const SIZE: u64 = 8 << 40;
+    const SIZE: u64 = 16 << 40;
     let (mut cluster, guest, first) = monday(seven_nodes());
     cluster.create_disk_of("large", SIZE);
     let away = cluster.nodes_but(&cluster.replicas(first))[..2].to_vec();
@@ -296,7 +296,8 @@ fn a_disk_that_grows_while_slots_are_stalled_is_served_throughout_and_keeps_its_
     cluster.run_for(MOMENT);
 
     let lineage = cluster.disk(first).lineage;
-    let would_stall = |index: &ObjectIndex| cluster.state().is_stalled(slot_of(lineage, Salts::NONE, *index));
+    let would_stall =
+        |index: &ObjectIndex| cluster.state().is_stalled(Stripes::plain(lineage).slot_of(*index));
     let mut objects = (0..).map(ObjectIndex).take_while(|index| index.offset() < SIZE);
     let object = objects.find(would_stall).expect("the two disks meet in a stalled slot");
     let block = first.plus(object.offset() / BLOCK_BYTES as u64);

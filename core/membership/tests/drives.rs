@@ -1,0 +1,96 @@
+//! What the state and the balancer do for nodes with several drives.
+
+mod cluster;
+
+use std::collections::BTreeSet;
+
+use cluster::*;
+use paddock_membership::*;
+
+fn with_drives(nodes: usize, gibibytes: &[u64]) -> Cluster {
+    let mut cluster = Cluster::new(0, 0);
+    for node in 1..=nodes {
+        for (number, size) in (1..).zip(gibibytes) {
+            cluster.store(&format!("n{node}/{number}")).capacity_bytes = size * GIB;
+        }
+        cluster.join(&format!("n{node}"), "");
+    }
+    cluster.log_boots();
+    cluster
+}
+
+fn departure(cluster: &Cluster, name: &str, trouble: Trouble) -> Event {
+    let (drive, rejoin_epoch) = (drive(name), cluster.drive(name).rejoin_epoch);
+    Event::DriveLeaves(Box::new(DriveDeparture {
+        drive,
+        rejoin_epoch,
+        trouble,
+        problem: String::new(),
+        watermark: None,
+    }))
+}
+
+#[test]
+fn new_slots_follow_the_drives_sizes_and_no_drives_pair_off() {
+    let cluster = with_drives(3, &[1000, 1000, 1000, 3000]).with_disks(75);
+    let counts = ["n1/1", "n1/2", "n1/3", "n1/4"].map(|it| cluster.state.slot_count(drive(it)));
+    assert!(
+        counts.into_iter().zip([100, 100, 100, 300]).all(|(count, fair)| count.abs_diff(fair) <= 2),
+        "{counts:?}"
+    );
+    let partners = cluster
+        .state
+        .slots()
+        .filter(|(_, homes)| homes.contains(&drive("n1/1")))
+        .flat_map(|(_, homes)| homes);
+    assert!(BTreeSet::from_iter(partners).len() >= 7);
+}
+
+#[test]
+fn drives_are_evened_out_by_their_bytes_and_then_left_alone_even_if_one_slot_is_huge() {
+    for (large_slots, large_bytes, fullest) in [(100, 5 * GIB, 450 * GIB), (1, 300 * GIB, 700 * GIB)] {
+        let mut cluster = with_drives(3, &[1000; 4]).with_disks(50);
+        let large = BTreeSet::from_iter(cluster.state.slots_of(drive("n1/1")).take(large_slots));
+        let mut moves = Vec::new();
+        for _ in 0..240 {
+            for id in Vec::from_iter(cluster.state.drives().map(|(id, _)| id)) {
+                let bytes = cluster
+                    .state
+                    .slots_of(id)
+                    .map(|slot| if large.contains(&slot) { large_bytes } else { 4 * GIB })
+                    .sum();
+                cluster.store(&cluster.state.drive_label(id)).used_bytes = bytes;
+            }
+            cluster.run_for(seconds(30));
+            moves.push(cluster.moves_opened());
+        }
+        assert!(moves[120] > 0 && moves[120] == moves[239], "{moves:?}");
+        assert!(cluster.report("n1").stores.values().all(|store| store.used_bytes <= fullest));
+    }
+}
+
+#[test]
+fn a_late_or_milder_report_of_a_drives_trouble_changes_nothing() {
+    let mut cluster = with_drives(3, &[1000; 2]).with_disks(1);
+    let [errors, missing] = [Trouble::Errors, Trouble::Missing].map(|it| departure(&cluster, "n1/2", it));
+    cluster.order(errors.clone()).unwrap();
+    assert_eq!(cluster.order(missing), Err(Refusal::Stale));
+    let exception = cluster.health().exceptions.into_iter().find(|it| it.names == ["n1/2"]).unwrap();
+    assert_eq!(exception.message, "failed: n1/2 (/dev/n1/2, serial S1, I/O errors)");
+
+    cluster.start("n1");
+    assert_eq!(cluster.order(errors), Err(Refusal::Stale));
+    assert!(cluster.state.is_present(drive("n1/2")));
+}
+
+#[test]
+fn a_fence_waits_for_every_drive_that_is_present_and_not_for_one_that_has_hung() {
+    let mut cluster = with_drives(3, &[1000; 2]);
+    let fence = cluster.state.position();
+    for name in ["n1/1", "n2/1", "n3/1", "n3/2"] {
+        cluster.store(name).installed = fence;
+    }
+    assert!(cluster.state.may_ignore_fence(fence, &cluster.reports));
+    cluster.order(departure(&cluster, "n1/2", Trouble::Hung)).unwrap();
+    assert!(!cluster.state.may_ignore_fence(fence, &cluster.reports));
+}
