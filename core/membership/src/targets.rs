@@ -7,8 +7,8 @@ use crate::tables::{Members, Slots};
 use crate::{MemberState, State};
 
 impl State {
-    /// The drives that should hold the slot, or `None` with fewer than three zones. For a node that has yet to get its
-    /// copy, the drive is only the best choice at present.
+    /// The drives that should hold the slot. For a node that has yet to get its copy, the drive is only the best choice at
+    /// present. With fewer than three zones, copies move only within their nodes, and an unused slot has no target.
     ///
     /// A failed drive's slots go to their next-ranked nodes, because its own node's link would need hours for them.
     pub fn target(&self, slot: SlotId) -> Option<[DriveId; 3]> {
@@ -17,12 +17,14 @@ impl State {
             homes?.into_iter().find(|&home| home.host() == node && self.expect_drive(home).is_in_service())
         };
         let is_shunned = |node| self.members.is_impaired(node) && homes.is_some() && kept_on(node).is_none();
-        let nodes = self.placement().target_avoiding(slot, is_shunned)?;
-        Some(
-            nodes.map(|node| {
-                kept_on(node).unwrap_or_else(|| drive_for(&self.members, &self.slots, node, slot))
-            }),
-        )
+        let drive_of =
+            |node| kept_on(node).unwrap_or_else(|| drive_for(&self.members, &self.slots, node, slot));
+        let within_its_node =
+            |home: DriveId| if self.host_of(home).is_target() { drive_of(home.host()) } else { home };
+        match self.placement().target_avoiding(slot, is_shunned) {
+            Some(nodes) => Some(nodes.map(drive_of)),
+            None => Some(homes?.map(within_its_node)),
+        }
     }
 
     /// The node's drive that has the fewest seats for its size, among those that run and may be given more.

@@ -50,6 +50,15 @@ fn snapshots_clones_and_migrations_keep_their_contents_through_every_kind_of_fau
 }
 
 #[test]
+fn single_drives_fail_and_change_through_every_kind_of_fault() {
+    let totals = run_all(&[Feature::ManyDrives], SEEDS / 2);
+    assert!(totals.work[&Work::DriveFailures] > SEEDS / 16);
+    for fault in [Fault::BrokenDrive, Fault::StuckDrive, Fault::ExchangedDrive, Fault::DriveChange] {
+        assert!(totals.faults[&fault] > SEEDS / 16, "too few {fault:?}");
+    }
+}
+
+#[test]
 fn guests_that_reconnect_never_find_their_disks_changed_through_every_kind_of_fault() {
     let totals = run_all(&[Feature::Reconnection], SEEDS);
     for work in [

@@ -67,7 +67,8 @@ fn drives(world: &World) -> Option<String> {
 fn placement(world: &World) -> Option<String> {
     let head = world.head();
     let at_target = |slot, replicas: [DriveId; 3]| {
-        head.target(slot).is_some_and(|target| replicas.iter().all(|drive| target.contains(drive)))
+        head.placement().zones() >= 3
+            && head.target(slot).is_some_and(|target| replicas.iter().all(|drive| target.contains(drive)))
     };
     let misplaced = head.slots().find(|&(slot, replicas)| !at_target(slot, replicas)).map(|(slot, _)| slot);
     let misplaced =

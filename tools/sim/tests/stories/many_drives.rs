@@ -84,6 +84,22 @@ fn among_three_nodes_a_failed_drive_is_recovered_within_its_node_and_its_replace
 }
 
 #[test]
+fn a_drive_that_fails_while_one_of_three_nodes_is_away_or_out_is_recovered_within_its_node() {
+    for state in [MemberState::Away, MemberState::Out] {
+        let (mut cluster, guest, block, drive) = monday_on(3, &[2]);
+        let absent = cluster.replicas(block)[1];
+        cluster.stop(absent, Ending::Goodbye);
+        cluster.wait_until(|it| {
+            it.member(absent).state == state && it.slot(block).seats[1].standing == Standing::Vacant
+        });
+        cluster.write(guest, block, "tuesday");
+        cluster.fail(drive);
+        assert_eq!(cluster.read(guest, block), "tuesday");
+        assert_eq!(cluster.member(absent).state, state);
+    }
+}
+
+#[test]
 fn an_only_drive_most_of_a_nodes_drives_and_one_that_is_missing_get_the_nodes_grace_period() {
     type Fault = fn(&mut Cluster, DriveId);
     let cases: [(&[usize], u16, Fault); 3] =

@@ -247,7 +247,7 @@ fn the_changes_since_a_snapshot_are_those_of_every_later_layer_and_cost_no_read_
     assert!(is_hole(&mut cluster, guest, block, second));
     let before = reads(&cluster);
     assert!(is_hole(&mut cluster, guest, block, second));
-    assert_eq!(reads(&cluster) - before, 2 * 16 * 2);
+    assert_eq!(reads(&cluster) - before, 2 * 8 * 2);
 
     assert!(!is_hole(&mut cluster, guest, block, first));
     remove_snapshot(&mut cluster, block, "first");
