@@ -58,6 +58,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [vhost-user-blk](vhost-user.md) | What does shared memory save over a socket? |
 | [The NVMe/TCP target](nvme-target.md) | How does a host get a block device? |
 | [The CSI driver](csi.md) | How does Kubernetes use disks, and fence a dead node? |
+| [The Proxmox plugin](proxmox.md) | How do Proxmox's VMs and containers use disks? |
 | [The keeper](keeper.md) | How does a migrating guest keep its reads when its gateway ends, and run on without a quorum? |
 | [The client library](client-library.md) | Where is the boundary between a front end and the workers that serve disks? |
 | [Fairness](fairness.md) | How does a quiet disk fare beside a busy one? |

@@ -31,6 +31,9 @@ even across a reboot. A host with no admin's credential can map DISK~TOKEN.")]
         /// Refuse writes
         #[arg(long)]
         read_only: bool,
+        /// For a migration's destination: if another host has the disk, the first write here takes it
+        #[arg(long, conflicts_with = "read_only")]
+        standby: bool,
         #[command(flatten)]
         host: Host,
         /// Where that gateway serves NVMe/TCP, if not at the default
@@ -62,13 +65,16 @@ pub(crate) struct Host {
 impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
-            Self::Map { disk, read_only, host, portal } => match token_in(&disk)? {
-                Some(_) if read_only => {
+            Self::Map { disk, read_only, standby, host, portal } => match token_in(&disk)? {
+                Some(_) if read_only || standby => {
                     Err(Problem::new(Kind::Invalid, "bad_request", "a token decides whether it writes")
-                        .next("map a token from `paddock attachment create --read-only`"))
+                        .next("map a token from `paddock attachment create` with that option"))
                 }
                 Some(token) => map(context, &token, portal, DEFAULT_PORTAL),
-                None => attach_and_map(context, &disk, &host, read_only, portal),
+                None => {
+                    let writer = NewAttachment::writer(&disk, &host.gateway, LABEL);
+                    attach_and_map(context, &NewAttachment { read_only, standby, ..writer }, portal)
+                }
             },
             Self::Unmap { disk, host, force } => {
                 unmap(context, &disk, &host, force)?;
@@ -79,17 +85,10 @@ impl Command {
     }
 }
 
-fn attach_and_map(
-    context: &Context,
-    disk: &str,
-    host: &Host,
-    read_only: bool,
-    portal: Option<SocketAddrV4>,
-) -> Outcome {
+fn attach_and_map(context: &Context, wanted: &NewAttachment, portal: Option<SocketAddrV4>) -> Outcome {
     let client = context.client()?;
-    let is_new = own_tokens(&client, Some(disk), Some(&host.gateway))?.is_empty();
-    let wanted = NewAttachment { read_only, ..NewAttachment::writer(disk, &host.gateway, LABEL) };
-    let issued = client.create_attachment(&wanted)?;
+    let is_new = own_tokens(&client, Some(&wanted.disk), Some(&wanted.host))?.is_empty();
+    let issued = client.create_attachment(wanted)?;
     let token = issued.attachment.token.unwrap_or_default();
     let mapped = map(context, &token, portal, &issued.portal);
     // An older token may be in use, here or on a host that was named by mistake.
@@ -102,7 +101,10 @@ fn attach_and_map(
 fn map(context: &Context, token: &str, portal: Option<SocketAddrV4>, usual_portal: &str) -> Outcome {
     let portal = portal.map_or_else(|| usual_portal.parse(), Ok).map_err(failed("bad_portal"))?;
     let device = paddock_mapper::map(token, portal).map_err(failed("cannot_map"))?;
-    context.show(&json!({ "device": device, "token": token }), device.display());
+    context.show(
+        &json!({ "device": device, "token": token, "uuid": paddock_mapper::uuid_of(token).to_string() }),
+        device.display(),
+    );
     Ok(())
 }
 
@@ -152,7 +154,9 @@ struct OwnToken {
 
 fn own_tokens(client: &Client, disk: Option<&str>, host: Option<&str>) -> Outcome<Vec<OwnToken>> {
     let all = client.attachments(disk, host)?.into_iter();
-    let own = all.filter(|it| it.label.as_deref() == Some(LABEL) && disk.is_none_or(|disk| it.disk == disk));
+    // A disk's list has those of its snapshots too.
+    let is_meant = |export: &str| disk.is_none_or(|disk| disk.contains('@') == export.contains('@'));
+    let own = all.filter(|it| it.label.as_deref() == Some(LABEL) && is_meant(&it.disk));
     Ok(own.filter_map(|it| Some(OwnToken { token: it.token?, is_connected: it.connected })).collect())
 }
 

@@ -29,6 +29,7 @@ mod operations;
 mod ownership;
 mod package;
 mod projects;
+mod proxmox;
 mod pytest;
 mod rig;
 mod scratch;

@@ -5,6 +5,7 @@ mod cinder;
 #[path = "../cluster/cleanup.rs"]
 mod cleanup;
 mod hosts;
+mod proxmox;
 #[path = "../cluster/pytest.rs"]
 mod pytest;
 #[path = "../cluster/rig.rs"]

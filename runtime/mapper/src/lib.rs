@@ -12,6 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use paddock_nvme::identity;
+pub use paddock_nvme::identity::uuid_of;
 
 const FABRICS: &str = "/dev/nvme-fabrics";
 const SUBSYSTEMS: &str = "/sys/class/nvme-subsystem";

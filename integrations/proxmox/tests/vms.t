@@ -1,0 +1,101 @@
+# Usage: perl -T vms.t BIN ADMIN_CONFIG G1_SOCKET G2_SOCKET FOLDER
+#
+# The plugin and real QEMUs, against a cluster whose gateways g1 and g2 stand for two Proxmox hosts.
+
+use v5.36;
+
+use Test::More;
+use Time::HiRes qw(sleep);
+
+use Proxmox;
+use PaddockPlugin;
+use Vm;
+
+my ($bin, $config, $g1, $g2, $folder) = map {/(.*)/} @ARGV;
+%ENV = (PATH => "$bin:/usr/bin");
+my ($plugin, $scfg) = ('PVE::Storage::Custom::PaddockPlugin', { type => 'paddock', 'paddock-config' => $config });
+
+sub on ($host) { ($Proxmox::HOST, $scfg->{'paddock-socket'}) = ($host, { g1 => $g1, g2 => $g2 }->{$host}) }
+
+sub start ($volume, @more) {
+    $plugin->activate_volume('pool', $scfg, $volume);
+    return Vm->start($plugin->qemu_blockdev_options($scfg, 'pool', $volume), @more);
+}
+
+sub holds ($byte, $volume, $snapshot = undef) {
+    my $path = $plugin->path($scfg, $volume, 'pool', $snapshot);
+    is(system(qw(qemu-io -r -f raw -c), "read -q -P $byte 0 4k", $path), 0, "$path holds $byte");
+}
+
+sub refusal ($call) { eval { $call->(); 'none' } // $@ }
+
+sub volumes (@filter) { [map { $_->{volid} } $plugin->list_images('pool', $scfg, @filter)->@*] }
+
+on('g1');
+my $volume = $plugin->alloc_image('pool', $scfg, 100, 'raw', undef, 8192);
+
+subtest 'a bad or taken name is refused, and other storages stay apart' => sub {
+    like(refusal(sub { $plugin->alloc_image('pool', $scfg, 100, 'raw', $volume, 4) }), qr/exists/);
+    for my $name ('vm-101-disk-0', 'vm-100-a@b', 'vm-100-$(id)') {
+        like(refusal(sub { $plugin->alloc_image('pool', $scfg, 100, 'raw', $name, 4) }), qr/name/);
+    }
+    $plugin->alloc_image('pool.2', $scfg, 100, 'raw', undef, 4);
+    is_deeply([volumes(), volumes(101)], [['pool:vm-100-disk-0'], []]);
+    my ($total, $free, undef, $is_active) = $plugin->status('pool', $scfg);
+    ok($is_active && $free > 0 && $total >= $free);
+};
+
+subtest "a running VM's disk is snapshotted and grown, and only then rolled back" => sub {
+    my $vm = start($volume);
+    $vm->io('write -q -P 1 0 4k');
+    $plugin->volume_snapshot($scfg, 'pool', $volume, 'monday');
+    $vm->io('write -q -P 2 0 4k');
+    $plugin->volume_resize($scfg, 'pool', $volume, 16 << 20, 1);
+    $vm->ask('block_resize', 'node-name' => 'top', size => 16 << 20);
+    $vm->io('write -q 15M 4k');
+    is(scalar($plugin->volume_size_info($scfg, 'pool', $volume)), 16 << 20);
+    holds(1, $volume, 'monday');
+    like(refusal(sub { $plugin->free_image('pool', $scfg, $volume) }), qr/in use/);
+
+    undef $vm;
+    $plugin->volume_snapshot_rollback($scfg, 'pool', $volume, 'monday');
+    $plugin->volume_snapshot_delete($scfg, 'pool', $volume, 'monday');
+    holds(1, $volume);
+};
+
+subtest 'a VM survives a failed migration, and then migrates' => sub {
+    my ($source, $channel) = (start($volume), "unix:$folder/migration");
+    on('g2');
+    start($volume, '-incoming', $channel);
+    $plugin->deactivate_volume('pool', $scfg, $volume);
+    $source->io('write -q -P 3 0 4k');
+
+    my $destination = start($volume, '-incoming', $channel);
+    $source->ask('migrate', uri => $channel);
+    sleep(0.1) until $destination->ask('query-status')->{running};
+    $destination->io($_) for 'read -q -P 3 0 4k', 'write -q -P 4 0 4k';
+    on('g1');
+    undef $source;
+    $plugin->deactivate_volume('pool', $scfg, $volume);
+    $destination->io('write -q -P 5 0 4k');
+    undef $destination;
+    holds(5, $volume);
+};
+
+subtest 'a template is streamed to another storage, and its clone outlives it' => sub {
+    my $template = $plugin->create_base('pool', $scfg, $volume);
+    my $clone = $plugin->clone_image($scfg, 'pool', $template, 101);
+    open(my $output, '|-', 'dd', 'status=none', "of=$folder/stream");
+    $plugin->volume_export($scfg, 'pool', $output, $template, 'raw+size', undef, undef, 0);
+    close($output);
+    $plugin->free_image('pool', $scfg, $template, 1);
+    is_deeply(volumes(), ['pool:vm-101-disk-0']);
+    holds(5, $clone);
+
+    open(my $pipe, '-|', 'cat', "$folder/stream");
+    open(my $file, '<', "$folder/stream");
+    $plugin->volume_import($scfg, 'pool', $_, $clone, 'raw+size', undef, undef, 0, 1) for $pipe, $file;
+    holds(5, "vm-101-disk-$_") for 1, 2;
+};
+
+done_testing;
