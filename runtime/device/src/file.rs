@@ -108,6 +108,11 @@ impl StoreFile {
         self.injector.as_ref()?.fault()
     }
 
+    /// The size that a block device has now. `None` for a file.
+    pub fn device_bytes(&self) -> io::Result<Option<u64>> {
+        self.fixed_bytes.map(|_| block_device::size(&self.file)).transpose()
+    }
+
     /// `None` if the drive cannot read it.
     pub fn first_page(&self) -> io::Result<Option<Bytes>> {
         Ok(match self.execute(&Action::Read { offset: 0, length: direct::ALIGNMENT })? {

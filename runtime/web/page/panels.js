@@ -67,7 +67,7 @@ function exception({ code, message, next }) {
 
 function failedDrive({ name, path, serial, slots }) {
   const place = quiet(serial ? `${path}, serial ${serial}` : path);
-  return element("li", "", row([name], slots ? `${count(slots, "slot")} to recover` : "recovered"), place);
+  return element("li", "", row([name], slots ? `${count(slots, "slot")} to recover` : "its data is elsewhere"), place);
 }
 
 function countdowns({ nodes, status }) {

@@ -213,7 +213,9 @@ fn describe(report: &ClusterReport, id: DriveId, drive: &membership::Drive) -> D
         path: drive.info.path.clone(),
         serial: Some(drive.info.serial.clone()).filter(|serial| !serial.is_empty()),
         size_bytes: drive.info.size_bytes,
-        used_bytes: store_of(&report.reports, id).map(|store| store.used_bytes),
+        used_bytes: store_of(&report.reports, id)
+            .filter(|_| drive.outage.is_none())
+            .map(|store| store.used_bytes),
         slots: view.slot_count(id),
         rebuilding: view.has_incomplete_copies(id),
     }

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use paddock_client::Environment;
 use paddock_device::{Driver, FileError, StoreFile, serial_of};
 use paddock_event_loop::EventLoop;
+use paddock_membership::MemberState;
 use paddock_page_store::format::Superblock;
 use paddock_page_store::{Keys, Secret, Settings, Store};
 use paddock_process::{ControlRequest, ToReplica};
@@ -35,6 +36,10 @@ const MAX_RETRY: Duration = Duration::from_secs(20);
 const RELAPSE_FACTOR: u32 = 8;
 /// The longest that such a drive waits, and how long it must serve for its failures to be forgotten.
 const PROBATION: Duration = Duration::from_secs(24 * 3600);
+/// One check in this many looks whether the drive has grown.
+const CHECKS_FOR_GROWTH: u32 = 10;
+/// The size of some file systems varies with what else is in their pool.
+const MIN_GROWTH_PERCENT: u64 = 2;
 
 pub(super) struct Supervisor {
     drives: Arc<Drives>,
@@ -68,6 +73,10 @@ impl Supervisor {
                         self.drives.report(&self.drive, Phase::Stopped, &error);
                     }
                     has_served = true;
+                    if matches!(self.drive.state().phase, Phase::Opening) {
+                        pause = Duration::ZERO;
+                        continue;
+                    }
                     pause = if began.elapsed() < PROBATION { after_relapse } else { FIRST_RETRY };
                     after_relapse = (pause * RELAPSE_FACTOR).min(PROBATION);
                 }
@@ -201,11 +210,30 @@ impl Supervisor {
                     None => info!("{} is back in its place", self.drives.describe(&self.drive)),
                 }
             }
+            if displaced.is_none() && self.should_extend(file)? {
+                info!("{} has grown, and is opened again", self.drives.describe(&self.drive));
+                open.stop();
+                self.drive.set_phase(Phase::Opening, String::new());
+            }
             (was_intact, was_displaced) = (is_intact, displaced);
             if self.drive.wait_until(CHECK_INTERVAL, |state| state.is_retired || state.open().is_none()) {
                 return Ok(());
             }
         }
+    }
+
+    /// A store extends only when it is opened, which takes it away for a moment. So that waits until no other drive is
+    /// away, and for a random time, since an operator may grow many at once.
+    fn should_extend(&self, file: &StoreFile) -> io::Result<bool> {
+        if !rand::random_ratio(1, CHECKS_FOR_GROWTH) {
+            return Ok(false);
+        }
+        let path = self.drive.state().path.clone();
+        let bytes =
+            capacity_of(self.drive.config.capacity_bytes, &path, file.device_bytes()?).unwrap_or_default();
+        let has_grown = bytes / 100 * (100 - MIN_GROWTH_PERCENT) > self.drive.state().size_bytes;
+        let is_settled = |state| matches!(state, MemberState::Up | MemberState::Out);
+        Ok(has_grown && self.drives.view().drives().all(|(_, drive)| is_settled(drive.state)))
     }
 }
 

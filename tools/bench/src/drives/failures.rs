@@ -9,8 +9,9 @@ use paddock_load::{Pace, Workload};
 use serde::Serialize;
 
 use super::Args;
+use crate::plot::Panel;
 use crate::system::{Paddock, Replicated, scrape};
-use crate::trace::{self, Trace, WARM_UP};
+use crate::trace::{self, Recorder, Trace, WARM_UP};
 use crate::{Error, interrupt, spread};
 
 const HOSTS: usize = 5;
@@ -64,7 +65,8 @@ impl Case {
         };
         let calm = trace::prepare("in calm", disks.start(&workload(CALM_TIME))?)?;
         let load = disks.start(&workload(3 * interrupt::CLUSTER_TIMEOUT))?;
-        let (trace, recovery) = Trace::record(&self.to_string(), load, |_| self.disturb(args, &paddock))?;
+        let (trace, recovery) =
+            Trace::record(&self.to_string(), load, |recorder| self.disturb(args, &paddock, recorder))?;
         let report = disks.read_back()?;
         if !report.is_clean() {
             return Err(Error::Load { phase: "reading back", report: report.into() });
@@ -72,7 +74,7 @@ impl Case {
         Ok(Failure { case: self, calm, trace, recovery })
     }
 
-    fn disturb(self, args: &Args, paddock: &Paddock) -> Result<Recovery, Error> {
+    fn disturb(self, args: &Args, paddock: &Paddock, recorder: &mut Recorder<'_>) -> Result<Recovery, Error> {
         let (cluster, is_rebooting) =
             (paddock.cluster(), matches!(self, Self::ErrorsInReboot | Self::HangInReboot));
         let fault = if matches!(self, Self::Hang | Self::HangInReboot) { Fault::Hang } else { Fault::Errors };
@@ -80,6 +82,7 @@ impl Case {
         let victims = Vec::from_iter(drives.take(if is_rebooting { 2 } else { 1 }));
         interrupt::sleep(WARM_UP)?;
         if is_rebooting {
+            recorder.annotate("reboot begins");
             paddock.run(&format!("maintenance begin {REBOOTED}"))?;
             cluster.stop(&[REBOOTED])?;
             interrupt::sleep(WARM_UP)?;
@@ -95,14 +98,17 @@ impl Case {
                 .sum::<u64>()
         };
         let (before, died, mut first_copy, mut is_away) = (moved(), Instant::now(), None, is_rebooting);
+        recorder.annotate("drives die");
         for drive in &victims {
             cluster.fail_drive(&drive.name, Some(fault))?;
         }
         interrupt::until("recovery has begun, and every host runs", || {
             if first_copy.is_none() && moved() > before {
+                recorder.annotate("recovery begins");
                 first_copy = Some(died.elapsed());
             }
             if is_away && died.elapsed() >= args.away {
+                recorder.annotate("reboot ends");
                 cluster.start(&[REBOOTED])?;
                 is_away = false;
             }
@@ -123,6 +129,10 @@ impl Case {
 }
 
 impl Failure {
+    pub(super) fn panel(&self) -> Panel<'_> {
+        Panel { title: "drives die", traces: vec![(self.case.to_string(), &self.trace)] }
+    }
+
     pub(super) fn is_clean(&self) -> bool {
         self.trace.report.is_clean()
     }

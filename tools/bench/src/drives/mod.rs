@@ -15,6 +15,7 @@ use serde::Serialize;
 use self::failures::{Case, Failure};
 use self::peak::Peak;
 use crate::load::Guests;
+use crate::plot::Panel;
 use crate::system::{Environment, Paddock, Replicated, Shape, System};
 use crate::{Error, Findings, interrupt, trace};
 
@@ -102,6 +103,10 @@ impl Args {
 impl Findings for Results {
     fn passed(&self) -> bool {
         self.failures.iter().all(Failure::is_clean)
+    }
+
+    fn panels(&self) -> Vec<Panel<'_>> {
+        self.failures.iter().map(Failure::panel).collect()
     }
 }
 

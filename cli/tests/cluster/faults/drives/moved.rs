@@ -131,9 +131,12 @@ fn as_root_a_device_that_has_grown_takes_a_larger_share() {
     rig.under_load(|_| {
         let before = rig.drive("n2/2");
         rig.shell("n2", "truncate -s 4G drive-2.img; losetup --set-capacity $(readlink drive-2)");
-        rig.run(&format!("drive add n2 {} --wait", before.path));
 
         until("it has more slots", || rig.drive("n2/2").slots > before.slots);
         assert_eq!((before.size_bytes, rig.drive("n2/2").size_bytes), (512 << 20, 4 << 30));
+
+        rig.run(&format!("drive add n2 {} --capacity 1G", before.path));
+        until("it has that capacity", || rig.drive("n2/2").size_bytes == 1 << 30);
+        assert!(!rig.run("epochs --node n1").contains("data missing"));
     });
 }
