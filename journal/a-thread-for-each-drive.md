@@ -47,3 +47,29 @@ The price: under the package, `drive add` must be typed on the host, and a remov
 No node erases a device, so an admin's credential cannot destroy what is not Paddock's.
 
 A drive from another host is refused untouched. Taking it in as an old copy would need a second identity for a store, to save one fill.
+
+## What went wrong
+
+- **A replacement for a hung drive got no requests.** The old thread still had the links, so gateways never dialed again. The
+  node now keeps a weak handle on each link, and hangs up from outside.
+- **Two `drive add` in a row took one number** under the package, since the cluster had not listed the first yet. The second
+  overwrote the first one's section. The number must now be unused in the file too.
+- **Reading a blank device locked it,** so `drive replace`, which is meant to cut that read short, would have found it in use.
+- **Removing a drive that was found in another's place** would have dropped the other's path from the file.
+
+## Figures
+
+All are single runs of a debug build, on four cores of a very busy machine, with `paddock-bench drives --disks 8 --rate 2000`.
+
+| On loop devices | One drive: errors | hang | Two, in a planned reboot: errors | hang |
+| --- | --- | --- | --- | --- |
+| recovery begins, s | 12.1 | 32.3 | 12.1 | 32.3 |
+| bytes moved against held | 1.01 | 1.01 | 0.99 | 1.02 |
+| longest stall, ms; in calm | 54; 91 | 23; 46 | 660; 134 | 415; 37 |
+| the same before there were stand-ins | | | 12,582 | 15,630 |
+
+On files in memory the last two stalls were 126 and 116 ms. They came when the reboot began and ended. No request took 40 ms when the drives died.
+
+With one core for each host, eight drives cost a host 36 µs for a 4 KiB write where one cost 28, and 11.5 against 9.1 for a read.
+Eight cores could then give about six times the peak. **That is an estimate:** the peak with eight cores was not measured, and
+neither was the gain of `COOP_TASKRUN` in this build. At rest, 24 drives' threads and supervisors take 0.6% of a core.

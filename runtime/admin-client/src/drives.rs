@@ -33,7 +33,7 @@ impl Client {
     }
 
     pub fn preview_drive_removal(&self, drive: &Drive) -> Result<Preview> {
-        self.send(&Request::preview(path_of(drive) + "/removal-previews"))
+        self.send(&Request::get(path_of(drive) + "/removal-preview"))
     }
 
     pub fn remove_drive(&self, drive: &Drive, force: bool) -> Result<()> {

@@ -147,7 +147,7 @@ pub(super) async fn keep(
 
 /// Show how much would move if the drive were removed
 #[utoipa::path(
-    post, path = "/nodes/{name}/drives/{number}/removal-previews", operation_id = "preview_drive_removal",
+    get, path = "/nodes/{name}/drives/{number}/removal-preview", operation_id = "preview_drive_removal",
     params(("name" = String, Path), ("number" = u16, Path)), responses((status = OK, body = Preview))
 )]
 pub(super) async fn preview_removal(

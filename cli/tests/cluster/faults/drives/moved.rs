@@ -112,6 +112,8 @@ fn as_root_a_blank_device_in_a_dead_one_s_bay_replaces_it_by_itself_or_at_once_w
             let name = format!("n2/{number}");
             resize("0");
             until("it has failed", || rig.drive(&name).failed);
+            // A write that was under way may have extended the image again.
+            resize("0");
             resize(size);
             until("the new one is being read", || {
                 rig.log_of("n2").matches("all of it is read").count() == number
