@@ -26,6 +26,8 @@ pub enum Violation {
     NeverHeals,
     /// A fill among changing layers has missed a write, or kept an orphan.
     UnequalFill,
+    /// A read of one snapshot has shown another.
+    OtherSnapshot,
 }
 
 pub(crate) type Checked = Result<(), Violation>;

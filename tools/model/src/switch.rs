@@ -39,8 +39,18 @@ pub enum Switch {
     DeleteUnasked,
     /// Resync: it takes one layer after the other.
     LayerByLayer,
-    /// Resync: it goes on with an object although the disk's layers have changed.
+    /// Resync: it goes on with an object although the disk has been revised.
     NoRestart,
+    /// Resync: a source answers before it has installed the query's position.
+    SourceAnswersBehind,
+    /// Fencing: a replica serves a read of a snapshot under another revision.
+    NoRevisionFence,
+    /// Coalescing: a read does not look through aliases.
+    ReadSkipsAliases,
+    /// Coalescing: a drive takes an alias for a deleted layer.
+    AliasIsForgotten,
+    /// Coalescing: a fill lowers an object whose alias it has not merged.
+    LowerBeforeMerging,
     /// Fill: it skips the objects that only its own drive has.
     SkipOwnObjects,
     /// Levelling: one report is enough.
