@@ -119,6 +119,19 @@ fn every_backup_of_the_benchmark_is_restored_and_a_diff_sends_little_more_than_i
 }
 
 #[test]
+fn a_night_of_snapshots_makes_no_epoch_and_fails_no_disk_with_a_node_down() {
+    let shape = "--nodes 4 --zones 4 --gateways 2 --disks 20 --others 2 --span 1M";
+    let results = bench(
+        &Scratch::new(),
+        &format!("night {shape} --rate 200 --pace 20 --keep 2 --trials night,node-down"),
+    );
+
+    let outcomes = &results["outcomes"];
+    assert_eq!(outcomes[1]["epochs"], 0);
+    assert_eq!([1, 2].map(|trial| &outcomes[trial]["night"]["failed_disks"]), [0, 0]);
+}
+
+#[test]
 fn a_small_month_loses_nothing_moves_nothing_needlessly_and_ends_on_one_history() {
     let results = bench(&Scratch::new(), "month --quick");
 

@@ -16,6 +16,7 @@ mod load;
 mod maintenance;
 mod month;
 mod neighbours;
+mod night;
 mod plot;
 mod snapshots;
 mod suite;
@@ -62,6 +63,7 @@ enum Benchmark {
     Snapshots(snapshots::Args),
     Backups(backups::Args),
     Catalogue(catalogue::Args),
+    Night(night::Args),
     Neighbours(neighbours::Args),
     Transports(transports::Args),
     Drives(drives::Args),
@@ -111,6 +113,7 @@ impl Cli {
             Benchmark::Snapshots(args) => self.publish(&snapshots::run(args)?),
             Benchmark::Backups(args) => self.publish(&backups::run(args)?),
             Benchmark::Catalogue(args) => self.publish(&catalogue::run(args)?),
+            Benchmark::Night(args) => self.publish(&night::run(args)?),
             Benchmark::Neighbours(args) => self.publish(&neighbours::run(args)?),
             Benchmark::Transports(args) => self.publish(&transports::run(args)?),
             Benchmark::Drives(args) => self.publish(&drives::run(args)?),
