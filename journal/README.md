@@ -16,6 +16,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Attacks on seats](attacks-on-seats.md) | Where did seats, fills and levellings break under review and staged faults, and what held? |
 | [Coalescing](coalescing.md) | How is a snapshot removed without data on the network, and without waiting for any drive? |
 | [Revisions](revisions.md) | How does a change of one disk concern only that disk? |
+| [A night](night.md) | What does it cost to snapshot 200,000 disks? |
 | [The merge](merge.md) | How does a node copy only what it missed? |
 | [The field's own words](vocabulary.md) | Why were things renamed, and what do the older files' words mean now? |
 | [The group layer](group-layer.md) | Who orders events, and when may a seat that restarted vote? |

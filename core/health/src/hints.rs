@@ -43,9 +43,8 @@ pub(crate) fn unreported(state: &State, reports: &Reports) -> BTreeSet<GatewayId
     // A node makes up for what a rejoined one knew of gone gateways, but only once it has heard of the rejoin.
     let last_rejoin = state.last_rejoin();
     let is_rejoin_unheard = stores().any(|it| it.epoch < last_rejoin);
-    let attached = is_rejoin_unheard.then(|| state.disks().filter_map(|disk| disk.attachment));
-    let writers = attached.into_iter().flatten().map(|it| it.gateway);
-    let gone = writers.filter(|&id| state.gateway(id).is_some_and(|it| !it.live));
+    let gone = state.gateways().filter(|(_, gateway)| is_rejoin_unheard && !gateway.live).map(|(id, _)| id);
+    let gone = gone.filter(|&id| state.disks_attached_to(id).next().is_some());
     lost.map(|(_, gateway)| gateway).chain(delivered.map(|(id, _)| id)).chain(gone).collect()
 }
 
@@ -56,8 +55,8 @@ pub(crate) fn unheard(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let is_unheard = |&id: &GatewayId| {
         reports.get(&Peer::Gateway(id)).is_none_or(|it| it.age >= longest || it.transit > longest)
     };
-    let silent = BTreeSet::from_iter(state.standalone_gateways().map(|(id, _)| id).filter(is_unheard));
-    hosts_with_disks(state).filter(|host| silent.contains(host)).collect()
+    let silent = state.standalone_gateways().map(|(id, _)| id).filter(is_unheard);
+    silent.filter(|&id| has_disks(state, id)).collect()
 }
 
 /// The running gateways that have disks, and whose reports do not cover every write that they had acknowledged `ago`.
@@ -68,7 +67,7 @@ pub fn unaccounted_gateways(state: &State, reports: &Reports, ago: Duration) -> 
         let running = state.gateway(id).filter(|gateway| gateway.live);
         running.is_some_and(|gateway| !reports.get(&process_of(state, id, gateway)).is_some_and(covers))
     };
-    BTreeSet::from_iter(hosts_with_disks(state)).into_iter().filter(is_unaccounted).collect()
+    state.gateways().map(|(id, _)| id).filter(is_unaccounted).filter(|&id| has_disks(state, id)).collect()
 }
 
 /// A node's own gateway reports in the node's heartbeats.
@@ -94,9 +93,9 @@ pub(crate) fn dated_for_a_wait(state: &State, reports: &Reports, waited: Duratio
     reports
 }
 
-fn hosts_with_disks(state: &State) -> impl Iterator<Item = GatewayId> {
-    let attachments = state.disks().flat_map(|disk| disk.ownership.attachments());
-    attachments.filter(|it| it.state != KeyState::Idle).map(|it| it.host)
+fn has_disks(state: &State, host: GatewayId) -> bool {
+    let mut attachments = state.disks_with_keys_of(host).flat_map(|disk| disk.ownership.attachments());
+    attachments.any(|it| it.host == host && it.state != KeyState::Idle)
 }
 
 /// Whether a wait that has lasted this long may disregard what those gateways say, and the `unaccounted` ones.
@@ -127,5 +126,5 @@ pub(crate) fn are_overruled(
     }
     let senders = &(&senders(state, reports) | &unheard(state, reports)) | unaccounted;
     !senders.is_empty()
-        && (waited >= state.settings().grace || !hosts_with_disks(state).any(|host| senders.contains(&host)))
+        && (waited >= state.settings().grace || !senders.iter().any(|&host| has_disks(state, host)))
 }

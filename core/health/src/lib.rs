@@ -23,6 +23,9 @@ use serde::{Deserialize, Serialize};
 pub use space::Space;
 pub use stopping::{reason_not_to_stop, relied_on_without};
 
+/// Placing a slot takes a draw for each node. Beyond this many, the targets are kept until the placement changes.
+const DRAWS_WORTH_REMEMBERING: usize = 20_000_000;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
     pub epoch: Epoch,
@@ -212,6 +215,9 @@ impl Health {
     fn count_slots(&mut self, state: &State, findings: &mut Findings) {
         let not_up = state.drives().filter(|(_, record)| record.state != MemberState::Up);
         let not_up: BTreeSet<_> = not_up.map(|(drive, _)| drive).collect();
+        if state.members().len() * state.slots().count() >= DRAWS_WORTH_REMEMBERING {
+            state.placement().remember_targets();
+        }
         let mut stalled = Vec::new();
         for (slot, replicas) in state.slots() {
             self.slots.in_use += 1;

@@ -19,6 +19,16 @@ impl Disk {
 }
 
 impl State {
+    /// The disks that a process of this host may write.
+    pub fn disks_attached_to(&self, host: GatewayId) -> impl Iterator<Item = &Disk> {
+        self.disks.attached_to(host).filter_map(|disk| self.disk(disk))
+    }
+
+    /// The disks that list a key of this host.
+    pub fn disks_with_keys_of(&self, host: GatewayId) -> impl Iterator<Item = &Disk> {
+        self.owners.index().of_host(host).filter_map(|disk| self.disk(disk))
+    }
+
     /// The owner's gateway, if it is thought to be running and has a client connected.
     pub fn connected_owner(&self, disk: &Disk) -> Option<&GatewayMember> {
         let mut served = disk.ownership.attachments().filter(|it| it.role != Role::Standby);

@@ -9,9 +9,10 @@
 //!   to their home drives with whatever those have, or else to running drives. So it is, too, if the slot has not been
 //!   verified since such an acceptance, or since a forced quorum, which may have given one up without a trace.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 
+use paddock_placement::SLOT_COUNT;
 use paddock_types::{DiskId, DriveId, Epoch, LayerId, Lineage, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
@@ -176,10 +177,17 @@ impl State {
     /// snapshot under it too, and so on to any depth.
     pub fn disks_using(&self, slots: &[SlotId]) -> Vec<&Disk> {
         let lineages = self.lineages_in(slots);
-        if lineages.is_empty() {
-            return Vec::new();
+        let mut unvisited = Vec::from_iter(lineages.iter().filter_map(|&lineage| self.disk_of(lineage)));
+        let mut with_clones = BTreeMap::new();
+        while let Some(disk) = unvisited.pop() {
+            if with_clones.insert(&disk.name, disk).is_none() {
+                unvisited.extend(disk.history.sealed.iter().flat_map(|&layer| self.clones_of(layer)));
+            }
         }
-        self.disks().filter(|disk| self.shows_any_of(disk.top, &lineages)).collect()
+        with_clones
+            .into_values()
+            .filter(|disk| self.listed_disk(disk.id).is_some() && self.shows_any_of(disk.top, &lineages))
+            .collect()
     }
 
     /// The slots in which an operator has accepted a loss since the `earlier` state.
@@ -204,9 +212,15 @@ impl State {
 
     /// The lineages that store objects in any of these slots.
     fn lineages_in(&self, slots: &[SlotId]) -> BTreeSet<Lineage> {
-        let slots = BTreeSet::from_iter(slots);
-        let uses_one = |disk: &&Disk| !slots.is_empty() && disk.slots().iter().any(|it| slots.contains(it));
-        self.disks().filter(uses_one).map(|disk| disk.lineage).collect()
+        if slots.is_empty() {
+            return BTreeSet::new();
+        }
+        let mut is_named = vec![false; SLOT_COUNT as usize];
+        for slot in slots {
+            is_named[slot.0 as usize] = true;
+        }
+        let uses_one = |disk: &&Disk| disk.slots().iter().any(|slot| is_named[slot.0 as usize]);
+        self.disks.by_id().filter(uses_one).map(|disk| disk.lineage).collect()
     }
 
     /// Whether a read of the layer can return data of one of these lineages.

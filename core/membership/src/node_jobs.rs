@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use paddock_types::{DiskId, NodeId, ObjectIndex, SlotId};
 
+use crate::tables::changed_keys;
 use crate::{State, View};
 
 /// Work on a disk that the cluster's state assigns to a node, and that no client asks for.
@@ -39,9 +40,14 @@ impl NodeJobs {
         let slots = slots.into_iter().filter(|&slot| is_on(view, slot, node));
         let mut concerned =
             BTreeSet::from_iter(slots.flat_map(|slot| view.disks.with_jobs_in(slot)).chain(disks));
-        // A member that comes or goes passes jobs on, and a gateway that goes leaves its disks to the nodes.
-        if earlier.is_some_and(|it| it.epoch() != view.epoch() || !it.gateways.ptr_eq(&view.gateways)) {
-            concerned.extend(&self.nearby);
+        if let Some(earlier) = earlier {
+            // A member that comes or goes passes jobs on, and a gateway that goes leaves its disks to the nodes.
+            if earlier.epoch() != view.epoch() {
+                concerned.extend(&self.nearby);
+            }
+            for host in changed_keys(&earlier.gateways, &view.gateways) {
+                concerned.extend(view.disks.attached_to(host).chain(view.owners.index().of_host(host)));
+            }
         }
         concerned
             .extend(view.damaged_disks().map(|disk| disk.id).chain(view.owners.index().disks_with_standby()));

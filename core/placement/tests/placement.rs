@@ -194,3 +194,15 @@ fn a_few_nodes_of_unequal_size_fill_alike_as_far_as_three_zones_allow() {
         );
     }
 }
+
+#[test]
+fn remembering_targets_changes_no_answer() {
+    let (fresh, remembering) = (cluster(12, 4, |i| 1 + i), cluster(12, 4, |i| 1 + i));
+    remembering.remember_targets();
+    assert_eq!(fresh, remembering);
+    assert_eq!(targets(&fresh, 64), targets(&remembering, 64));
+    for slot in (0..SLOT_COUNT).step_by(64).map(SlotId) {
+        let target = |placement: &Placement| placement.target_avoiding(slot, |it| it == node(slot.0 % 11));
+        assert_eq!(target(&fresh), target(&remembering));
+    }
+}

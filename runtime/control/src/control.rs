@@ -163,11 +163,11 @@ impl<M: ControlMachine> ControlThread<M> {
             match self.task.poll(now)? {
                 ControlEffect::Send { to, message } => {
                     let address = self.task.machine().address_of(to).and_then(|address| address.parse().ok());
-                    self.links.send_to_peer(to, address, |_| self.encoder.encode(&message));
+                    self.links.send_to_peer(to, address, |_| self.encoder.encode(message));
                 }
                 ControlEffect::Contact { address, message } => {
                     let address = address.parse().expect("contacts were parsed when they were loaded");
-                    self.links.send_to_address(address, |_| self.encoder.encode(&message));
+                    self.links.send_to_address(address, |_| self.encoder.encode(message));
                 }
                 ControlEffect::Storage(effect) => self.node().store(&self.plane, effect),
                 ControlEffect::Install(view) => self.install(view),
@@ -244,22 +244,23 @@ impl<M: ControlMachine> ControlThread<M> {
 
 /// Encodes messages outside the links' buffers, and shares the bytes of consecutive equal messages.
 ///
-/// A voter may send the same large entry to a hundred learners. It should neither hold a hundred copies nor be left with
-/// a hundred large buffers.
+/// A voter may send the same large entry to a hundred learners. It should neither encode nor hold that a hundred times,
+/// nor be left with a hundred large buffers.
 #[derive(Default)]
 struct FrameEncoder {
     scratch: Vec<u8>,
-    last: Bytes,
+    last: Option<(Message, Bytes)>,
 }
 
 impl FrameEncoder {
-    fn encode(&mut self, message: &Message) -> Bytes {
-        self.scratch.clear();
-        message.encode(&mut self.scratch);
-        if self.last != self.scratch {
-            self.last = Bytes::copy_from_slice(&self.scratch);
-        }
-        self.last.clone()
+    fn encode(&mut self, message: Message) -> Bytes {
+        self.last.take_if(|(last, _)| !last.is_same_push(&message));
+        let (_, frame) = self.last.get_or_insert_with(|| {
+            self.scratch.clear();
+            message.encode(&mut self.scratch);
+            (message, Bytes::copy_from_slice(&self.scratch))
+        });
+        frame.clone()
     }
 }
 

@@ -40,6 +40,21 @@ fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_throu
     assert_eq!(epochs, cluster.process(0).control.epochs());
 }
 
+#[test]
+fn a_larger_state_is_written_out_less_often() {
+    let [small, large] = [1, 500].map(|disks| {
+        let mut cluster = Cluster::new(1, 3, 3, Tuning { log_bytes: 600, ..Tuning::default() });
+        (0..disks).for_each(|disk| cluster.create_disk(0, &format!("d{disk}")));
+        let compacts = |_: &u32| {
+            let before = cluster.hosts[0].file.len();
+            cluster.order(0, Event::Barrier, seconds(1)).unwrap();
+            cluster.hosts[0].file.len() < before
+        };
+        (0..1000).filter(compacts).count()
+    });
+    assert!(large > 0 && small > 10 * large, "{small} and {large} compactions");
+}
+
 fn attach_every_disk(cluster: &mut Cluster, host: usize) {
     let gateway = GatewayId::of(&cluster.hosts[host].name);
     let to =

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, OrdSet};
 use paddock_types::{DiskId, GatewayId, ObjectIndex, SlotId};
 use serde::{Deserialize, Serialize};
@@ -74,9 +73,7 @@ impl Disks {
     }
 
     pub(crate) fn changed_since(&self, earlier: &Self) -> Vec<DiskId> {
-        let id =
-            |(DiffItem::Add(&id, _) | DiffItem::Update { new: (&id, _), .. } | DiffItem::Remove(&id, _))| id;
-        earlier.by_id.diff(&self.by_id).map(id).collect()
+        super::changed_keys(&earlier.by_id, &self.by_id).collect()
     }
 
     /// Call this after a change to the disk's history.
@@ -129,6 +126,11 @@ impl Disks {
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Disk> {
         self.by_name.values().filter_map(|&disk| self.listed(disk))
+    }
+
+    /// Every disk, also those outside a project's view.
+    pub(crate) fn by_id(&self) -> impl Iterator<Item = &Disk> {
+        self.by_id.values().map(Arc::as_ref)
     }
 
     /// In order of name, from `first` on.

@@ -36,6 +36,10 @@ type Aliases = OrdMap<(LayerId, LayerId), LayerId>;
 type Encoded = (OrdMap<LayerId, Layer>, Aliases, u64);
 
 impl Layers {
+    pub(crate) fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
     pub(crate) fn get(&self, id: LayerId) -> Option<&Layer> {
         self.by_id.get(&id)
     }
