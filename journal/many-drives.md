@@ -43,4 +43,6 @@ Links set the time in the small clusters. Among three nodes, one link takes all 
   It now goes to the emptiest by bytes. The model's wait for calm before the failure was lengthened in the same step, so the gain of each is not known.
 - **Seats alone, or bytes alone, would not do.** By seats the fullest drive is at 1.234. By bytes, a new drive in a nearly empty cluster would get no slots, and stay empty as the disks fill.
   Two such rules could undo each other's moves, so the one for seats only sets a floor, which the other respects.
+- **A drive that was missing for a whole process could escape the evidence of a revert.** Only the next process compares its predecessor's trail with the voters'. This was found by reading, and not by a run.
+  That process now logs its finding for each drive that it leaves out.
 - **The simulator first broke about ten drives a run.** Its operator then accepted so many losses that 12% of the runs were checked only in part. With half the weight it is 8%.

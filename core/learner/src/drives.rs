@@ -141,6 +141,22 @@ impl OwnDrives {
         self.requests.iter().filter_map(arrival).collect()
     }
 
+    /// An event that logs what was heard of the drives without which the node is about to rejoin. Such a drive may come
+    /// under a later process, which would not know whether its last one had been reverted (rejoin rule).
+    pub(crate) fn evidence(
+        node: NodeId,
+        state: &State,
+        heard: &Watermarks,
+        arriving: &[DriveArrival],
+    ) -> Option<Event> {
+        let left_out =
+            state.drives_of(node).filter(|(drive, _)| arriving.iter().all(|it| it.number != drive.number()));
+        let news = Vec::from_iter(left_out.filter_map(|(drive, record)| {
+            Some((drive, heard.get(drive).filter(|&it| record.is_newer_watermark(it))?))
+        }));
+        (!news.is_empty()).then_some(Event::Watermarks(news))
+    }
+
     /// An event that corrects the state's record of one of the node's drives.
     pub(crate) fn correction(&self, node: NodeId, state: &State) -> Option<Event> {
         let mut kept = state.drives_of(node).filter(|(_, record)| !record.is_removed());

@@ -175,6 +175,25 @@ fn a_drive_that_is_exchanged_for_an_old_copy_is_not_proven_by_its_nodes_process(
 }
 
 #[test]
+fn what_the_voters_have_heard_of_a_drive_is_logged_before_its_node_rejoins_without_it() {
+    let (mut cluster, guest, block, drive) = monday_on(3, &[2]);
+    let (node, logged) =
+        (cluster.host_with(drive), |it: &Cluster| it.state().drive(drive).unwrap().watermark);
+    let earlier = logged(&cluster);
+    cluster.write(guest, block, "tuesday");
+    cluster.wait_until(|it| logged(it) > earlier);
+    cluster.write(guest, block, "wednesday");
+    cluster.run_for(cluster.lease() / 4);
+
+    let (earlier, session) = (logged(&cluster), cluster.member(node).session);
+    cluster.stop(node, Ending::Kill);
+    cluster.unplug(drive);
+    cluster.launch(node);
+    cluster.wait_until(|it| it.member(node).session != session);
+    assert!(logged(&cluster) > earlier);
+}
+
+#[test]
 fn no_node_of_another_zone_may_stop_while_a_drive_is_away() {
     let (mut cluster, _, block, drive) = monday_on(3, &[2]);
     cluster.intercept_all(Traffic::Notices);
