@@ -253,8 +253,10 @@ pub(super) fn remove_snapshot(
 
 /// Polls until the disk is no longer busy.
 fn poll_while(client: &Client, mut disk: Disk, is_busy: impl Fn(&Disk) -> bool) -> Outcome<Disk> {
+    let began = Instant::now();
     while is_busy(&disk) {
-        thread::sleep(POLL_INTERVAL);
+        // Most waits are over within milliseconds.
+        thread::sleep(began.elapsed().clamp(POLL_INTERVAL / 20, POLL_INTERVAL));
         disk = client.disk(&disk.exact_name())?;
     }
     Ok(disk)

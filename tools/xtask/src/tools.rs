@@ -13,6 +13,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("dpkg-shlibdeps", "dpkg-dev"),
     ("faketime", "faketime"),
     ("fio", "fio"),
+    ("jq", "jq"),
     ("libvirtd", "libvirt-daemon"),
     ("mkfs.btrfs", "btrfs-progs"),
     ("mkfs.ext4", "e2fsprogs"),

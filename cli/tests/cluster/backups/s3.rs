@@ -73,14 +73,15 @@ impl Server {
         command.env("RCLONE_CONFIG", "/dev/null").env("no_proxy", "*").env("NO_PROXY", "*");
         command
     }
+}
 
-    /// Runs the guide's script that has the name of the line's first word.
-    fn script(&self, rig: &Rig, line: &str) -> Command {
-        let (name, arguments) = line.split_once(' ').unwrap();
-        let script = blocks(GUIDE, "bash").find(|block| block.contains(&format!("\n# {name} "))).unwrap();
-        let mut command = self.bash(rig, script);
-        command.args(arguments.split(' '));
-        command
+/// Puts the guide's scripts where [`bash`] finds them. Each names itself in its second line.
+fn install_scripts(rig: &Rig) {
+    fs::create_dir(rig.dir().join("bin")).unwrap();
+    for script in blocks(GUIDE, "bash") {
+        let name = script.lines().nth(1).unwrap().split(' ').nth(1).unwrap();
+        // Another process writes it. A file that this one had open could be inherited, and so be too busy to run.
+        succeed(bash(rig, r#"printf %s "$2" > "bin/$1"; chmod +x "bin/$1""#).args([name, script]));
     }
 }
 
@@ -97,6 +98,14 @@ fn the_guide_s_nightly_job_reaches_s3_and_its_restore_another_cluster() {
     const FAILED_NIGHT: usize = 3;
     let (rig, other) = (small_cluster(1), small_cluster(1));
     let (server, mut guest, mut images) = (Server::beside(&rig), Guest::new(&rig, 30 * MIB), Vec::new());
+    let stored_as = format!("vm/{}", rig.admin().disk("vm").unwrap().id);
+    for rig in [&rig, &other] {
+        install_scripts(rig);
+    }
+    let project = "paddock disk label vm project=shop; paddock disk create empty 1T --label project=shop
+        paddock disk create stranger 1M
+        paddock token create --role admin --project shop | paddock join admin --name job --dir job";
+    succeed(&mut bash(&rig, project));
     // It takes several parts to upload this.
     guest.write(MIB, 12 * MIB);
 
@@ -104,7 +113,7 @@ fn the_guide_s_nightly_job_reaches_s3_and_its_restore_another_cluster() {
         guest.write(night * 3 * MIB, 100_000);
         guest.discard(night * MIB, 50_000);
         images.push(guest.image.clone());
-        let mut job = server.script(&rig, &format!("nightly 2030-01-0{night} vm"));
+        let mut job = server.bash(&rig, &format!("PADDOCK_CONFIG=job/admin.toml nightly night-0{night}"));
         if night == FAILED_NIGHT {
             rig.stop(&["g1"]).unwrap();
             assert!(!job.output().unwrap().status.success());
@@ -114,11 +123,22 @@ fn the_guide_s_nightly_job_reaches_s3_and_its_restore_another_cluster() {
             succeed(&mut job);
         }
     }
+    rig.run("disk roll-back vm@night-05 --yes");
+    images.push(images[4].clone());
+    succeed(
+        &mut server.bash(&rig, "export PADDOCK_CONFIG=job/admin.toml; nightly night-10; nightly night-10"),
+    );
 
-    let large = succeed(&mut server.bash(&rig, "rclone lsf s3:backups/vm --min-size 1M"));
-    assert_eq!(large, "2030-01-01.full.zst\n2030-01-09.full.zst\n");
-    let restore = |night| server.script(&other, &format!("restore 2030-01-0{night} vm vm-{night}"));
-    for night in [4, 8, 9] {
+    let list =
+        |arguments: &str| succeed(&mut server.bash(&rig, &format!("rclone lsf s3:backups/{arguments}")));
+    assert_eq!(list(" --dirs-only"), "empty/\nvm/\n");
+    assert_eq!(
+        list(&format!("{stored_as} --min-size 1M")),
+        "night-01.full.zst\nnight-09.full.zst\nnight-10.full.zst\n"
+    );
+    assert_eq!(rig.admin().disk("vm").unwrap().snapshots.len(), 7);
+    let restore = |night| server.bash(&other, &format!("restore night-{night:02} {stored_as} vm-{night}"));
+    for night in [4, 8, 10] {
         succeed(&mut restore(night));
         assert!(contents(&other, &format!("vm-{night}")) == images[night - 1], "night {night}");
     }
