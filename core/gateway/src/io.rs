@@ -5,6 +5,9 @@ use paddock_membership::{State, Unfinished};
 use paddock_types::{BLOCK_BYTES, Generation};
 use smallvec::SmallVec;
 
+/// A status locks the blocks that it looks at, so one request looks at no more than this, whatever its horizon.
+const MAX_STATUS_BYTES: u32 = 256 << 20;
+
 /// One connection to a disk. The front end picks these, and never reuses one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
@@ -113,6 +116,16 @@ impl Io {
             | Self::Zero { length, .. }
             | Self::Status { length, .. }
             | Self::Changes { length, .. } => length,
+        }
+    }
+
+    /// The most bytes that the request makes the nodes work on.
+    pub(crate) fn horizon(&self) -> u32 {
+        match *self {
+            Self::Status { horizon, length, .. } | Self::Changes { horizon, length, .. } => {
+                horizon.min(length).min(MAX_STATUS_BYTES)
+            }
+            _ => self.length(),
         }
     }
 

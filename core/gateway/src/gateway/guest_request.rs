@@ -17,8 +17,6 @@ use crate::{ClientId, Extent, Io, IoError, Outcome};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const MAX_DATA_BYTES: usize = MAX_DATA_BLOCKS as usize * BLOCK_BYTES;
-/// A status locks the blocks that it looks at, so one request looks at no more than this, whatever its horizon.
-const MAX_STATUS_BYTES: u64 = 64 * OBJECT_BYTES;
 
 static ZEROES: [u8; MAX_DATA_BYTES] = [0; MAX_DATA_BYTES];
 
@@ -96,11 +94,8 @@ impl GuestRequest {
         let (offset, size) = (io.offset(), self.io_target.size(&cx.view).ok_or(IoError::Fenced)?);
         let end =
             offset.checked_add(io.length().into()).filter(|&end| end <= size).ok_or(IoError::OutOfRange)?;
-        let (horizon, since) = match *io {
-            Io::Status { horizon, .. } => (MAX_STATUS_BYTES.min(horizon.into()), None),
-            Io::Changes { horizon, since, .. } => (MAX_STATUS_BYTES.min(horizon.into()), Some(since)),
-            _ => (u64::MAX, None),
-        };
+        let (horizon, since) =
+            (io.horizon().into(), if let Io::Changes { since, .. } = *io { Some(since) } else { None });
         let coverage =
             (may_use_maps && io.data_bytes() == 0).then(|| Coverage::of(cx, self.io_target, since)).flatten();
         let mapped = coverage.and_then(|coverage| Some((coverage, cx.view.disk(self.io_target.disk())?)));
@@ -257,9 +252,12 @@ fn append_data(out: &mut SmallVec<[Bytes; 1]>, blocks: &Blocks, wanted: &Range<u
 }
 
 fn append_extents(out: &mut Vec<Extent>, zeroes: &[bool], wanted: &Range<usize>) {
-    for (at, &zero) in (0..).step_by(BLOCK_BYTES).zip(zeroes) {
-        let Some(part) = clip(at..at + BLOCK_BYTES, wanted) else { continue };
-        append_extent(out, part.len().try_into().expect("at most a block"), zero);
+    let mut at = 0;
+    for run in zeroes.chunk_by(bool::eq) {
+        if let Some(part) = clip(at..at + run.len() * BLOCK_BYTES, wanted) {
+            append_extent(out, part.len().try_into().expect("at most an object"), run[0]);
+        }
+        at += run.len() * BLOCK_BYTES;
     }
 }
 

@@ -23,7 +23,6 @@ pub(crate) struct ChainRead {
     step: Step,
     /// Set once the read has gone on to the bases.
     descent: Option<Descent>,
-    reads_bases: bool,
     caller: (OperationId, Turn),
     spec: ReadSpec,
     /// The one that the spec's target means.
@@ -76,6 +75,7 @@ impl ReadSpec {
             index,
             range,
             wanted: Wanted::Data,
+            since: None,
             read_level: ReadLevel::Quorum,
             may_undo_orphans: false,
             sealed_before: cx.view.oldest_writable_generation(cx.view.disk(disk).ok_or(IoError::Fenced)?),
@@ -91,16 +91,8 @@ impl ChainRead {
         spec: ReadSpec,
         layer: LayerId,
     ) -> Result<Self, Halt> {
-        let (step, reads_bases) = (
-            Step::Reading(read_lineage(cx, caller, spec, layer)?),
-            !matches!(spec.target, Target::OwnCopy(_)),
-        );
-        Ok(Self { step, descent: None, reads_bases, caller, spec, layer })
-    }
-
-    /// Leaves unwritten what only a base has.
-    pub(crate) fn without_bases(self) -> Self {
-        Self { reads_bases: false, ..self }
+        let step = Step::Reading(read_lineage(cx, caller, spec, layer)?);
+        Ok(Self { step, descent: None, caller, spec, layer })
     }
 
     pub(crate) fn call(&self) -> &QuorumCall {
@@ -165,7 +157,10 @@ impl ChainRead {
     /// Takes in what one lineage has. Returns the result if no base can add to it.
     fn take_in(&mut self, cx: &mut Context, found: ReadResult) -> Option<ReadResult> {
         let Some(Descent { above, bases, depth }) = &mut self.descent else {
-            let goes_on = self.reads_bases && has_gaps(&found.blocks);
+            // A reconciliation reads one layer alone, and a base is older than any snapshot of its clone.
+            let goes_on = !matches!(self.spec.target, Target::OwnCopy(_))
+                && self.spec.since.is_none()
+                && has_gaps(&found.blocks);
             let Some(base) = goes_on.then(|| cx.view.base(self.layer)).flatten() else { return Some(found) };
             self.descent =
                 Some(Descent { above: found, bases: cx.object_maps.of_bases(&cx.view, base), depth: 0 });

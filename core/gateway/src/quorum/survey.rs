@@ -74,9 +74,13 @@ impl Survey {
         if is_enough(&|drive| cx.view.is_present(drive)) {
             self.call.ask_all(cx, tracker, |_| match self.subject {
                 Subject::Objects(from) => RequestBody::ObjectDigests { target, slot, from },
-                Subject::Blocks(index) => {
-                    RequestBody::Read { target, index, range: BlockRange::OBJECT, with_data: false }
-                }
+                Subject::Blocks(index) => RequestBody::Read {
+                    target,
+                    index,
+                    range: BlockRange::OBJECT,
+                    with_data: false,
+                    since: None,
+                },
             });
         }
         None

@@ -22,16 +22,24 @@ pub(super) fn resolve(view: &View, target: Target, sender: Position) -> Result<(
     }
 }
 
-/// `top` and, if the target includes them, the layers below it.
-pub(super) fn shown(view: &View, target: Target, top: LayerId) -> SmallVec<[LayerId; 2]> {
+/// `top` and, if the target includes them, the layers below it. With `since` they end at a snapshot from before that generation.
+pub(super) fn shown(
+    view: &View,
+    target: Target,
+    (disk, top): (&Disk, LayerId),
+    since: Option<Generation>,
+) -> SmallVec<[LayerId; 2]> {
     let most = match target {
         Target::OwnCopy(_) => 1,
         Target::Disk(_) | Target::Sealed(_) | Target::Base { .. } => usize::MAX,
     };
-    view.chain(top).take(most).collect()
+    view.chain(top)
+        .take(most)
+        .take_while(|&layer| since.is_none_or(|since| !ends_before(disk, layer, since)))
+        .collect()
 }
 
 /// Whether the layer and those below it have only stamps of generations before this one.
-pub(super) fn ends_before(disk: &Disk, layer: LayerId, generation: Generation) -> bool {
+fn ends_before(disk: &Disk, layer: LayerId, generation: Generation) -> bool {
     disk.history.snapshots.iter().any(|snapshot| snapshot.layer == layer && snapshot.sealed <= generation)
 }

@@ -293,7 +293,7 @@ fn a_read_waits_for_a_write_that_was_admitted_under_what_has_since_become_an_ali
 
     let target = Target::Disk(cluster.forgery(block, "tuesday").fence);
     let range = paddock_types::BlockRange::new(0, 1);
-    let read = RequestBody::Read { target, index: ObjectIndex(0), range, with_data: false };
+    let read = RequestBody::Read { target, index: ObjectIndex(0), range, with_data: false, since: None };
     cluster.begin_ask(slow, slow, cluster.state().epoch(), read);
     cluster.run_for(MOMENT / 10);
     cluster.resume(slow);

@@ -223,7 +223,8 @@ fn a_replica_that_has_not_heard_of_a_snapshot_answers_no_read_of_it() {
     let layer = take_snapshot(&mut cluster, block, "daily");
 
     let (index, range) = (ObjectIndex(0), BlockRange::new(0, 1));
-    let read = RequestBody::Read { target: Target::Sealed(layer), index, range, with_data: true };
+    let read =
+        RequestBody::Read { target: Target::Sealed(layer), index, range, with_data: true, since: None };
     assert!(matches!(cluster.ask_as(cluster.gateway(2), deaf, read), ReplyBody::Refused(_)));
     assert!(cluster.forge(guest.gateway, deaf, late).is_done());
     assert!(!cluster.state().is_reconciled(layer));

@@ -57,8 +57,13 @@ fn a_gateway_that_has_missed_a_removal_does_not_read_the_next_snapshot_under_the
     let (mut cluster, guest, block) = two_snapshots();
     let (before, [node, ..]) = (cluster.state().clone(), cluster.replicas(block));
     let target = Target::Sealed(cluster.disk(block).history.snapshots[0].layer);
-    let read =
-        RequestBody::Read { target, index: ObjectIndex(0), range: BlockRange::new(0, 1), with_data: true };
+    let read = RequestBody::Read {
+        target,
+        index: ObjectIndex(0),
+        range: BlockRange::new(0, 1),
+        with_data: true,
+        since: None,
+    };
     assert!(!cluster.ask_under(&before, guest.gateway, node, read.clone()).is_refusal());
 
     remove_snapshot(&mut cluster, block, "first");
@@ -147,8 +152,13 @@ fn a_replica_lists_nothing_of_a_snapshot_that_is_removed_while_its_drive_works_o
     let (mut cluster, guest, block) = two_snapshots();
     let ([slow, ..], slot) = (cluster.replicas(block), cluster.slot_id(block));
     let target = Target::Sealed(cluster.disk(block).history.snapshots[1].layer);
-    let read =
-        RequestBody::Read { target, index: ObjectIndex(0), range: BlockRange::new(0, 1), with_data: false };
+    let read = RequestBody::Read {
+        target,
+        index: ObjectIndex(0),
+        range: BlockRange::new(0, 1),
+        with_data: false,
+        since: None,
+    };
     assert!(!cluster.ask_as(slow, slow, read).is_refusal());
     cluster.write(guest, block, "wednesday");
     cluster.run_for(MOMENT);
