@@ -154,7 +154,7 @@ fn the_disk_of_an_import_serves_nobody_and_goes_if_the_import_is_killed() {
 
     import.kill().unwrap();
     import.wait().unwrap();
-    _ = rig.attempt("disk limit vm");
+    _ = rig.attempt("disk limit vm --none");
 
     until("the disk is removed", || rig.json::<Vec<Disk>>("disk list").is_empty());
 }

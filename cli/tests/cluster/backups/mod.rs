@@ -229,6 +229,25 @@ fn a_restore_that_is_killed_is_undone_by_the_cluster() {
 }
 
 #[test]
+fn a_diff_that_is_cut_short_leaves_its_disk_at_the_old_size_only_if_it_is_a_file() {
+    let rig = small_cluster(1);
+    let (mut guest, file) = (Guest::new(&rig, MIB), rig.dir().join("short"));
+    feed(&rig, "import - copy", &guest.back_up("monday", "")).unwrap();
+    guest.grow(4 * MIB);
+    guest.write(0, 5 * MIB);
+    let short = &guest.back_up("tuesday", "--since monday")[..4 * MIB];
+
+    fs::write(&file, short).unwrap();
+    feed(&rig, &format!("apply {} copy", file.display()), &[]).unwrap_err();
+    assert!(contents(&rig, "copy") == vec![0; MIB]);
+
+    feed(&rig, "apply - copy", short).unwrap_err();
+    let left = contents(&rig, "copy");
+    assert!(left.iter().all(|&byte| byte == 0));
+    paddock_known_issue::assert_limit("has grown", || assert!(left.len() == MIB, "the disk has grown"));
+}
+
+#[test]
 fn an_export_that_is_killed_leaves_no_file_and_one_whose_reader_leaves_fails() {
     let rig = small_cluster(1);
     Guest::new(&rig, 8 * MIB).write(0, 8 * MIB);
