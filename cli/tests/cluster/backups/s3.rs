@@ -104,7 +104,8 @@ fn the_guide_s_nightly_job_reaches_s3_and_its_restore_another_cluster() {
     }
     let project = "paddock disk label vm project=shop; paddock disk create empty 1T --label project=shop
         paddock disk create stranger 1M
-        paddock token create --role admin --project shop | paddock join admin --name job --dir job";
+        paddock token create --role admin --project shop | paddock join admin --name job --dir job
+        sed -i '/^socket/d' job/admin.toml; grep ^socket admin.toml >> job/admin.toml";
     succeed(&mut bash(&rig, project));
     // It takes several parts to upload this.
     guest.write(MIB, 12 * MIB);
