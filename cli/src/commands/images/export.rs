@@ -18,7 +18,7 @@ use super::{Copier, check_still_open, checksum_of_ranges, copy, recorded_checksu
 use crate::commands::snapshots::{SnapshotName, await_reconciliation};
 use crate::context::Outcome;
 
-/// Gathers small runs into one write. It is as much as a pipe holds.
+/// Gathers small runs into one write.
 const BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(clap::Args)]

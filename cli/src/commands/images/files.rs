@@ -72,6 +72,7 @@ impl FileName {
             Ok(0) => Some(length_of(&file).map_err(file_error(path))?),
             _ => None,
         };
+        widen(&file);
         Ok(Input { path, version: version_of(&file).map_err(file_error(path))?, file, length })
     }
 }
@@ -129,6 +130,7 @@ impl<'a> Output<'a> {
             return Err(Problem::new(Kind::Invalid, "file", format!("{} is a terminal", path.display()))
                 .next("redirect it to a file or a pipe"));
         }
+        widen(&file);
         Ok(Self { path, file, naming: Naming::Pipe })
     }
 
@@ -171,6 +173,12 @@ impl<'a> Output<'a> {
 /// The standard library's own handles buffer by lines.
 fn duplicate(stream: impl AsFd) -> io::Result<File> {
     stream.as_fd().try_clone_to_owned().map(File::from)
+}
+
+/// A pipe holds 64 KiB by default, so its two ends would take turns instead of working at once. This does nothing to
+/// another kind of file, or beyond the user's limit.
+fn widen(pipe: &File) {
+    _ = rustix::pipe::fcntl_setpipe_size(pipe, 1 << 20);
 }
 
 /// A block device's metadata does not have it.

@@ -77,17 +77,22 @@ impl<'a> Trials<'a> {
         let (contents, peak) = self.fill_at_peak()?;
         self.paddock.run("disk snapshot vm monday")?;
         self.time_copy("export to a pipe", "paddock disk export vm@monday - | cat > vm.full", peak.read)?;
+        let (seconds, _) = self.cost("cat vm.full | cat > copied")?;
+        self.results.add("cat to such a pipe, MiB/s", self.args.disk_size as f64 / MIB / seconds, None);
+        self.paddock.shell("rm copied")?;
         self.time_copy("import from a pipe", "cat vm.full | paddock disk import - copy", peak.write)?;
         self.check_all("copy@monday", &contents)
     }
 
     pub(super) fn huge(&mut self) -> Result<(), Error> {
         let (size, mut contents) = (self.args.huge_size, Contents::default());
-        for disk in ["empty", "vm", "copy"] {
+        for disk in ["empty", "another", "vm", "copy"] {
             self.paddock.run(&format!("disk create {disk} {size}"))?;
         }
-        let seconds = self.discard("empty")?;
+        let seconds = self.discard("empty", false)?;
         self.results.add("huge disk: discard, s", seconds, Some(AtMost(1.0)));
+        let seconds = self.discard("another", true)?;
+        self.results.add("huge disk: discard, one request at a time, s", seconds, Some(AtMost(1.0)));
 
         self.paddock.shell("paddock disk snapshot vm monday; paddock disk snapshot copy monday")?;
         contents.write(&mut self.open("vm")?, &[rand::random_range(0..size / BLOCK_BYTES)])?;
@@ -102,7 +107,7 @@ impl<'a> Trials<'a> {
             let (seconds, _) = self.cost(&format!("paddock disk {line}"))?;
             self.results.add(name, seconds, target);
         }
-        let seconds = self.discard("clone")?;
+        let seconds = self.discard("clone", false)?;
         self.results.add("huge disk: discard in a clone, s", seconds, None);
         ["restored", "flat"].iter().try_for_each(|disk| self.check_data(disk, &contents))
     }
@@ -187,14 +192,19 @@ impl<'a> Trials<'a> {
     }
 
     /// Discards a whole disk, and returns the seconds that it took.
-    fn discard(&self, name: &str) -> Result<f64, Error> {
+    fn discard(&self, name: &str, awaits_each: bool) -> Result<f64, Error> {
         let seconds = timed(|| {
             let mut disk = self.open(name)?;
             let size = disk.export().size;
-            for offset in (0..size).step_by(DISCARD_BYTES as usize) {
-                disk.zero(offset, u32::try_from(size - offset).unwrap_or(u32::MAX).min(DISCARD_BYTES))?;
+            let mut parts = (0..size)
+                .step_by(DISCARD_BYTES as usize)
+                .map(|offset| (offset, u32::try_from(size - offset).unwrap_or(u32::MAX).min(DISCARD_BYTES)));
+            if awaits_each {
+                return Ok(parts.try_for_each(|(offset, length)| disk.zero(offset, length))?);
             }
-            Ok(())
+            let mut writer = disk.bulk_writer();
+            parts.try_for_each(|(offset, length)| writer.zero(offset, length))?;
+            Ok(writer.finish()?)
         })?;
         self.check_data(name, &Contents::default()).map(|()| seconds)
     }
