@@ -19,8 +19,8 @@ use crate::{Error, interrupt, trace};
 #[derive(Debug, clap::Args)]
 #[command(after_help = "\
 Examples:
-  paddock-bench maintenance --loop --runs 3
-  paddock-bench maintenance --loop --nodes 5 --zones 5
+  paddock-bench maintenance --loop --drive-size 3G --runs 3
+  paddock-bench maintenance --loop --drive-size 16G --nodes 5 --zones 5
   paddock-bench maintenance --zones 3 --failures kill --moments catch-up")]
 pub(crate) struct Args {
     /// How the further host fails. A calm run and a wave with no failure always come first

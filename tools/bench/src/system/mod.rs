@@ -110,6 +110,9 @@ pub(crate) struct Environment {
     /// How many drives each of Paddock's nodes has
     #[arg(long, default_value = "1", value_name = "N", value_parser = paddock_dev::parse_drives)]
     pub(crate) drives: NonZeroU16,
+    /// The size of each. A loop device comes to take up all of that, if enough is overwritten
+    #[arg(long = "drive-size", default_value = "256G", value_name = "SIZE", value_parser = paddock_units::parse_size)]
+    capacity_bytes: u64,
     // Off by default, because it needs root. It gives each store a block device, with direct I/O and real syncs, as in
     // production. Use it for figures that are to be published. See journal/dev-cluster.md.
     /// Put each of them on a loop device; needs root
@@ -163,8 +166,8 @@ impl Environment {
     }
 
     pub(crate) fn options(&self, nodes: usize, zones: usize, gateways: usize) -> Options {
-        let Self { drives, on_loop_devices, .. } = *self;
-        Options { nodes, zones, gateways, drives, on_loop_devices, ..Options::default() }
+        let Self { drives, capacity_bytes, on_loop_devices, .. } = *self;
+        Options { nodes, zones, gateways, drives, capacity_bytes, on_loop_devices, ..Options::default() }
     }
 
     pub(crate) fn program(&self) -> Result<PathBuf, Error> {
