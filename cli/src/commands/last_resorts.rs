@@ -37,11 +37,15 @@ go on with what is left. It says what it assumes and what may be lost, and asks.
 
 Example:
   paddock status    Names the nodes that are waited for
+  paddock accept-loss --whole-copies
   paddock accept-loss --node n4")]
 pub(crate) struct AcceptLoss {
     /// Give up only this node's copies, and remove it if it is absent; may be repeated
     #[arg(long = "node", value_name = "NODE")]
     nodes: Vec<String>,
+    /// Free only the slots that have two whole copies; this cuts no guest off, and removes no node
+    #[arg(long, conflicts_with = "nodes")]
+    whole_copies: bool,
     #[command(flatten)]
     confirmation: Confirmation,
 }
@@ -119,7 +123,8 @@ fn names(voters: &[VoterStatus], is_wanted: impl Fn(&VoterStatus) -> bool) -> Ve
 impl AcceptLoss {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
-        let loss = client.loss(&self.nodes)?;
+        let loss =
+            if self.whole_copies { client.loss_beside_whole_copies() } else { client.loss(&self.nodes) }?;
         if !loss.slots.is_empty() {
             self.confirmation.ask(risks_of(&loss), "lose data")?;
         } else if !loss.unverified_slots.is_empty() {

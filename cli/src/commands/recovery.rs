@@ -41,6 +41,8 @@ pub(crate) enum Command {
         #[arg(value_parser = parse_size)]
         rate: u64,
     },
+    /// Set what slots with two whole copies do after a blackout, if the third host is not back within its grace
+    WholeCopies { policy: WholeCopies },
     /// Set how long a node may be away before its data is copied elsewhere
     Grace {
         /// Such as 10m or 2h, and no less than the lease
@@ -55,6 +57,14 @@ pub(crate) enum Command {
     },
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub(crate) enum WholeCopies {
+    /// Wait for that host, or for the operator. This is the default
+    Wait,
+    /// Run `accept-loss --whole-copies`. If one of the two drives has lost writes, older data is read with no error
+    Accept,
+}
+
 impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
@@ -67,6 +77,9 @@ impl Command {
             Self::Show => client.settings(),
             Self::Pause => change(SettingsChange::RecoveryPaused(true)),
             Self::Resume => change(SettingsChange::RecoveryPaused(false)),
+            Self::WholeCopies { policy } => {
+                change(SettingsChange::TrustsWholeCopies(policy == WholeCopies::Accept))
+            }
             Self::Cap { rate } => {
                 change(SettingsChange::RecoveryCapBytesPerSecond((rate > 0).then_some(rate)))
             }
@@ -218,5 +231,6 @@ fn describe(settings: &Settings) -> String {
     let cap =
         settings.recovery_cap_bytes_per_second.map(|cap| format!("{} a second for each node", size(cap)));
     let grace = humantime::format_duration(Duration::from_millis(settings.grace_ms));
-    format!("recovery  {running}\ncap       {}\ngrace     {grace}", cap.as_deref().unwrap_or("none"))
+    let then = if settings.trusts_whole_copies { ", then accept-loss --whole-copies" } else { "" };
+    format!("recovery  {running}\ncap       {}\ngrace     {grace}{then}", cap.as_deref().unwrap_or("none"))
 }

@@ -13,6 +13,7 @@ mod move_planner;
 mod scan;
 mod stopwatches;
 mod trash;
+mod whole_copies;
 
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use self::leveller::Leveller;
 use self::move_planner::MovePlanner;
 use self::stopwatches::{Stopwatches, Wait};
 use self::trash::TrashKeeper;
+use self::whole_copies::WholeCopies;
 
 /// Make one on becoming the leader of a quorum, and drop it on ceasing to be. Grace periods and holds run
 /// only while a balancer exists, so a loss of quorum does not use them up.
@@ -37,6 +39,7 @@ pub struct Balancer {
     holds: Stopwatches<Position, ()>,
     pauses: Stopwatches<GroupId, ()>,
     trash: TrashKeeper,
+    whole_copies: WholeCopies,
     leveller: Leveller,
     move_planner: MovePlanner,
     watermarks_checked: Time,
@@ -91,6 +94,7 @@ impl Balancer {
             holds: Stopwatches::new(tuning.tick),
             pauses: Stopwatches::new(tuning.tick),
             trash: TrashKeeper::new(tuning.tick),
+            whole_copies: WholeCopies::new(tuning),
             leveller: Leveller::new(tuning),
             move_planner: MovePlanner::new(tuning),
             watermarks_checked: Time::ZERO,
@@ -163,6 +167,7 @@ impl Balancer {
             events.push(Event::HoldsElapsed(readings));
         }
         events.extend(self.overdue_groups(now, state));
+        events.extend(self.whole_copies.poll(now, state));
         events.extend(self.trash.poll(now, state, reports));
         if let Some(event) = self.watermarks(now, state, reports) {
             events.push(event);
@@ -181,6 +186,7 @@ impl Balancer {
             .min(self.holds.deadline())
             .min(self.pauses.deadline())
             .min(self.trash.deadline())
+            .min(self.whole_copies.deadline())
             .min(self.leveller.deadline())
             .min(self.move_planner.deadline())
             .min(self.watermarks_due)

@@ -184,7 +184,17 @@ impl ExceptionList<'_> {
              absent or have lost data"
         );
         self.drives(Code::DrivesUnverified, &prefix, |drive, _| awaited.contains(&drive));
-        if awaited.iter().all(|&drive| state.is_present(drive)) {
+        let whole = if awaited.is_empty() { 0 } else { state.plan_whole_copies().unverified_slots.len() };
+        let are_present = awaited.iter().all(|&drive| state.is_present(drive));
+        if whole > 0 {
+            let start = if are_present { "" } else { "start the nodes that they wait for; or, " };
+            let next = format!(
+                "{start}if no drive was put back from an older copy, paddock accept-loss --whole-copies, which frees {} \
+                 and cuts no guest off",
+                count(whole, "slot")
+            );
+            self.advise(Code::DrivesUnverified, &next);
+        } else if are_present {
             self.advise(
                 Code::DrivesUnverified,
                 "if no drive was put back from an older copy, paddock accept-loss",

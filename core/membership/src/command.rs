@@ -88,6 +88,8 @@ pub enum Command {
     /// still has this fingerprint. The absent ones are removed by force, as by [`Self::RemoveNode`].
     AcceptLoss {
         nodes: Vec<NodeId>,
+        /// It is [the plan for whole copies](crate::State::plan_whole_copies) instead, which names no node.
+        whole_copies: bool,
         fingerprint: u64,
         clock: u64,
     },
@@ -279,6 +281,7 @@ pub enum Command {
         disk: DiskId,
     },
     SetTrash(Duration),
+    TrustWholeCopies(bool),
     /// Sees to it that each disk has a snapshot of this name, of one moment for the disks of one group. A group that
     /// cannot have one is [passed over](crate::State::check_group). The retention applies to the disks whose snapshot
     /// has been taken, so the command is to be repeated until none is pending.

@@ -8,12 +8,15 @@
 //! - Otherwise the slot's data [counts as lost](State::has_lost_data), and its clients must get an error. The seats go
 //!   to their home drives with whatever those have, or else to running drives. So it is, too, if the slot has not been
 //!   verified since such an acceptance, or since a forced quorum, which may have given one up without a trace.
+//!
+//! With `--whole-copies`, only slots of the first kind are covered, and the third drive need only be absent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 
 use paddock_placement::SLOT_COUNT;
 use paddock_types::{DiskId, DriveId, Epoch, LayerId, Lineage, NodeId, SlotId};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -34,6 +37,8 @@ pub(crate) struct AcceptedLoss {
 pub struct LossPlan {
     /// The nodes that the operator has named. Those that are absent are removed.
     pub named: Vec<NodeId>,
+    /// Whether this is [the plan for whole copies](State::plan_whole_copies).
+    pub whole_copies: bool,
     /// The drives that are no longer waited for, because they are out, or have lost their seats.
     pub given_up: BTreeSet<DriveId>,
     /// The slots in which nothing is known to be lost.
@@ -57,7 +62,12 @@ pub struct LossPlan {
 impl LossPlan {
     /// The command that carries this plan out. Its size does not depend on the size of the loss.
     pub fn command(&self) -> Command {
-        Command::AcceptLoss { nodes: self.named.clone(), fingerprint: self.fingerprint, clock: 0 }
+        Command::AcceptLoss {
+            nodes: self.named.clone(),
+            whole_copies: self.whole_copies,
+            fingerprint: self.fingerprint,
+            clock: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -124,11 +134,46 @@ impl State {
         numbers.extend(named.iter().map(|&node| u64::from(self.is_host_present(node))));
         numbers.extend(plan.disks.iter().map(|disk| disk.0));
         numbers.extend(plan.snapshots.iter().map(|(_, snapshot)| snapshot.0));
-        let mut hasher = Xxh3::new();
-        for number in numbers {
-            hasher.update(&number.to_le_bytes());
+        Ok(LossPlan { fingerprint: fingerprint_of(&numbers), ..plan })
+    }
+
+    /// The plan that frees every slot with two whole copies on running drives, which only the third drive could verify.
+    /// It cuts no client off, and removes no node.
+    pub fn plan_whole_copies(&self) -> LossPlan {
+        let missed =
+            self.drives().filter(|&(drive, it)| !it.state.is_present() || self.has_lost_data_on(drive));
+        let missed = FxHashSet::from_iter(missed.map(|(drive, _)| drive));
+        let misses_one = |&(slot, homes): &(_, [DriveId; 3])| {
+            homes.into_iter().chain(self.stand_in_of(slot)).any(|drive| missed.contains(&drive))
+        };
+        let (mut plan, mut numbers) = (LossPlan { whole_copies: true, ..LossPlan::default() }, Vec::new());
+        for (slot, _) in self.slots().filter(misses_one) {
+            let Some(third) = self.awaited_by_whole_copies(slot) else { continue };
+            plan.unverified_slots.push(slot);
+            plan.given_up.insert(third);
+            // The operator vouches for the drives as they are, and not for what they may come back with later.
+            let drives = self.slot(slot).into_iter().flat_map(|it| it.occupants());
+            numbers.push(slot.0.into());
+            numbers.extend(drives.flat_map(|it| [it.to_bits(), self.expect_drive(it).rejoin_epoch.0]));
         }
-        Ok(LossPlan { fingerprint: hasher.digest(), ..plan })
+        LossPlan { fingerprint: fingerprint_of(&numbers), ..plan }
+    }
+
+    fn awaited_by_whole_copies(&self, id: SlotId) -> Option<DriveId> {
+        let slot = self.slot(id).filter(|_| self.is_stuck(id, |drive| self.is_present(drive)))?;
+        let is_whole = |seat: &&Seat| {
+            seat.is_at_home()
+                && self.is_present(seat.drive)
+                && !self.may_lack_data(seat.drive, id)
+                && !self.is_unverified_since_override(seat)
+        };
+        let third = slot.seats.iter().find(|seat| !self.is_source(seat.occupant(), id))?;
+        (slot.seats.iter().filter(is_whole).count() == 2 && !self.is_unverified_since_override(third))
+            .then(|| third.occupant())
+    }
+
+    fn is_unverified_since_override(&self, seat: &Seat) -> bool {
+        seat.standing == Standing::Unverified && self.slots.is_doubted_since_override(seat.drive)
     }
 
     /// Whether the node's copy may have a damaged block. A full list may leave out any.
@@ -166,11 +211,8 @@ impl State {
     /// Whether the slot is lost, and accepting that may change what its disks and snapshots show.
     pub fn has_lost_data(&self, id: SlotId) -> bool {
         let Some(slot) = self.slot(id).filter(|_| self.is_lost(id)) else { return false };
-        let is_unverified_since_override = |seat: &Seat| {
-            seat.standing == Standing::Unverified && self.slots.is_doubted_since_override(seat.drive)
-        };
         !slot.replica_set().has_enough_copies(|drive| !self.is_out(drive) && slot.stand_in() != Some(drive))
-            || slot.seats.iter().any(is_unverified_since_override)
+            || slot.seats.iter().any(|seat| self.is_unverified_since_override(seat))
     }
 
     /// The disks that read from any of these slots, in order of name. A clone reads from the slots of the
@@ -228,4 +270,12 @@ impl State {
         iter::successors(Some(layer), |&layer| self.base(layer))
             .any(|layer| self.layer(layer).is_some_and(|layer| lineages.contains(&layer.lineage)))
     }
+}
+
+fn fingerprint_of(numbers: &[u64]) -> u64 {
+    let mut hasher = Xxh3::new();
+    for number in numbers {
+        hasher.update(&number.to_le_bytes());
+    }
+    hasher.digest()
 }

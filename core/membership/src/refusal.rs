@@ -95,6 +95,8 @@ pub enum Refusal {
          next:  start or remove the nodes that are away, or add nodes until 3 zones have some; then paddock accept-loss"
     )]
     NoReplacements,
+    #[error("no slot with two whole copies waits for its third\n  next:  paddock status")]
+    NoWholeCopies,
     #[error(
         "giving up only those nodes ends no loss, so nothing was given up\n  \
          cause: the lost slots do not wait for them, or have a replica on another node that is out\n  \

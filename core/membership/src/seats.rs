@@ -75,7 +75,11 @@ impl State {
     /// Whether the slot waits for an operator: even if every drive that is `Away` came back, it could neither serve nor
     /// fill a seat.
     pub fn is_lost(&self, slot: SlotId) -> bool {
-        let may_run = |drive| !self.is_out(drive);
+        self.is_stuck(slot, |drive| !self.is_out(drive))
+    }
+
+    /// Whether the slot could neither serve nor fill a seat with only these drives.
+    pub(crate) fn is_stuck(&self, slot: SlotId, may_run: impl Fn(DriveId) -> bool + Copy) -> bool {
         self.slot(slot)
             .is_some_and(|slot| !can_serve(slot, may_run) && !slot.replica_set().can_fill_from(may_run))
     }

@@ -310,3 +310,55 @@ fn an_acceptance_that_names_too_few_nodes_does_not_deny_the_loss() {
     let plan = cluster.state.plan_loss(&[id("n1")]).unwrap();
     assert_eq!(cluster.command(plan.command()), Err(Refusal::LossNotCovered));
 }
+
+#[test]
+fn status_names_the_command_that_frees_every_slot_with_two_whole_copies() {
+    let mut cluster = Cluster::new(6, 6).with_disks(4);
+    let gateway = cluster.hello("g1", 1);
+    cluster.open(gateway).unwrap();
+    black_out(&mut cluster, &["n2", "n5"]);
+    assert!(exception(&cluster, Code::DrivesUnverified).next.contains("paddock accept-loss --whole-copies"));
+    let (before, command) = (cluster.state.clone(), cluster.state.plan_whole_copies().command());
+
+    cluster.command(command.clone()).unwrap();
+    cluster.state.check_invariants();
+    for (slot, homes) in before.slots() {
+        let misses_both = homes.contains(&drive("n2")) && homes.contains(&drive("n5"));
+        assert_eq!(cluster.state.is_stalled(slot), misses_both);
+        assert!(!misses_both || cluster.state.slot(slot) == before.slot(slot));
+    }
+    assert!(cluster.state.disks().eq(before.disks()) && cluster.state.members().eq(before.members()));
+    assert_eq!(cluster.command(command), Err(Refusal::NoWholeCopies));
+}
+
+#[test]
+fn a_copy_is_not_vouched_for_if_it_is_damaged_or_its_drive_has_restarted_since() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    black_out(&mut cluster, &["n2"]);
+    let late = cluster.state.plan_whole_copies().command();
+    cluster.start("n1");
+    assert_eq!(cluster.command(late), Err(Refusal::LossChanged));
+
+    let (disk, index) = (cluster.disk("d1"), ObjectIndex(0));
+    let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
+    cluster.order(Event::Damaged { drive: drive("n1"), blocks: vec![BlockId { object, block: 0 }] }).unwrap();
+    let freed = cluster.state.plan_whole_copies().unverified_slots;
+    assert!(!freed.contains(&object.slot) && freed.len() + 1 == cluster.state.slots().count());
+}
+
+#[test]
+fn whole_copies_are_accepted_without_an_operator_only_if_that_is_set_and_after_the_grace_period() {
+    for (trusts, is_wiped) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::new(4, 4).with_disks(1);
+        cluster.command(Command::TrustWholeCopies(trusts)).unwrap();
+        black_out(&mut cluster, &["n2"]);
+        if is_wiped {
+            cluster.wipe("n2");
+            cluster.start("n2");
+        }
+        cluster.run_for(cluster.state.settings().grace - seconds(5));
+        assert!(cluster.health().slots.stalled + cluster.health().slots.lost > 0);
+        cluster.run_for(seconds(20));
+        assert_eq!(cluster.health().slots.stalled + cluster.health().slots.lost == 0, trusts);
+    }
+}

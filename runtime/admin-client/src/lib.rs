@@ -378,6 +378,11 @@ impl Client {
         self.send(&Request::get(format!("/loss?nodes={}", escaped(&nodes.join(",")))))
     }
 
+    /// The same in the slots that have two whole copies, where no client would be cut off.
+    pub fn loss_beside_whole_copies(&self) -> Result<Loss> {
+        self.send(&Request::get("/loss?whole_copies=true"))
+    }
+
     /// Accepts what [`loss`](Self::loss) has shown. Refused if the loss has changed since.
     pub fn accept_loss(&self, loss: &Loss) -> Result<()> {
         self.send(&Request::new(Method::POST, "/loss/accept").with(&loss.acceptance))

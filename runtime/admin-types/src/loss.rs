@@ -26,6 +26,9 @@ super::json! {
     pub struct LossAcceptance {
         /// The nodes for which the loss was shown. Those that are absent are removed.
         pub nodes: Vec<String>,
+        /// It was shown for the slots with two whole copies.
+        #[serde(default)]
+        pub whole_copies: bool,
         pub fingerprint: String,
     }
 }

@@ -132,12 +132,16 @@ super::json! {
         pub recovery_paused: bool,
         /// For each receiving node.
         pub recovery_cap_bytes_per_second: Option<u64>,
+        /// Whether `accept-loss --whole-copies` runs by itself when the grace period ends.
+        #[serde(default)]
+        pub trusts_whole_copies: bool,
     }
 
     pub enum SettingsChange {
         GraceMs(u64),
         HoldMs(u64),
         TrashMs(u64),
+        TrustsWholeCopies(bool),
         RecoveryPaused(bool),
         RecoveryCapBytesPerSecond(Option<u64>),
     }

@@ -45,6 +45,26 @@ fn a_drive_that_lost_its_last_write_waits_for_the_other_copy_although_no_replica
 
 #[test]
 fn an_operator_can_give_up_on_the_replica_that_an_unverified_drive_waits_for() {
+    go_on_without_a_replica(|_, partner| format!("accept-loss --node {partner}")).settle();
+}
+
+#[test]
+fn the_command_that_status_prints_frees_the_slots_with_two_whole_copies() {
+    let rig = go_on_without_a_replica(|rig, _| {
+        until("status names the command", || {
+            rig.status().exceptions.iter().any(|it| it.next.contains("--whole-copies"))
+        });
+        until("the others have rejoined", || rig.status().nodes.away == 1);
+        "accept-loss --whole-copies".into()
+    });
+    assert_eq!(
+        (rig.status().nodes.out, rig.attempt("accept-loss --whole-copies").status.code()),
+        (0, Some(1))
+    );
+    assert!(rig.run("recovery whole-copies accept").contains("then accept-loss --whole-copies"));
+}
+
+fn go_on_without_a_replica(command: impl FnOnce(&Rig, &str) -> String) -> Rig {
     let (rig, mut probe, [_, partner, behind]) = cluster_with_a_probe();
     rig.stop(&[&behind]).unwrap();
     probe.write(0, &NEW).unwrap();
@@ -52,10 +72,10 @@ fn an_operator_can_give_up_on_the_replica_that_an_unverified_drive_waits_for() {
     rig.start(&rig.all_but(&[partner.clone(), "g1".into()])).unwrap();
     await_report(&rig, "DRIVES_UNVERIFIED");
 
-    assert!(rig.run(&format!("accept-loss --node {partner} --yes")).contains("nothing is known to be lost"));
+    assert!(rig.run(&(command(&rig, &partner) + " --yes")).contains("nothing is known to be lost"));
     // The drive was intact after all, and the guest was not cut off.
     assert_eq!(probe.read(0, 4096).unwrap(), NEW);
-    rig.settle();
+    rig
 }
 
 #[test]

@@ -8,10 +8,18 @@ use crate::{LossPlan, Refusal, Seat, SeatChange, Standing};
 
 impl Change<'_> {
     /// Refused unless the loss is still the one that the operator saw.
-    pub(super) fn accept_loss(&mut self, nodes: &[NodeId], fingerprint: u64, clock: u64) -> Outcome {
-        let plan = self.state.plan_loss(nodes)?;
+    pub(super) fn accept_loss(
+        &mut self,
+        nodes: &[NodeId],
+        whole_copies: bool,
+        fingerprint: u64,
+        clock: u64,
+    ) -> Outcome {
+        let plan = if whole_copies { self.state.plan_whole_copies() } else { self.state.plan_loss(nodes)? };
         if plan.is_empty() {
-            return Err(if !plan.kept_slots.is_empty() {
+            return Err(if whole_copies {
+                Refusal::NoWholeCopies
+            } else if !plan.kept_slots.is_empty() {
                 Refusal::NoReplacements
             } else if self.state.lost_slots().is_empty() {
                 Refusal::NothingLost
@@ -22,14 +30,14 @@ impl Change<'_> {
         if plan.fingerprint != fingerprint {
             return Err(Refusal::LossChanged);
         }
-        for &node in nodes {
+        for &node in &plan.named {
             if !self.state.is_host_present(node) {
                 // Not by force: it may have the last good copy of a block in a slot that the plan does not cover.
                 self.remove_node(node, false, clock).expect("the plan has tried that");
             }
         }
         for &slot in &plan.unverified_slots {
-            self.go_on_with_two_holders(slot);
+            self.go_on_with_two_holders(slot, whole_copies);
         }
         for &slot in &plan.lost_slots {
             self.go_on_with_what_is_left(slot);
@@ -41,13 +49,15 @@ impl Change<'_> {
 
     /// The two holders make themselves equal, as in a levelling. A third drive that has merely gone back a little takes
     /// part, since it may have a write that one of them has lost unnoticed.
-    fn go_on_with_two_holders(&mut self, slot: SlotId) {
+    fn go_on_with_two_holders(&mut self, slot: SlotId, must_run: bool) {
         self.state.slots.set_move(slot, None);
         let before = self.state.slot(slot).expect("the plan lists slots in use");
         for Seat { drive, .. } in before.seats {
             let is_earlier_state = before.standing_of(drive) == Some(Standing::Lost)
                 && self.state.expect_drive(drive).is_earlier_state;
-            let change = if self.state.has_copy_in_reach(drive, slot) {
+            let is_left =
+                self.state.has_copy_in_reach(drive, slot) && (!must_run || self.state.is_present(drive));
+            let change = if is_left {
                 SeatChange::Doubted
             } else if is_earlier_state && self.state.is_present(drive) {
                 SeatChange::Taken(drive, self.epoch)

@@ -226,6 +226,7 @@ impl Command {
             (SetGrace(_), SetGrace(_))
             | (SetHold(_), SetHold(_))
             | (SetTrash(_), SetTrash(_))
+            | (TrustWholeCopies(_), TrustWholeCopies(_))
             | (WithdrawTokens { serial: None }, WithdrawTokens { serial: None })
             | (PauseRecovery(_), PauseRecovery(_))
             | (CapRecovery(_), CapRecovery(_)) => true,

@@ -81,6 +81,7 @@ impl From<Refusal> for ApiError {
             Refusal::AttachedElsewhere { .. } => (Kind::Conflict, "attached_elsewhere"),
             Refusal::TooFewZones { .. } => (Kind::Unsafe, "too_few_zones"),
             Refusal::NothingLost => (Kind::Failed, "nothing_lost"),
+            Refusal::NoWholeCopies => (Kind::Failed, "no_whole_copies"),
             Refusal::NoReplacements => (Kind::Failed, "no_replacements"),
             Refusal::LossNotCovered => (Kind::Failed, "loss_not_covered"),
             Refusal::LossChanged => (Kind::Conflict, "loss_changed"),

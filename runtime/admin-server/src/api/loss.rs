@@ -20,6 +20,9 @@ pub(super) struct Named {
     /// Only the slots of these nodes, separated by commas. Those that are absent count as removed.
     #[serde(default)]
     nodes: String,
+    /// Instead, every slot with two whole copies on running drives. No client is cut off, and no node is removed.
+    #[serde(default)]
+    whole_copies: bool,
 }
 
 /// Show what accepting a loss would give up
@@ -30,7 +33,11 @@ pub(super) struct Named {
 pub(super) async fn show(State(cluster): State<Cluster>, Query(named): Query<Named>) -> JsonResult<Loss> {
     let view = cluster.view().await?;
     let nodes = find_nodes(&view, named.nodes.split_terminator(','))?;
-    Ok(Json(run_blocking(move || view.plan_loss(&nodes).map(|plan| describe(&view, &plan))).await?))
+    check_scope(!nodes.is_empty(), named.whole_copies)?;
+    let plan = move |view: &View| {
+        if named.whole_copies { Ok(view.plan_whole_copies()) } else { view.plan_loss(&nodes) }
+    };
+    Ok(Json(run_blocking(move || plan(&view).map(|plan| describe(&view, &plan))).await?))
 }
 
 /// Accept a loss, unless it has changed since it was shown
@@ -46,11 +53,18 @@ pub(super) async fn accept(
     let fingerprint = u64::from_str_radix(&acceptance.fingerprint, 16).map_err(|_| {
         Problem::new(Kind::Invalid, "bad_fingerprint", "that is no fingerprint of a loss").next("GET /loss")
     })?;
+    let whole_copies = acceptance.whole_copies;
+    check_scope(!acceptance.nodes.is_empty(), whole_copies)?;
     let command = |view: &View| {
         let nodes = find_nodes(view, acceptance.nodes.iter().map(String::as_str))?;
-        Ok(Command::AcceptLoss { nodes, fingerprint, clock: Serial::now().0 })
+        Ok(Command::AcceptLoss { nodes, whole_copies, fingerprint, clock: Serial::now().0 })
     };
     cluster.command(key.with(&acceptance), command).await.map(drop)
+}
+
+fn check_scope(names_nodes: bool, whole_copies: bool) -> Result<(), Problem> {
+    let both = || Problem::new(Kind::Invalid, "bad_request", "give either nodes or whole_copies");
+    if names_nodes && whole_copies { Err(both()) } else { Ok(()) }
 }
 
 fn find_nodes<'a>(view: &View, names: impl Iterator<Item = &'a str>) -> Result<Vec<NodeId>, Problem> {
@@ -60,6 +74,7 @@ fn find_nodes<'a>(view: &View, names: impl Iterator<Item = &'a str>) -> Result<V
 fn describe(view: &View, plan: &LossPlan) -> Loss {
     let mut nodes = Vec::from_iter(plan.given_up.iter().map(|&node| view.name_of(node.host())));
     nodes.sort_by(|a, b| natural(a).cmp(&natural(b)));
+    nodes.dedup();
     let snapshots = plan.snapshots.iter().filter_map(|&(disk, snapshot)| {
         let disk = view.disk(disk)?;
         Some(format!("{}@{}", disk.name, disk.history.snapshot(snapshot)?.name))
@@ -73,6 +88,7 @@ fn describe(view: &View, plan: &LossPlan) -> Loss {
         damaged_slots: plan.damaged_slots.iter().map(|slot| slot.0).collect(),
         acceptance: LossAcceptance {
             nodes: plan.named.iter().map(|&node| view.name_of(node)).collect(),
+            whole_copies: plan.whole_copies,
             fingerprint: format!("{:016x}", plan.fingerprint),
         },
     }

@@ -131,6 +131,7 @@ fn command(change: &SettingsChange) -> Command {
         SettingsChange::GraceMs(grace) => Command::SetGrace(Duration::from_millis(grace)),
         SettingsChange::HoldMs(hold) => Command::SetHold(Duration::from_millis(hold)),
         SettingsChange::TrashMs(stay) => Command::SetTrash(Duration::from_millis(stay)),
+        SettingsChange::TrustsWholeCopies(trusts) => Command::TrustWholeCopies(trusts),
         SettingsChange::RecoveryPaused(paused) => Command::PauseRecovery(paused),
         SettingsChange::RecoveryCapBytesPerSecond(cap) => Command::CapRecovery(cap),
     }
@@ -144,6 +145,7 @@ fn settings_in(view: &View) -> Settings {
         hold_ms: milliseconds(hold),
         trash_ms: milliseconds(trash),
         recovery_paused: recovery.paused,
+        trusts_whole_copies: recovery.trusts_whole_copies,
         recovery_cap_bytes_per_second: recovery.cap_bytes_per_second,
     }
 }

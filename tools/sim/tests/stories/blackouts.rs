@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Drive, Event, Intent, Proposal};
+use paddock_membership::{Command, Drive, Event, Intent, Proposal};
 use paddock_sim::story::{Cluster, Ending, HostId, Interception, Sim, Traffic};
 
 use crate::{monday, set_intent};
@@ -169,4 +169,28 @@ fn slots_that_wait_for_a_verification_are_not_tried_more_often_for_being_many() 
     assert!(unverified(&cluster) > 1000 && steps < 10_000, "{steps} steps");
     cluster.start(partner);
     cluster.wait_until(|cluster| unverified(cluster) == 0);
+}
+
+#[test]
+fn with_whole_copies_trusted_a_guest_goes_on_without_a_host_that_the_blackout_killed() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(20));
+    let replicas = cluster.replicas(block);
+    let dead = replicas.into_iter().find(|it| !cluster.voters().contains(it)).unwrap();
+    let behind = replicas.into_iter().find(|&it| it != dead).unwrap();
+    cluster.command(Command::TrustWholeCopies(true));
+    cluster.command(Command::SetGrace(30 * SECOND));
+    cluster.run_for(SECOND);
+    let missed = cluster.intercept(Traffic::Writes, &[cluster.gateway(1)], &[behind]);
+    cluster.write(guest, block, "tuesday");
+    cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
+    cluster.lose(missed);
+    cluster.nodes_but(&[dead]).into_iter().for_each(|node| cluster.launch(node));
+
+    let read = cluster.begin_read(guest, block);
+    assert!(!cluster.comes_within(30 * SECOND, |cluster| cluster.has_ended(read)));
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+    cluster.write(guest, block, "wednesday");
+    cluster.start(dead);
+    cluster.settle();
+    assert_eq!(cluster.replicas(block).map(|node| cluster.copy_on(node, block)), [Some("wednesday"); 3]);
 }
