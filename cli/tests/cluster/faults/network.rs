@@ -102,7 +102,7 @@ fn the_leader_s_zone_may_not_stop_while_the_other_two_cannot_reach_each_other() 
     assert_eq!(refusal.status.code(), Some(3), "{refusal:?}");
 }
 
-/// Without the wave, each end of the link would reach three voters of six, and so hold no lease.
+/// Without the wave, one node would reach only the leader and itself, and so hold no lease.
 #[test]
 fn no_wave_is_approved_while_two_voters_that_stay_cannot_reach_each_other() {
     refuses_a_wave_beside_a_broken_link("");
@@ -113,8 +113,31 @@ fn no_wave_is_approved_because_its_reservation_has_run_out_during_the_checks() {
     refuses_a_wave_beside_a_broken_link("--for 3s");
 }
 
+/// The voters leave the wave, so each end of the link still reaches a majority.
+#[test]
+fn a_wave_goes_on_beside_one_broken_link_between_voters_that_stay() {
+    let rig = Rig::with(&paddock_dev::Options { nodes: 6, ..rig::options() });
+    let mut disks = rig.filled_disks(DISKS);
+    let (_link, wave) = break_links_beside_a_wave(&rig, 1);
+    rig.run(&format!("maintenance begin {}", wave.join(" ")));
+    rig.stop(&wave).unwrap();
+
+    let load = disks.start(&rig::steady()).unwrap();
+    std::thread::sleep(2 * rig::options().lease);
+    keeps_writing(&load);
+    assert_eq!(rig.status().nodes.away, wave.len());
+    load.stop().assert_clean();
+}
+
 fn refuses_a_wave_beside_a_broken_link(options: &str) {
     let rig = Rig::with(&paddock_dev::Options { nodes: 6, ..rig::options() });
+    let (_links, wave) = break_links_beside_a_wave(&rig, 2);
+    let answer = rig.attempt(format!("maintenance begin {} {options}", wave.join(" ")).trim_end());
+    assert!(!answer.status.success(), "writes would wait");
+}
+
+/// Cuts one node off from so many of another zone. Returns the third zone too.
+fn break_links_beside_a_wave(rig: &Rig, links: usize) -> (Partition, Vec<String>) {
     rig.settle();
     // The leader stays, and hears everyone.
     let nodes = rig.admin().nodes().unwrap();
@@ -123,10 +146,7 @@ fn refuses_a_wave_beside_a_broken_link(options: &str) {
     zones.sort_by_key(|&zone| leader.zone != zone);
     let [mut one, other, wave] = zones.map(|zone| rig.zone(zone));
     one.retain(|node| *node != leader.name);
-    let _link = Partition::between(&rig.addresses(&one), &rig.addresses(&other[..1])).unwrap();
-
-    let answer = rig.attempt(format!("maintenance begin {} {options}", wave.join(" ")).trim_end());
-    assert!(!answer.status.success(), "writes would wait");
+    (Partition::between(&rig.addresses(&one), &rig.addresses(&other[..links])).unwrap(), wave)
 }
 
 /// Without the wave, that node would reach at most three voters of eight.
