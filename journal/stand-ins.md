@@ -24,3 +24,30 @@ While a wave was down, its slots had two replicas and no slack. At 600 nodes one
 
 - **A stand-in may stop at 90% of its drive, as a move does.** In a full cluster a read of an unclean disk then had no second replica for its new stamp. The limit now spares unclean disks.
 - **An accepted loss leaves only seats that lead to the target.** It now seats the stand-in, and the balancer did not look at the slot again. That was most of the 20 failures in the first 2,339 seeds.
+
+## Measurements
+
+Each was taken once, with no error and no wrong answer. The first two rows are from `paddock-bench maintenance --loop --disk-size 64M --away 6s`, at half of peak, with the devices in memory.
+That machine was busy: its cores waited for their host up to as long as they ran. The other rows are from a debug build on four busy cores, with stores in files.
+
+| Cluster | Operations a second | Longest stall: calm; a wave; with a second failure | `begin` | Copies | Copied for each byte missed | A wave's p99.9 against calm |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 nodes, 5 zones, two clusters | 6,600; 5,800 | 65 and 148; 444 and 199; 106 to 428 ms | 0.8 to 1.5 s | 3.0 | 1.03; 1.10 | 11.6; 1.7 |
+| 5 nodes | 12,200 | 31; 32; 21 to 93 ms | 1.2 s | 3.0 | 1.06 | 0.8 |
+| 5 nodes, all twelve failures | 500 | 15; 14; 7 to 33 ms | 1.0 s | 3.0 | 1.09 | 1.0 |
+| 30 nodes, 5 zones | 500 | 15; 118; 30 to 125 for a kill, 330 to 450 ms for a limp | 1.4 s | 3.0 | 1.20 | 6.9 |
+| 6 nodes, 3 zones, a failure during the catch-up | 1,000 | 25; 20; 290 to 910 ms | 1.0 s | 2.0 | 1.03 | 0.7 |
+
+At 30 nodes the wave itself misses the aim of 100 ms. How much of that is the machine is not known. A second host that dies adds nothing. One that limps does, when the zone starts again.
+Two drives that died 15 s apart needed no operator and lost nothing. Guests waited 1.3 s.
+
+`cargo run --release -p paddock-membership --example wave` plays 50 hosts among 1,000, with 12 drives each and 38,900 stand-ins. Three runs:
+
+| | Entries | Log | Applying all | The longest entry |
+| --- | --- | --- | --- | --- |
+| `begin` | 18 | 1,047 kB | 265 to 379 ms | 25 to 37 ms |
+| The wave returns | 17 | 206 kB | 315 to 358 ms | 36 to 47 ms |
+| `end`, with no reboot | 15 | 177 kB | 214 to 291 ms | 33 to 51 ms |
+
+The aims were 20 ms and 300 kB. Most of the log is reports, since each drive lists its slots. One report for each host, which names an epoch and only the exceptions, would shrink that.
+Entries of half the work would come near 20 ms. But the leader spaces them by 0.6 s at that size, so `begin` would take about 20 s and not 11.

@@ -95,6 +95,13 @@ impl Trace {
         Ok((trace, outcome))
     }
 
+    /// The last thing that was done before the longest wait began.
+    pub(crate) fn before_longest_stall(&self) -> Option<&'static str> {
+        let worst = self.samples.iter().max_by(|a, b| a.max_ms.total_cmp(&b.max_ms))?;
+        let began = worst.seconds - worst.max_ms / 1e3;
+        self.annotations.iter().rfind(|it| it.seconds <= began).map(|it| it.label)
+    }
+
     pub(crate) fn longest_stall_ms(&self) -> f64 {
         milliseconds(self.report.longest_stall)
     }

@@ -97,6 +97,7 @@ impl Run {
         vec![
             outcome.trial.clone(),
             format!("{:.1}", trace.longest_stall_ms()),
+            trace.before_longest_stall().unwrap_or("-").to_owned(),
             format!("{:.1}", trace.generator_lag_max_ms),
             format!("{:.2}", trace.p999_ms),
             format!("{:.2}", self.against_calm(outcome)),
@@ -118,9 +119,10 @@ impl Outcome {
 
 impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const HEADER: [&str; 11] = [
+        const HEADER: [&str; 12] = [
             "\ntrial",
             "stall\nms",
+            "\nafter",
             "own lag\nms",
             "p99.9\nms",
             "times\ncalm",
