@@ -31,10 +31,11 @@ The first guess was to test whether the generation had changed since the seal. T
 ## Renaming
 
 Renaming a disk in use would need its clients to follow it, but QEMU reconnects by the name on its command line. An alias for as long as old keys last would keep the old name taken.
-So a rename is refused in use, and revokes the keys that have lapsed, as a removal does. Two further cases came from reading:
+So a rename is refused in use, and revokes the keys that have lapsed, as a removal does. Three further cases came from reading:
 
 - A gateway's report names the disk by its id. One from before the rename would attach a client under the new name, and nothing would ever end that attachment. A new name therefore raises the version of the disk and of all its snapshots.
 - A request that is held up resolves its name late, and could hit the disk that has got that name since. The command rule went by a disk's creation, and now goes by when it got its name. The same test for snapshots replaced a comparison with all later commands.
+- A forced quorum can give a rename up, and the guest's disk then has another name. So a replica takes writes only once its store has recorded the new name, as for a roll-back, and that loss is reported.
 
 ## The trash
 
@@ -70,10 +71,13 @@ A random walk over the state found that a deleted disk stayed in the index of la
 
 `paddock-bench catalogue`, with 40,000 disks. Three nodes, a gateway and the commands shared three cores of a busy machine, in the dev profile. Each figure is from one run.
 
-| Step | Seconds |
-| --- | --- |
-| Creating them | 3.0 |
-| `disk list`; with `--json`; the 400 of one label | 0.64; 0.68; 0.03 |
-| Creating, attaching, writing and reading one volume; 100 at once | 0.06; 2.1 |
-| A night's snapshots; the next, which also removes them | 64; 132 |
-| `disk snapshots --json`, right after each | 0.95; 1.26 |
+The second column is from after removals had ceased to make epochs, and background jobs had got an index.
+
+| Step, in seconds | At first | Later |
+| --- | --- | --- |
+| Creating them | 3.0 | 4.0 |
+| `disk list`; with `--json`; the 400 of one label | 0.64; 0.68; 0.03 | 0.92; 0.60; 0.04 |
+| Creating, attaching, writing and reading one volume; 100 at once | 0.06; 2.1 | 0.08; 2.5 |
+| A night's snapshots; the next, which also removes them | 64; 132 | 5.7; 9.8 |
+| Finding one snapshot by its name | 0.37 | 0.15 |
+| `disk snapshots --json`, right after each | 0.95; 1.26 | 0.43; 0.72 |

@@ -30,6 +30,12 @@ pub(crate) enum Command {
         name: Option<String>,
         #[command(flatten)]
         selector: Selector,
+        /// Only those whose names sort after this, for the next page
+        #[arg(long, value_name = "DISK@SNAPSHOT", requires = "limit")]
+        after: Option<String>,
+        /// At most this many, and in order of name
+        #[arg(long, value_name = "COUNT")]
+        limit: Option<usize>,
     },
     /// Create a thin, writable disk from a snapshot, or from a disk as it is now, also in use
     #[command(
@@ -103,11 +109,12 @@ impl Command {
     pub(crate) fn run(self, context: &Context, client: &Client) -> Outcome {
         match self {
             Self::Snapshot(command) => command.run(context, client)?,
-            Self::Snapshots { disk, name, selector } => {
-                let filter =
-                    SnapshotFilter { disk, name, label: selector.as_parameter(), ..Default::default() };
+            Self::Snapshots { disk, name, selector, after, limit } => {
+                let filter = SnapshotFilter { disk, name, label: selector.as_parameter(), after, limit };
                 let mut all = client.measure_snapshots(&filter)?;
-                all.sort_by(|a, b| (&a.disk, a.snapshot.id).cmp(&(&b.disk, b.snapshot.id)));
+                if limit.is_none() {
+                    all.sort_by(|a, b| (&a.disk, a.snapshot.id).cmp(&(&b.disk, b.snapshot.id)));
+                }
                 let row = |ListedSnapshot { disk, snapshot, .. }: &ListedSnapshot| {
                     [
                         format!("{disk}@{}", snapshot.name),
