@@ -97,6 +97,11 @@ impl Snapshot {
             }
         }
         groups.extend(by_value.into_values());
+        // A nightly job with a mistyped label must not succeed.
+        if groups.is_empty() && !self.all {
+            return Err(Problem::new(Kind::NotFound, "no_such_disk", "no disk has those labels")
+                .next("paddock disk list"));
+        }
         Ok(groups)
     }
 

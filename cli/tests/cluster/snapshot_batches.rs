@@ -101,6 +101,7 @@ fn a_nightly_job_can_be_run_again_and_removes_only_its_own_snapshots_that_nobody
     assert_eq!(late.disk, "vm-2");
     assert!(refusal(&rig, "disk snapshot vm-1 vm-2 golden").contains("vm-1@golden already exists"));
     assert!(refusal(&rig, "disk snapshot vm-1 monday --keep 1").contains("--prefix"));
+    assert!(refusal(&rig, "disk snapshot --label backup=weekly monday").contains("no disk has"));
     rig.run("disk label vm-1 backup=weekly");
     assert!(rig.run("disk snapshot --label backup=weekly monday --keep 1 --prefix=").contains("of 1 disk"));
     assert_eq!(snapshots_of(&rig, "vm-1"), ["monday"]);
