@@ -16,7 +16,7 @@ Examples:
   paddock audit web-20
   paddock audit --after 1750 --json")]
 pub(crate) struct Args {
-    /// Only the commands whose caller, words or outcome contain this
+    /// Only the commands whose caller, text and outcome have all these words
     #[arg(value_name = "TEXT")]
     about: Option<String>,
     /// Only this many, from the end

@@ -63,10 +63,9 @@ impl Web {
 
     fn relay(&self, context: &Context, client: Client) -> Outcome {
         let node = client.page(None)?.node;
-        let relay =
-            Relay::bind(move || client.overview(), self.port.unwrap_or_default()).map_err(|error| {
-                failed("cannot_listen")(format!("cannot listen: {error}")).next("choose another --port")
-            })?;
+        let relay = Relay::bind(move |path| client.page_data(path), self.port.unwrap_or_default()).map_err(
+            |error| failed("cannot_listen")(format!("cannot listen: {error}")).next("choose another --port"),
+        )?;
         self.show(context, &relay.link(), &node);
         let address = relay.address();
         eprintln!(

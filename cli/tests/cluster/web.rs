@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
+use paddock_admin_types::NewDisk;
 use paddock_dev::{Fault, Options};
 use serde_json::Value;
 
@@ -58,6 +59,38 @@ fn the_page_names_a_failed_drive_with_its_path_as_text_and_marks_its_node() {
 }
 
 #[test]
+fn each_table_is_searched_and_paged_and_shows_users_text_as_text() {
+    let rig = Rig::with(&Options { nodes: 3, drives: 3.try_into().unwrap(), ..crate::rig::options() });
+    rig.admin()
+        .create_disks(&Vec::from_iter((100..220).map(|n| NewDisk::new(format!("vm-{n}"), 1 << 30))))
+        .unwrap();
+    rig.run("disk label vm-207 owner=<b>Ada</b>");
+    rig.client("vm-207").write(0, &vec![1; 3 << 20]).unwrap();
+    rig.settle();
+    rig.fail_drive("n2/3", Some(Fault::Errors)).unwrap();
+    rig.until_status("the drive has failed", |status| status.drives.failed == 1);
+    let link = rig.run("web --node n1");
+
+    for (query, count, shown) in [
+        ("name=disks", 50, "<td class=\"\">vm-149<"),
+        ("name=disks&page=2", 20, "vm-219"),
+        ("name=disks&search=VM+ada", 1, "owner=&lt;b&gt;Ada"),
+        ("name=disks&search=vm-207", 1, ">3 MiB<"),
+        ("name=hosts", 4, ">g1<"),
+        ("name=hosts&search=z2", 1, ">n2<"),
+        ("name=drives", 9, ">n3/3<"),
+        ("name=drives&search=failed", 1, ">n2/3<"),
+        ("name=audit&search=label", 1, "disk label vm-207"),
+    ] {
+        let page = in_a_browser(&rig, &link.replace('#', &format!("?{query}#")));
+        let rows = page.split("<tbody>").nth(1).unwrap().split("</tbody>").next().unwrap();
+        assert!(rows.matches("<tr").count() == count && rows.contains(shown), "{query}: {rows}");
+    }
+    let (site, _) = link.split_once('#').unwrap();
+    assert_eq!(minreq::get(format!("{site}table?name=disks")).send().unwrap().status_code, 401);
+}
+
+#[test]
 fn without_a_good_token_the_page_names_nothing_and_with_one_it_changes_nothing() {
     let rig = Rig::new();
     rig.run("disk create payroll 1G");
@@ -91,11 +124,11 @@ fn a_relay_shows_the_page_to_the_bearer_of_its_link_and_outlives_the_node_that_i
     let (stranger, first) = (overview(&format!("{site}#1234")).0, overview(&link).1["from"].clone());
     rig.pause(&[first.as_str().unwrap()]).unwrap();
     until("the relay hears of it from another", || overview(&link).1["status"]["nodes"]["away"] == 1);
-    let page = in_a_browser(&rig, &link);
+    let page = in_a_browser(&rig, &link.replace('#', "?name=hosts&search=away#"));
     relay.kill().and_then(|()| relay.wait()).unwrap();
 
     assert_eq!(stranger, 401);
-    assert!(page.contains("NODES_AWAY"), "{page}");
+    assert!(page.contains("NODES_AWAY") && page.contains(">1 to 1<"), "{page}");
 }
 
 #[test]

@@ -36,13 +36,13 @@ impl Client {
         self.contacts.in_order().iter().all(is_loopback)
     }
 
-    /// The JSON that the page displays. A node that answers without a quorum may merely be cut off from the
+    /// The JSON that the page asks for under this path. A node that answers without a quorum may merely be cut off from the
     /// rest, so the next call starts with another node.
-    pub fn overview(&self) -> Result<Bytes> {
-        let request = Request::get("/page/overview");
+    pub fn page_data(&self, path: &str) -> Result<Bytes> {
+        let request = Request::get(format!("/page{path}"));
         let overview =
             self.runtime.block_on(self.transport.ask(&self.contacts, &request, OVERVIEW_TIMEOUT))?;
-        if parse::<Value>(&overview)?["status"]["quorum"] != true {
+        if parse::<Value>(&overview)?["status"]["quorum"] == false {
             self.contacts.demote_first();
         }
         Ok(overview)

@@ -27,7 +27,7 @@ super::json! {
 #[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct AuditFilter {
-    /// Only those whose `who`, `command` or `outcome` contains this text.
+    /// Only those that have each of these words in `who`, `command` or `outcome`, in any case.
     pub about: Option<String>,
     /// Only those with a higher number.
     pub after: Option<u64>,

@@ -14,7 +14,8 @@ let pointedAt = null;
 export function drawMap(members, failedDrives) {
   const isRemoved = (node) => node.intent === "remove" && node.state === "out" && !node.slots;
   const nodes = members.filter((node) => !isRemoved(node));
-  const zones = groups(nodes, (node) => (node.zone === node.name ? "each its own zone" : node.zone));
+  const named = new Set(nodes.filter((node) => node.zone !== node.name).map((node) => node.zone));
+  const zones = groups(nodes, (node) => (named.has(node.zone) ? node.zone : "each its own zone"));
   const newShape = nodes.map((node) => `${node.zone}/${node.name}`).join();
   if (newShape !== shape) build(zones, nodes.length > NAMED_NODES);
   shape = newShape;

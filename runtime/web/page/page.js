@@ -4,6 +4,7 @@ import { drawCharts, record } from "./charts.js";
 import { poll } from "./poll.js";
 import { drawMap } from "./map.js";
 import { drawPanels } from "./panels.js";
+import { startTables } from "./tables.js";
 import { clock } from "./format.js";
 
 function show({ refusal, source, isStale = false }) {
@@ -14,6 +15,7 @@ function show({ refusal, source, isStale = false }) {
   if (!isStale) document.querySelector("main").hidden = Boolean(refusal);
 }
 
+startTables();
 poll({
   onOverview(overview) {
     show({ source: `${overview.from} · version ${overview.version} · ${clock(overview.time)}` });

@@ -46,7 +46,7 @@ function bar(tone, share, left, right) {
   return element("li", tone, row(left, right), gauge);
 }
 
-function figures({ epoch, nodes, drives, slots, voters, disks, used_bytes, capacity_bytes }) {
+function figures({ epoch, nodes, drives, slots, voters, disks, writable_bytes, provisioned_bytes }) {
   const figure = (name, value, rest = "") =>
     element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(` ${rest}`)));
   const voting = voters.filter(({ state }) => state === "leading" || state === "voting").length;
@@ -54,8 +54,8 @@ function figures({ epoch, nodes, drives, slots, voters, disks, used_bytes, capac
     figure("Nodes up", number(nodes.up), `of ${number(sum(Object.values(nodes), Number))}`),
     figure("Drives up", number(drives.up), drives.failed ? `and ${number(drives.failed)} failed` : ""),
     figure("Slots with three copies", number(slots.in_use - slots.degraded), `of ${number(slots.in_use)}`),
-    figure("Disks", number(disks)),
-    figure("Space used", size(used_bytes), `of ${size(capacity_bytes)}`),
+    figure("Disks", number(disks), `of ${size(provisioned_bytes)}`),
+    figure("Can still be written", size(writable_bytes)),
     figure("Voters active", voting, `of ${voters.length}`),
     figure("Epoch", number(epoch)),
   ];

@@ -5,23 +5,26 @@
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
 
+const home = location.origin + location.pathname;
+let base = home;
+
 /** The web token arrives in the URL's fragment, which browsers never send to a server. It is moved from the
     address bar into this tab's storage. */
 function takeToken() {
   if (location.hash) {
     sessionStorage.setItem("token", location.hash.slice(1));
-    history.replaceState(null, "", location.pathname);
+    history.replaceState(null, "", location.pathname + location.search);
   }
   return sessionStorage.getItem("token") ?? "";
 }
 
-async function ask(base) {
+export async function ask(path) {
   if (!isSecureContext) return { refusal: "this page is not shown over a network without encryption" };
   const headers = { authorization: `Bearer ${takeToken()}` };
   try {
-    const response = await fetch(new URL("overview", base), { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const response = await fetch(new URL(path, base), { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (response.status === 401) return { refusal: (await response.json()).message };
-    return response.ok ? { overview: await response.json() } : {};
+    return response.ok ? { answer: await response.json() } : {};
   } catch {
     return {};
   }
@@ -34,19 +37,19 @@ const hostOf = (node) => node.address.replace(/:\d+$/, "");
 function nextOrigin({ nodes }) {
   const running = nodes.filter((node) => node.state === "up");
   const isDirect = location.protocol === "http:" && nodes.some((node) => hostOf(node) === location.hostname);
-  if (!isDirect || !running.length) return location.href;
+  if (!isDirect || !running.length) return home;
   return `http://${hostOf(running[Math.floor(Math.random() * running.length)])}:${location.port}/`;
 }
 
 export async function poll({ onOverview, onRefusal, onSilence }) {
-  let [base, latest] = [location.href, null];
+  let latest = null;
   for (;;) {
-    const { overview, refusal } = await ask(base);
+    const { answer: overview, refusal } = await ask("overview");
     const isOlder = overview && !overview.status.quorum && overview.status.epoch < latest?.status.epoch;
-    if (refusal && base === location.href) onRefusal(refusal);
+    if (refusal && base === home) onRefusal(refusal);
     else if (overview && !isOlder) onOverview((latest = overview));
     else onSilence(latest);
-    if (latest && !overview?.status.quorum) base = base === location.href ? nextOrigin(latest) : location.href;
+    if (latest && !overview?.status.quorum) base = base === home ? nextOrigin(latest) : home;
     await new Promise((resume) => setTimeout(resume, POLL_INTERVAL_MS));
   }
 }

@@ -32,25 +32,25 @@ pub struct Relay {
     handler: Arc<Handler>,
 }
 
+type Fetch = dyn Fn(&str) -> Result<Bytes, Problem> + Send + Sync;
+
 struct Handler {
-    fetch_overview: Box<dyn Fn() -> Result<Bytes, Problem> + Send + Sync>,
+    fetch: Box<Fetch>,
     /// A random secret that is part of the link. It keeps out the machine's other users, and other sites that
     /// are open in the same browser.
     token: u128,
 }
 
 impl Relay {
-    /// Listens on a port of 127.0.0.1, or on any free port if `port` is 0. `fetch_overview` may block.
+    /// Listens on a port of 127.0.0.1, or on any free port if `port` is 0. `fetch` gets a path with its query, and may block.
     pub fn bind(
-        fetch_overview: impl Fn() -> Result<Bytes, Problem> + Send + Sync + 'static,
+        fetch: impl Fn(&str) -> Result<Bytes, Problem> + Send + Sync + 'static,
         port: u16,
     ) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, port)))?;
-        let (address, handler) = (
-            listener.local_addr()?,
-            Arc::new(Handler { fetch_overview: Box::new(fetch_overview), token: rand::random() }),
-        );
+        let (address, handler) =
+            (listener.local_addr()?, Arc::new(Handler { fetch: Box::new(fetch), token: rand::random() }));
         Ok(Self { runtime, listener, address, handler })
     }
 
@@ -92,13 +92,14 @@ impl Handler {
     }
 
     async fn route(self: Arc<Self>, request: Parts) -> Content {
-        if (&request.method, request.uri.path()) != (&Method::GET, "/overview") {
+        if !matches!((&request.method, request.uri.path()), (&Method::GET, "/overview" | "/table")) {
             return responses::public(&request);
         }
         if u128::from_str_radix(responses::web_token_of(&request)?, 16) != Ok(self.token) {
             return Err(bad_web_token("this link has ended"));
         }
-        let fetched = tokio::task::spawn_blocking(move || (self.fetch_overview)()).await;
+        let wanted = request.uri.path_and_query().map(ToString::to_string).unwrap_or_default();
+        let fetched = tokio::task::spawn_blocking(move || (self.fetch)(&wanted)).await;
         match fetched.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) {
             Ok(overview) => Ok((JSON, overview)),
             Err(problem) if problem.kind == Kind::Unreachable => Err(unavailable(problem)),

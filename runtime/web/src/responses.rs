@@ -26,6 +26,7 @@ const FILES: &[(&str, &str, &[u8])] = files! {
     "poll.js": SCRIPT,
     "map.js": SCRIPT,
     "panels.js": SCRIPT,
+    "tables.js": SCRIPT,
     "format.js": SCRIPT,
     "uplot/uPlot.min.css": CSS,
     "uplot/uPlot.iife.min.js": SCRIPT,

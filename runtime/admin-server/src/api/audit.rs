@@ -1,13 +1,16 @@
 //! The audit log.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::{Query, State};
 use paddock_admin_types::{AuditEntry, AuditFilter, AuditLog, Problem};
 use paddock_daemon::AuditQuery;
-use paddock_membership::AuditRecord;
+use paddock_membership::{AuditRecord, View};
 
 use super::JsonResult;
 use super::cluster::Cluster;
+use super::tables::has_words;
 
 /// List the commands that the cluster was given, with who gave each and how it ended
 #[utoipa::path(
@@ -16,16 +19,24 @@ use super::cluster::Cluster;
 )]
 pub(super) async fn show(
     State(cluster): State<Cluster>,
-    Query(AuditFilter { about, after, last }): Query<AuditFilter>,
+    Query(filter): Query<AuditFilter>,
 ) -> JsonResult<AuditLog> {
+    Ok(Json(read(&cluster, cluster.view().await?, filter).await))
+}
+
+pub(super) async fn read(
+    cluster: &Cluster,
+    view: Arc<View>,
+    AuditFilter { about, after, last }: AuditFilter,
+) -> AuditLog {
     let matches = Box::new(move |record: &AuditRecord| {
-        about.as_ref().is_none_or(|about| {
-            [&record.who, &record.command, &outcome_of(record)].iter().any(|text| text.contains(about))
-        })
+        about
+            .as_ref()
+            .is_none_or(|words| has_words(&[&record.who, &record.command, &outcome_of(record)], words))
     });
     let query = AuditQuery { after: after.unwrap_or(0), last: last.unwrap_or(usize::MAX), matches };
-    let found = cluster.handle.audit_log(cluster.view().await?, query).await;
-    Ok(Json(AuditLog { entries: found.records.into_iter().map(describe).collect(), missing: found.missing }))
+    let found = cluster.handle.audit_log(view, query).await;
+    AuditLog { entries: found.records.into_iter().map(describe).collect(), missing: found.missing }
 }
 
 fn describe(record: AuditRecord) -> AuditEntry {

@@ -23,6 +23,7 @@ mod snapshot_batches;
 mod snapshots;
 mod status;
 mod strictness;
+mod tables;
 mod tokens;
 mod trash;
 mod usage;
@@ -52,6 +53,7 @@ pub(crate) use error::ApiError;
 pub(crate) use nodes::nodes_in;
 pub use status::exception_codes;
 pub(crate) use status::status_in;
+pub(crate) use tables::TableQuery;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 

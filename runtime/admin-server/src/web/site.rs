@@ -1,26 +1,26 @@
 //! The routes of a node's metrics port, other than the process's own metrics.
 //!
 //! The port is plain HTTP and open to anybody, so nothing here changes anything or adds an entry to the log. The
-//! page's files are public. The names and states that the page shows need a web token. Responses are cached, so
+//! page's files are public. The names and states that the page shows need a web token. Responses are cached or made one at a time, so
 //! that the load on the voters is bounded however many clients ask.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::routing::get;
 use bytes::Bytes;
 use http::request::Parts;
 use http::{Method, StatusCode};
-use paddock_admin_types::Problem;
+use paddock_admin_types::{Kind, Problem};
 use paddock_daemon::{Handle, Origin};
 use paddock_web::responses::{self, Content, JSON, bad_web_token, to_json, unavailable};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::{gauges, overview};
-use crate::api::{ApiError, Cluster, Freshness, run_blocking};
+use crate::api::{ApiError, Cluster, Freshness, TableQuery, run_blocking};
 
 const MIN_CACHE_TIME: Duration = Duration::from_millis(500);
 /// Building the overview visits every slot. It is cached for this many times as long as that took, so that it
@@ -31,6 +31,8 @@ const CACHE_TIME_FACTOR: u32 = 10;
 struct Site {
     handle: Handle,
     latest: Arc<Mutex<Option<CachedOverview>>>,
+    /// Tables are made one at a time.
+    tables: Arc<Mutex<()>>,
 }
 
 /// The cluster at one moment, encoded for the page and for Prometheus.
@@ -43,17 +45,22 @@ struct CachedOverview {
 
 /// Starts serving on the metrics port, and returns the route by which an admin's relay gets the overview.
 pub(crate) fn open(handle: &Handle) -> Router<Cluster> {
-    let site = Site { handle: handle.clone(), latest: Arc::default() };
+    let site = Site { handle: handle.clone(), latest: Arc::default(), tables: Arc::default() };
     let relayed = site.clone();
     handle.serve_pages(move |request, origin| {
         let site = site.clone();
         Box::pin(async move { responses::respond(site.route(&request, origin).await) })
     });
+    let tables = relayed.clone();
+    let table = async move |State(cluster): State<Cluster>, Query(query)| {
+        let table = tables.table(query).await?;
+        cluster.check_caller().map(|()| table)
+    };
     let overview = async move |State(cluster): State<Cluster>| {
         let cached = relayed.read().await?;
         cluster.check_caller().map(|()| cached.overview)
     };
-    Router::new().route("/v1/page/overview", get(overview))
+    Router::new().route("/v1/page/overview", get(overview)).route("/v1/page/table", get(table))
 }
 
 impl Site {
@@ -70,8 +77,24 @@ impl Site {
                 self.authorize(request, origin)?;
                 Ok((JSON, cached.overview))
             }
+            (&Method::GET, "/table") => {
+                self.authorize(request, origin)?;
+                let Query(query) = Query::try_from_uri(&request.uri).map_err(|error| {
+                    (StatusCode::BAD_REQUEST, Problem::new(Kind::Invalid, "bad_request", error))
+                })?;
+                let table = self.table(query).await.map_err(|error| unavailable(error.0))?;
+                self.authorize(request, origin).map(|()| (JSON, table))
+            }
             _ => responses::public(request),
         }
+    }
+
+    async fn table(&self, query: TableQuery) -> Result<Bytes, ApiError> {
+        let (turn, cluster) =
+            (Arc::clone(&self.tables).lock_owned().await, Cluster::new(self.handle.clone()));
+        let task =
+            tokio::spawn(async move { cluster.table(query).await.map(|table| (to_json(&table), turn).0) });
+        task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 
     /// The port is plain HTTP, so only requests from this host are served. A token that was overheard on the
