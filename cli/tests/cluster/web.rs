@@ -83,7 +83,7 @@ fn each_table_is_searched_and_paged_and_shows_users_text_as_text() {
         ("name=audit&search=label", 1, "disk label vm-207"),
     ] {
         let page = in_a_browser(&rig, &link.replace('#', &format!("?{query}#")));
-        let rows = page.split("<tbody>").nth(1).unwrap().split("</tbody>").next().unwrap();
+        let rows = page.split("</thead>").nth(1).unwrap().split("</tbody>").next().unwrap();
         assert!(rows.matches("<tr").count() == count && rows.contains(shown), "{query}: {rows}");
     }
     let (site, _) = link.split_once('#').unwrap();

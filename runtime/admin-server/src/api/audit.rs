@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use paddock_admin_types::{AuditEntry, AuditFilter, AuditLog, Problem};
+use paddock_admin_types::{AuditEntry, AuditFilter, AuditLog, Kind, Problem};
 use paddock_daemon::AuditQuery;
 use paddock_membership::{AuditRecord, View};
 
@@ -48,5 +48,6 @@ fn outcome_of(record: &AuditRecord) -> String {
     let Some(refusal) = &record.refusal else { return "ok".to_owned() };
     // A node logs a refusal of its own as a whole problem.
     let problem = serde_json::from_str::<Problem>(refusal);
-    format!("refused: {}", problem.as_ref().map_or(refusal, |problem| &problem.message))
+    let problem = problem.unwrap_or_else(|_| Problem::from_error(Kind::Failed, "refused", refusal));
+    format!("refused: {}", problem.message)
 }
