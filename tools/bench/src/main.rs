@@ -18,6 +18,7 @@ mod month;
 mod neighbours;
 mod night;
 mod plot;
+mod recovery;
 mod snapshots;
 mod suite;
 mod system;
@@ -67,6 +68,7 @@ enum Benchmark {
     Neighbours(neighbours::Args),
     Transports(transports::Args),
     Drives(drives::Args),
+    Recovery(recovery::Args),
     Month(month::Args),
     Objects(month::objects::Args),
     Host(hosts::Args),
@@ -117,6 +119,7 @@ impl Cli {
             Benchmark::Neighbours(args) => self.publish(&neighbours::run(args)?),
             Benchmark::Transports(args) => self.publish(&transports::run(args)?),
             Benchmark::Drives(args) => self.publish(&drives::run(args)?),
+            Benchmark::Recovery(args) => self.publish(&recovery::run(args)?),
             Benchmark::Month(args) => self.publish(&month::run(args)?),
             Benchmark::Objects(args) => self.publish(&month::objects::run(args)?),
             Benchmark::Host(args) => hosts::run(args),
