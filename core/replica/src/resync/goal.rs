@@ -61,8 +61,10 @@ pub(super) enum Priority {
     Request,
     /// The slot serves nothing until its fill has ended.
     Stalled,
-    /// The slot is short of a copy.
+    /// This drive lacks some of its copy.
     Repair,
+    /// A move that replaces a copy which is gone.
+    Restore,
     Move,
 }
 
@@ -75,7 +77,7 @@ pub(super) struct Queue {
 }
 
 impl Priority {
-    pub(super) const COUNT: usize = 4;
+    pub(super) const COUNT: usize = 5;
 }
 
 impl Scope {
@@ -130,9 +132,12 @@ impl Goal {
     /// `None` if the drive has nothing to do with the slot, or only stands in.
     pub(super) fn new(cx: &Context<impl BlockStore>, scope: Scope, reason: Reason) -> Option<Self> {
         let slot = Some(scope.slot()).filter(|&slot| !cx.stands_in(slot))?;
+        let lacks_a_copy =
+            || cx.view.slot(slot).and_then(|it| it.outgoing()).is_none_or(|it| !cx.view.is_present(it));
         let priority = match (scope, reason) {
             (Scope::Object(..), _) => Priority::Request,
             (_, Reason::Fill { .. }) if cx.view.is_stalled(slot) => Priority::Stalled,
+            (_, Reason::Fill { kind: FillKind::Move, .. }) if lacks_a_copy() => Priority::Restore,
             (_, Reason::Fill { kind: FillKind::Move, .. }) => Priority::Move,
             _ => Priority::Repair,
         };

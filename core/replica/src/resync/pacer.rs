@@ -51,9 +51,9 @@ impl Pacer {
         match priority {
             Priority::Request | Priority::Stalled => Time::ZERO,
             Priority::Repair => self.repairs.free_at,
-            Priority::Move if cx.view.settings().recovery.paused => Time::NEVER,
-            Priority::Move if self.cap != cap(cx) => self.repairs.free_at,
-            Priority::Move => self.moves.free_at.max(self.repairs.free_at),
+            Priority::Restore | Priority::Move if cx.view.settings().recovery.paused => Time::NEVER,
+            Priority::Restore | Priority::Move if self.cap != cap(cx) => self.repairs.free_at,
+            Priority::Restore | Priority::Move => self.moves.free_at.max(self.repairs.free_at),
         }
     }
 
@@ -67,6 +67,9 @@ impl Pacer {
         let is_slow = self.queueing(by, took) > cx.tuning.slow_answer;
         match priority {
             Priority::Request | Priority::Stalled => {}
+            // A rate that holds nothing back must not grow without end.
+            _ if !is_slow && self.ready_at(cx, priority) + BURST < cx.now => {}
+            Priority::Restore => self.moves.adjust(repair_range(cx), is_slow.then_some(REPAIR_DECREASE)),
             Priority::Repair => self.repairs.adjust(repair_range(cx), is_slow.then_some(REPAIR_DECREASE)),
             Priority::Move => self.moves.adjust(move_range(cx), is_slow.then_some(MOVE_DECREASE)),
         }
@@ -88,7 +91,9 @@ impl Pacer {
         let (bytes_per_second, rate) = match priority {
             Priority::Request | Priority::Stalled => return,
             Priority::Repair => (self.repairs.within(repair_range(cx)), &mut self.repairs),
-            Priority::Move => (self.moves.within(move_range(cx)).min(cap), &mut self.moves),
+            Priority::Restore | Priority::Move => {
+                (self.moves.within(move_range(cx)).min(cap), &mut self.moves)
+            }
         };
         let earliest = Time::ZERO + (cx.now - (Time::ZERO + BURST));
         let micros = cost(query) as u64 * 1_000_000 / bytes_per_second.max(1);
@@ -131,7 +136,7 @@ fn move_range(cx: &Context<impl BlockStore>) -> RangeInclusive<u64> {
 /// A node with no guests of its own may still be slowing down the guests of its sources, so it still adapts.
 /// But its minimum is higher, because its slow answers may only mean that its drive is slow.
 fn busy_or_idle(cx: &Context<impl BlockStore>, busy: RangeInclusive<u64>) -> RangeInclusive<u64> {
-    if cx.has_guests() { busy } else { *busy.end()..=cx.tuning.idle_bytes_per_second }
+    if cx.has_guests() { *busy.start()..=1 << 40 } else { *busy.end()..=1 << 40 }
 }
 
 /// The work that a query makes for both sides, as if it were so many bytes of data.
