@@ -75,8 +75,8 @@ impl Scrub {
         }
     }
 
-    /// Starts a whole pass from the current object. It runs as fast as a resync, because an operator is
-    /// waiting.
+    /// Starts a whole pass from the current object. It reads one page at a time, and does not rest, because an
+    /// operator is waiting.
     pub(crate) fn start(&mut self, now: Time) {
         self.remaining.clear();
         let progress = &mut self.progress;
@@ -173,7 +173,7 @@ impl Scrub {
         }
         cx.counters.scrubbed_bytes += bytes;
         let (rate, min_bytes) = if self.progress.running {
-            (cx.background_bytes_per_second(), 0)
+            (cx.cap().unwrap_or(u64::MAX), 0)
         } else {
             let rate_for_period = cx.store.used_bytes() / cx.tuning.scrub_period.as_secs().max(1);
             (rate_for_period.max(MIN_BYTES_PER_SECOND), u64::from(cx.tuning.page_blocks) * BLOCK_BYTES as u64)

@@ -36,13 +36,9 @@ pub struct Tuning {
     pub retry_delay: Duration,
     /// When an unanswered query is overdue, and a report that has had no effect is sent again.
     pub resend_interval: Duration,
-    /// How fast background work may go while guests are being served, and when they are not.
-    pub busy_bytes_per_second: u64,
-    pub idle_bytes_per_second: u64,
-    /// A resync slows down whenever an answer takes this much longer than the source's fastest.
-    pub slow_answer: Duration,
-    /// The rate below which moves do not slow down.
-    pub min_bytes_per_second: u64,
+    /// How many of the resyncs' pages may stand in queues while guests are being served, and when they are not.
+    pub queued_pages_beside_guests: u32,
+    pub queued_pages_when_idle: u32,
     /// How long the node first asks to be given no moves, after a slot did not fit.
     pub move_pause: Duration,
     /// Finished resyncs are collected for this long, so that one event reports many.
@@ -76,10 +72,8 @@ impl Default for Tuning {
             late_after: Duration::from_millis(50),
             retry_delay: Duration::from_millis(100),
             resend_interval: Duration::from_secs(2),
-            busy_bytes_per_second: 96 << 20,
-            idle_bytes_per_second: 1 << 30,
-            slow_answer: Duration::from_millis(3),
-            min_bytes_per_second: 12 << 20,
+            queued_pages_beside_guests: 3,
+            queued_pages_when_idle: 16,
             move_pause: Duration::from_secs(20),
             report_delay: Duration::from_millis(30),
             anti_entropy_step: Duration::from_secs(2),

@@ -54,7 +54,7 @@ pub(super) enum FillKind {
     AfterLoss,
 }
 
-/// Highest first. Each priority has its own tasks and its own rate, so none waits behind a lower one.
+/// Highest first, and so the slots with the fewest copies first. Each has its own tasks, so none waits behind a lower one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Priority {
     /// A request waits for the object.
@@ -78,6 +78,16 @@ pub(super) struct Queue {
 
 impl Priority {
     pub(super) const COUNT: usize = 5;
+
+    /// Guests wait for the tasks that are not.
+    pub(super) fn is_paced(self) -> bool {
+        self >= Self::Repair
+    }
+
+    /// Whether `paddock recovery pause` and `cap` apply.
+    pub(super) fn obeys_operator(self) -> bool {
+        self >= Self::Restore
+    }
 }
 
 impl Scope {

@@ -1,11 +1,13 @@
-//! Limits the rate of resyncs. Guest I/O comes first, then slots that lack a copy, then moves.
+//! Gives resyncs what the guests leave of a drive, its sources and the links between them.
 //!
-//! No fixed rate suits every machine and load. A resync's queries and writes wait in the same queues as
-//! guests' requests, so a slow answer shows that guests are waiting too. As in delay-based congestion
-//! control, each prompt answer raises the rate a little, and each slow answer lowers it by more.
+//! No rate suits every machine and load, so the pacer has none. It limits the pages that are under way, from their query
+//! until they are stored. Those wait in the same queues as guests' requests, and a guest loses only the time that the
+//! pages ahead of it take. So the window grows for as long as few of its pages stand in a queue, as TCP Vegas does. The
+//! time that a page stands there is how much longer it takes than the fastest of its kind.
+//!
+//! All priorities share the one window, and the scheduler offers it to the highest first.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use paddock_store_api::BlockStore;
@@ -15,132 +17,77 @@ use paddock_wire::Query;
 use super::goal::Priority;
 use crate::context::Context;
 
-/// Timers are no finer than this, so queries may be sent in bursts that are worth this much time.
+/// Timers are no finer than this, so a cap allows bursts that are worth this much time.
 const BURST: Duration = Duration::from_millis(2);
-
-/// A prompt answer raises the rate by one part in this many. A slow answer lowers it by one of the parts
-/// below.
-const INCREASE: u64 = 512;
-/// Moves can last for hours, and settle where about one answer in 70 is slow.
-const MOVE_DECREASE: u64 = 8;
-/// A slot that lacks a copy is more urgent. Its resync settles where about one answer in 17 is slow.
-const REPAIR_DECREASE: u64 = 32;
+/// About how many answers the pacer remembers.
+const MEMORY: u32 = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Pacer {
-    repairs: Rate,
-    moves: Rate,
-    /// The operator's cap when moves were last charged. A query is charged in advance, which under a mistyped
-    /// cap can block moves for hours. So the charge is cancelled when the cap changes.
-    cap: Option<u64>,
-    /// The fastest answer from each source and from the local store: the latency when nothing is queued.
-    min_latency: BTreeMap<DriveId, Duration>,
-}
-
-#[derive(Debug, Default)]
-struct Rate {
-    /// The rate that the answers so far allow. It starts at the minimum.
-    bytes_per_second: u64,
-    /// When the next query may be sent.
-    free_at: Time,
+    /// How many pages may be under way besides the first.
+    further_pages: u32,
+    /// For each source and the local store, and each power of two of sizes, the latency when nothing is queued.
+    fastest: BTreeMap<(DriveId, u32), Duration>,
+    /// What the latest answers have taken together, and how much of that they stood in queues.
+    took: Duration,
+    queued: Duration,
+    /// The operator's cap when a move was last charged, and when it allows the next query. A query is charged in advance,
+    /// which under a mistyped cap can block moves for hours. So the charge ends with its cap.
+    capped: Option<(u64, Time)>,
 }
 
 impl Pacer {
-    /// When the next query of this priority may be sent.
-    pub(super) fn ready_at(&self, cx: &Context<impl BlockStore>, priority: Priority) -> Time {
-        match priority {
-            Priority::Request | Priority::Stalled => Time::ZERO,
-            Priority::Repair => self.repairs.free_at,
-            Priority::Restore | Priority::Move if cx.view.settings().recovery.paused => Time::NEVER,
-            Priority::Restore | Priority::Move if self.cap != cap(cx) => self.repairs.free_at,
-            Priority::Restore | Priority::Move => self.moves.free_at.max(self.repairs.free_at),
-        }
-    }
-
-    pub(super) fn answered(
-        &mut self,
+    /// When the query may be sent, while so many pages are under way.
+    pub(super) fn ready_at(
+        &self,
         cx: &Context<impl BlockStore>,
         priority: Priority,
-        by: DriveId,
-        took: Duration,
-    ) {
-        let is_slow = self.queueing(by, took) > cx.tuning.slow_answer;
-        match priority {
-            Priority::Request | Priority::Stalled => {}
-            // A rate that holds nothing back must not grow without end.
-            _ if !is_slow && self.ready_at(cx, priority) + BURST < cx.now => {}
-            Priority::Restore => self.moves.adjust(repair_range(cx), is_slow.then_some(REPAIR_DECREASE)),
-            Priority::Repair => self.repairs.adjust(repair_range(cx), is_slow.then_some(REPAIR_DECREASE)),
-            Priority::Move => self.moves.adjust(move_range(cx), is_slow.then_some(MOVE_DECREASE)),
+        query: &Query,
+        under_way: usize,
+    ) -> Time {
+        let is_shut = priority.is_paced() && takes_a_page(query) && under_way > self.further_pages as usize;
+        if is_shut || (priority.obeys_operator() && cx.view.settings().recovery.paused) {
+            return Time::NEVER;
         }
-    }
-
-    /// Takes the latency of a local write. Moves ignore it, because the local store's prompt answers would
-    /// outweigh the sources' slow ones.
-    pub(super) fn stored(&mut self, cx: &Context<impl BlockStore>, priority: Priority, took: Duration) {
-        if priority == Priority::Repair {
-            self.answered(cx, priority, cx.me, took);
+        match self.capped {
+            Some((cap, free_at)) if priority.obeys_operator() && Some(cap) == cx.cap() => free_at,
+            _ => Time::ZERO,
         }
     }
 
     pub(super) fn charge(&mut self, cx: &Context<impl BlockStore>, priority: Priority, query: &Query) {
-        if self.cap != cap(cx) {
-            (self.cap, self.moves.free_at) = (cap(cx), Time::ZERO);
-        }
-        let cap = self.cap.unwrap_or(u64::MAX);
-        let (bytes_per_second, rate) = match priority {
-            Priority::Request | Priority::Stalled => return,
-            Priority::Repair => (self.repairs.within(repair_range(cx)), &mut self.repairs),
-            Priority::Restore | Priority::Move => {
-                (self.moves.within(move_range(cx)).min(cap), &mut self.moves)
-            }
-        };
+        let Some(cap) = cx.cap().filter(|_| priority.obeys_operator()) else { return };
         let earliest = Time::ZERO + (cx.now - (Time::ZERO + BURST));
-        let micros = cost(query) as u64 * 1_000_000 / bytes_per_second.max(1);
-        rate.free_at = rate.free_at.max(earliest) + Duration::from_micros(micros);
+        let from = self.capped.filter(|&(it, _)| it == cap).map_or(earliest, |(_, at)| at.max(earliest));
+        self.capped = Some((cap, from + Duration::from_micros(cost(query) as u64 * 1_000_000 / cap)));
     }
 
-    /// How much of an answer's time was spent in queues.
-    fn queueing(&mut self, by: DriveId, took: Duration) -> Duration {
-        let min_latency = self.min_latency.entry(by).or_insert(took);
-        *min_latency = took.min(*min_latency);
-        took - *min_latency
-    }
-}
-
-impl Rate {
-    fn adjust(&mut self, range: RangeInclusive<u64>, decrease: Option<u64>) {
-        let rate = self.within(range);
-        self.bytes_per_second = decrease.map_or(rate + rate / INCREASE, |decrease| rate - rate / decrease);
-    }
-
-    /// The upper bound wins if the two cross.
-    fn within(&self, range: RangeInclusive<u64>) -> u64 {
-        self.bytes_per_second.max(*range.start()).min(*range.end())
+    /// Takes the time for which a source or the local store has had a page of this size. The window aims at so many
+    /// `queued_pages`.
+    pub(super) fn observe(&mut self, by: DriveId, bytes: usize, took: Duration, queued_pages: u32) {
+        let fastest = self.fastest.entry((by, bytes.max(1).ilog2())).or_insert(took);
+        *fastest = took.min(*fastest);
+        self.took = self.took - self.took / MEMORY + took;
+        self.queued = self.queued - self.queued / MEMORY + (took - *fastest);
+        let pages = self.further_pages + 1;
+        if self.queued * (pages + 1) <= self.took * queued_pages {
+            self.further_pages = pages.min(MAX_FURTHER_PAGES);
+        } else if self.queued * pages > self.took * queued_pages {
+            self.further_pages = self.further_pages.saturating_sub(1);
+        }
     }
 }
 
-fn cap(cx: &Context<impl BlockStore>) -> Option<u64> {
-    cx.view.settings().recovery.cap_bytes_per_second
-}
+/// A window that holds nothing back must not grow without end. The tasks have fewer steps under way than this.
+const MAX_FURTHER_PAGES: u32 = 255;
 
-/// Twice the range of moves, at both ends.
-fn repair_range(cx: &Context<impl BlockStore>) -> RangeInclusive<u64> {
-    busy_or_idle(cx, 2 * cx.tuning.min_bytes_per_second..=2 * cx.tuning.busy_bytes_per_second)
-}
-
-fn move_range(cx: &Context<impl BlockStore>) -> RangeInclusive<u64> {
-    busy_or_idle(cx, cx.tuning.min_bytes_per_second..=cx.tuning.busy_bytes_per_second)
-}
-
-/// A node with no guests of its own may still be slowing down the guests of its sources, so it still adapts.
-/// But its minimum is higher, because its slow answers may only mean that its drive is slow.
-fn busy_or_idle(cx: &Context<impl BlockStore>, busy: RangeInclusive<u64>) -> RangeInclusive<u64> {
-    if cx.has_guests() { *busy.start()..=1 << 40 } else { *busy.end()..=1 << 40 }
+/// The other queries are cheap, and a walk makes few of them for each page.
+pub(super) fn takes_a_page(query: &Query) -> bool {
+    cost(query) >= BLOCK_BYTES
 }
 
 /// The work that a query makes for both sides, as if it were so many bytes of data.
-fn cost(query: &Query) -> usize {
+pub(super) fn cost(query: &Query) -> usize {
     match query {
         Query::Blocks { range, with_data: true, .. } | Query::Beneath { range, .. } => range.bytes(),
         Query::Offer { blocks, .. } => blocks.data.len(),
@@ -151,31 +98,24 @@ fn cost(query: &Query) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use paddock_types::NodeId;
+
     use super::*;
 
-    const RANGE: RangeInclusive<u64> = 24 << 20..=192 << 20;
-
-    fn mib_per_second_if_one_answer_is_slow_in(every: u32, decrease: u64) -> u64 {
-        let mut rate = Rate::default();
-        for answer in 1..10_000 {
-            rate.adjust(RANGE, (answer % every == 0).then_some(decrease));
+    #[test]
+    fn the_window_fills_a_path_of_any_length_and_keeps_its_queue_short() {
+        let page = Duration::from_micros(100);
+        for path_pages in [1, 4, 20, 200] {
+            let (mut pacer, mut windows) = (Pacer::default(), Vec::new());
+            for _ in 0..2000 {
+                let pages = pacer.further_pages + 1;
+                pacer.observe(NodeId(1).drive(1), 1 << 17, page * pages.max(path_pages), 2);
+                windows.push(pages);
+            }
+            let settled = &windows[1000..];
+            let used: u32 = settled.iter().map(|&it| it.min(path_pages)).sum();
+            assert!(used >= 950 * path_pages, "{used} of a path of {path_pages}");
+            assert!(settled.iter().all(|&it| it <= path_pages + 4), "{settled:?}");
         }
-        rate.within(RANGE) >> 20
-    }
-
-    #[test]
-    fn moves_yield_to_a_few_slow_answers_and_missing_copies_only_to_many() {
-        assert!(mib_per_second_if_one_answer_is_slow_in(30, MOVE_DECREASE) < 30);
-        assert!(mib_per_second_if_one_answer_is_slow_in(30, REPAIR_DECREASE) > 180);
-        assert!(mib_per_second_if_one_answer_is_slow_in(10, REPAIR_DECREASE) < 30);
-    }
-
-    #[test]
-    fn a_source_that_is_far_away_is_not_taken_for_a_busy_one() {
-        let (mut pacer, near, far) =
-            (Pacer::default(), paddock_types::NodeId(1).drive(1), paddock_types::NodeId(2).drive(1));
-        let answers = [(near, 1), (far, 20), (far, 21), (near, 21)];
-        let queueing = answers.map(|(by, took)| pacer.queueing(by, Duration::from_millis(took)).as_millis());
-        assert_eq!(queueing, [0, 0, 1, 20]);
     }
 }

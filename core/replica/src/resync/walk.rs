@@ -147,10 +147,12 @@ impl Walk {
         self.active.iter().filter(|(_, (_, stage))| !matches!(stage, Stage::Asking(_))).map(|(&id, _)| id)
     }
 
-    /// When the step's write was submitted, if it is one.
-    pub(super) fn writing_since(&self, id: StepId) -> Option<Time> {
+    /// The size of the step's write, if it is one, and when that was submitted.
+    pub(super) fn write(&self, id: StepId) -> Option<(usize, Time)> {
         match *self.active.get(&id)? {
-            (Todo { step: Step::Store { .. }, .. }, Stage::Submitted(since)) => Some(since),
+            (Todo { step: Step::Store { ref blocks, .. }, .. }, Stage::Submitted(since)) => {
+                Some((blocks.data.len(), since))
+            }
             _ => None,
         }
     }

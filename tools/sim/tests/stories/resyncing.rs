@@ -176,12 +176,9 @@ fn a_node_that_reboots_before_each_scrub_has_ended_still_comes_to_the_last_block
 fn slow_to_scrub() -> (Cluster, HostId, Block) {
     let mut cluster = Sim::new()
         .auditing_one_write_in(0)
-        .tune(|tunings| {
-            let replica = &mut tunings.replica;
-            (replica.busy_bytes_per_second, replica.idle_bytes_per_second) = (16 << 10, 16 << 10);
-            replica.scrub_rest = Duration::from_secs(2);
-        })
+        .tune(|tunings| tunings.replica.scrub_rest = Duration::from_secs(2))
         .start();
+    cluster.command(Command::CapRecovery(Some(16 << 10)));
     let first = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), first);
     let blocks = Vec::from_iter((0..64).map(|object| first.plus(object * u64::from(OBJECT_BLOCKS))));
