@@ -39,6 +39,10 @@ pub struct Tuning {
     /// How many of the resyncs' pages may stand in queues while guests are being served, and when they are not.
     pub queued_pages_beside_guests: u32,
     pub queued_pages_when_idle: u32,
+    /// A resync slows down whenever an answer takes this much longer than the source's fastest.
+    pub slow_answer: Duration,
+    /// The rate below which moves do not slow down. That of a slot which lacks a copy is twice this.
+    pub min_bytes_per_second: u64,
     /// How long the node first asks to be given no moves, after a slot did not fit.
     pub move_pause: Duration,
     /// Finished resyncs are collected for this long, so that one event reports many.
@@ -74,6 +78,8 @@ impl Default for Tuning {
             resend_interval: Duration::from_secs(2),
             queued_pages_beside_guests: 3,
             queued_pages_when_idle: 16,
+            slow_answer: Duration::from_millis(3),
+            min_bytes_per_second: 12 << 20,
             move_pause: Duration::from_secs(20),
             report_delay: Duration::from_millis(30),
             anti_entropy_step: Duration::from_secs(2),

@@ -28,7 +28,7 @@ fn copied_after_a_reboot(sim: Sim, meanwhile: impl FnOnce(&mut Cluster, Guest, B
 }
 
 fn slow_resyncs() -> Sim {
-    Sim::new().tune(|tuning| tuning.replica.queued_pages_beside_guests = 1)
+    Sim::new().tune(|tuning| tuning.replica.min_bytes_per_second = 1 << 20)
 }
 
 #[test]
