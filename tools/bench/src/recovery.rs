@@ -8,13 +8,13 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use clap::ValueEnum;
-use paddock_dev::{Cluster, Lifetime, Options};
+use paddock_dev::{Cluster, Fault, Lifetime, Options};
 use paddock_load::units::milliseconds;
 use paddock_load::{Area, Disks, Load, Mix, Pace, Uri, Workload};
 use paddock_units::parse_size;
 use serde::Serialize;
 
-use crate::system::{BLOCK_BYTES, Environment, OBJECT_BYTES, disk_name, gauge, in_parallel, process, scrape};
+use crate::system::{BLOCK_BYTES, Environment, OBJECT_BYTES, disk_name, in_parallel, process, scrape};
 use crate::{Error, Findings, interrupt, spread, trace};
 
 const MIB: f64 = (1 << 20) as f64;
@@ -35,7 +35,7 @@ pub(crate) struct Args {
     /// Storage nodes, each in a zone of its own
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(4..))]
     nodes: u16,
-    /// How much data each drive holds
+    /// How much data each node holds
     #[arg(long, default_value = "2G", value_name = "SIZE", value_parser = parse_size)]
     data: u64,
     /// The guests' operations a second, for each node. Each rate gets runs of its own, and is compared with the first
@@ -56,6 +56,8 @@ enum Loss {
     WipedNode,
     /// A node dies, and its grace of a lease ends
     LostNode,
+    /// One of a node's drives fails every operation
+    FailedDrive,
 }
 
 #[derive(Debug, Serialize)]
@@ -114,7 +116,7 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
 impl Args {
     fn measure(&self, dir: &Path, loss: Loss, rate: u32) -> Result<Run, Error> {
         let (nodes, grace) = (self.nodes.into(), Options::default().lease);
-        let options = Options { nodes, zones: nodes, gateways: 2, grace, ..Options::default() };
+        let options = Options { grace, ..self.environment.options(nodes, nodes, 2) };
         let cluster = Cluster::up(dir, &self.environment.program()?, &options, Lifetime::Handle)?;
         let count = (self.data * u64::from(self.nodes)).div_ceil(3 * DISK_BYTES);
         let mut uris = self.create_disks(&cluster, GUESTS + usize::try_from(count).unwrap_or(0))?;
@@ -155,9 +157,13 @@ impl Args {
 impl Loss {
     /// Returns how many bytes were lost.
     fn inflict(self, cluster: &Cluster) -> Result<u64, Error> {
-        let manifest = cluster.manifest()?;
-        let victim = manifest.process(VICTIM).expect("the cluster has a second node");
-        let held = gauge(&victim.metrics, "paddock_store_used_bytes")?;
+        let mut drives = cluster.client()?.drives()?.into_iter().filter(|drive| drive.node == VICTIM);
+        if self == Self::FailedDrive {
+            let victim = drives.next().expect("the cluster has a second node");
+            cluster.fail_drive(&victim.name, Some(Fault::Errors))?;
+            return Ok(victim.used_bytes.unwrap_or_default());
+        }
+        let held = drives.filter_map(|drive| drive.used_bytes).sum();
         cluster.wipe(&[VICTIM])?;
         if self == Self::WipedNode {
             cluster.start(&[VICTIM])?;
