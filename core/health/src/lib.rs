@@ -1,5 +1,6 @@
 //! How the cluster is doing, in counts and in words: what `status` shows and `wait` waits for.
 
+mod backlog;
 mod cover;
 mod exception;
 mod hints;
@@ -7,7 +8,7 @@ mod preview;
 mod space;
 mod stopping;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use cover::Cover;
@@ -17,7 +18,7 @@ use paddock_membership::words::count;
 use paddock_membership::{
     MemberState, Rates, ReceivedReport, Reports, SpaceEstimate, Standing, State, store_of,
 };
-use paddock_types::{DriveId, Epoch, GatewayId, Peer};
+use paddock_types::{DriveId, Epoch, GatewayId, NodeId, Peer};
 pub use preview::Preview;
 use serde::{Deserialize, Serialize};
 pub use space::Space;
@@ -44,6 +45,8 @@ pub struct Health {
     pub capacity_bytes: u64,
     /// An estimate of what moves and fills have yet to copy.
     pub bytes_to_move: u64,
+    /// How long that will take. `None` unless fills have been receiving data for some seconds.
+    pub time_to_move: Option<Duration>,
     /// The gravest first, and at most one for each code.
     pub exceptions: Vec<Exception>,
     /// The longest that a running process has gone unheard, or has not accounted for its writes. `None` if a node
@@ -102,7 +105,8 @@ pub struct SlotCounts {
 /// What a pass over the slots finds besides counts.
 #[derive(Default)]
 struct Findings {
-    copies_left: u64,
+    /// How many slots each node has yet to receive.
+    copies_left: BTreeMap<NodeId, u64>,
     /// The drives that have slots still to receive, and to give up.
     incoming: BTreeSet<DriveId>,
     outgoing: BTreeSet<DriveId>,
@@ -145,11 +149,17 @@ impl Health {
         let space = SpaceEstimate::of(state, reports);
         health.count_nodes(state, &mut findings);
         health.count_slots(state, &mut findings);
-        let owed: usize =
-            state.members().flat_map(|(node, _)| space.owed_seats(node)).map(|(_, seats)| seats).sum();
-        // The slots that move between nodes may pay that debt.
+        let mut owed = 0;
+        for (node, _) in state.members() {
+            let seats: usize = space.owed_seats(node).map(|(_, seats)| seats).sum();
+            if seats > 0 {
+                // The slots that move between nodes may pay that debt.
+                let copies = findings.copies_left.entry(node).or_default();
+                *copies = (seats as u64).max(*copies);
+                owed += seats;
+            }
+        }
         health.slots.moving = health.slots.moving.max(owed.min(health.slots.in_use));
-        findings.copies_left = findings.copies_left.max(owed as u64);
         health.add_reports(state, reports, &mut findings);
         findings.behind += hints::unheard(state, reports).union(&findings.unaccounted).count();
         findings.behind += hints::unreported(state, reports).len();
@@ -168,7 +178,8 @@ impl Health {
         // Reports do not name their slots, and mostly speak of the same ones as the state.
         findings.behind = findings.behind.min(health.slots.in_use);
         health.slots.degraded = health.slots.degraded.max(findings.behind);
-        health.bytes_to_move = findings.copies_left.saturating_mul(space.slot_bytes);
+        let backlog = backlog::Backlog::of(state, reports, &findings.copies_left, space.slot_bytes);
+        (health.bytes_to_move, health.time_to_move) = (backlog.bytes, backlog.time_left());
         health.exceptions = exception::find(state, reports, &space, &health, &findings);
         health.level = health.exceptions.iter().map(|each| each.code.level()).max().unwrap_or_default();
         health.verdict = health.verdict();
@@ -183,13 +194,6 @@ impl Health {
             && !self.removals_pending
             && !self.has_lost_blocks
             && self.longest_silence.is_some_and(|silence| silence <= waited)
-    }
-
-    /// The estimated time until nothing is left to copy. `None` if nothing is left, or nothing is being
-    /// copied.
-    pub fn eta(&self) -> Option<Duration> {
-        let seconds = self.bytes_to_move.checked_div(self.rates.resynced_bytes_per_second);
-        seconds.filter(|_| self.bytes_to_move > 0).map(Duration::from_secs)
     }
 
     fn count_nodes(&mut self, state: &State, findings: &mut Findings) {
@@ -207,7 +211,8 @@ impl Health {
             self.drives.up += usize::from(record.state.is_present());
             self.drives.failed += usize::from(record.is_failed() && !state.is_host_out(drive.host()));
             if record.state.is_present() && state.has_lost_data_on(drive) {
-                findings.copies_left += state.unheld_slots(drive).count() as u64;
+                *findings.copies_left.entry(drive.host()).or_default() +=
+                    state.unheld_slots(drive).count() as u64;
             }
         }
     }
@@ -229,11 +234,12 @@ impl Health {
             }
             let target = state.target(slot).unwrap_or(replicas);
             let incoming_replicas = target.iter().filter(|drive| !replicas.contains(drive));
-            let copies = incoming_replicas.clone().count();
-            if copies > 0 || state.planned_move(slot).is_some() {
+            if incoming_replicas.clone().next().is_some() || state.planned_move(slot).is_some() {
                 self.slots.moving += 1;
-                findings.copies_left += copies as u64;
-                findings.incoming.extend(incoming_replicas);
+                for &drive in incoming_replicas {
+                    *findings.copies_left.entry(drive.host()).or_default() += 1;
+                    findings.incoming.insert(drive);
+                }
                 findings.outgoing.extend(replicas.iter().filter(|drive| !target.contains(drive)));
             }
         }

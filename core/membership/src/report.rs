@@ -131,6 +131,8 @@ pub struct Rates {
     pub resynced_bytes_per_second: u64,
     /// The part of that which is catch-up, and not repair or a move.
     pub catch_up_bytes_per_second: u64,
+    /// The part that makes new copies. It is zero in their first window, of which they may have had only a moment.
+    pub filled_bytes_per_second: u64,
 }
 
 impl Rates {
@@ -140,6 +142,8 @@ impl Rates {
             self.resynced_bytes_per_second.saturating_add(other.resynced_bytes_per_second);
         self.catch_up_bytes_per_second =
             self.catch_up_bytes_per_second.saturating_add(other.catch_up_bytes_per_second);
+        self.filled_bytes_per_second =
+            self.filled_bytes_per_second.saturating_add(other.filled_bytes_per_second);
     }
 }
 
@@ -158,6 +162,9 @@ pub struct StoreReport {
     /// All that resyncs have received since the process started.
     pub resynced_bytes: u64,
     pub catch_up_bytes: u64,
+    /// The part that has made new copies, and the part of that whose moves are still open.
+    pub filled_bytes: u64,
+    pub open_fill_bytes: u64,
     pub utilization: Utilization,
     /// The gateway that sent the node its latest hint, if that was a moment ago.
     pub hinted_by: Option<GatewayId>,

@@ -264,10 +264,10 @@ fn a_rebuild_shows_the_bytes_to_move_and_when_it_will_end() {
     cluster.store("n3").used_bytes = 16 * GIB;
     cluster.wipe("n1");
     cluster.start("n1");
-    cluster.report("n1").rates.resynced_bytes_per_second = GIB / 2;
+    cluster.report("n1").rates.filled_bytes_per_second = GIB / 2;
     let health = cluster.health();
     assert_eq!(health.bytes_to_move, 16 * GIB);
-    assert_eq!(health.eta(), Some(seconds(32)));
+    assert_eq!(health.time_to_move, Some(seconds(32)));
 }
 
 #[test]

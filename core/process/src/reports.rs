@@ -65,6 +65,7 @@ pub(crate) struct RateMeter {
     window_began: Time,
     totals_at_start: Report,
     rates: Rates,
+    was_filling: bool,
 }
 
 impl RateMeter {
@@ -76,7 +77,9 @@ impl RateMeter {
                 let growth = u128::from(total(&totals).saturating_sub(total(&self.totals_at_start)));
                 (growth * 1000 / elapsed.as_millis()).try_into().unwrap_or(u64::MAX)
             };
+            let filled = rate(|report| report.stores.values().map(|store| store.filled_bytes).sum());
             self.rates = Rates {
+                filled_bytes_per_second: if self.was_filling { filled } else { 0 },
                 operations_per_second: rate(|report| report.gateway.operations),
                 resynced_bytes_per_second: rate(|report| {
                     report.stores.values().map(|store| store.resynced_bytes).sum()
@@ -85,7 +88,7 @@ impl RateMeter {
                     report.stores.values().map(|store| store.catch_up_bytes).sum()
                 }),
             };
-            (self.window_began, self.totals_at_start) = (now, totals.clone());
+            (self.window_began, self.totals_at_start, self.was_filling) = (now, totals.clone(), filled > 0);
         }
         Report { rates: self.rates, ..totals }
     }

@@ -15,6 +15,7 @@ mod counters;
 mod damage;
 mod fair_shares;
 mod fencing;
+mod fill_meter;
 mod job;
 mod merger;
 mod reclaim;

@@ -211,7 +211,7 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
         used_bytes: health.used_bytes,
         capacity_bytes: health.capacity_bytes,
         bytes_to_move: health.bytes_to_move,
-        seconds_to_move: health.eta().map(|eta| eta.as_secs()),
+        seconds_to_move: health.time_to_move.map(|eta| eta.as_secs()),
         operations_per_second: health.rates.operations_per_second,
         copied_bytes_per_second: health.rates.resynced_bytes_per_second,
         catch_up_bytes_per_second: health.rates.catch_up_bytes_per_second,

@@ -140,8 +140,7 @@ pub fn run(bytes: &[u8]) -> Reached {
     }
     state.check_invariants();
     balancer.check_invariants();
-    let health = Health::of(&state, &reports);
-    _ = (health.eta(), state.waves());
+    _ = (Health::of(&state, &reports), state.waves());
     let traffic = reports.values().filter_map(|heard| heard.report.gateway.traffic).reduce(Traffic::plus);
     _ = traffic.map(|traffic| traffic.latencies.quantile(0.99));
     let encoded = postcard::to_stdvec(&state).expect("a state can be encoded");
