@@ -127,6 +127,31 @@ fn a_write_of_a_controller_that_was_given_up_never_lands_on_newer_data() {
 }
 
 #[test]
+fn a_write_that_is_repeated_through_a_hundred_resets_gets_no_error() {
+    let (rig, issued) = attached();
+    rig.run("disk limit vm --operations 1");
+    for _ in 0..100 {
+        match Controller::connect(&issued.portal, &issued.nqn) {
+            Ok(mut host) => {
+                host.io.submit(&Command::write(0, &[1; 4096])).and_then(|()| host.io.send(&[])).unwrap()
+            }
+            Err(error) => assert!(matches!(error, Error::Socket(_)), "{error}"),
+        }
+    }
+
+    rig.run("disk limit vm --none");
+    until("the write is done", || {
+        match Controller::connect(&issued.portal, &issued.nqn)
+            .and_then(|mut host| host.io.call(&Command::write(0, &[2; 4096])))
+        {
+            Err(Error::Socket(_)) => false,
+            done => done.map(|_| true).unwrap(),
+        }
+    });
+    assert!(fetch(&mut connect(&issued).io, &Command::read(0, 4096)) == [2; 4096]);
+}
+
+#[test]
 fn a_bad_command_gets_its_status_and_changes_nothing() {
     let (rig, issued) = attached();
     let (mut host, block) = (connect(&issued), [9; 4096]);
@@ -166,7 +191,9 @@ fn a_connect_needs_a_token_of_this_gateway_and_an_io_queue_its_own_controller() 
     for nqn in [&elsewhere.nqn, &never_issued, "vm"] {
         assert_eq!(status_of(Queue::admin(&issued.portal, nqn)), DO_NOT_RETRY | INVALID_CONNECT, "{nqn}");
     }
-    connect(&elsewhere);
+    let _writer = connect(&elsewhere);
+    let reader = rig.issue("other --host g1 --read-only");
+    assert_eq!(status_of(Controller::connect(&reader.portal, &reader.nqn)), DO_NOT_RETRY | INVALID_CONNECT);
 
     let (_admin, id) =
         Queue::admin(&issued.portal, &rig.issue("vm --host g1 --read-only --label reader").nqn).unwrap();

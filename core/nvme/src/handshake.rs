@@ -44,7 +44,7 @@ pub enum Refusal {
     #[error("no such controller waits for its I/O queue")]
     Controller,
     /// The host should try again.
-    #[error("this gateway cannot tell yet whether that token was issued")]
+    #[error("this gateway cannot tell yet whether that token is valid")]
     Busy,
 }
 

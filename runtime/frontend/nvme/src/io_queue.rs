@@ -62,8 +62,11 @@ impl PendingClient for Opening {
         Ok(Box::new(Connection::new(self.socket, open, Vec::new())))
     }
 
-    fn refuse(mut self: Box<Self>, _: &Registry, _: &OpenError) {
-        self.handshake.refuse(&self.connect, Refusal::Subsystem);
+    /// Linux removes its device at a lasting refusal, so only a reader whose disk has moved gets one. If the token has
+    /// just been removed, the next attempt finds an empty subsystem.
+    fn refuse(mut self: Box<Self>, _: &Registry, error: &OpenError) {
+        let has_moved = matches!(error, OpenError::ReadElsewhere { .. });
+        self.handshake.refuse(&self.connect, if has_moved { Refusal::Subsystem } else { Refusal::Busy });
         // A host that does not get this takes the hang-up for a refusal too.
         _ = send(&mut self.socket, &mut self.handshake.transport);
     }
