@@ -129,6 +129,10 @@ fn a_gateway_that_sees_no_process_demands_a_token_with_which_a_vm_migrates_back(
     rig.run("disk create vm 64M");
     let (socket, process) = (rig.vhost_socket("g1", "vm"), rig.process("g1"));
     rig.kill(&["g1"]).unwrap();
+    // In a user namespace, the gateway may not listen on root's port for NVMe/TCP.
+    let config = process.command.last().unwrap();
+    std::fs::write(config, std::fs::read_to_string(config).unwrap().replace("\nnvme = ", "\n# nvme = "))
+        .unwrap();
     let mut command = Command::new("unshare");
     command.args(["--map-root-user", "--pid", "--kill-child"]).args(&process.command);
     let _gateway =

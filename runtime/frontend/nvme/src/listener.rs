@@ -24,7 +24,7 @@ pub enum StartError {
          next:  see `systemctl status paddock-nvme.socket`, or set `nvme` to a port below {FIRST_PUBLIC_PORT}, or remove that line"
     )]
     Unguarded(SocketAddrV4),
-    #[error("cannot listen on {0}: {1}")]
+    #[error("cannot serve NVMe/TCP on {0}: {1}\n  next:  change or remove `nvme` in the configuration")]
     Listen(SocketAddrV4, io::Error),
     #[error("cannot set up the NVMe/TCP target's event loop: {0}")]
     EventLoop(#[from] io::Error),
