@@ -35,8 +35,25 @@ NVMe/TCP is the slowest there, but it alone needs no root daemon and serves ever
 ## Wrong guesses
 
 - The target first demanded that a deallocation carry exactly its ranges. The native client agreed, and every discard from Linux failed: it always sends 4 KiB.
-- A guest with two emulated processors hung in one boot of ten, with a timer lost on the second. The guests now have one.
+- A guest with two emulated processors hung in one of the first boots, with a timer lost on the second. The guests now have one.
 
 ## Figures
 
-All are from a very busy machine. A kill of the packaged gateway paused a write for 1.4 to 1.8 s in five trials, under emulation. One second of that is the kernel's shortest delay before it reconnects.
+On a very busy machine, a kill of the packaged gateway paused a write for 1.4 to 1.8 s in five trials, under emulation. One second of that is the kernel's shortest delay before it reconnects.
+
+The fuzzer ran 2.9 million inputs in five minutes, and found nothing.
+
+`paddock-bench transports --nodes 3` gave these rates, as a percentage of NBD's on the Unix socket. The aim is 90. The first column has the medians of three runs of a release build on a quiet machine.
+The others are one run each of a development build on a busy one, where single trials ranged from 55 to 179.
+
+| | Quiet, default socket | Busy, default (BBR) | Reno | Reno, 4 MiB send buffer | Reno, 256 KiB |
+| --- | --- | --- | --- | --- | --- |
+| 4 KiB writes, depth 1 and 128 | 105–113 | | | | |
+| 4 KiB reads, depth 1 and 128 | 93–106 | | | | |
+| 64 KiB writes | 76–92 | 93 | 74 | 115 | 95 |
+| 64 KiB reads | 79–85 | 87 | 107 | 108 | 109 |
+| 1 MiB writes | 105–120 | 117 | 102 | 104 | 81 |
+| 1 MiB reads | 83–85 | 92 | 100 | 101 | 101 |
+
+Large reads missed the aim, and reached it in all three runs with Reno, so the target sets that. The send buffer showed no effect, and keeps its default.
+Reno has not been measured on a quiet machine. It governs only what the gateway sends, so 64 KiB writes may still miss the aim.

@@ -163,6 +163,8 @@ impl Server {
         }
         let mut ids = (self.last_id + 1..=MAX_CONTROLLER_ID).chain(1..);
         self.last_id = ids.find(|id| !self.peers.contains_key(id)).expect("there are more ids than peers");
+        // A host's default may be BBR, which paces large replies even on loopback. A refusal costs only speed.
+        _ = rustix::net::sockopt::set_tcp_congestion(&stream, "reno");
         let mut socket = Socket::tcp(stream)?;
         socket.register(self.poll.registry(), Token(self.last_id.into()))?;
         self.peers.insert(self.last_id, Peer { socket, role: Role::New(Default::default(), None) });
