@@ -22,3 +22,11 @@ The example `night`, on a busy machine: 1,000 nodes of 12 drives, and 200,000 at
 | the state | 109 MiB; encoded in 1.2 s |
 | an event, with 200,000 jobs open | 35 to 87 µs, and 8 to 15 µs for a node's cores to follow |
 | `status` | 0.4 s; 0.6 s with 1,223 stalled disks |
+
+## Real processes
+
+`paddock-bench night` ran 8 nodes, 4 gateways and 1,000 disks on three cores of a busy machine. No night by itself made an epoch, no disk failed, and no read was wrong. All at once, it did 376 to 607 disks a second.
+
+Its latencies are not settled. At 100 disks a second, other disks' p99.9 was 5, 19 and 42 times the calm one in three runs, and in the last a hot disk fell 3 s behind its schedule.
+In the second, the threads ran for 2.2 cores and waited for 14 to 18. The night itself took 0.85 of a core, of which 0.5 went to the control and liveness threads.
+So the next thing to try is to report a batch's reconciliations in one entry.

@@ -285,6 +285,8 @@ fn a_read_waits_for_a_write_that_was_admitted_under_what_has_since_become_an_ali
     cluster.write(guest, blocks(block).last().unwrap(), "wednesday");
     cluster.run_for(MOMENT);
     let tuesday = cluster.version_at(slow, block);
+    // A new link, or a reader that is not the writer, would be held until the write has ended.
+    assert!(cluster.ask_as(guest.gateway, slow, RequestBody::Ping).is_done());
     cluster.hang_drive(slow);
     cluster.write(guest, block, "wednesday");
     cluster.run_for(MOMENT / 10);
@@ -294,8 +296,8 @@ fn a_read_waits_for_a_write_that_was_admitted_under_what_has_since_become_an_ali
     let target = Target::Disk(cluster.forgery(block, "tuesday").fence);
     let range = paddock_types::BlockRange::new(0, 1);
     let read = RequestBody::Read { target, index: ObjectIndex(0), range, with_data: false, since: None };
-    cluster.begin_ask(slow, slow, cluster.state().epoch(), read);
-    cluster.run_for(MOMENT / 10);
+    cluster.begin_ask(guest.gateway, slow, cluster.state().epoch(), read);
+    cluster.run_for(MOMENT);
     cluster.resume(slow);
     let paddock_wire::ReplyBody::Blocks(found) = cluster.answer() else { panic!("the read was refused") };
     assert!(found.spans[0].version > tuesday);

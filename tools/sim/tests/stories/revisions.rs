@@ -119,28 +119,32 @@ fn a_guest_does_not_wait_for_replicas_that_have_missed_a_coalesce_of_its_top_lay
     assert_eq!(replicas.map(|node| cluster.copy_on(node, block)), [Some("wednesday"); 3]);
 }
 
-/// The read has found nothing in the clone, and would then find that it has no base.
+/// The read has found nothing in the clone. It would then find no base, or one whose id means another layer by now.
 #[test]
 fn a_read_starts_again_when_its_clone_or_a_base_of_that_is_flattened() {
-    for is_own in [true, false] {
-        let (mut cluster, _, image) = two_snapshots();
+    for (is_own, round_trips) in [(true, 0), (false, 0), (false, 1), (false, 2)] {
+        let (mut cluster, writer, image) = two_snapshots();
         let middle = cluster.clone_disk(image, "second", "web-2");
         take_snapshot(&mut cluster, middle, "clean");
+        finish_transfers(&mut cluster);
         let block = if is_own { middle } else { cluster.clone_disk(middle, "clean", "web-3") };
+        cluster.write(writer, image, "wednesday");
+        take_snapshot(&mut cluster, image, "third");
         let guest = cluster.open(cluster.gateway(2), block);
-        assert_eq!(cluster.read(guest, block), "tuesday");
         let hold_answers =
             |cluster: &mut Cluster| cluster.intercept(Traffic::Io, &cluster.nodes(), &[guest.gateway]);
         let mut answers = hold_answers(&mut cluster);
         let read = cluster.begin_read(guest, block);
-        if !is_own {
-            cluster.run_for(MOMENT / 10);
+        for _ in 0..round_trips {
+            cluster.run_for(MOMENT);
             cluster.release(answers);
             answers = hold_answers(&mut cluster);
         }
-        cluster.run_for(MOMENT / 10);
+        cluster.run_for(MOMENT);
+        assert!(!cluster.has_ended(read));
 
         flatten(&mut cluster, middle);
+        remove_snapshot(&mut cluster, image, "second");
         cluster.run_for(MOMENT / 10);
         cluster.release(answers);
         assert_eq!(cluster.finish(read), Ok("tuesday"));
@@ -151,7 +155,7 @@ fn a_read_starts_again_when_its_clone_or_a_base_of_that_is_flattened() {
 fn a_replica_lists_nothing_of_a_snapshot_that_is_removed_while_its_drive_works_on_the_request() {
     let (mut cluster, guest, block) = two_snapshots();
     let ([slow, ..], slot) = (cluster.replicas(block), cluster.slot_id(block));
-    let target = Target::Sealed(cluster.disk(block).history.snapshots[1].layer);
+    let target = Target::Sealed(cluster.disk(block).history.snapshots[0].layer);
     let read = RequestBody::Read {
         target,
         index: ObjectIndex(0),
@@ -171,6 +175,7 @@ fn a_replica_lists_nothing_of_a_snapshot_that_is_removed_while_its_drive_works_o
         cluster.state().epoch(),
         RequestBody::List { target, slot, from: ObjectIndex(0), since: None },
     );
+    cluster.run_for(MOMENT);
 
     remove_snapshot(&mut cluster, block, "first");
     cluster.run_for(MOMENT);

@@ -7,7 +7,7 @@ use paddock_wire::RequestBody;
 
 use super::holds_seat;
 use super::proofs::awaits;
-use crate::layers::{hold_transfers, remove_snapshot, take_snapshot};
+use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
 use crate::{MOMENT, monday, seven_nodes};
 
 /// Reverts a replica, with its memory, to before a write that `behind` missed. `partner` then hangs.
@@ -494,6 +494,9 @@ fn the_first_read_after_a_snapshot_does_not_wait_for_a_dead_leader_or_replica_to
 fn another_host_s_first_read_after_a_reconciliation_waits_for_a_round_trip_to_the_voters() {
     for is_coalesced in [false, true] {
         let (mut cluster, writer, block) = monday(seven_nodes());
+        // Over new links, the reconciliation itself would wait for the heartbeat.
+        take_snapshot(&mut cluster, block, "earlier");
+        finish_transfers(&mut cluster);
         let transfers = hold_transfers(&mut cluster);
         let layer = take_snapshot(&mut cluster, block, "daily");
         if is_coalesced {
@@ -531,8 +534,10 @@ fn awaits_the_voters(
     let [node, _, other] = cluster.replicas(block);
     cluster.run_for(cluster.lease() / 2);
     let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.everyone());
+    let epoch = cluster.state().epoch();
     change(cluster);
     cluster.run_for(MOMENT);
+    assert_eq!(cluster.state().epoch(), epoch, "the change has waited for the node to be reported gone");
     cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[node, other]));
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
