@@ -39,3 +39,25 @@ A diff's growth is not undone, since nothing else ever shrinks a disk. A diff in
 ## Raw images in pipes
 
 A raw image that is cut short is a valid shorter one, and a backup with a damaged first byte looks like a raw image. So a pipe that holds no backup needs `--size`. A full backup ends with its magic line again, for the same case in a file.
+
+## Figures
+
+`paddock-bench backups`, three runs on an otherwise idle virtual machine with 32 cores, with six nodes in memory and a full disk of 1 GiB.
+
+| | d397aac3 | Now |
+| --- | --- | --- |
+| One disk's peak over NBD: writes; reads, in MiB/s | 333 to 409; 1,288 to 1,602 | 318 to 373; 1,039 to 1,334 |
+| Import from a file, against that peak | 43 to 76% | 90 to 104% |
+| Export to a file | 14 to 49% | 77 to 100% |
+| Import from a pipe; export to one, both with a pipe of 64 KiB | | 69 to 99%; 25 to 37% |
+| A diff of a scattered 2%: sent, times the change | 51 to 52 | 2.14 to 2.21 |
+| The same if its base was never exported | 52 to 53 | 53 to 54 |
+| That diff; applying it, in MiB/s | 5.1 to 5.7; 6.4 to 7.5 | 115 to 137; 52 to 70 |
+
+Imports and exports gained by keeping eight requests of 1 MiB in flight, in place of one of 16 MiB.
+
+With only the recorded checksum and many reads in flight, a diff sent 2.46 times its change, and reached 31 to 58 MiB/s on three busy cores. Two causes were left.
+The dirty bitmap fetched the versions of all 1,024 blocks of each changed object, and now reads only the later layers.
+And the gateway took that long request for an oversized load, so it throttled the new blocks in favour of the old ones: they took 310 ms against 110.
+
+The pipe was widened to 1 MiB after these runs. On three busy cores that gained 1 to 10%, and it has not been timed on an idle machine.
