@@ -36,9 +36,10 @@ That machine was busy: its cores waited for their host up to as long as they ran
 | 5 nodes | 12,200 | 31; 32; 21 to 93 ms | 1.2 s | 3.0 | 1.06 | 0.8 |
 | 5 nodes, all twelve failures | 500 | 15; 14; 7 to 33 ms | 1.0 s | 3.0 | 1.09 | 1.0 |
 | 30 nodes, 5 zones | 500 | 15; 118; 30 to 125 for a kill, 330 to 450 ms for a limp | 1.4 s | 3.0 | 1.20 | 6.9 |
+| The same | 300 | 15; 112; 56 to 101 for a kill, 41 to 90 ms for a limp | 1.4 s | 3.0 | 0.91 | 7.2 |
 | 6 nodes, 3 zones, a failure during the catch-up | 1,000 | 25; 20; 290 to 910 ms | 1.0 s | 2.0 | 1.03 | 0.7 |
 
-At 30 nodes the wave itself misses the aim of 100 ms. How much of that is the machine is not known. A second host that dies adds nothing. One that limps does, when the zone starts again.
+At 30 nodes the wave itself misses the aim of 100 ms. How much of that is the machine is not known. A second host that dies adds nothing. One that limped did in one run, when the zone started again. The cause was not found.
 Two drives that died 15 s apart needed no operator and lost nothing. Guests waited 1.3 s.
 
 `cargo run --release -p paddock-membership --example wave` plays 50 hosts among 1,000, with 12 drives each and 38,900 stand-ins. Three runs:

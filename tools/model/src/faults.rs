@@ -126,6 +126,10 @@ impl World {
 
     /// The gateway's write reaches every replica but this one.
     pub(crate) fn write_around(&mut self, missed: DriveId) -> Checked {
+        // The worst moment for it is when every resync has heard its sources.
+        for node in NODES {
+            NODES.into_iter().for_each(|source| _ = self.hear(node, source));
+        }
         let id = self.gateways.len() - 1;
         self.follow_log(id, self.latest().position);
         self.begin(id, Purpose::Write);

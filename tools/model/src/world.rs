@@ -286,6 +286,7 @@ impl World {
                 if let Some(stand_in) = new_stand_in {
                     self.write_around(node)?;
                     self.replace_image(stand_in, Image::default());
+                    self.rejoin(stand_in);
                 }
             }
             Step::RollBack => self.roll_back(node),
