@@ -21,3 +21,15 @@ The count is asked for with `usage=true`, and is not part of every answer about 
 
 Free space divided by three is too high: writes fail when the first drive is full, and a zone that is larger than the others together cannot be used up.
 So status takes the space in which three copies fit, and multiplies that by the free share of the fullest drive. The voters keep an absent drive's last heartbeat, so a reboot changes nothing.
+
+## Measured
+
+One run of a release build on a busy machine, with 10 nodes of 2 drives and 40,000 disks of one snapshot each. All but one were empty, so this does not time the drives' adding up.
+
+| Command | Seconds |
+| --- | --- |
+| `disk list`; with `--json` | 0.86; 0.67 |
+| `disk info` | 0.05 |
+| `/v1/disk-metrics` | 0.21 |
+| `status` | 0.40 |
+| `audit`, with 40,158 entries; searching them | 0.17; 0.08 |

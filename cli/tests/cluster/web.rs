@@ -72,7 +72,7 @@ fn each_table_is_searched_and_paged_and_shows_users_text_as_text() {
     let link = rig.run("web --node n1");
 
     for (query, count, shown) in [
-        ("name=disks", 50, "<td class=\"\">vm-149<"),
+        ("name=disks", 50, ">vm-149<"),
         ("name=disks&page=2", 20, "vm-219"),
         ("name=disks&search=VM+ada", 1, "owner=&lt;b&gt;Ada"),
         ("name=disks&search=vm-207", 1, ">3 MiB<"),

@@ -54,7 +54,7 @@ function figures({ epoch, nodes, drives, slots, voters, disks, writable_bytes, p
     figure("Nodes up", number(nodes.up), `of ${number(sum(Object.values(nodes), Number))}`),
     figure("Drives up", number(drives.up), drives.failed ? `and ${number(drives.failed)} failed` : ""),
     figure("Slots with three copies", number(slots.in_use - slots.degraded), `of ${number(slots.in_use)}`),
-    figure("Disks", number(disks), `of ${size(provisioned_bytes)}`),
+    figure("Disks", number(disks), `with ${size(provisioned_bytes)}`),
     figure("Can still be written", size(writable_bytes)),
     figure("Voters active", voting, `of ${voters.length}`),
     figure("Epoch", number(epoch)),

@@ -44,7 +44,7 @@ function refreshIn(delay) {
 
 function draw({ columns, rows, skipped, has_more }) {
   const isTrouble = (text, column) => ["State", "Outcome"].includes(columns[column]) && !["up", "ok"].includes(text);
-  const cell = (text, column) => element("td", isTrouble(text, column) ? "warning" : "", text);
+  const cell = (text, column) => Object.assign(element("td", isTrouble(text, column) ? "warning" : "", text), { title: text });
   const body = element("tbody", "", ...rows.map((row) => element("tr", "", ...row.map(cell))));
   find("thead").replaceChildren(element("tr", "", ...columns.map((name) => element("th", "quiet", name))));
   // A refresh that changes nothing leaves selected text selected.
