@@ -227,7 +227,8 @@ They have since been tightened:
 - The wait for a reconciliation excuses no write of whole blocks, and that for an old copy only requests that need the block's data.
 - The hung-replica trial is repeated only if every waiting request is of a disk that has a waiting read, and whose reconciliation must hear the hung replica.
 
-The ownership check also let any revoked key lapse again on a gateway's word that its writer had not written. It now demands that the key had lapsed before, and watches the links for the writes itself.
+The ownership check also let any revoked key lapse again on a gateway's word that its writer had not written. It now demands that the key had lapsed before, and that no other key's write has been acknowledged since.
+At first it counted every write on the links. Two seeds then failed, because the lapsed key's own last write was still being repeated.
 
 ## A lost seat in a full cluster
 

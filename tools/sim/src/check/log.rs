@@ -70,8 +70,12 @@ impl LogCheck {
         self.commands = CommandCheck::default();
     }
 
-    pub(crate) fn observe(&mut self, request: &paddock_wire::RequestBody) {
-        self.ownership.observe(&self.head, request);
+    pub(crate) fn watch(&mut self, host: &str, input: &crate::host::ToGateway) {
+        self.ownership.watch(&self.head, paddock_types::GatewayId::of(host), input);
+    }
+
+    pub(crate) fn acknowledge(&mut self, tag: u64) {
+        self.ownership.acknowledge(tag);
     }
 
     /// When this epoch, or the first later one that anybody installed, was first installed.

@@ -7,12 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use paddock_gateway::{ClientId, Io};
 use paddock_membership::{
     Access, Attachment, Command, Disk, Event, Hold, Key, KeyState, OwnerEvent, Removal, Role, State,
     Step as KeyStep, View,
 };
-use paddock_types::{DiskId, GatewayId, Position, Time, Voucher};
-use paddock_wire::RequestBody;
+use paddock_types::{DiskId, GatewayId, Position, Time};
+
+use crate::host::ToGateway;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OwnershipError {
@@ -36,8 +38,13 @@ pub(super) struct OwnershipCheck {
     /// When each hold that has run was first seen, in true time, by the position at which it began.
     holds: BTreeMap<Position, Time>,
     /// The keys that have lapsed, and whose disks nobody has written since. Only these may resume.
-    undisturbed: BTreeSet<(DiskId, GatewayId, Key)>,
+    undisturbed: BTreeSet<HeldKey>,
+    clients: BTreeMap<ClientId, HeldKey>,
+    /// For each unanswered write, the keys that it will disturb.
+    writes: BTreeMap<u64, Vec<HeldKey>>,
 }
+
+type HeldKey = (DiskId, GatewayId, Key);
 
 /// Two consecutive states, and the events between them. Some of those events may have been refused.
 struct Step<'a> {
@@ -47,13 +54,24 @@ struct Step<'a> {
 }
 
 impl OwnershipCheck {
-    /// Takes note of a request that a gateway sends. Only a client's own data comes with a checksum.
-    pub(super) fn observe(&mut self, head: &State, request: &RequestBody) {
-        if let RequestBody::Write { token, blocks, .. } = request
-            && matches!(blocks.voucher, Voucher::Checksum(_))
-            && head.disk(token.disk).is_some_and(|disk| disk.generation == token.generation)
-        {
-            self.undisturbed.retain(|&(disk, ..)| disk != token.disk);
+    /// Takes note of what a client sends to a gateway.
+    pub(super) fn watch(&mut self, head: &State, host: GatewayId, input: &ToGateway) {
+        match *input {
+            ToGateway::Open(client, ref export, key) => {
+                self.clients.extend(head.disk_named(export).map(|disk| (client, (disk.id, host, key))));
+            }
+            ToGateway::Submit(client, tag, Io::Write { .. } | Io::Zero { .. }) => {
+                let Some(writer) = self.clients.get(&client) else { return };
+                let others = self.undisturbed.iter().filter(|&it| it.0 == writer.0 && it != writer);
+                self.writes.insert(tag, others.copied().collect());
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn acknowledge(&mut self, tag: u64) {
+        for key in self.writes.remove(&tag).unwrap_or_default() {
+            self.undisturbed.remove(&key);
         }
     }
 
@@ -130,7 +148,7 @@ impl Step<'_> {
 
     /// Checks that a key leaves the state only on proof or by force, and that a revoked one stays so unless it is
     /// `undisturbed`, or migrates back.
-    fn check_former_keys(&self, undisturbed: &BTreeSet<(DiskId, GatewayId, Key)>) -> Result<(), Finding> {
+    fn check_former_keys(&self, undisturbed: &BTreeSet<HeldKey>) -> Result<(), Finding> {
         for disk @ Disk { name, .. } in self.earlier.disks() {
             let recorded = disk.ownership.records().iter().map(|it| (it.host, it.key, it.state));
             let revoked =

@@ -43,9 +43,6 @@ impl World {
     }
 
     pub(super) fn transmit(&mut self, from: HostId, to: HostId, packet: Packet) {
-        if let Packet::Request(_, request) = &packet {
-            self.log.observe(&request.body);
-        }
         let Some(packet) = self.pass_interceptors(from, to, packet) else { return };
         if let (Some(progress), Packet::Request(_, request)) = (&mut self.progress, &packet) {
             progress.observe(self.queue.now(), from, &request.body);
