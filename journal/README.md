@@ -113,3 +113,10 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The dev cluster](dev-cluster.md) | How does a cluster run on one machine, with no supervisor? |
 | [Measuring](measuring.md) | How is a figure made that can be trusted? |
 | [The baseline](baseline.md) | How fast was the first whole version, and what has changed since? |
+| **Moved out of the manual** | |
+| [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? |
+| [The simulator in detail](simulator-in-detail.md) | Which features, aims and trials does it have? |
+| [Runs of the wave](runs-of-the-wave.md), and [earlier ones](earlier-runs-of-the-wave.md) | What did guests see while a zone was away? |
+| [Runs for speed](runs-for-speed.md) | How did the extent engine compare with Ceph? |
+| [Runs at scale](runs-at-scale.md) | How did 600 nodes fare, on one machine and on 120? |
+| [Earlier audits](earlier-audits.md) | What did each run of the audit find? |

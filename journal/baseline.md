@@ -37,4 +37,4 @@ ranges overlap. Writes probably cost more CPU than they did: the medians are up 
   later commit's, against under 0.3 s in the other four. Both runs are counted, and they widen the ranges.
 - **Each commit ran its own copy of the benchmark.** The later one has one more job, left out here, and makes fio log
   its rate.
-- **The build and the disks differ from those in [Speed](../docs/speed.md)**, so do not compare across the two tables.
+- **The build and the disks differ from those in [Speed](runs-for-speed.md)**, so do not compare across the two tables.

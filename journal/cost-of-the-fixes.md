@@ -29,7 +29,7 @@ paddock-bench month --quick --nodes 60 --outage 2s --events blackout   # at cdf0
 | Creating 4,000 disks, s | 0.25 (0.21 to 0.30) | 0.53 (0.49 to 0.55) | twice |
 
 The slowest of the three runs for reads and for the stall is one run, in which the machine's host was short of processors. We did not trace the 13% to single fixes.
-Real drives, where all I/O is now direct, and vhost-user-blk were not measured. [With 600 nodes](../docs/scale.md#after-the-fixes-for-correctness) a blackout costs more: 193 s, against 90 and 97 s.
+Real drives, where all I/O is now direct, and vhost-user-blk were not measured. [With 600 nodes](runs-at-scale.md#after-the-fixes-for-correctness) a blackout costs more: 193 s, against 90 and 97 s.
 There the files also take about 50 GB and not 18, mostly for the space that each node keeps allocated, and the largest node needs 79 to 95 MiB of memory and not about 60.
 
 An earlier comparison, of cdf07e0 with 25426621 under a load that checks every answer, found 5% more CPU and no other difference.

@@ -36,7 +36,7 @@ random other thread every 100 ms. All 30 passed.
 
 ## How far it scales
 
-Later we [confined three nodes to 1, 2 and 4 cores each](../docs/speed.md#more-cores-for-a-node). Large reads grew by 63% and
+Later we [confined three nodes to 1, 2 and 4 cores each](runs-for-speed.md#more-cores-for-a-node). Large reads grew by 63% and
 large writes by 33%. Small operations did not grow at all, and cost a quarter to a third more. We believe that the threads
 queue for the one replica and for the file's lock, and that each has half the batch.
 

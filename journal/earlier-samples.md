@@ -1,6 +1,6 @@
 # The simulator's earlier samples
 
-*Moved here from [the simulator's page](../docs/simulator.md#a-million-seeds), which keeps the latest sample. The words are those of the time.*
+*Moved here from [the simulator's page](simulator-in-detail.md#a-million-seeds), which keeps the latest sample. The words are those of the time.*
 
 ## Samples with independent features
 

@@ -38,7 +38,7 @@ Latency over time showed the same shape in every run: 30 to 96 ms in the 400 ms 
 | that, and the first rounds open few moves (three variants) | 11, 16, 18 | 10, 12, 13 | 2.2, 1.7, 2.4 | 16, 16, 23 |
 | **that, and three nodes a round get their first moves** | 30, 24 | 18, 20 | 2.7, 3.3 | 26, 27 |
 
-The rows were not run in turn, except the last with the last two runs of the first. [The measured pairs](../docs/reboot-wave.md) are
+The rows were not run in turn, except the last with the last two runs of the first. [The measured pairs](runs-of-the-wave.md) are
 from a quiet machine.
 
 The lower floor only looks better: it spreads the same moment over three times as many requests. Starting with few *moves* worked,

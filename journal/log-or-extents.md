@@ -80,7 +80,7 @@ We took the larger backlog. It fills only while the device is behind, so a calm 
 written data outgrows what one round touches.
 
 It was not enough. With disks of 512 MiB the cluster still makes 4.0 device writes for each of a guest's, and reaches
-2.1 times Ceph where we wanted 3 ([later 3.15](../docs/benchmarks.md#on-a-real-drive)). We did not measure the cluster with both
+2.1 times Ceph where we wanted 3 ([later 3.15](runs-for-speed.md#the-runs-on-a-real-drive)). We did not measure the cluster with both
 backlogs on an idle machine. The next thing to try was to log changed table entries, and write their pages only every few rounds:
 [that worked](notes.md).
 

@@ -16,7 +16,7 @@ The levels are the slot, groups of objects (as many levels as it takes to get to
 stamps. The design also had a level above, one digest for all slots shared with a peer. It was left out: the answer "same"
 for a slot is about ten bytes.
 
-Measured ([all runs](../docs/reboot-wave-earlier.md)): 0.99 to 1.07 bytes received for each byte missed, digests included; 1.06 where
+Measured ([all runs](earlier-runs-of-the-wave.md)): 0.99 to 1.07 bytes received for each byte missed, digests included; 1.06 where
 one block was missed in each of 768 full objects; 2 to 4 KiB for an idle node's reboot.
 
 ## Live writes

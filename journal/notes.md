@@ -83,7 +83,7 @@ The pace shows in the tail. Here is the store alone, writing blocks for the firs
 It has a price: the median at depth 4 rose from 0.34 ms to 0.42 and 0.58, because now most commits meet a little of a checkpoint.
 A calm cluster on filled disks, at 5,000 operations a second, went from a p99.9 of 4.0 ms to 2.8 (one run each).
 
-Afterwards the cluster made [3.15 times Ceph's writes](../docs/benchmarks.md#on-a-real-drive) on a disk, where it had made 2.1.
+Afterwards the cluster made [3.15 times Ceph's writes](runs-for-speed.md#the-runs-on-a-real-drive) on a disk, where it had made 2.1.
 Ten minutes held 85%, but the longest write took 132 ms, and we wanted 100. That run was the only one, and did not record when
 the wait came or what the disk did then. The next should.
 

@@ -2,7 +2,7 @@
 
 *4 January 2027. Figures are from `paddock bench month` with short absences, one run each, on a 32-core machine that
 others were using too (load average 100 to 600). Between runs the crowd changed as well as the code, so trust the
-memory and byte counts, and take the times as signs. [docs/scale.md](../docs/scale.md) has the figures for the record.*
+memory and byte counts, and take the times as signs. [The runs at scale](runs-at-scale.md) has the figures for the record.*
 
 Six hundred idle nodes had always been fine. The first run with 40,000 disks and a load returned no wrong byte, and
 missed its goals for time and memory. Three of the four causes had one shape: something that is cheap for one peer was

@@ -65,7 +65,7 @@ the same cores then carry 16 nodes, and every write to a moving slot has four ho
 Three runs on 30 nodes: stalls of 10 to 43 ms in every zone scenario, and a p99.9 of at most 1.3 times the calm one. With
 20 nodes joining it was 35 ms and 2.6 times, in one run. The load in these runs was lower than in the first, 25,000 to
 29,000 operations a second against 38,000 to 47,000, because it is half of a peak that is now measured differently.
-[All runs](../docs/reboot-wave-earlier.md).
+[All runs](earlier-runs-of-the-wave.md).
 
 Catching up was still too hard on a real disk, and slow after a pause: see [its own entry](catching-up.md).
 

@@ -2,7 +2,7 @@
 
 *4 January 2027, after [the first runs at 600 nodes](scale.md). Unless it says otherwise a figure is from one run of
 `paddock bench month --nodes 300` on 12 cores of a crowded machine, which makes every cost larger and easier to see.
-[docs/scale.md](../docs/scale.md) has the figures for the record.*
+[The runs at scale](runs-at-scale.md) has the figures for the record.*
 
 ## The wave's stall came before the wave
 

@@ -27,7 +27,7 @@ The first of these is what the profile of the stalled cluster showed. The others
 
 No copy counts as verified any sooner than before: a report is only ever sent later, or dropped when the state already says what it says.
 
-With 600 nodes and 40,000 disks on 32 cores, in a release build without link-time optimisation, every disk was served again after 400 s, with 37 epochs. No node was reported gone. At 81323db2, with link-time optimisation and on an idle machine, it took [193 s](../../docs/scale.md#after-the-fixes-for-correctness).
+With 600 nodes and 40,000 disks on 32 cores, in a release build without link-time optimisation, every disk was served again after 400 s, with 37 epochs. No node was reported gone. At 81323db2, with link-time optimisation and on an idle machine, it took [193 s](../runs-at-scale.md#after-the-fixes-for-correctness).
 All had rejoined after 200 s and caught up after 230 s, and the log had recorded that after 355 s. The processes' memory rose from 36 to 43 GB in all. That run lacked the change for repeated rejoins.
 
 ## Cost

@@ -1,4 +1,4 @@
-//! `paddock-bench suite`: every table of docs/reboot-wave.md, judged against the project's goals.
+//! `paddock-bench suite`: every table of journal/runs-of-the-wave.md, judged against the project's goals.
 //!
 //! Each run is a `paddock-bench wave` in a process of its own, because some parts are confined to a few
 //! cores. Runs accumulate in a folder, so parts can be measured on different days and reported together.

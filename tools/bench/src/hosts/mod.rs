@@ -1,7 +1,7 @@
 //! `paddock-bench host`: one host's part in a benchmark that spans separate machines.
 //!
 //! Nothing here talks to the other hosts. The person who runs the benchmark starts each step on each host,
-//! by any means, in the order that docs/scale.md gives. Each host records its logs and results in one folder,
+//! by any means, in the order that docs/benchmarks.md gives. Each host records its logs and results in one folder,
 //! and [`summary`] reads a copy of all those folders.
 
 mod epochs;
@@ -44,7 +44,7 @@ Example:
   paddock-bench host enrol 1 10 < node-token
   paddock-bench host start 1 10
 
-docs/scale.md gives the order of the steps.")]
+docs/benchmarks.md gives the order of the steps.")]
 pub(crate) struct Args {
     #[command(flatten)]
     host: Host,

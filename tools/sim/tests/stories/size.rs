@@ -11,7 +11,7 @@ use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim};
 const WORDS: [&str; 7] = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
 
 // Off by default, because it takes minutes. It shows that files stay bounded: no log passed 2.5 MB in 48,383 entries.
-// Run it with `--ignored` after a change to the log. No journal entry covers it; docs/scale.md has the figures.
+// Run it with `--ignored` after a change to the log. journal/runs-at-scale.md has the figures.
 /// The quiet hours of each day are left out, since nothing is logged in them but watermarks.
 #[test]
 #[ignore = "takes minutes"]
@@ -55,8 +55,8 @@ fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_throu
 }
 
 // Off by default, for its time and memory. It shows how control traffic grows: the busiest voter sent 0.83, 1.48 and
-// 2.75 MB in 10 s at 500, 1,000 and 2,000 nodes. Run it with `--ignored` after a change to heartbeats or events. No
-// journal entry covers it; docs/scale.md has the figures.
+// 2.75 MB in 10 s at 500, 1,000 and 2,000 nodes. Run it with `--ignored` after a change to heartbeats or events.
+// journal/runs-at-scale.md has the figures.
 #[test]
 #[ignore = "takes minutes, and much memory"]
 fn two_thousand_nodes_agree_and_no_control_traffic_grows_faster_than_their_number() {

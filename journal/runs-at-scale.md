@@ -1,9 +1,11 @@
 # Scale: 600 nodes and 40,000 disks
 
+*These runs of clusters are from before commit d397aac3. [The benchmarks](../docs/benchmarks.md) have the latest figures.*
+
 Paddock is designed for 600 nodes in 20 zones, with 40,000 disks of 50 GB and 250,000 operations a second. This page says
 what was measured at that size, what missed its goal, and, [apart](#extrapolated), what is only worked out.
 Every read was checked, and no run had an error or a wrong answer. Data was on tmpfs.
-The journal has the earlier, worse runs and what we changed: [first](../journal/scale.md), and [then](../journal/stalls-at-scale.md).
+The journal has the earlier, worse runs and what we changed: [first](scale.md), and [then](stalls-at-scale.md).
 
 ## A month on one machine
 
@@ -60,7 +62,7 @@ and it created the disks in 28 s. The two were not run in turn, so we cannot tel
 
 ### After the fixes for correctness
 
-The figures above are from before [those fixes](../journal/cost-of-the-fixes.md). These are from two runs at 81323db2, on an otherwise idle machine, each to its end.
+The figures above are from before [those fixes](cost-of-the-fixes.md). These are from two runs at 81323db2, on an otherwise idle machine, each to its end.
 Of their 6,855,167 operations none failed or was wrong, and no nodes disagreed on an epoch.
 
 ```sh
@@ -85,7 +87,7 @@ paddock-bench month --away 30s --outage 15s --seed 5 --events crash,cold-start,b
 | | the cluster's files | **52 and 50 GB, missed** | 40 GB |
 
 In "all at once", 50 nodes are away that share no zone, so some slots have no quorum until they return.
-The files are larger because each node of that version kept [space allocated](../journal/overflow-area.md) for its event log and its overflow area: 52 MiB of the 71 MiB of one node that we looked at.
+The files are larger because each node of that version kept [space allocated](overflow-area.md) for its event log and its overflow area: 52 MiB of the 71 MiB of one node that we looked at.
 cdf07e0, which verified nothing after a blackout, served again after 90 and 97 s, and created the disks in 19 and 30 s.
 
 ## Costs
@@ -111,7 +113,7 @@ more than the others. After the month the nodes first rest for 45 s, until their
 peak (goal: 512), and had returned 3.1 s after its launch following a kill (goal: 10). It had missed 27.3 MiB, its sources read 26.8 MiB, and it was sent 32.8 MiB.
 
 **A night at 1,000 nodes of 12 drives and 200,000 disks** is too large for one machine, so `cargo run --release -p paddock-membership --example night` drives one node's cores through it.
-Each disk gets a snapshot and loses one, with no epoch. With 200,000 jobs open, an event takes under 0.1 ms, and `status` under a second. [The journal](../journal/night.md) has the rest.
+Each disk gets a snapshot and loses one, with no epoch. With 200,000 jobs open, an event takes under 0.1 ms, and `status` under a second. [The journal](night.md) has the rest.
 
 **In the simulator**, with stores and with guests whose reads are checked
 (`cargo test --profile sim -p paddock-sim --test stories size:: -- --ignored --nocapture`):

@@ -1,12 +1,14 @@
 # A reboot wave, measured
 
+*These runs of clusters are from before commit d397aac3. [The benchmarks](../docs/benchmarks.md) have the latest figures.*
+
 What guests see while a zone of storage nodes goes away and comes back, catching up included.
-[Benchmarks](benchmarks.md) explains the load and each figure. Every answer was checked, and in no run on this page did
+[Benchmarks](../docs/benchmarks.md) explains the load and each figure. Every answer was checked, and in no run on this page did
 an operation fail or a read return a wrong byte. No byte moved to a new replica, except where a node was lost or joined.
 
 All nodes of a run share one machine, so there is no network between them, and they compete for its cores.
-Each cell lists every run, in order. All are of commit `ff28551` unless said, and [earlier runs](reboot-wave-earlier.md) have their own page.
-These figures are from before [the fixes for correctness](../journal/cost-of-the-fixes.md). Those left the longest stall as it was, and made the return to three copies slower.
+Each cell lists every run, in order. All are of commit `ff28551` unless said, and [earlier runs](earlier-runs-of-the-wave.md) have their own page.
+These figures are from before [the fixes for correctness](cost-of-the-fixes.md). Those left the longest stall as it was, and made the return to three copies slower.
 `paddock-bench suite` measures the tables, and names each goal that a run missed.
 
 ## Where the goals stand
@@ -24,7 +26,7 @@ These figures are from before [the fixes for correctness](../journal/cost-of-the
 
 ## Beside Ceph
 
-![Latency over time while a zone is stopped, killed and paused, on Paddock and on Ceph](reboot-wave.svg)
+![Latency over time while a zone is stopped, killed and paused, on Paddock and on Ceph](../docs/reboot-wave.svg)
 
     paddock-bench wave --system paddock,ceph --nodes 6 --zones 3 --gateways 1 --disks 8 --rate 1000 --scenarios stop,kill,pause --runs 3
 
@@ -68,13 +70,13 @@ its calm p99.9 flatters its ratios. About 2 ms of each p99.9 may be the generato
 | join | 29, 30, 32 | 10.1, 11.6, 16.8 | 1.0, 2.2, 3.2 |  | 26.0, 24.0, 25.0 |
 
 No gateway held over 55 MiB. The idle node copied 11, 12 and 12 KiB. A lost node moved 1.2 GiB, and the joins 14 GiB.
-The joins launch 20 processes on the cluster's own cores, and then copy on them too: see [the journal](../journal/join-storms.md).
+The joins launch 20 processes on the cluster's own cores, and then copy on them too: see [the journal](join-storms.md).
 
 ## Against earlier versions
 
 Each ran in turn with `ff28551` on one machine, under the same load generator.
 
-**The tag [`baseline`](../journal/baseline.md)** ran before each of the three runs above, at half of its own peak: 14,514, 29,243 and 28,279
+**The tag [`baseline`](baseline.md)** ran before each of the three runs above, at half of its own peak: 14,514, 29,243 and 28,279
 operations a second. Its first run was short of CPU too.
 
     paddock-bench suite zone --program THE_BUILD
@@ -116,7 +118,7 @@ And `ff28551`:
 
 A kill, a roll and a lost node are as good or better. **The joins end sooner, but their tail is worse.**
 
-**Commit 961dbc7** is from just before [the incoming replicas took turns](../journal/join-storms.md). Joins alone, with `--away 3s`:
+**Commit 961dbc7** is from just before [the incoming replicas took turns](join-storms.md). Joins alone, with `--away 3s`:
 
 | | longest stall, ms | p99.9, ms | calm p99.9, ms | three copies, s | core-seconds that the host withheld |
 | --- | --- | --- | --- | --- | --- |
@@ -144,7 +146,7 @@ The longest stall was 29 ms, p99.9 was 4.0 ms against 4.6 calm, and no gateway h
     paddock-bench suite drive
 
 30 nodes with 2 GiB of data, all on one virtual disk, at half of the peak: 7,846, 7,982 and 8,793 operations a second.
-[Earlier](reboot-wave-earlier.md#on-a-real-drive), 65ea023 did better, with 0.8 to 2.4 times calm. The two were not run in turn.
+[Earlier](earlier-runs-of-the-wave.md#on-a-real-drive), 65ea023 did better, with 0.8 to 2.4 times calm. The two were not run in turn.
 
 | | longest stall, ms | p99.9, ms | times calm | copied per byte missed | three copies, s |
 | --- | --- | --- | --- | --- | --- |

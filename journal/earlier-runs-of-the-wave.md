@@ -1,6 +1,8 @@
 # Earlier runs of the reboot wave
 
-Every run from before [the latest](reboot-wave.md), the worse ones too. In none did an operation fail or a read return a wrong byte.
+*These runs of clusters are from before commit d397aac3. [The benchmarks](../docs/benchmarks.md) have the latest figures.*
+
+Every run from before [the latest](runs-of-the-wave.md), the worse ones too. In none did an operation fail or a read return a wrong byte.
 
 ## Beside Ceph
 
@@ -48,7 +50,7 @@ The other scenarios ran twice, at 24,583 and 24,698 operations a second:
 | a node is lost | 18, 32 | 5.4, 7.0 | 1.0, 1.0 | | 11, 11 |
 | 20 nodes join | 35, 40 | 14.0, 16.3 | 2.6, 2.4 | | 34, 34 |
 
-Earlier runs were far worse; [the journal](../journal/slowest-requests.md) has them, and why.
+Earlier runs were far worse; [the journal](slowest-requests.md) has them, and why.
 
 ### At 65ea023
 
@@ -60,7 +62,7 @@ and the joins 13.0 to 14.2 GiB.
 **The machine was a VM, and its host withheld CPU**: 581 core-seconds in the first run and 842 in the other two, against 26
 or fewer in the runs above that recorded it. The second run's *calm* p99.9 was 77 ms, so "times calm" means little there and
 in the third. In the four stalls of seconds the generator's own lateness was 22 to 72 ms at p99.9, against the usual 2. Taking cores away
-[does the same to older code](../journal/join-storms.md). Only their last three rows were repeated, below.
+[does the same to older code](join-storms.md). Only their last three rows were repeated, below.
 
 | | longest stall, ms | p99.9, ms | times calm | catch-up per byte missed | three copies, s |
 | --- | --- | --- | --- | --- | --- |
@@ -123,9 +125,9 @@ Two runs at 65ea023: 30 nodes with 2 GiB of data, all on one virtual disk, at ha
 | cut | 13, 26 | 8.1, 16.6 | 0.8, 1.6 | 0.97, 0.96 | 2.4, 2.8 |
 | limp | 42, 31 | 11.1, 18.8 | 1.1, 1.8 | 0.56, 0.58 | 1.8, 1.9 |
 
-Before catching up [learnt to yield](../journal/catching-up.md), ten nodes on such a disk stalled for up to 184 ms.
+Before catching up [learnt to yield](catching-up.md), ten nodes on such a disk stalled for up to 184 ms.
 Two longer stalls on ten nodes are unexplained: 784 ms before that change, and 1,099 ms after it, on an overloaded machine.
-Neither was traced. The long stalls that we [did trace](../journal/disk-stalls.md) came while other programs' files were written out to the same disk.
+Neither was traced. The long stalls that we [did trace](disk-stalls.md) came while other programs' files were written out to the same disk.
 
 ## Six nodes on few cores
 
