@@ -120,3 +120,6 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Runs for speed](runs-for-speed.md) | How did the extent engine compare with Ceph? |
 | [Runs at scale](runs-at-scale.md) | How did 600 nodes fare, on one machine and on 120? |
 | [Earlier audits](earlier-audits.md) | What did each run of the audit find? |
+| [Security in detail](security-in-detail.md) | What bounds a hostile gateway, and how does a revocation spread? |
+| [The promises in detail](promises-in-detail.md) | Exactly where do the promises about full and old drives end? |
+| [Waits](waits.md) | Where does Paddock wait by design, and which test shows each case? |

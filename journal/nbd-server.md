@@ -87,3 +87,34 @@ across the restart, as systemd can, should remove it; that is not built.
 
 `NO_HOLE` zeroing really writes zeroes. Treating it as a trim would be faster, but the flag is a client's way to
 say that it does not want that.
+
+## Bounds and late writes in detail
+
+A request stays in its socket until there is memory for it, so no client can make a gateway run out of memory.
+
+| Bound | |
+| --- | --- |
+| 16 MiB for a connection, 64 MiB for a disk, 256 MiB for a worker | each may be passed by one request |
+| 128 MiB for a worker, and 256 KiB and one request for each node | for writes that two replicas have acknowledged, while they wait for a slow third |
+| 2 MiB for each open disk | its own, however many of its neighbours are stalled |
+| 256 requests or 4 MiB for a disk | in each turn of its worker, however many connections it has, so a flood delays its neighbours little |
+| 5 seconds | if a worker has run out, it hangs up on clients that have kept it waiting this long for a write's data, or to read a reply. It does so too if such connections hold all of a disk's memory, and another waits for some |
+| 2 minutes | for a client over TCP whose host does not answer, or takes no more of a reply. The connection then counts as broken |
+| 10 seconds, 4,096 at once | for handshakes; beyond that the oldest is dropped |
+
+On SIGTERM a gateway stops listening, answers the requests that it has taken, and hangs up. It gives
+that three seconds, of which a client has two to read its last replies, and its host keeps the disks for their clients' return. It never answers "shutting down", because clients replay requests after a hang-up but not after
+an error.
+
+A connection that its client has given up may still deliver writes, from its socket, the network or a proxy, and
+nothing tells the gateway which connection that is. So **the gateway hangs up on a connection that writes bytes which another
+has written, or a newer one has read, since it was opened.** A block status counts as a read. It drops that write, and first gives the earlier requests a quarter of a second to be answered. A client that is still there
+reconnects and sends the write again. A late write therefore never lands on newer data, over any transport.
+What an ended connection has left unread is dropped if a newer one is open and has yet to write. The rule counts from a connection's opening, so a client that sends requests before the gateway has answered its handshake gets the disk read-only.
+
+After a snapshot, a connection that has ended writes nothing more, even what it had sent. Neither does one over TCP or through a proxy, if a newer connection has been opened beside it or its gateway was
+cut off during the snapshot; nor any other, if both are so. The same goes for one over TCP or through a proxy whose gateway was cut off during a migration of the disk. The gateway hangs up at its next write.
+
+A client with one connection, such as QEMU, meets this rule only while its dead connection still delivers.
+Writers are not offered several connections (`CAN_MULTI_CONN`), so `nbdcopy` writes on one, and Linux's driver must be given one.
+Several still work if each keeps to its own part of the disk. Of two that keep overwriting the same bytes, one always gets on, and the other may be hung up on for as long as that lasts.

@@ -80,3 +80,48 @@ write a second checker, a [bridge](../cli/tests/cluster/vhost/bridge.rs) in the 
 checked load drives that. It queues each request once and waits for an interrupt, as a guest does, so only the gateway's own replay can
 finish what a crash left.
 With that replay taken out, both of its tests stall, and fail.
+
+## The limits in detail
+
+- Each queue answers in the order in which it was asked, so a request that must wait holds up those behind it. A request that overlaps
+  an unanswered write, in any queue, is begun only after that has been answered.
+- A gateway that restarts does every unanswered write again, before anything new, so the guest cannot tell. After a restart, a pause or a migration,
+  nothing new is begun until the hypervisor has started as many queues as the guest had, which [each queue notes](bugs/repeated-vhost-write-comes-back.md#a-queue-that-is-yet-to-be-started).
+- A guest that accepts several queues and declines `VIRTIO_RING_F_EVENT_IDX` has at most 255 requests of a queue under way at once.
+- A VM that reconnects while the voters are away stands still for a second, and then runs on while its requests wait. A VM that starts then waits for them.
+- A VM that is paused first waits up to 200 ms for its requests in flight. A write that takes longer may land during the pause, and is done again afterwards.
+- Zeroing without the flag `unmap` writes the zeroes, and so takes space.
+- The protocol cannot say why a disk was refused. The gateway's log does.
+- The gateway maps the guest's memory. Its core dumps leave that memory out. A hypervisor that takes the memory away loses its device, and harms no other.
+- A descriptor chain may be as long as its queue, or have 128 descriptors if that is more. A longer chain, a loop or
+  a buffer outside the guest's memory stops that queue until the guest resets the device, and the gateway logs it.
+- A guest cannot hold up the gateway: each chain is read once, at most 2 MiB of a request are copied at a time, and every
+  request counts towards [the disk's limits](../docs/limits.md). But a hypervisor that means harm can, for example with memory
+  on a file system that never answers. systemd's watchdog then restarts the gateway after a minute.
+
+## How guests are tested
+
+```sh
+cargo test -p paddock --test cluster guest
+```
+
+Debian's kernel boots from one Paddock disk, with an ext4 root on another, once over NBD with the very options
+that `paddock disk info` prints and once over vhost-user-blk with two queues. Two processes keep replacing files
+of up to 4 MiB, drop the page cache, and check every file's sum. Meanwhile a zone is stopped and another is
+killed, and while each is away the gateway restarts, once killed and once stopped. The guest must see no error,
+and `e2fsck` must find nothing afterwards.
+
+Two more tests move the same guest to another gateway and back with QEMU's live migration, over NBD and over vhost-user-blk,
+the second time with a zone stopped. The old side must be unable to write, and over NBD, where QEMU can time them, no write on
+the new side may take over 200 ms. A slower move is repeated if waiting for a processor explains it, and otherwise fails the test. Another grows a disk of each kind under the running guest. One boots it through libvirt
+from the XML that `paddock disk info` prints, restarts the gateway and grows the disk, and one moves it between two libvirt
+daemons and back with `virsh migrate --live`.
+
+The guest is emulated, so the tests need no KVM, and they have not been run under it. They use QEMU 10.0 and libvirt 9.0.
+The XML for vhost-user-blk was tried by hand, with a restart of the gateway and `virsh migrate`. So were, over NBD, a migration that is
+aborted, a paused guest's, and `--p2p --postcopy`.
+
+`cargo test -p paddock --test cluster vhost_faults` migrates a guest that keeps reading, ends its gateway or the keeper on the way, and compares its memory on both sides.
+
+`cargo test -p paddock --test cluster faults::vhost` needs no guest. It checks every answer on two queues while zones and the
+gateway are stopped, killed and paused.
