@@ -51,6 +51,14 @@ before each command. A node asks its contacts too when it starts, for a second a
 If the cluster had three voters or more when they last reached it, or a gateway has three contacts, they wait for those two nodes: a gateway does not start, a command says that there is no quorum, and status says that it is one node's word. An admin who can reach only one node,
 as through a tunnel, must leave `remember` out of `admin.toml`.
 
+## Limits
+
+- **A disk holds whatever its hosts wrote.** If one of them gave the replicas different data, the next host's consistency check picks one version.
+- **New features wait for every running gateway to be upgraded**, or revoked. [No rule can tell](../journal/remaining-limits.md#the-format) a host that holds
+  the format back on purpose from one whose turn has not come. `UPGRADING` names it, and no disk, `wait` or `roll` is affected.
+- **A token without a name admits further hosts** until it expires or is withdrawn. Each gateway that it admits has the bounds above to itself, and stays in
+  `paddock gateway list`. If a name is taken that you did not expect to be, revoke it before you use `--name` for it. A newer node token also admits a host under
+  the name of a node that has enrolled but never run.
 - **A node that is behind does not know of a revocation** or a detachment, such as one that is cut off or has an empty drive. So without a quorum, a node answers only an admin who can also read a node's credential, and tells others only which voters are silent.
   `force-quorum` always needs that credential. Commands look for `node.pem` beside `admin.toml`, or for the file that `node_credential` names there.
   A node that is behind also takes entries and blocks from a revoked node, as a gateway that is cut off takes entries. No process that has applied the revocation gets false events from it, and it stops as having
