@@ -9,3 +9,6 @@
 
 Two stories failed after a change of timing, and the product changed instead. Anti-entropy rested for so long that it missed a late peer's prompt moments.
 A scrub's random start missed one object in 30 restarts, as it would one time in twenty.
+
+`maintenance_is_refused_while_a_node_is_silent_that_shares_the_zone_and_still_shares_slots` failed with stripes of 8, because n1 and n4 no longer shared a slot,
+so the wave was rightly approved. It has 16 slots again, and picks a node that does share one.

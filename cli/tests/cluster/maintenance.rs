@@ -190,10 +190,14 @@ fn naming_a_node_that_is_out_does_not_excuse_a_silent_node_of_its_zone() {
 #[test]
 fn maintenance_is_refused_while_a_node_is_silent_that_shares_the_zone_and_still_shares_slots() {
     let rig = Rig::new();
-    rig.filled_disks(1);
+    rig.filled_disks(2);
     rig.settle();
     rig.run("recovery pause");
-    let moved = follower(&rig, "z2");
+    let slots = (0..16).map(|slot| rig.replicas(&format!("vm-{}", 1 + slot / 8), (slot % 8) << 22));
+    let mut partners = slots.filter(|replicas| replicas.iter().any(|node| node == "n1")).flatten();
+    let is_follower =
+        |node: &String| rig.zone("z2").contains(node) && rig.member(node).voter != Some(VoterState::Leading);
+    let moved = partners.find(is_follower).unwrap();
     rig.run(&format!("node zone {moved} z1"));
     rig.run("maintenance begin n1");
     rig.run("maintenance end n1");
