@@ -151,6 +151,39 @@ fn a_read_starts_again_when_its_clone_or_a_base_of_that_is_flattened() {
     }
 }
 
+/// A purged disk's top layer lies on nothing, although its sealed ones still have a base.
+#[test]
+fn a_read_starts_again_when_a_base_beyond_a_purged_clone_is_revised() {
+    let (mut cluster, writer, image) = two_snapshots();
+    let child = cluster.clone_disk(image, "second", "child");
+    take_snapshot(&mut cluster, child, "clean");
+    let purged = cluster.clone_disk(child, "clean", "grandchild");
+    take_snapshot(&mut cluster, purged, "clean");
+    let block = cluster.clone_disk(purged, "clean", "web-2");
+    remove_snapshot(&mut cluster, purged, "clean");
+    cluster.command(Command::purge(purged.disk, true));
+    cluster.write(writer, image, "wednesday");
+    take_snapshot(&mut cluster, image, "third");
+    finish_transfers(&mut cluster);
+    assert!(cluster.disk(purged).is_purged());
+    let guest = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+
+    // The read gets as far as asking for the image.
+    let answers = cluster.intercept(Traffic::Io, &cluster.nodes(), &[guest.gateway]);
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(MOMENT / 10);
+    let requests = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
+    cluster.release(answers);
+    cluster.run_for(MOMENT / 10);
+
+    flatten(&mut cluster, child);
+    remove_snapshot(&mut cluster, image, "second");
+    cluster.run_for(MOMENT / 10);
+    cluster.release(requests);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
 #[test]
 fn a_replica_lists_nothing_of_a_snapshot_that_is_removed_while_its_drive_works_on_the_request() {
     let (mut cluster, guest, block) = two_snapshots();
