@@ -134,7 +134,13 @@ fn a_project_s_credential_has_its_own_disks_and_no_others() {
     }
     shop.is_refused(
         "no_such_disk",
-        &[&by_id, "disk remove secret --yes", "disk clone secret@monday loot", "trash restore secret-old"],
+        &[
+            &by_id,
+            "disk remove secret --yes",
+            "disk snapshot web secret friday",
+            "disk clone secret@monday loot",
+            "trash restore secret-old",
+        ],
     );
     shop.is_refused("forbidden", &CLUSTER_COMMANDS);
     shop.is_refused(

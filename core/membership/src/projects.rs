@@ -35,11 +35,13 @@ impl State {
     }
 
     fn stays_within(&self, project: &str, command: &Command) -> bool {
-        let is_inside = |labels: &Labels| labels.get(KEY) == Some(project);
+        let is_inside = |labels: &Labels| labels.project() == Some(project);
         // A command for a disk that is gone fails by itself, and with a better reason.
         let is_own = |disk: DiskId| self.disk(disk).is_none_or(|disk| is_inside(&disk.labels));
         match command {
             Command::RemoveToken(token) => self.owners.token(*token).is_none_or(|it| is_own(it.disk)),
+            // A batch may be empty, since it leaves out the disks that were not found.
+            Command::SnapshotDisks { .. } => command.disks().all(is_own),
             Command::LabelDisk { set, unset, .. }
                 if unset.iter().any(|key| key == KEY) || set.get(KEY).is_some_and(|it| it != project) =>
             {
@@ -70,9 +72,15 @@ impl State {
     }
 }
 
+impl Labels {
+    pub(crate) fn project(&self) -> Option<&str> {
+        self.get(KEY)
+    }
+}
+
 impl Disk {
     pub fn project(&self) -> Option<&str> {
-        self.labels.get(KEY)
+        self.labels.project()
     }
 }
 

@@ -27,6 +27,32 @@ fn an_import_replaces_only_one_that_is_not_connected() {
 }
 
 #[test]
+fn an_import_does_not_replace_that_of_another_project() {
+    let mut cluster = Cluster::new(3, 3);
+    let import_for = |project, copy| {
+        let labels = Labels::from_iter([Label::new("project", project)]);
+        Command::BeginImport { new: NewDisk { labels, ..NewDisk::new("d1", GIB) }, copy: CopyId(copy) }
+    };
+    cluster.command(import_for("shop", 1)).unwrap();
+
+    assert_eq!(cluster.command(import_for("bank", 2)), Err(Refusal::DiskExists { name: "d1".into() }));
+    cluster.command(import_for("shop", 3)).unwrap();
+}
+
+#[test]
+fn a_clone_that_waits_for_its_origin_never_gets_half_of_a_diff() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (gateway, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
+    cluster.connect(gateway, Key::Copy(COPY)).unwrap();
+    cluster.attach(gateway).unwrap();
+    cluster.command(Command::clone_disk(disk, "d2")).unwrap();
+
+    let begun = cluster.command(Command::BeginApply { disk, size: 512, copy: COPY, base: None });
+
+    assert_eq!(begun, Err(Refusal::ClonePending { name: "d1".into(), clone: "d2".into() }));
+}
+
+#[test]
 fn a_copy_that_waits_for_its_snapshot_is_not_undone() {
     let mut cluster = Cluster::new(3, 3);
     let gateway = cluster.hello("g1", 1);

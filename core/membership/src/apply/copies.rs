@@ -7,11 +7,12 @@ use crate::{CopyId, Key, NewDisk, Refusal, Removal, SnapshotId, Unfinished};
 
 impl Change<'_> {
     /// No gateway reports the end of an import that was killed before it opened its disk, or whose host has died. So the
-    /// next import of that name undoes it.
+    /// next import of that name undoes it, unless that is for another project.
     pub(super) fn begin_import(&mut self, new: &NewDisk, copy: CopyId) -> Outcome {
         if let Some(disk) =
             self.state.disk_named(&new.name).filter(|disk| disk.ownership.protector().is_none())
             && let Some(Unfinished::Import(earlier)) = disk.unfinished
+            && disk.project() == new.labels.project()
         {
             self.check_size(new.size)?;
             new.labels.check()?;
@@ -34,6 +35,7 @@ impl Change<'_> {
         disk.check_finished()?;
         self.check_open(id, copy)?;
         self.check_may_snapshot(disk)?;
+        self.check_no_pending_clone(disk)?;
         if base.is_some_and(|base| disk.history.snapshot(base).is_none()) {
             return Err(Refusal::NoSuchSnapshot { disk: disk.name.clone() });
         }
