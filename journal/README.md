@@ -109,6 +109,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The audit's guests reconnect](audit-reconnection.md) | Why did the audit miss a fenced host that came back? |
 | [What a request waits for](slow-requests.md) | How does a request that hangs explain itself, at no cost to the others? |
 | [Waits beside a hung replica](hung-replica-trials.md) | Why did I/O wait although two replicas were running? |
+| [Probing the catalogue](probing-the-catalogue.md) | What broke between clones, the trash, revisions, backups and projects? |
 | [The soak](soak.md) | What counts as a leak, and how is an hour of answers judged? |
 | [The dev cluster](dev-cluster.md) | How does a cluster run on one machine, with no supervisor? |
 | [Measuring](measuring.md) | How is a figure made that can be trusted? |

@@ -20,6 +20,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import backups  # noqa: F401 (it adds its scenarios)
+import catalogue  # noqa: F401
 import combinations  # noqa: F401
 import corner_cases  # noqa: F401
 import drives  # noqa: F401

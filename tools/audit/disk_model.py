@@ -80,6 +80,8 @@ def leave(connection):
 class ModelledDisks:
     """A few disks with their snapshots and clones. Each `step` does one random thing to them, and checks it."""
 
+    connect_from = staticmethod(connect_from)
+
     def __init__(self, cluster, prefix, gateways):
         self.cluster, self.sockets = cluster, [cluster.socket(gateway) for gateway in gateways]
         self.names = (f"{prefix}{number}" for number in itertools.count())
@@ -259,7 +261,7 @@ class ModelledDisks:
         """Starts a new guest."""
         process = Process()
         try:
-            return connect_from(process, socket, name)
+            return self.connect_from(process, socket, name)
         except OSError:
             process.end()
             raise
@@ -277,7 +279,7 @@ class ModelledDisks:
             try:
                 connection = self.connections[name]
                 if connection.link.fileno() < 0:
-                    self.connections[name] = connect_from(connection.process, connection.where, name)
+                    self.connections[name] = self.connect_from(connection.process, connection.where, name)
                 return self.connections[name].request(*request)
             except OSError:
                 self.connections[name].close()

@@ -3,7 +3,7 @@
 
 use paddock_health::Code;
 use paddock_known_issue::assert_limit;
-use paddock_membership::{Command, Intent};
+use paddock_membership::{Command, Intent, Role};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Interception, Sim, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::RequestBody;
@@ -222,6 +222,26 @@ fn writes_under_a_name_that_was_given_up_are_reported_lost() {
     force_back_to(&mut cluster, stale, &[entries]);
 
     assert!(is_reported_lost(&mut cluster, block), "the guest's disk has vanished in silence");
+}
+
+#[test]
+fn a_guest_without_a_token_reconnects_to_another_disk_if_a_swap_of_their_names_was_given_up() {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    let other = cluster.create_disk("db");
+    cluster.close(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    for (renamed, name) in [(block, "former"), (other, "web-1")] {
+        cluster.command(Command::RenameDisk { disk: renamed.disk, name: name.into() });
+        cluster.wait_until(|cluster| cluster.disk(renamed).name == name);
+    }
+    let guest = cluster.open_as(1, guest.gateway, "web-1").unwrap();
+    let token = cluster.issue(guest.gateway, other, Role::Reader);
+    force_back_to(&mut cluster, stale, &[entries]);
+
+    assert!(cluster.open_with(token, guest.gateway, "web-1").is_err());
+    let is_refused = cluster.open_as(1, guest.gateway, "web-1").is_err();
+    assert_limit("another disk", || assert!(is_refused, "the guest has reached another disk"));
 }
 
 /// A block is written beyond the disk's old end, in the slot of its first.
