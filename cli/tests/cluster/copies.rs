@@ -156,7 +156,11 @@ fn the_disk_of_an_import_serves_nobody_and_goes_if_the_import_is_killed() {
     import.wait().unwrap();
     _ = rig.attempt("disk limit vm --none");
 
-    until("the disk is removed", || rig.json::<Vec<Disk>>("disk list").is_empty());
+    until("the disk is removed", || {
+        let disks = rig.json::<Vec<Disk>>("disk list");
+        assert!(disks.iter().all(|disk| disk.unfinished.is_some()), "half a disk passes for a whole one");
+        disks.is_empty()
+    });
 }
 
 #[test]

@@ -175,7 +175,7 @@ fn check_state(state: &State, in_three_zones: bool) {
         let occupied = BTreeSet::from(slot.occupants().map(|drive| &state.host_of(drive).zone));
         // An accepted loss seats a stand-in beside its home drive, which may be in the same zone.
         let has_both = state.data_given_up_at(id).is_some() && state.zone_conflicts().any(|it| it == id);
-        assert!(!in_three_zones || has_both || (zones.len(), occupied.len()) == (3, 3));
+        assert!(!in_three_zones || zones.len().min(occupied.len()) >= 3 - usize::from(has_both));
     }
     for (node, member) in state.members() {
         assert_eq!(state.slot_count(node.drive(1)) as usize, state.slots_of(node.drive(1)).count());

@@ -176,7 +176,7 @@ fn files_stay_bounded_and_a_node_away_longer_than_the_log_still_rejoins() {
                 )
                 .unwrap();
         }
-        assert!(cluster.hosts[0].file.len() < 5100);
+        assert!(cluster.hosts[0].file.len() < 5000);
     }
     cluster.start([2]);
     cluster.settle(seconds(2));

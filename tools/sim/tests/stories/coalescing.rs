@@ -5,7 +5,7 @@ use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES, ObjectIndex};
 use paddock_wire::{RequestBody, Target};
 
-use crate::layers::{finish_transfers, merge_on, remove_snapshot, take_snapshot, without_merges};
+use crate::layers::{merge_on, remove_snapshot, take_snapshot, without_merges};
 use crate::{MOMENT, is_verified, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
 /// Each is in an object of its own, and all are in one slot.
@@ -84,27 +84,49 @@ fn a_drive_from_before_a_coalesce_or_an_empty_one_loses_nothing_that_was_merged(
 #[test]
 fn a_replica_that_misses_a_coalesce_s_steps_or_moves_meanwhile_loses_nothing() {
     interrupt_a_coalesce(|cluster, _, victim, coalesce| {
-        let writes = cluster.intercept(Traffic::Writes, &cluster.nodes(), &[victim]);
         coalesce(cluster);
         set_intent(cluster, victim, Intent::Drain);
         cluster.run_for(cluster.lease());
-        cluster.lose(writes);
     });
+
+    for (with_top, has_victim_merged) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut cluster, guest, block) = with_a_snapshot_to_remove(without_merges(seven_nodes()), with_top);
+        let replicas @ [victim, ..] = cluster.replicas(block);
+        remove_snapshot(&mut cluster, block, "first");
+        let (merged, unmerged): (Vec<_>, Vec<_>) =
+            replicas.into_iter().partition(|&node| (node == victim) == has_victim_merged);
+        merged.into_iter().for_each(|node| merge_on(&mut cluster, node));
+        assert!(unmerged.into_iter().all(|node| cluster.unmerged_on(node) == BLOCKS));
+
+        set_intent(&mut cluster, victim, Intent::Drain);
+        cluster.wait_until(|cluster| !cluster.replicas(block).contains(&victim));
+        for block in blocks(block) {
+            assert_eq!(
+                cluster.replicas(block).map(|node| cluster.copy_on(node, block)),
+                [Some("tuesday"); 3]
+            );
+            assert_eq!(cluster.read(guest, block), "tuesday");
+        }
+    }
 }
 
 #[test]
 fn a_clone_that_is_flattened_in_the_middle_of_its_base_s_coalesce_has_what_was_merged() {
-    let (mut cluster, _, block) = with_a_snapshot_to_remove(seven_nodes(), false);
-    let clone = cluster.clone_disk(block, "second", "web-2");
-    let ends = cluster.intercept_all(Traffic::Notices);
+    let (mut cluster, _, block) = with_a_snapshot_to_remove(without_merges(seven_nodes()), false);
+    let (clone, [merged, unmerged, _]) =
+        (cluster.clone_disk(block, "second", "web-2"), cluster.replicas(block));
+    // The checks learn what a clone inherits one block at a time.
+    blocks(block).skip(1).for_each(|block| _ = cluster.await_clone(block, "web-2"));
     remove_snapshot(&mut cluster, block, "first");
+    merge_on(&mut cluster, merged);
     cluster.command(Command::Flatten { disk: clone.disk });
-    cluster.run_for(MOMENT);
-    cluster.release(ends);
+    cluster.wait_until(|cluster| cluster.state().base(cluster.disk(clone).top).is_none());
 
-    finish_transfers(&mut cluster);
+    assert_eq!(cluster.unmerged_on(unmerged), BLOCKS);
     let reader = cluster.open(cluster.gateway(2), clone);
-    assert_eq!(cluster.read(reader, clone), "tuesday");
+    for block in blocks(clone) {
+        assert_eq!(cluster.read(reader, block), "tuesday");
+    }
 }
 
 /// Only `old` and `partner` acknowledge "tuesday". It is sealed, and the drive of `old` then loses it unnoticed. The

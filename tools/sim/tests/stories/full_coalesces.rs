@@ -113,6 +113,11 @@ fn a_full_cluster_overwrites_a_block_that_a_coalesce_has_yet_to_merge_and_takes_
 
     cluster.wait_until(|cluster| !cluster.is_coalescing(block));
     assert_eq!(cluster.read(guest, block.plus(40)), "wednesday");
+    for node in cluster.nodes() {
+        cluster.set_capacity(node, 64 << 20);
+    }
+    cluster.run_for(cluster.lease());
+    assert_eq!(cluster.read(guest, refused), "", "a refused write has landed once there was space");
 }
 
 #[test]
@@ -141,6 +146,7 @@ fn a_coalesce_holds_up_neither_overlapping_overwrites_nor_their_reads() {
     let read = cluster.begin_read(guest, block.plus(44));
     let have_ended = |cluster: &Cluster| writes.iter().chain([&read]).all(|&it| cluster.has_ended(it));
     assert!(cluster.comes_within(MOMENT, have_ended));
+    assert_eq!(writes.map(|write| cluster.finish(write)), [Ok(""); 3]);
     assert_eq!(cluster.finish(read), Ok("wednesday"));
 }
 
