@@ -91,6 +91,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |
 | **Checking** | |
 | [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |
+| [Changed promises](changed-promises.md) | Which entries of the list of promises have changed, and are they as strong? |
 | [Changed tests](changed-tests) | Which tests were changed after they failed, and are they as strict? |
 | [The cost of the fixes](cost-of-the-fixes.md) | What did correctness cost in speed and formats? |
 | [The checks of the promises](promise-checks.md) | Which promises held against real processes, at which commit? |

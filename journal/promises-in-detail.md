@@ -53,7 +53,7 @@ After `accept-loss`, a slot's reads wait for each of its remaining drives, until
 - The founder's drive is the only one with the cluster's events until a moment after there are three nodes, of which two run.
   No disk is made before then.
 - The voters allow for one drive at a time that is old without knowing it. Wiped and corrupt ones know, and there may be any number of them. Damage to a log's very last write counts as an old drive.
-- A block with no good copy reads as `EIO` until all of it is overwritten, and status names it ([a known issue](bugs/restart-hides-a-lost-block.md#what-remains) can delay that). Coalescing and flattening carry it along as that,
-  once every replica has answered; they wait for one that is `Out` to return or be replaced, which takes its removal or `accept-loss` if the others have no good copy. They also wait while a drive only fails to read its copy.
+- A block with no good copy reads as `EIO` until all of it is overwritten, and status names it ([a known issue](bugs/restart-hides-a-lost-block.md#what-remains) can delay that). A flattening carries it along as that,
+  once every replica has answered; it waits for one that is `Out` to return or be replaced, which takes its removal or `accept-loss` if the others have no good copy. It also waits while a drive only fails to read its copy.
 - An old voter's drive can still begin a second history if the operator forces a quorum with it, or if one of three or five voters is reverted or copied together with its memory, and its hardware clock hides that. When two
   histories meet, the one without a quorum [stops](../docs/operating.md#two-histories), [even if it is the longer](bugs/stranger-s-event-log-erases-the-cluster.md). Wipe a node rather than restore it.

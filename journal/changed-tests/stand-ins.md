@@ -1,6 +1,6 @@
 # Changed tests: stand-ins
 
-A reservation now appoints [stand-ins](../stand-ins.md). Nobody but the author has checked these changes yet.
+A reservation now appoints [stand-ins](../stand-ins.md). [A second reader](review-after-19ad37d0.md) has checked these changes.
 
 | Test | Why it changed | What is as strict now |
 | --- | --- | --- |

@@ -82,7 +82,8 @@ fn every_link_in_a_document_leads_to_a_file() {
 fn every_test_that_a_document_cites_exists() {
     let defined = defined_names();
     let (mut cited, mut missing) = (0, Vec::new());
-    for page in [".", "docs"].into_iter().flat_map(pages_in) {
+    let waits = Path::new(env!("CARGO_MANIFEST_DIR")).join("../journal/waits.md");
+    for page in [".", "docs"].into_iter().flat_map(pages_in).chain([waits]) {
         let text = fs::read_to_string(&page).unwrap();
         // Elsewhere, a short name may as well be a field or a setting.
         let min_words = if page.ends_with("promises.md") { 2 } else { 5 };
