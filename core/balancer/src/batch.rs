@@ -8,7 +8,7 @@ use paddock_placement::tie_break;
 use paddock_types::{DriveId, NodeId, SlotId};
 
 use crate::Tuning;
-use crate::scan::NeededMove;
+use crate::scan::{NeededMove, failed_drive};
 
 /// Roughly what may be in flight to one drive. Large slots move a few at a time, so that each is
 /// finished, and a copy gained, soon after it is begun.
@@ -101,17 +101,18 @@ impl Batch {
         while budget > 0 && self.next < needed_moves.len() {
             let needed = needed_moves[self.next];
             self.next += 1;
+            let tried = NeededMove { to: self.fallback(state, space, needed).unwrap_or(needed.to), ..needed };
             // Most needed moves wait for a busy node. Skipping one is too cheap to count against the budget.
-            if self.has_room(needed.urgent, tuning) && !self.busy.contains(&(needed.to, needed.urgent)) {
+            if self.has_room(needed.urgent, tuning) && !self.busy.contains(&(tried.to, needed.urgent)) {
                 budget -= 1;
-                let is_met = |&drive: &DriveId| drive.host() == needed.to && state.is_target(drive);
-                let Some(replicas) = state.replicas_of(needed.slot).filter(|it| !it.iter().any(is_met))
-                else {
-                    continue;
+                let is_due = |(target, replicas): &([DriveId; 3], [DriveId; 3])| {
+                    target.iter().any(|drive| drive.host() == needed.to && !replicas.contains(drive))
                 };
-                match self.choose_drive(state, space, needed, tuning) {
-                    Some(drive) => self.try_open(state, space, needed, drive, replicas),
-                    None => _ = self.busy.insert((needed.to, needed.urgent)),
+                let places = state.target(needed.slot).zip(state.replicas_of(needed.slot));
+                let Some(places) = places.filter(is_due) else { continue };
+                match self.choose_drive(state, space, tried, tuning) {
+                    Some(drive) => self.try_open(state, space, needed.slot, drive, places),
+                    None => _ = self.busy.insert((tried.to, needed.urgent)),
                 }
             }
             needed_moves[kept] = needed;
@@ -176,6 +177,25 @@ impl Batch {
         self.incoming.get(&drive).copied().unwrap_or(0)
     }
 
+    /// A failed drive's own node, if the next-ranked one cannot take the copy. That may last for hours, or for good.
+    fn fallback(&self, state: &State, space: &SpaceEstimate, needed: NeededMove) -> Option<NodeId> {
+        let slot = Some(needed.slot).filter(|_| needed.has_failed_drive)?;
+        let outgoing_replica = failed_drive(state, slot)?;
+        let may_open =
+            |incoming_replica| state.may_open(PlannedMove { slot, outgoing_replica, incoming_replica });
+        (!self.drives_with_room(state, space, needed.to).any(may_open)).then(|| outgoing_replica.host())
+    }
+
+    fn drives_with_room(
+        &self,
+        state: &State,
+        space: &SpaceEstimate,
+        node: NodeId,
+    ) -> impl Iterator<Item = DriveId> {
+        let drives = state.drives_of(node).filter(|(_, it)| it.state.is_present() && it.is_in_service());
+        drives.map(|(drive, _)| drive).filter(move |&drive| self.fits(space, drive))
+    }
+
     /// A routine move waits for the node's least crowded drive. An urgent one takes the least busy, so that a lost copy is
     /// made anew by as many drives as there are, and then the emptiest, so that it can stay.
     fn choose_drive(
@@ -185,10 +205,7 @@ impl Batch {
         needed: NeededMove,
         tuning: &Tuning,
     ) -> Option<DriveId> {
-        let fit = state
-            .drives_of(needed.to)
-            .filter(|&(drive, it)| it.state.is_present() && it.is_in_service() && self.fits(space, drive));
-        let best = fit.map(|(drive, _)| drive).min_by_key(|&drive| {
+        let best = self.drives_with_room(state, space, needed.to).min_by_key(|&drive| {
             let moves = self.moves_into(drive);
             (
                 needed.urgent.then(|| (moves, space.percent_with(drive, moves + 1))),
@@ -217,9 +234,9 @@ impl Batch {
         &mut self,
         state: &State,
         space: &SpaceEstimate,
-        NeededMove { slot, target, .. }: NeededMove,
+        slot: SlotId,
         incoming_replica: DriveId,
-        mut replicas: [DriveId; 3],
+        (target, mut replicas): ([DriveId; 3], [DriveId; 3]),
     ) {
         // A running home drive gets its seat back first, if it stays and has room.
         let home = state.move_in(slot).map(|moving| replicas[moving.seat]).filter(|&it| state.is_present(it));
@@ -236,6 +253,8 @@ impl Batch {
                 state.is_free_to_move(step)
                     && state.leads_to(target, replicas, step)
                     && state.may_open(step)
+                    && (step.outgoing_replica.host() != incoming_replica.host()
+                        || !state.is_target(step.outgoing_replica))
                     && !space.must_keep_slots(step.outgoing_replica)
             });
         if let Some(step) = step {

@@ -18,7 +18,8 @@ pub(crate) struct Scan {
 pub(crate) struct NeededMove {
     pub(crate) slot: SlotId,
     pub(crate) to: NodeId,
-    pub(crate) target: [DriveId; 3],
+    /// The slot had a [`failed_drive`] when it was scanned.
+    pub(crate) has_failed_drive: bool,
     /// The slot is short of a copy.
     pub(crate) urgent: bool,
 }
@@ -33,8 +34,9 @@ impl Scan {
             for to in target.into_iter().filter(|drive| !replicas.contains(drive)).map(DriveId::host) {
                 let urgent =
                     replicas.iter().any(|&drive| state.is_out(drive) || !state.is_holder(drive, slot));
+                let has_failed_drive = urgent && failed_drive(state, slot).is_some();
                 let needed_moves = if urgent { &mut self.urgent } else { &mut self.routine };
-                needed_moves.push(NeededMove { slot, to, target, urgent });
+                needed_moves.push(NeededMove { slot, to, has_failed_drive, urgent });
             }
         }
         if let Some((next, _)) = slots.next() {
@@ -46,4 +48,12 @@ impl Scan {
         });
         Some([&self.urgent[..], &self.routine].concat())
     }
+}
+
+/// A home drive of the slot that is out, although its node has others in service.
+pub(crate) fn failed_drive(state: &State, slot: SlotId) -> Option<DriveId> {
+    state
+        .replicas_of(slot)?
+        .into_iter()
+        .find(|&drive| state.is_out(drive) && state.host_of(drive).is_target())
 }
