@@ -1,11 +1,17 @@
 //! What a block device has that a file has not: a size, a size of sector, and a command to discard.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use paddock_store_api::PAGE_BYTES;
 use rustix::ioctl::{Opcode, Setter, ioctl, opcode};
 
+use crate::serial::sys_folder;
+
+/// The model that a gateway names over NVMe/TCP.
+const MAPPED_MODEL: &str = "Paddock";
 const BLKDISCARD: Opcode = opcode::none(0x12, 119);
 
 /// A store reads and writes single pages, past the page cache, and a device can do nothing smaller than a sector.
@@ -17,10 +23,20 @@ const BLKDISCARD: Opcode = opcode::none(0x12, 119);
 struct LargeSectors(u32);
 
 /// Fails with [`io::ErrorKind::Unsupported`] if no store can use the device.
-pub(crate) fn check_sectors(device: &File) -> io::Result<()> {
+pub(crate) fn check(device: &File) -> io::Result<()> {
+    check_model(&sys_folder(device.metadata()?.rdev()))?;
     let bytes = rustix::fs::ioctl_blksszget(device)?;
     if bytes as usize > PAGE_BYTES {
         return Err(io::Error::new(io::ErrorKind::Unsupported, LargeSectors(bytes)));
+    }
+    Ok(())
+}
+
+/// A mapped disk may get the name of a drive that has been pulled, and a new one is as blank as a replacement.
+fn check_model(folder: &Path) -> io::Result<()> {
+    if fs::read_to_string(folder.join("device/model")).is_ok_and(|model| model.trim() == MAPPED_MODEL) {
+        let message = "it is a mapped disk of Paddock's, and no drive; nothing was changed";
+        return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
     Ok(())
 }
@@ -42,4 +58,20 @@ pub(crate) fn discard(device: &File, offset: u64, length: u64) -> io::Result<()>
 /// the device had, so neither may pass for a hole in a file, or for a full file system that can be waited out.
 pub(crate) fn ended_early() -> io::Error {
     io::Error::other("it has lost its size, or it is thinly provisioned and its pool is full")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mapped_disk_is_no_drive() {
+        let sys = tempfile::tempdir().unwrap();
+        fs::create_dir(sys.path().join("device")).unwrap();
+        check_model(sys.path()).unwrap();
+        for (model, is_drive) in [("Paddock    \n", false), ("QEMU NVMe Ctrl\n", true)] {
+            fs::write(sys.path().join("device/model"), model).unwrap();
+            assert_eq!(check_model(sys.path()).is_ok(), is_drive);
+        }
+    }
 }

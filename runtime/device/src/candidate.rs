@@ -54,7 +54,7 @@ impl Candidate {
             return Err(CandidateError::NotADevice(path.into()));
         }
         let file = exclusively().open(path).map_err(failed)?;
-        block_device::check_sectors(&file).map_err(failed)?;
+        block_device::check(&file).map_err(failed)?;
         let bytes = block_device::size(&file).map_err(failed)?;
         if bytes < MIN_DEVICE_BYTES {
             return Err(CandidateError::TooSmall(path.into()));

@@ -172,7 +172,7 @@ impl StoreFile {
     fn describe(file: File, path: &Path) -> io::Result<Self> {
         let is_device = file.metadata()?.file_type().is_block_device();
         if is_device {
-            block_device::check_sectors(&file)?;
+            block_device::check(&file)?;
         }
         let bytes = block_device::size(&file)?;
         // A device's node lives on a tmpfs too, which says nothing about the device.

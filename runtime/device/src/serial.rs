@@ -12,7 +12,11 @@ const ATTRIBUTES: [(&str, usize); 5] =
 pub fn serial_of(path: &Path) -> Option<String> {
     let found = path.metadata().ok()?;
     let device = if found.file_type().is_block_device() { found.rdev() } else { found.dev() };
-    serial_in(format!("/sys/dev/block/{}:{}", rustix::fs::major(device), rustix::fs::minor(device)).as_ref())
+    serial_in(&sys_folder(device))
+}
+
+pub(crate) fn sys_folder(device: u64) -> PathBuf {
+    format!("/sys/dev/block/{}:{}", rustix::fs::major(device), rustix::fs::minor(device)).into()
 }
 
 /// The block device that has this serial number now.
