@@ -218,12 +218,17 @@ impl Checked {
         let tell_node = || Ok(client.add_drive(node, &self.request)?.name);
         let Some(local) = self.local else { return tell_node() };
         let number = local.number()?;
+        local.check_erasing(client, None)?;
         local.hand_over(number, tell_node)
     }
 
     fn replace(self, client: &Client, old: &Drive, force: bool) -> Outcome<String> {
         let tell_node = || Ok(client.replace_drive(old, &self.request, force)?.name);
         let Some(local) = self.local else { return tell_node() };
+        if !force {
+            client.check_drive_removal(old)?;
+        }
+        local.check_erasing(client, force.then_some(old))?;
         local.hand_over(old.number, tell_node)
     }
 }

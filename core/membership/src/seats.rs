@@ -84,6 +84,26 @@ impl State {
             .is_some_and(|slot| !can_serve(slot, may_run) && !slot.replica_set().can_fill_from(may_run))
     }
 
+    /// Why an absent drive must not be given up, or erased. One that is present hands its copies over first.
+    pub fn reason_to_keep(&self, drive: DriveId) -> Option<&'static str> {
+        let runs = |other| self.is_present(other);
+        let needs_it = |slot: Slot| {
+            (slot.is_holder(drive) && !can_serve(slot, runs))
+                || (slot.standing_of(drive) != Some(Standing::Lost)
+                    && !slot.replica_set().can_fill_from(runs))
+        };
+        let slots = || self.slots_of(drive).chain(self.stand_in_slots(drive));
+        if self.drive(drive)?.state.is_present() {
+            None
+        } else if self.backs_damaged_copies(drive) {
+            Some("it may have the last good copy of blocks that are damaged on other drives")
+        } else {
+            let is_needed = slots().filter_map(|slot| self.slot(slot)).any(needs_it);
+            is_needed
+                .then_some("another copy of some of its data is absent or unverified, so it may be needed")
+        }
+    }
+
     /// The slots that wait for an operator. See [`State::plan_loss`].
     pub fn lost_slots(&self) -> Vec<SlotId> {
         self.slots().map(|(slot, _)| slot).filter(|&slot| self.is_lost(slot)).collect()

@@ -36,6 +36,10 @@ impl Client {
         self.send(&Request::get(path_of(drive) + "/removal-preview"))
     }
 
+    pub fn check_drive_removal(&self, drive: &Drive) -> Result<()> {
+        self.send(&Request::get(path_of(drive) + "/removal-check"))
+    }
+
     pub fn remove_drive(&self, drive: &Drive, force: bool) -> Result<()> {
         self.send(&Request::new(Method::DELETE, format!("{}?force={force}", path_of(drive))))
     }

@@ -12,6 +12,9 @@ use paddock_admin_server::drive_problem;
 use paddock_admin_types::{Drive, Kind, NewDrive, Problem};
 use paddock_credentials::{Credential, Role};
 use paddock_daemon::{Config, DriveConfig, DriveError, Offer};
+use paddock_device::StoreFile;
+use paddock_page_store::format::Superblock;
+use paddock_types::NodeId;
 
 use super::prepare::Account;
 use super::service::{SERVICE_USER, Service};
@@ -69,6 +72,21 @@ impl LocalDrive {
         let next = used.iter().max().map_or(1, |highest| highest + 1);
         let mut numbers = (next..=DriveConfig::MAX_NUMBER).chain(1..next);
         numbers.find(|number| !used.contains(number)).ok_or_else(|| drive_problem(DriveError::NoNumber))
+    }
+
+    /// Call this before [`Self::hand_over`], which erases the device. `given_up` is a drive that needs no check.
+    pub(crate) fn check_erasing(&self, client: &Client, given_up: Option<&Drive>) -> Outcome {
+        let found =
+            StoreFile::peek(self.offer.path()).ok().and_then(|mut file| Superblock::find(&mut file).ok());
+        let held =
+            found.map(|it| it.identity).filter(|it| it.cluster == client.cluster().0).map(|it| it.drive);
+        let is_erased = |drive: &&Drive| Some(NodeId::of(&drive.node).drive(drive.number)) == held;
+        match client.drives()?.iter().find(is_erased) {
+            Some(drive) if given_up.is_none_or(|it| it.name != drive.name) => {
+                client.check_drive_removal(drive)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Makes the drive ready for the node, and then calls `tell_node`.

@@ -160,6 +160,19 @@ pub(super) async fn preview_removal(
     Ok(Json(describe_preview(preview)))
 }
 
+/// Check that the cluster can do without a drive. It changes nothing
+#[utoipa::path(
+    get, path = "/nodes/{name}/drives/{number}/removal-check", operation_id = "check_drive_removal",
+    params(("name" = String, Path), ("number" = u16, Path)), responses((status = OK))
+)]
+pub(super) async fn check_removal(
+    State(cluster): State<Cluster>,
+    Path((name, number)): Path<(String, u16)>,
+) -> Result<(), ApiError> {
+    let view = cluster.view().await?;
+    Ok(check_loss(&view, find_drive(&view, &name, number)?)?)
+}
+
 fn for_the_log(new: &NewDrive) -> Result<&str, Problem> {
     if new.path.len() > MAX_PATH_BYTES || new.path.contains(char::is_control) {
         return Err(Problem::new(
@@ -171,23 +184,11 @@ fn for_the_log(new: &NewDrive) -> Result<&str, Problem> {
     Ok(&new.path)
 }
 
-/// An absent drive may be given up only if the other two copies of each of its slots can stand for it.
 fn check_loss(view: &View, drive: DriveId) -> Result<(), Problem> {
-    let lacks_copies = |slot: &membership::Slot| {
-        slot.is_holder(drive) && slot.holders().filter(|&other| view.is_present(other)).count() < 2
-    };
-    let cause = if view.is_present(drive) {
-        return Ok(());
-    } else if view.backs_damaged_copies(drive) {
-        "it may have the last good copy of blocks that are damaged on other drives"
-    } else if view.slots_of(drive).filter_map(|slot| view.slot(slot)).any(|slot| lacks_copies(&slot)) {
-        "another copy of some of its data is absent too, so it may be needed"
-    } else {
-        return Ok(());
-    };
+    let Some(cause) = view.reason_to_keep(drive) else { return Ok(()) };
     Err(Problem::new(Kind::Unsafe, "unsafe_to_remove", format!("cannot give up {}", view.drive_label(drive)))
         .because(cause)
-        .next("paddock status; if the drive is gone for good, add --force"))
+        .next("paddock status; if the drive is gone for good, remove or replace it with --force"))
 }
 
 fn find_drive(view: &View, node: &str, number: u16) -> Result<DriveId, Problem> {

@@ -179,6 +179,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(drives::remove))
         .routes(routes!(drives::keep))
         .routes(routes!(drives::preview_removal))
+        .routes(routes!(drives::check_removal))
         .routes(routes!(maintenance::plan))
         .routes(routes!(maintenance::begin))
         .routes(routes!(maintenance::end))

@@ -202,7 +202,7 @@ impl Drives {
         };
         let Some(drive) = known else { return Offer::check(offered, capacity, false).map(Found::Blank) };
         let current = drive.state().path.clone();
-        if drive.open().is_some() && !is_same(&current, &path) {
+        if self.answers(&drive) && !is_same(&current, &path) {
             return Err(DriveError::Duplicate { path, name: self.host.drive_name(drive.id.number()) });
         }
         let mut config =
@@ -247,7 +247,7 @@ impl Drives {
         config: DriveConfig,
         capacity_bytes: u64,
     ) -> Result<u16, DriveError> {
-        if drive.open().is_some() && drive.state().size_bytes == capacity_bytes {
+        if self.answers(drive) && drive.state().size_bytes == capacity_bytes {
             self.record(config.number, Some(config.clone())).await.map_err(DriveError::NotRecorded)?;
             return Ok(config.number.get());
         }

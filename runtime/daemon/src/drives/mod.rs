@@ -124,15 +124,21 @@ impl Drives {
         let mut hung = BTreeSet::new();
         loop {
             sleep(CHECK_INTERVAL).await;
-            let (lease, now) = (self.view().settings().lease, self.host.clock.now());
             for drive in self.all() {
-                if drive.open().is_none_or(|open| open.stalled_for(now) <= lease) {
+                if drive.open().is_none() || self.answers(&drive) {
                     hung.remove(&drive.id);
                 } else if hung.insert(drive.id) {
                     error!("{} hangs", self.describe(&drive));
                 }
             }
         }
+    }
+
+    /// Whether the drive is open, and does not hang.
+    fn answers(&self, drive: &Drive) -> bool {
+        drive
+            .open()
+            .is_some_and(|open| open.stalled_for(self.host.clock.now()) <= self.view().settings().lease)
     }
 
     fn view(&self) -> Arc<View> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use paddock_health::Code;
 use paddock_membership::{Command, MemberState, Refusal, Standing};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Thread, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 use paddock_store_api::MemoryDevice;
 use paddock_types::{DriveId, SlotId};
 
@@ -97,6 +97,62 @@ fn a_drive_that_fails_while_one_of_three_nodes_is_away_or_out_is_recovered_withi
         assert_eq!(cluster.read(guest, block), "tuesday");
         assert_eq!(cluster.member(absent).state, state);
     }
+}
+
+#[test]
+fn a_failed_drive_is_recovered_within_its_node_if_the_next_ranked_one_is_full_away_or_reserved() {
+    let hindrances: [fn(&mut Cluster, HostId); 3] = [
+        Cluster::fill_drive,
+        |cluster, node| cluster.stop(node, Ending::Goodbye),
+        |cluster, node| {
+            let nodes = vec![cluster.id(node)];
+            cluster.command(Command::BeginMaintenance {
+                nodes,
+                lasts: minutes(60),
+                grace: None,
+                renews: false,
+            });
+        },
+    ];
+    for (case, hinder) in hindrances.into_iter().enumerate() {
+        let (mut cluster, guest, block, _) = monday_on(4, &[3, 3, 3, 1]);
+        let (drive, spare) = (cluster.drive(cluster.nodes()[0]), cluster.nodes()[3]);
+        hinder(&mut cluster, spare);
+        cluster.run_for(2 * cluster.lease());
+        cluster.fail(drive);
+        cluster.comes_within(minutes(1), |it| it.state().slot_count(drive) == 0);
+        let state = cluster.state();
+        assert_eq!(
+            state.slots_of(drive).next().map(|it| (state.slot(it), state.target(it))),
+            None,
+            "case {case}"
+        );
+        assert!(state.slots().all(|(slot, homes)| {
+            state.target(slot).is_some_and(|target| target.iter().all(|it| homes.contains(it)))
+        }));
+        assert_eq!(cluster.read(guest, block), "monday");
+    }
+}
+
+#[test]
+fn an_absent_drive_is_needed_while_its_slots_could_not_be_filled_without_it() {
+    let (mut cluster, _, block, drive) = monday_on(3, &[2]);
+    let is_needed = |it: &Cluster| it.state().reason_to_keep(drive).is_some();
+    cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
+    cluster.unplug(drive);
+    cluster.nodes().into_iter().for_each(|node| cluster.launch(node));
+    cluster.run_for(4 * cluster.lease());
+    assert!(is_needed(&cluster), "only it can verify the other two");
+
+    cluster.mend(drive);
+    cluster.settle();
+    cluster.unplug(drive);
+    cluster.run_for(4 * cluster.lease());
+    assert!(cluster.slot(block).standing_of(drive) == Some(Standing::Vacant) && !is_needed(&cluster));
+
+    cluster.slot(block).holders().for_each(|holder| cluster.fail(holder));
+    cluster.run_for(cluster.lease());
+    assert!(is_needed(&cluster), "its old copy is the last");
 }
 
 #[test]

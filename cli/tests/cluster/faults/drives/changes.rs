@@ -99,6 +99,21 @@ fn what_cannot_be_a_drive_is_refused_and_so_is_giving_up_one_that_may_be_needed(
 }
 
 #[test]
+fn a_drive_that_hangs_is_taken_back_under_another_path_with_its_data() {
+    let rig = hosts(3, false);
+    rig.under_load(|_| {
+        rig.fail_drive("n2/2", Some(Fault::Hang)).unwrap();
+        until("it has left", || rig.drive("n2/2").state != NodeState::Up);
+        let bay = rig.new_folder("bay");
+        rig.shell("n2", "cp data/store-2 ../bay/store");
+
+        rig.run(&format!("drive add n2 {bay} --wait"));
+        assert!(rig.drive("n2/2").path.ends_with("/bay/store"));
+        assert!(!rig.run("epochs --node n1").contains("data missing"));
+    });
+}
+
+#[test]
 fn as_root_a_device_that_holds_a_file_system_is_added_only_with_erase() {
     let rig = hosts(3, false);
     let device = LoopDevice::new(rig.dir());
@@ -111,4 +126,25 @@ fn as_root_a_device_that_holds_a_file_system_is_added_only_with_erase() {
 
     rig.run(&format!("{add} --erase --wait"));
     assert_eq!(rig.drive("n1/5").size_bytes, 1 << 30);
+}
+
+#[test]
+fn as_root_a_failed_drive_that_may_be_needed_is_not_erased() {
+    let rig = hosts(3, true);
+    rig.filled_disks(2);
+    rig.settle();
+    rig.stop(&["n3"]).unwrap();
+    rig.run("recovery pause");
+    rig.fail_drive("n1/1", Some(Fault::Errors)).unwrap();
+    until("it has left", || rig.drive("n1/1").state != NodeState::Up);
+
+    let path = rig.drive("n1/1").path;
+    let superblock = || Command::new("head").args(["-c", "4096", &path]).output().unwrap().stdout;
+    let (before, erase) =
+        (superblock(), format!("{path} --erase --file {}/n1/node.toml", rig.dir().display()));
+    for command in ["replace n1/1 --yes", "replace n1/2 --yes --force", "add n1"] {
+        rig.assert_refused(&format!("drive {command} {erase}"), "cannot give up n1/1");
+        assert!(superblock() == before, "`drive {command}` has erased it");
+    }
+    rig.fail_drive("n1/1", None).unwrap();
 }
