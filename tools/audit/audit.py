@@ -23,6 +23,7 @@ import backups  # noqa: F401 (it adds its scenarios)
 import catalogue  # noqa: F401
 import combinations  # noqa: F401
 import corner_cases  # noqa: F401
+import drive_changes  # noqa: F401
 import drives  # noqa: F401
 import extremes  # noqa: F401
 import host_faults  # noqa: F401
@@ -40,6 +41,7 @@ import self_test
 import soak
 import transports  # noqa: F401
 import vhost_scenarios  # noqa: F401
+import waves  # noqa: F401
 from cluster import Cluster, retry
 from history import History
 from record import Client, Guest, Record, now
@@ -67,6 +69,7 @@ def running_trial(program, folder, name, seed):
         raise
     finally:
         trial.dev("kill", *trial.everybody(), trial.manifest()["keeper"]["name"])
+        trial.dev("down")  # It detaches any loop devices.
 
 
 def run(args):

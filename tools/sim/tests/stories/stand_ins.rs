@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use paddock_health::Code;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, MemberState, Pass, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 use paddock_types::BLOCK_BYTES;
@@ -389,6 +390,26 @@ fn an_accepted_loss_of_both_other_drives_keeps_the_home_drive_s_writes_and_the_s
     wave.cluster.settle();
     let new = wave.cluster.take_over(wave.cluster.gateway(2), block);
     assert_eq!([0, 1].map(|nth| wave.cluster.read(new, block.plus(nth))), ["monday", "tuesday"]);
+}
+
+#[test]
+fn one_dead_drive_beside_a_stand_in_that_has_lost_power_cuts_no_guest_off() {
+    let mut wave = Wave::among(9);
+    let Wave { guest, block, others: [dead, _], .. } = wave;
+    let stand_in = wave.begin();
+    let cluster = &mut wave.cluster;
+    cluster.write(guest, block, "tuesday");
+    cluster.stop_all(&[dead, stand_in], Ending::PowerLoss);
+    cluster.wipe(dead);
+    [dead, stand_in].into_iter().for_each(|node| cluster.start(node));
+    assert!(cluster.state().is_lost(cluster.slot_id(block)));
+
+    cluster.accept_loss();
+    cluster.run_for(cluster.lease());
+    let read = cluster.begin_read(guest, block);
+    let answer = cluster.finish(read);
+    assert_ne!(answer, Ok("monday"), "the write is lost");
+    expect_failure("the guest was cut off", || assert_eq!(answer, Ok("tuesday"), "the guest was cut off"));
 }
 
 #[test]
