@@ -176,7 +176,7 @@ impl Drives {
 
     async fn remove(&self, drive: Arc<Drive>) {
         retire(std::slice::from_ref(&drive)).await;
-        match self.record(drive.config.number, None).await {
+        match self.record(drive.config().number, None).await {
             Ok(()) => info!("{} is removed, and can be pulled", self.describe(&drive)),
             Err(error) => warn!(
                 "{} is removed; delete its section in the configuration ({error})",
@@ -205,8 +205,8 @@ impl Drives {
         if self.answers(&drive) && !is_same(&current, &path) {
             return Err(DriveError::Duplicate { path, name: self.host.drive_name(drive.id.number()) });
         }
-        let mut config =
-            DriveConfig { capacity_bytes: capacity.or(drive.config.capacity_bytes), ..drive.config.clone() };
+        let mut config = drive.config();
+        config.capacity_bytes = capacity.or(config.capacity_bytes);
         if !config.locate().is_some_and(|listed| is_same(&listed, &path)) {
             (config.path, config.serial) =
                 (path.clone(), serial_of(&path).filter(|_| is_block_device(&path)));
@@ -220,9 +220,9 @@ impl Drives {
     fn number_for(&self, path: &Path) -> Result<NonZeroU16, DriveError> {
         // A blank drive in the place of an absent one replaces that.
         if let Some(old) =
-            self.all().iter().find(|it| !self.view().is_present(it.id) && it.config.is_at(path))
+            self.all().iter().find(|it| !self.view().is_present(it.id) && it.config().is_at(path))
         {
-            return Ok(old.config.number);
+            return Ok(old.config().number);
         }
         let listed =
             Config::load(&self.host.config_file)?.node.map(|node| node.all_drives()).unwrap_or_default();
@@ -278,7 +278,14 @@ impl Drives {
         let serving = Vec::from_iter(open.map(|it| (it.id.number(), it.state().path.clone())));
         let recorded =
             tokio::task::spawn_blocking(move || Config::set_drive(&file, number, drive.as_ref(), &serving));
-        recorded.await.expect("a panic ends the process")
+        // Drives that had changed bays are listed anew. No search may find a replaced drive in another's former place.
+        for listed in recorded.await.expect("a panic ends the process")? {
+            if let Some(drive) = self.get(listed.number.get()).filter(|_| listed.number != number) {
+                let config = &mut drive.state().config;
+                (config.path, config.serial) = (listed.path, listed.serial);
+            }
+        }
+        Ok(())
     }
 
     /// Runs `work` on a thread that is abandoned if the device hangs.

@@ -85,7 +85,7 @@ impl NodeConfig {
 
 impl Config {
     /// Adds, replaces or removes one drive, and keeps all but the list of drives as the operator wrote it. It writes
-    /// nothing if the file says so already.
+    /// nothing if the file says so already. Returns the new list.
     ///
     /// `serving` has the number and path of each drive that serves. Those that were found in each other's places are
     /// listed where they are, or the change would drop the place of another drive.
@@ -94,12 +94,12 @@ impl Config {
         number: NonZeroU16,
         drive: Option<&DriveConfig>,
         serving: &[(u16, PathBuf)],
-    ) -> Result<(), DaemonError> {
+    ) -> Result<Vec<DriveConfig>, DaemonError> {
         let config = Self::load(&std::path::absolute(file)?)?;
         let node = config.node.ok_or(DaemonError::MissingSection("node"))?;
         let (mut drives, drive) = (node.all_drives(), drive.map(|drive| node.with_capacity(drive.clone())));
         if drives.iter().find(|listed| listed.number == number) == drive.as_ref() {
-            return Ok(());
+            return Ok(drives);
         }
         for (number, path) in serving {
             let own = drives.iter().position(|it| it.number.get() == *number);
@@ -115,7 +115,8 @@ impl Config {
         drives.retain(|listed| listed.number != number && (place.is_none() || listed.locate() != place));
         drives.extend(drive);
         drives.sort_by_key(|drive| drive.number);
-        edit(file, |document| list_drives(document, &drives))
+        edit(file, |document| list_drives(document, &drives))?;
+        Ok(drives)
     }
 
     /// Gives a node another data folder, and one drive in the place of all that it had.

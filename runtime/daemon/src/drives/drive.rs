@@ -20,12 +20,13 @@ use crate::usage::Counter;
 /// One entry of the node's configuration, from the start until the drive is removed or replaced.
 pub(crate) struct Drive {
     pub(super) id: DriveId,
-    pub(super) config: DriveConfig,
     state: Mutex<State>,
     changed: Condvar,
 }
 
 pub(super) struct State {
+    /// As the configuration lists it now.
+    pub(super) config: DriveConfig,
     pub(super) phase: Phase,
     /// Where the drive was last found.
     pub(super) path: PathBuf,
@@ -100,13 +101,18 @@ impl Drive {
             is_released: false,
             earlier: Totals::default(),
             last_report: None,
+            config,
         };
-        Self { id, config, state: Mutex::new(state), changed: Condvar::new() }
+        Self { id, state: Mutex::new(state), changed: Condvar::new() }
     }
 
     /// Never hold this across a call that may wait for the device.
     pub(super) fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic ends the process")
+    }
+
+    pub(super) fn config(&self) -> DriveConfig {
+        self.state().config.clone()
     }
 
     pub(crate) fn open(&self) -> Option<Arc<OpenDrive>> {

@@ -92,8 +92,8 @@ impl Supervisor {
     }
 
     fn open(&mut self) -> Result<Parts, DaemonError> {
-        let (host, config) = (&self.drives.host, &self.drive.config);
-        let all = Vec::from_iter(self.drives.all().iter().map(|drive| drive.config.clone()));
+        let (host, config) = (&self.drives.host, &self.drive.config());
+        let all = Vec::from_iter(self.drives.all().iter().map(|drive| drive.config()));
         let last = self.drive.state().path.clone();
         let path = self.search.run(config, last, &all)?;
         let seen = self.look_at(&path)?;
@@ -230,7 +230,7 @@ impl Supervisor {
         }
         let path = self.drive.state().path.clone();
         let bytes =
-            capacity_of(self.drive.config.capacity_bytes, &path, file.device_bytes()?).unwrap_or_default();
+            capacity_of(self.drive.config().capacity_bytes, &path, file.device_bytes()?).unwrap_or_default();
         let has_grown = bytes / 100 * (100 - MIN_GROWTH_PERCENT) > self.drive.state().size_bytes;
         let is_settled = |state| matches!(state, MemberState::Up | MemberState::Out);
         Ok(has_grown && self.drives.view().drives().all(|(_, drive)| is_settled(drive.state)))

@@ -114,6 +114,20 @@ fn a_drive_that_hangs_is_taken_back_under_another_path_with_its_data() {
 }
 
 #[test]
+fn a_failed_drive_in_another_s_bay_gives_way_to_its_replacement() {
+    let rig = hosts(3, false);
+    rig.stop(&["n2"]).unwrap();
+    rig.shell("n2", "cd data; mv store spare; mv store-2 store; mv spare store-2");
+    rig.start(&["n2"]).unwrap();
+    rig.settle();
+    Fault::set(rig.drive("n2/1").path.as_ref(), Some(Fault::Errors)).unwrap();
+    until("it has failed", || rig.drive("n2/1").failed);
+
+    rig.run(&format!("drive replace n2/1 {} --capacity 512M --yes --wait", rig.new_folder("new")));
+    assert!(rig.drive("n2/1").path.ends_with("/new/store"));
+}
+
+#[test]
 fn as_root_a_device_that_holds_a_file_system_is_added_only_with_erase() {
     let rig = hosts(3, false);
     let device = LoopDevice::new(rig.dir());
