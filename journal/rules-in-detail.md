@@ -270,7 +270,7 @@ Each pause in a row is twice as long, from 20 s up to about ten minutes. Of seve
 The state records which drive of each node has the slot:
 
 1. A new slot or a routine move takes the drive with the fewest seats for its size. A lost copy takes the least busy drive, and the slots with the fewest copies go first.
-2. A failed drive's slots go to each slot's next-ranked node, so many links share the work. They stay in their node only if no other is in a free zone.
+2. A failed drive's slots go to each slot's next-ranked node, so many links share the work. They stay in their node if that one is full, away, reserved or in the zone of the slot's stand-in, or if no other is in a free zone.
 3. That drive counts in its node's weight until it is removed, and meanwhile the node is given only what no other can take. So a failure and a replacement each move just that drive's data.
 4. A drive with under four fifths of its share of its node's seats takes some from the others. A drive that is 3% and two slots fuller than its node gives some away.
 

@@ -27,13 +27,11 @@ def restored(t: Trial, names: list[str]) -> Iterator[None]:
         yield
 
 
-HARMLESS = {word: ABSENCES[word] for word in ("kill", "pause", "limp", "cut")}
+Absence = Callable[[Trial, list[str]], AbstractContextManager[None]]
+HARMLESS: dict[str, Absence] = {word: ABSENCES[word] for word in ("kill", "pause", "limp", "cut")}
 HARMLESS["power-off"] = lambda t, names: t.down("power-off", names)
 HARMLESS |= {how: one_drive_each(how) for how in ("errors", "hang")}
-FORGETFUL: dict[str, Callable[[Trial, list[str]], AbstractContextManager[None]]] = {
-    "wipe": lambda t, names: t.down("wipe", names),
-    "restore": restored,
-}
+FORGETFUL: dict[str, Absence] = {"wipe": lambda t, names: t.down("wipe", names), "restore": restored}
 
 
 def stand_ins(t: Trial) -> list[str]:
@@ -130,7 +128,7 @@ def disturb(t: Trial, first: str, amnesiac: str | None) -> None:
         elif not faults and len(t.nodes()) < 7 and random.random() < 0.1:
             t.dev("add", "--nodes", 1)
         else:
-            choices = [ABSENCES["kill"]] if name == "g1" else list(absences.values())
+            choices: list[Absence] = [ABSENCES["kill"]] if name == "g1" else list(absences.values())
             faults[name] = t.cleanups.enter_context(ExitStack())
             faults[name].enter_context(random.choice(choices + [ABSENCES["stop"]] * 7 * (name == first))(t, [name]))
         time.sleep(random.choice((0, 0.2, 1, 2.5)))
