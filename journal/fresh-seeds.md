@@ -503,3 +503,13 @@ All three were traced at 19ad37d0. The cures change their courses, so each has a
 We first let a levelling displace any home drive's fill again. A test objected that a fill which has room must not begin anew, and we kept the test.
 A fourth snapshot at first displaced the oldest, and the new test still starved. It now displaces the newest.
 We also took the voter for merely slow, until its trace showed that no download had ever ended.
+
+## Three ways to starve a guest
+
+| Seed | Cause | Cure | Test |
+| --- | --- | --- | --- |
+| 26856 | A drive needed longer for one long read than the gateway's resend interval. Between two answers the gateway took its queue for empty, and repeated every read. The queue grew to 50 s, and epochs made all of it stale. | After a slow answer the queue counts as busy for as long again. The story's 20 reads were served 1,018 times before, and under 120 times now. | `reads_are_not_sent_again_to_a_replica_that_needs_longer_for_each_than_the_gap_between_repeats` |
+| 2011525, 2011526, 2104710, 2104721, 2109692 (`steady-load`) | Requests that wait for a window are woken when it is half empty, but new ones took any free room. A steady load kept it over half full. Each epoch starts all requests again in order, which had hidden this. The first two were traced. | While some wait, a newcomer waits too until the window is half empty. | `a_write_that_waits_for_a_full_window_is_not_overtaken_for_ever` |
+| A story | A slow start ended when nobody waited for the replica. That also held for an instant whenever a forgotten ping had woken those who waited. | It does not end while operations are being woken. | `writes_end_although_their_queue_on_a_slow_link_is_longer_than_any_gap_between_epochs` |
+
+Changes of weight were not paced, so a stream of them let no write end over a slow link. The leader now holds each back for up to 2 s while a gateway or a resync reports wasted round trips.

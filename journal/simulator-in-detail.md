@@ -92,7 +92,7 @@ The healing phase makes these trials, in this order.
 | Full stores | Every disk is read through before small stores are enlarged, or their file systems freed. A read may wait only if it must resolve an orphan write and the reserve is used up, or if two drives have no room for the reconciliation or verification that it needs after an accepted loss. Any request may wait if its slot has one holder left, and no drive has room for a second copy. That excuses no other disk. |
 | A hung replica | One replica answers nothing but keeps sending heartbeats, so it is never reported gone, while other nodes rejoin. I/O must end, except in a slot where an unverified seat needs that replica (rejoin rule). If the voters need `force-quorum`, the trial is made once more after it. If a request's disk is being reconciled after an accepted loss, it is made once more after that. |
 | A paused node | A node stops dead. I/O must end within half a lease, before the failure detector could help. If a second node leaves just then, or has yet to hear of its join, the trial is made once more. |
-| A steady load (aimed runs) | Eight requests at a time fill a gateway's link for 24 s, while snapshots of another disk make epochs as quickly as they can. None may take over 20 s. |
+| A steady load (aimed runs) | Eight requests at a time fill a gateway's link for 24 s, beside snapshots of another disk. In half of the runs, changes of a node's weight make epochs as quickly as they can. None may take over 20 s. |
 | A slow resync (aimed runs) | A replica fetches 32 pages that it missed. Beside such epochs it must end within eight times what its link needs, plus the usual wait. Without them a page takes a whole lease, and the link may carry three times what was missed. |
 | Convergence | Every node is `Up`, every voter votes, no gateway reports a rollback, every disk is clean, and every slot has three equal copies at its target and no fourth. |
 

@@ -238,3 +238,13 @@ That is the listed wait for a drive whose fill does not fit, but `lacks_space` t
 ## A lost block in the clone of a running disk
 
 A seed failed because a clone read a block as damaged that had rotted on every replica of its origin. The check had noted each disk's origin when it first saw the disk, and such a clone has none until its snapshot is taken. It now looks again.
+
+## Epochs beside slow links
+
+The trials of `steady-load` and `slow-resyncs`, and four stories, made their epochs by removing snapshots. That makes none since disks have revisions. The stories passed without testing anything, and the seeds' count of epochs fell short.
+They now change a node's weight by one, and the leader paces that command as it paced those removals. Their loads, limits and assertions are the same.
+
+- The trials keep the snapshots too. Half of the steady loads have no epochs, since that case [found a starved write](../fresh-seeds.md#three-ways-to-starve-a-guest).
+- `writes_over_a_slow_link` asks for its first epoch after 50 ms, when it used to remove its first snapshot. We first asked at once, and only 53 of the required 76 writes ended.
+  An epoch within half a resend interval of a burst begins no slow start, so the link carried that burst twice in vain. That is still so.
+- `frequent_epochs_do_not_put_the_reads_that_wait_for_a_verification_first_again` needs epochs that are not paced. It now changes the node's zone instead of its weight, and still counts over 150 of them.

@@ -9,12 +9,14 @@
 use std::mem;
 use std::time::Duration;
 
-use paddock_membership::{Event, Report, Reports, State};
+use paddock_membership::{Command, Event, Report, Reports, State};
 use paddock_types::{Epoch, SlotId, Time};
 
 const ROUND_TRIPS_PER_GAP: u32 = 2;
 /// The longest ordinary gap before moves and rebuilds.
 const ORDINARY_GAP_LEASES: u32 = 2;
+/// The longest gap before an epoch for which an operator's command waits.
+const MAX_COMMAND_GAP: Duration = Duration::from_secs(2);
 /// The least gap before an epoch that only records verified slots, for each member of the cluster. After a blackout
 /// such reports never stop coming, and each epoch wastes the answers of the very resyncs that they report.
 const VERIFICATION_GAP_PER_MEMBER: Duration = Duration::from_millis(5);
@@ -56,6 +58,7 @@ impl EpochGaps {
         let wanted = self.for_resyncs.max(self.for_gateways);
         let ordinary = wanted.min(longest_ordinary(state));
         match event {
+            Event::Command(Command::SetWeight { .. }, _) => wanted.min(MAX_COMMAND_GAP),
             _ if !event.is_recovery() => Duration::ZERO,
             // Guests wait for these.
             _ if wanted > ordinary && ends_a_stall(event, state) => ordinary,

@@ -1,7 +1,7 @@
 //! Checks that a link which is slower than its load makes work slow, and never stops it.
 //!
 //! Each trial begins in a cluster that has converged, so no fault excuses anything. Meanwhile an operator keeps
-//! changing another disk, which makes epochs as quickly as the leader allows.
+//! changing another disk, and in half of the runs a node's weight too, which makes epochs as quickly as the leader allows.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -85,6 +85,7 @@ impl Run {
         world.network.limit(world.guests.clients[&client].host, Lane::Guest, rate);
         let (kinds, end) =
             ([Kind::Write, world.rng.pick(&[Kind::Write, Kind::Read])], world.now() + LOAD_TIME);
+        let has_epochs = world.rng.one_in(2);
         let mut tags = Vec::from_iter((0..DEPTH).map(|_| None));
         while self.world.now() < end {
             let world = &mut self.world;
@@ -104,7 +105,10 @@ impl Run {
                     }
                 }
             }
-            self.advance_beside_epochs()?;
+            if has_epochs {
+                self.world.ask_for_epoch();
+            }
+            self.advance_beside_snapshots()?;
         }
         Ok(())
     }
@@ -115,9 +119,11 @@ impl Run {
         let world = &mut self.world;
         let guest = world.guests.clients[&client];
         let slot = world.head().disk(guest.disk).expect("it is open").slot_of(ObjectIndex(0));
-        let replicas = world.head().slot(slot).expect("a disk has its slots").homes();
-        let hosts =
-            replicas.map(|node| world.host_of(node.host())).into_iter().filter(|&host| host != guest.host);
+        let replicas = |world: &World| world.head().slot(slot).expect("a disk has its slots").homes();
+        let hosts = replicas(world)
+            .map(|node| world.host_of(node.host()))
+            .into_iter()
+            .filter(|&host| host != guest.host);
         let slow = world.rng.any(hosts).expect("a slot has three replicas");
         let page_blocks = u64::from(world.setup.tunings.replica.page_blocks);
         let blocks = (MISSED_PAGES * page_blocks).min(OBJECT_BLOCKS.into());
@@ -146,22 +152,24 @@ impl Run {
         // If the first page takes long, both sources may send the slot.
         let allowed_bytes = if has_epochs { u64::MAX } else { 3 * blocks * BLOCK_BYTES as u64 };
         let end = world.now() + world.lease() * 60 + (at_full_rate + world.setup.time_to_copy(pages)) * 8;
-        while !have_equal_copies(&self.world, slot, replicas) {
+        while !have_equal_copies(&self.world, slot, replicas(&self.world)) {
             let carried = self.world.network.slow_links[&(slow, Lane::Resync)].replies.carried_bytes;
             if carried > allowed_bytes || self.world.now() > end {
                 let waiting = format!("{blocks} blocks are not resynced after {carried} bytes");
                 return Err(starved(&self.world, waiting));
             }
-            match has_epochs {
-                true => self.advance_beside_epochs()?,
-                false => self.advance(self.world.now() + page_time)?,
+            if has_epochs {
+                self.world.ask_for_epoch();
+                self.advance_beside_snapshots()?;
+            } else {
+                self.advance(self.world.now() + page_time)?;
             }
         }
         Ok(())
     }
 
-    /// Asks for one more epoch, and lets a moment pass.
-    fn advance_beside_epochs(&mut self) -> Result<(), Violation> {
+    /// Takes or removes a snapshot, and lets a moment pass.
+    fn advance_beside_snapshots(&mut self) -> Result<(), Violation> {
         let world = &mut self.world;
         let command = world.head().disk_named(BUSY_DISK).map(|disk| match disk.history.snapshots.first() {
             Some(snapshot) => Command::RemoveSnapshot { disk: disk.id, name: snapshot.name.clone() },

@@ -327,6 +327,11 @@ impl Cluster {
         self.world.command(self.leader().expect("there is one"), command);
     }
 
+    /// Does not wait for the epoch.
+    pub fn ask_for_epoch(&mut self) {
+        self.world.ask_for_epoch();
+    }
+
     /// Accepts the loss of every slot that is lost now, and waits until the cluster has done so.
     pub fn accept_loss(&mut self) {
         self.accept_loss_of(&[]);

@@ -14,6 +14,14 @@ const LATE_ONE_IN: u32 = 4;
 const MAX_DELAY: Duration = Duration::from_secs(20);
 
 impl World {
+    /// Changes the heaviest node's weight by one, up and down in turn. That makes an epoch, and hardly moves a slot.
+    pub(crate) fn ask_for_epoch(&mut self) {
+        let weights = self.nodes().filter_map(|(_, node)| Some((self.head().member(node)?.weight, node)));
+        let (weight, node) = weights.max().expect("a cluster has a member");
+        let weight = if weight % 2 == 0 { weight - 1 } else { weight + 1 };
+        self.command_anywhere(Command::SetWeight { node, weight });
+    }
+
     /// Proposes an operator's command through a node.
     pub(crate) fn command(&mut self, through: HostId, command: Command) {
         trace!(self, Events, "the operator asks {} to {command:?}", self.host(through).name);

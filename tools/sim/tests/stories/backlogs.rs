@@ -31,6 +31,30 @@ fn reads_in_the_queue_of_a_slow_replica_are_not_sent_again() {
 }
 
 #[test]
+fn reads_are_not_sent_again_to_a_replica_that_needs_longer_for_each_than_the_gap_between_repeats() {
+    const READS: u64 = 20;
+    const BLOCKS: u64 = 256;
+    let sim = Sim::new().tiny_stores().drive_delay(Duration::from_millis(20));
+    let (mut cluster, guest, block) = monday(sim.tune(|it| it.gateway.resend = Duration::from_millis(50)));
+    // In this order no two neighbours lie in a row on a drive, so each takes a read of its own.
+    for number in (0..BLOCKS).rev() {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    cluster.settle();
+
+    let served = |cluster: &Cluster| cluster.replicas(block).map(|it| cluster.counters(it).reads);
+    let before: u64 = served(&cluster).iter().sum();
+    for _ in 0..READS {
+        let read = cluster.begin_long_read(guest, block, BLOCKS);
+        assert_eq!(cluster.finish(read), Ok("tuesday"));
+    }
+    cluster.run_for(minutes(1));
+    // A read may ask each replica for the versions first, and for the data later.
+    let served = served(&cluster).iter().sum::<u64>() - before;
+    assert!(served <= 6 * READS, "the replicas have served {served} reads");
+}
+
+#[test]
 fn reads_are_not_sent_again_while_a_slow_replica_refuses_those_of_an_older_epoch() {
     const READS: u64 = 500;
     let sim = Sim::new().tiny_stores().drive_delay(Duration::from_millis(20));
@@ -158,21 +182,40 @@ fn write_beside_a_rebalance(bytes_to_move: u64, round_trip_by_lease: impl Fn(Dur
     assert!(cluster.comes_within(minutes(1), is_moving), "the rebalance ended too early to be in the way");
 }
 
+#[test]
+fn a_write_that_waits_for_a_full_window_is_not_overtaken_for_ever() {
+    let sim = Sim::new().tune(|it| it.gateway.window_bytes = 64 << 10);
+    let (mut cluster, guest, block) = monday(sim.auditing_one_write_in(1000));
+    cluster.limit_link_of(guest.gateway, 480 << 10);
+
+    // Four writes fill the window, and each that ends is replaced at once.
+    let begin = |cluster: &mut Cluster, at| cluster.begin_long_write(guest, block.plus(at * 4), 4, "tuesday");
+    let mut writes = Vec::from_iter((0..4u64).map(|at| (at, begin(&mut cluster, at))));
+    let (last, deadline) = (begin(&mut cluster, 4), cluster.age() + Duration::from_secs(2));
+    while !cluster.has_ended(last) {
+        assert!(cluster.age() < deadline, "the link has carried twenty later writes");
+        cluster.run_for(Duration::from_millis(10));
+        for (at, write) in &mut writes {
+            if cluster.has_ended(*write) {
+                *write = begin(&mut cluster, *at);
+            }
+        }
+    }
+}
+
 /// How many writes end in half a minute, over a link that could carry 300, while epochs follow each other. Three copies
 /// of each write take 0.1 s, and `depth` of them are under way.
 fn writes_over_a_slow_link(depth: u64) -> u64 {
     let sim = Sim::new().nodes(3).tune(|it| it.gateway.resend = Duration::from_millis(50));
     let (mut cluster, guest, block) = monday(sim.auditing_one_write_in(1000));
-    let (disk, name) = (cluster.create_disk_of("busy", 4096).disk, || String::from("passing"));
     cluster.limit_link_of(guest.gateway, 480 << 10);
 
     let begin = |cluster: &mut Cluster, at| cluster.begin_long_write(guest, block.plus(at * 4), 4, "tuesday");
     let mut writes = Vec::from_iter((0..depth).map(|at| (at, begin(&mut cluster, at))));
-    let commands = [Command::Snapshot { disk, name: name() }, Command::RemoveSnapshot { disk, name: name() }];
     let mut ended = 0;
-    for command in commands.into_iter().cycle().take(30 * 20) {
-        cluster.command(command);
+    for _ in 0..30 * 20 {
         cluster.run_for(Duration::from_millis(50));
+        cluster.ask_for_epoch();
         for (at, write) in &mut writes {
             if cluster.has_ended(*write) {
                 (*write, ended) = (begin(&mut cluster, *at), ended + 1);

@@ -375,7 +375,6 @@ fn a_catch_up_whose_every_page_is_overtaken_ends_although_small_queries_are_answ
         it.consensus.epoch_gap = Duration::from_millis(200);
     });
     let mut cluster = sim.auditing_one_write_in(1000).start();
-    let busy = cluster.create_disk_of("busy", 16 * OBJECT_BYTES);
     let block = cluster.create_disk_of("web-1", OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), block);
     let [slow, ..] = cluster.replicas(block);
@@ -386,10 +385,8 @@ fn a_catch_up_whose_every_page_is_overtaken_ends_although_small_queries_are_answ
     cluster.limit_resyncs_to(slow, 512 << 10);
     cluster.start(slow);
 
-    let (disk, name) = (cluster.disk(busy).id, || String::from("passing"));
-    let commands = [Command::Snapshot { disk, name: name() }, Command::RemoveSnapshot { disk, name: name() }];
-    let has_caught_up = commands.into_iter().cycle().take(3 * 8 * 20).any(|command| {
-        cluster.command(command);
+    let has_caught_up = (0..3 * 8 * 20).any(|_| {
+        cluster.ask_for_epoch();
         cluster
             .comes_within(Duration::from_millis(50), |cluster| cluster.member(slow).state == MemberState::Up)
     });
@@ -434,7 +431,6 @@ fn a_catch_up_ends_although_epochs_come_faster_than_its_prompt_answers() {
         (it.replica.late_after, it.consensus.epoch_gap) = (Duration::from_secs(2), Duration::from_millis(10));
     });
     let (mut cluster, guest, block) = monday(sim);
-    let disk = cluster.create_disk("busy").disk;
     let [slow, ..] = cluster.replicas(block);
     cluster.stop(slow, Ending::Kill);
     cluster.intercept(Traffic::Io, &[guest.gateway], &[slow]);
@@ -442,10 +438,8 @@ fn a_catch_up_ends_although_epochs_come_faster_than_its_prompt_answers() {
     cluster.limit_resyncs_to(slow, 5 << 10);
     cluster.launch(slow);
 
-    let name = || String::from("passing");
-    let commands = [Command::Snapshot { disk, name: name() }, Command::RemoveSnapshot { disk, name: name() }];
-    let has_caught_up = commands.into_iter().cycle().take(600).any(|command| {
-        cluster.command(command);
+    let has_caught_up = (0..600).any(|_| {
+        cluster.ask_for_epoch();
         cluster.run_for(Duration::from_millis(50));
         cluster.copy_on(slow, block) == Some("tuesday")
     });

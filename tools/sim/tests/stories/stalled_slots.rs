@@ -109,7 +109,7 @@ fn reads_that_wait_for_a_verification_do_not_keep_the_windows_of_the_other_repli
     assert!(reads.iter().all(|&read| !cluster.has_ended(read)));
 }
 
-/// The leader leaves no gaps between an operator's commands about nodes.
+/// The leader leaves no gaps between changes of a node's zone.
 #[test]
 fn frequent_epochs_do_not_put_the_reads_that_wait_for_a_verification_first_again() {
     let (Scene { mut cluster, guest, sound, partner, .. }, reads) = with_windows_of_stalled_reads();
@@ -117,8 +117,8 @@ fn frequent_epochs_do_not_put_the_reads_that_wait_for_a_verification_first_again
     cluster.command(Command::PauseRecovery(true));
 
     let write = cluster.begin_write(guest, sound, "tuesday");
-    for weight in [1, 2].into_iter().cycle().take(200) {
-        let command = Event::command(Command::SetWeight { node, weight }, cluster.state().position());
+    for zone in ["east", "west"].map(String::from).into_iter().cycle().take(200) {
+        let command = Event::command(Command::SetZone { node, zone }, cluster.state().position());
         cluster.propose_as_node(leader, command);
         cluster.run_for(Duration::from_millis(50));
     }

@@ -93,7 +93,8 @@ impl ReplicaTracker {
     /// Pings a replica that operations wait for, or sends a replica its hints when they are due.
     pub(super) fn service(&mut self, cx: &mut Context, drive: DriveId) {
         let replica = self.replicas.entry(drive).or_default();
-        if replica.waiting.is_empty() {
+        // Operations that have just been woken may be about to wait again.
+        if replica.waiting.is_empty() && self.woken.is_empty() {
             replica.transit.end_slow_start();
         }
         let closed = replica.health.is_down() || !replica.waiting.is_empty();

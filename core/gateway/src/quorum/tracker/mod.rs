@@ -146,8 +146,14 @@ impl TrackedReplica {
         // refusal shows a queue too. Other slow refusals are of requests that were held beside the queue.
         let is_stale = matches!(reply.body, ReplyBody::Refused(Refusal::Stale(_)));
         if is_slow(cx, sent_at) && (is_stale || !reply.body.is_refusal()) {
-            self.backlog = Some(Backlog { reached: sent_at, until: cx.now + cx.tuning.resend });
+            // The next request in the queue may need as long as this one has taken.
+            let patience = (cx.now - sent_at).min(cx.tuning.forget).max(cx.tuning.resend);
+            self.backlog = Some(Backlog { reached: sent_at, until: cx.now + patience });
         }
+    }
+
+    fn is_window_half_empty(&self, cx: &Context) -> bool {
+        self.unanswered_bytes <= cx.tuning.window_bytes / 2
     }
 
     /// Ends the wait of all operations, and returns them in turn.
@@ -214,8 +220,10 @@ impl ReplicaTracker {
         replica.note_silence(cx);
         let is_crowded = self.unanswered_bytes / CROWDED_WINDOWS >= cx.tuning.window_bytes;
         let window_bytes = cx.tuning.window_bytes.div_ceil(if is_crowded { CROWDED_DIVISOR } else { 1 });
-        if replica.health.is_down() || replica.unanswered_bytes >= window_bytes || !replica.transit.has_room()
-        {
+        // Those who wait are woken once the window is half empty. Newcomers must not keep it fuller than that.
+        let is_shut = replica.unanswered_bytes >= window_bytes
+            || !(replica.waiting.is_empty() || replica.is_window_half_empty(cx));
+        if replica.health.is_down() || is_shut || !replica.transit.has_room() {
             self.wait_for(cx, drive, (operation, turn));
             return None;
         }
@@ -313,8 +321,7 @@ impl ReplicaTracker {
             ReplyBody::DoneLowOnSpace | ReplyBody::Refused(Refusal::Full) => replica.ample_space_under = None,
             _ => {}
         }
-        let has_room =
-            replica.unanswered_bytes <= cx.tuning.window_bytes / 2 && replica.transit.is_half_empty();
+        let has_room = replica.is_window_half_empty(cx) && replica.transit.is_half_empty();
         if !replica.health.is_down() && has_room {
             self.woken.extend(replica.take_waiting());
         }
