@@ -78,6 +78,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The audit log](audit-log.md) | How does every node come by the same record of commands? |
 | [Exclusions](exclusions.md) | How did reads do without an absent replica before levelling? |
 | [Levelling](levelling.md) | How does a slot do without an absent drive, and give it its seat back? |
+| [Culprits](culprits.md) | How are broken links and slow drives found, if they pass heartbeats? |
 | [Stand-ins](stand-ins.md) | How does a planned wave keep three copies of new writes, and outlast one more failure? |
 | [The model](model.md) | How are the replication rules checked apart from their code? |
 | [Hostile gateways](hostile-gateways.md) | What can one hypervisor's credential do to the rest of the cluster? |

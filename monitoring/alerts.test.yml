@@ -170,6 +170,28 @@ tests:
               summary: "The drive n2/3 has failed: /dev/sdc, serial ZA1X."
               runbook: operating.md#drives_failed
 
+  - name: two nodes name the same broken link, and one a slow drive
+    interval: 1m
+    input_series:
+      - { series: 'paddock_cluster_culprit{instance="a",code="LINKS_BROKEN",name="n5"}', values: '1x3' }
+      - { series: 'paddock_cluster_culprit{instance="b",code="LINKS_BROKEN",name="n5"}', values: '1x3' }
+      - { series: 'paddock_cluster_culprit{instance="a",code="DRIVES_SLOW",name="n2/3"}', values: '1x3' }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: "PaddockLinkBroken"
+        exp_alerts:
+          - exp_labels: { severity: warning, name: n5 }
+            exp_annotations:
+              summary: "A link of n5 passes heartbeats, but no data."
+              runbook: operating.md#links_broken
+      - eval_time: 1m
+        alertname: "PaddockDriveSlow"
+        exp_alerts:
+          - exp_labels: { severity: warning, name: n2/3 }
+            exp_annotations:
+              summary: "The drive n2/3 is far slower than its like."
+              runbook: operating.md#drives_slow
+
   - name: a credential has a month left
     interval: 1m
     input_series:

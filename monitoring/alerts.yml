@@ -93,6 +93,20 @@ groups:
           summary: "The drive {{ $labels.drive }} has failed: {{ $labels.path }}{{ with $labels.serial }}, serial {{ . }}{{ end }}."
           runbook: operating.md#drives_failed
 
+      - alert: PaddockLinkBroken
+        expr: max by (name) (paddock_cluster_culprit{code="LINKS_BROKEN"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "A link of {{ $labels.name }} passes heartbeats, but no data."
+          runbook: operating.md#links_broken
+
+      - alert: PaddockDriveSlow
+        expr: max by (name) (paddock_cluster_culprit{code="DRIVES_SLOW"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The drive {{ $labels.name }} is far slower than its like."
+          runbook: operating.md#drives_slow
+
       - alert: PaddockLongDegraded
         expr: >
           max(paddock_cluster_slots{condition="degraded"}) > 0

@@ -12,7 +12,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [An exclusion that never ends holds up the drain of a node with a lost block](exclusion-holds-up-a-drain.md)
 - [The loans of many coalesces can take all of a store's reserve (open)](loans-of-many-coalesces-have-no-bound.md)
 - [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)
-- [One broken link keeps a snapshot pending, if the disk's gateway has died (open)](one-link-stalls-snapshots-of-unclean-disks.md)
+- [One broken link keeps a snapshot pending, if the disk's gateway has died](one-link-stalls-snapshots-of-unclean-disks.md)
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
 - [In a full cluster, the first overwrite of a block that a snapshot holds gets ENOSPC (open)](overwrite-of-a-snapshot-s-block-needs-space.md)
 - [In a full cluster, overwrites that get ahead of a coalesce get ENOSPC (open if it takes over 20 s)](overwrites-get-ahead-of-a-coalesce.md)

@@ -13,7 +13,7 @@ The check asked only whether the present leader hears each node, and whether a g
 
 ## Fix
 
-Only the first case is fixed. A reservation moves the lead out of the wave. The command now waits until one such leader has heard every voter of the other zones, and refuses after five seconds without that.
+In the first case, a reservation moves the lead out of the wave. The command now waits until one such leader has heard every voter of the other zones, and refuses after five seconds without that.
 A node that knows of no leader by then approves nothing. `--force` skips the check.
 
 At first a wave was still approved unchecked if the lead had not left it after five seconds, as when the leader cannot write its log. The command now waits 15 seconds for that, and then refuses.
@@ -24,14 +24,14 @@ The command waits until every node of the other zones has done so, and refuses a
 
 The nodes stay reserved after these refusals, and the error says so. To end the reservation would be unsafe, since another copy of the request may have been approved.
 
-### What remains
+### The second case
 
-The second case is open. We tried two cures in the simulator:
+Two cures failed in the simulator:
 
 - The gateway counted each silent replica as a hint that it owes. Its reads avoid such a replica, so it never saw the cut heal, and maintenance stayed refused in a healthy cluster.
 - It also pinged such replicas, and counted only those that failed a ping. That ended the refusal in time. But status said `WRITES_MISSED` where no write was missed, which failed a story.
 
-Both missed a cut from the third replica, which reads do not ask. A cure needs every gateway to probe every node of its disks, and a new field in its heartbeats.
+Both missed a cut from the third replica, which reads do not ask. [Probes](../culprits.md) have cured it.
 
 ## Cost
 
@@ -43,7 +43,7 @@ Each reservation costs every node two more heartbeats. Reports have a new field,
 
 `the_leader_s_zone_may_not_stop_while_the_other_two_cannot_reach_each_other` and `a_leader_that_keeps_the_lead_may_not_stop_while_the_other_two_cannot_reach_each_other_as_root`.
 For other links: `no_wave_is_approved_while_two_voters_that_stay_cannot_reach_each_other` and `no_wave_is_approved_while_a_node_that_is_no_voter_cannot_reach_the_other_zone_that_stays`.
-For what remains, expected to fail: `no_wave_is_approved_while_a_gateway_whose_guest_only_reads_cannot_reach_another_zone`.
+For the second case: `no_wave_is_approved_while_a_gateway_whose_guest_only_reads_cannot_reach_another_zone`.
 
 ## Attack
 

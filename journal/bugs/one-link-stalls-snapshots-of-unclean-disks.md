@@ -1,4 +1,4 @@
-# One broken link keeps a snapshot pending, if the disk's gateway has died (open)
+# One broken link keeps a snapshot pending, if the disk's gateway has died
 
 ## How it showed
 
@@ -11,12 +11,12 @@ The disk is unclean, and its check must hear every replica that is present. With
 
 ## Fix
 
-None was tried. A stand-in would not do here: the check writes, under the disk's one attachment. Moving that attachment to the next replica needs a rule in the log for when it has made no progress.
+The check writes under the disk's one attachment, so no second node can help with it. The log now records which nodes have [a broken link](../culprits.md), and a replica without one takes the attachment over.
 
 ## Cost
 
-None.
+The snapshot waits until the link is judged, for about five leases.
 
 ## Test
 
-`an_unclean_disk_gets_its_snapshot_although_two_of_its_replicas_cannot_reach_each_other` is expected to fail.
+`an_unclean_disk_gets_its_snapshot_although_two_of_its_replicas_cannot_reach_each_other`.

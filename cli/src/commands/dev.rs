@@ -73,6 +73,8 @@ pub(crate) enum Failure {
     Errors,
     /// No read or write ends
     Hang,
+    /// Every read and write takes 20 ms longer
+    Slow,
     /// It works again
     None,
 }
@@ -151,6 +153,7 @@ impl Command {
                 let (fault, text) = match how {
                     Failure::Errors => (Some(Fault::Errors), "fails every operation"),
                     Failure::Hang => (Some(Fault::Hang), "hangs"),
+                    Failure::Slow => (Some(Fault::Slow), "is slow"),
                     Failure::None => (None, "works again"),
                 };
                 Cluster::open(folder.dir)?.fail_drive(&drive, fault)?;

@@ -22,6 +22,7 @@ mod scrub;
 mod snapshot_batches;
 mod snapshots;
 mod status;
+mod top;
 mod trash;
 mod verify;
 mod web;
@@ -34,6 +35,8 @@ pub(crate) enum Command {
     Status(status::Show),
     /// Wait until every node is up and every slot has three good copies in place
     Wait(status::Wait),
+    /// Show the busiest disks and the slowest drives
+    Top(top::Top),
     /// Show the cluster in a browser: print a link to its web page
     Web(web::Web),
     /// Create, attach, snapshot, clone and remove disks
@@ -108,6 +111,7 @@ impl Command {
         match self {
             Self::Status(command) => command.run(context),
             Self::Wait(command) => command.run(context),
+            Self::Top(command) => command.run(context),
             Self::Web(command) => command.run(context),
             Self::Disk(command) => command.run(context),
             Self::Trash(command) => command.run(context),

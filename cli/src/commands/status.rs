@@ -26,6 +26,7 @@ Example:
 Only what the nodes say after the call began counts, so a node that has just died fails it.
 It vouches for the writes from before the call. A gateway that keeps missing a node holds it up only
 until the nodes have compared their copies and the grace period has passed.
+A broken link or a slow drive holds it up too.
 If all has settled but a block has no good copy, it exits with code 1.")]
 pub(crate) struct Wait {
     /// Exit with code 7 after this long

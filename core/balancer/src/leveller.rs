@@ -103,9 +103,10 @@ impl Leveller {
         (opened > 0).then_some(Event::OpenLevellings { except, crowded })
     }
 
-    /// Follows the open levellings, and calls off those for which a fill has waited too long.
+    /// Follows the open levellings, and calls off those for which a fill has waited too long. It also calls off
+    /// the fills for which a survey would wait for ever.
     fn give_up(&mut self, now: Time, state: &State, tries_of: impl Fn(SlotId) -> Tries) -> Option<Event> {
-        let mut moves = Vec::new();
+        let mut moves = Vec::from_iter(state.fills_in_the_way());
         for (slot, moving) in state.moves().filter(|(_, moving)| moving.incoming().is_none()) {
             let tries = self.tries.entry(slot).or_insert(tries_of(slot));
             tries.count = tries.count.max(1);

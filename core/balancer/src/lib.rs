@@ -1,6 +1,6 @@
 //! The balancer, which the leader runs. It proposes the events that need a clock or the heartbeats: it times
 //! absences, maintenance reservations, holds and pauses, empties the trash, opens levellings, plans moves, logs
-//! watermarks, and raises the format.
+//! watermarks and broken links, and raises the format.
 //!
 //! The balancer has no authority. All that it yields are proposals, which `apply` checks again, so the
 //! balancer of a deposed leader can waste a little time and nothing more. It keeps nothing that its successor
@@ -9,6 +9,7 @@
 mod batch;
 mod evening;
 mod leveller;
+mod links;
 mod move_planner;
 mod scan;
 mod stopwatches;
@@ -23,6 +24,7 @@ use paddock_membership::{
 use paddock_types::{DriveId, Epoch, NodeId, Position, Time};
 
 use self::leveller::Leveller;
+use self::links::LinkJudge;
 use self::move_planner::MovePlanner;
 use self::stopwatches::{Stopwatches, Wait};
 use self::trash::TrashKeeper;
@@ -41,6 +43,7 @@ pub struct Balancer {
     trash: TrashKeeper,
     whole_copies: WholeCopies,
     leveller: Leveller,
+    links: LinkJudge,
     move_planner: MovePlanner,
     watermarks_checked: Time,
     all_watermarks_checked: Option<Time>,
@@ -96,6 +99,7 @@ impl Balancer {
             trash: TrashKeeper::new(tuning.tick),
             whole_copies: WholeCopies::new(tuning),
             leveller: Leveller::new(tuning),
+            links: LinkJudge::default(),
             move_planner: MovePlanner::new(tuning),
             watermarks_checked: Time::ZERO,
             all_watermarks_checked: None,
@@ -168,6 +172,7 @@ impl Balancer {
         }
         events.extend(self.overdue_groups(now, state));
         events.extend(self.whole_copies.poll(now, state));
+        events.extend(self.links.poll(now, state, reports));
         events.extend(self.trash.poll(now, state, reports));
         if let Some(event) = self.watermarks(now, state, reports) {
             events.push(event);

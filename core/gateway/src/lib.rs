@@ -27,6 +27,7 @@ mod jobs;
 mod numbered;
 mod object_map;
 mod operation;
+mod probes;
 mod qos;
 mod quorum;
 mod tuning;

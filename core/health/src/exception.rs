@@ -6,12 +6,13 @@ use std::fmt;
 
 use paddock_membership::words::{count, list, natural, span};
 use paddock_membership::{
-    BlockId, Disk, Drive, DriveInfo, Intent, Member, MemberState, Outage, Reports, Seat, SpaceEstimate,
-    State, Trouble, store_of,
+    BlockId, Disk, Drive, DriveInfo, Intent, Member, MemberState, Reports, Seat, SpaceEstimate, State,
+    Trouble, store_of,
 };
-use paddock_types::{DriveId, NodeId, Peer};
+use paddock_types::{DriveId, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::culprits::Culprits;
 use crate::{Findings, Health, Level, hints, running};
 
 const NEAR_FULL_PERCENT: u8 = 80;
@@ -67,6 +68,8 @@ codes! {
     StandIns = "STAND_INS", Degraded, "nothing; they end once the reserved nodes have rebooted, or after paddock maintenance end";
     WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
     BlocksLost = "BLOCKS_LOST", Degraded, "start any absent replica; otherwise restore the files there from a backup, or see paddock disk recover";
+    LinksBroken = "LINKS_BROKEN", Warning, "look at the MTU, cable, switch port and firewall of those hosts; stop no other zone until then";
+    DrivesSlow = "DRIVES_SLOW", Warning, "paddock top, and look at those drives and their hosts; if it lasts, paddock drive replace";
     DrivesFailed = "DRIVES_FAILED", Warning, "paddock drive replace, or paddock drive remove; their copies are made anew meanwhile";
     RecoveryHeld = "RECOVERY_HELD", Warning, "add nodes, or remove disks";
     NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks";
@@ -94,12 +97,14 @@ pub(crate) fn find(
     space: &SpaceEstimate,
     health: &Health,
     findings: &Findings,
+    culprits: &Culprits,
 ) -> Vec<Exception> {
     let mut found = ExceptionList { state, list: Vec::new() };
     found.in_slots(reports, health, findings);
     found.in_unverified_seats();
     found.in_drives(reports);
     found.in_outages();
+    found.in_culprits(culprits);
     found.in_blocks();
     found.in_guests(reports, health);
     found.in_ownership();
@@ -211,10 +216,7 @@ impl ExceptionList<'_> {
                 continue;
             };
             rolled_back.insert(drive);
-            gateways.push(match peer {
-                Peer::Node(node) => state.name_of(node),
-                Peer::Gateway(gateway) => state.host_name(gateway),
-            });
+            gateways.push(state.peer_name(peer));
         }
         let prefix =
             format!("reads and writes on {} need both other replicas, after a revert of", list(&gateways));
@@ -230,19 +232,30 @@ impl ExceptionList<'_> {
             let concerned = state
                 .drives_needing_care()
                 .filter(|&(drive, it)| it.is_failed() == is_failed && !state.is_host_out(drive.host()));
-            let mut drives =
-                Vec::from_iter(concerned.filter_map(|(drive, it)| {
-                    Some((state.drive_label(drive), &it.info, it.outage.as_ref()?))
-                }));
-            drives.sort_by(|a, b| natural(&a.0).cmp(&natural(&b.0)));
-            let described =
-                Vec::from_iter(drives.iter().map(|(label, info, outage)| describe(label, info, outage)));
-            if !drives.is_empty() {
-                let (message, names) =
-                    (format!("{prefix}: {}", list(&described)), drives.into_iter().map(|it| it.0).collect());
-                self.list.push(Exception { code, message, next: code.next_step().into(), names });
-            }
+            let drives = concerned.filter_map(|(drive, it)| {
+                let trouble = match it.outage.as_ref()?.trouble {
+                    Trouble::Missing => "missing",
+                    Trouble::Hung => "hangs",
+                    Trouble::Errors => "I/O errors",
+                };
+                Some(describe(state.drive_label(drive), &it.info, trouble))
+            });
+            self.described(code, prefix, drives.collect());
         }
+    }
+
+    fn in_culprits(&mut self, culprits: &Culprits) {
+        let state = self.state;
+        self.described(
+            Code::LinksBroken,
+            "heartbeats pass, but no data, on the links of",
+            culprits.blamed_hosts(state),
+        );
+        let drives = culprits.slow_drives.iter().filter_map(|slow| {
+            let trouble = format!("{} ms a request", slow.pace.latency_micros / 1000);
+            Some(describe(state.drive_label(slow.drive), &state.drive(slow.drive)?.info, &trouble))
+        });
+        self.described(Code::DrivesSlow, "far slower than their like for a minute", drives.collect());
     }
 
     fn in_blocks(&mut self) {
@@ -394,22 +407,24 @@ impl ExceptionList<'_> {
         self.names(code, prefix, concerned.map(|(drive, _)| self.state.drive_name(drive)).collect());
     }
 
-    fn names(&mut self, code: Code, prefix: &str, mut nodes: Vec<String>) {
-        nodes.sort_by(|a, b| natural(a).cmp(&natural(b)));
-        if !nodes.is_empty() {
-            let message = format!("{prefix}: {}", list(&nodes));
-            self.list.push(Exception { code, message, next: code.next_step().into(), names: nodes });
+    fn names(&mut self, code: Code, prefix: &str, names: Vec<String>) {
+        self.described(code, prefix, names.into_iter().map(|name| (name.clone(), name)).collect());
+    }
+
+    /// Each name comes with the words that stand for it in the message.
+    fn described(&mut self, code: Code, prefix: &str, mut concerned: Vec<(String, String)>) {
+        concerned.sort_by(|a, b| natural(&a.0).cmp(&natural(&b.0)));
+        let (names, words): (Vec<_>, Vec<_>) = concerned.into_iter().unzip();
+        if !names.is_empty() {
+            let message = format!("{prefix}: {}", list(&words));
+            self.list.push(Exception { code, message, next: code.next_step().into(), names });
         }
     }
 }
 
-/// As in `n2/3 (/dev/sdc, serial S4X1, hangs)`.
-fn describe(label: &str, info: &DriveInfo, outage: &Outage) -> String {
+/// The label, and words as in `n2/3 (/dev/sdc, serial S4X1, hangs)`.
+fn describe(label: String, info: &DriveInfo, trouble: &str) -> (String, String) {
     let serial = if info.serial.is_empty() { String::new() } else { format!(", serial {}", info.serial) };
-    let trouble = match outage.trouble {
-        Trouble::Missing => "missing",
-        Trouble::Hung => "hangs",
-        Trouble::Errors => "I/O errors",
-    };
-    format!("{label} ({}{serial}, {trouble})", info.path).replace(char::is_control, "?")
+    let words = format!("{label} ({}{serial}, {trouble})", info.path).replace(char::is_control, "?");
+    (label, words)
 }

@@ -93,7 +93,7 @@ pub(crate) fn dated_for_a_wait(state: &State, reports: &Reports, waited: Duratio
     reports
 }
 
-fn has_disks(state: &State, host: GatewayId) -> bool {
+pub(crate) fn has_disks(state: &State, host: GatewayId) -> bool {
     let mut attachments = state.disks_with_keys_of(host).flat_map(|disk| disk.ownership.attachments());
     attachments.any(|it| it.host == host && it.state != KeyState::Idle)
 }

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod cover;
+mod culprits;
 mod exception;
 mod hints;
 mod preview;
@@ -12,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use cover::Cover;
+use culprits::Culprits;
+pub use culprits::DrivePace;
 pub use exception::{Code, Exception};
 pub use hints::unaccounted_gateways;
 use paddock_membership::words::count;
@@ -56,6 +59,7 @@ pub struct Health {
     pub rates: Rates,
     removals_pending: bool,
     has_lost_blocks: bool,
+    has_culprits: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -180,7 +184,10 @@ impl Health {
         health.slots.degraded = health.slots.degraded.max(findings.behind);
         let backlog = backlog::Backlog::of(state, reports, &findings.copies_left, space.slot_bytes);
         (health.bytes_to_move, health.time_to_move) = (backlog.bytes, backlog.time_left());
-        health.exceptions = exception::find(state, reports, &space, &health, &findings);
+        let culprits = Culprits::of(state, reports);
+        health.has_culprits =
+            !culprits.slow_drives.is_empty() || culprits.links_after(state, waited).next().is_some();
+        health.exceptions = exception::find(state, reports, &space, &health, &findings, &culprits);
         health.level = health.exceptions.iter().map(|each| each.code.level()).max().unwrap_or_default();
         health.verdict = health.verdict();
         health
@@ -193,6 +200,7 @@ impl Health {
         self.nodes.away + self.nodes.catching_up + degraded + moving + stalled == 0
             && !self.removals_pending
             && !self.has_lost_blocks
+            && !self.has_culprits
             && self.longest_silence.is_some_and(|silence| silence <= waited)
     }
 

@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use paddock_membership::{MemberState, Reports, State, store_of};
-use paddock_types::{DriveId, NodeId};
+use paddock_membership::{MemberState, Missing, Reports, State, StoreReport, store_of};
+use paddock_types::{DriveId, GatewayId, NodeId, Peer};
 
+use crate::culprits::Culprits;
 use crate::hints;
 
 /// From here on a store has little but its reserve left, which guests' new writes may not use.
@@ -55,6 +56,29 @@ pub fn reason_not_to_stop(
             return Some(format!("{} is full", describe(*drive)));
         }
     }
+    let culprits = Culprits::of(state, reports);
+    let needs_its_links = |peer| match peer {
+        Peer::Node(node) if relied_on.contains_key(&node) => true,
+        Peer::Node(node) => {
+            !wave.contains(&node) && hints::has_disks(state, GatewayId::of(&state.name_of(node)))
+        }
+        Peer::Gateway(_) => true,
+    };
+    if let Some((from, to)) = culprits
+        .links_after(state, waited)
+        .find(|&(from, to)| relied_on.contains_key(&to) && needs_its_links(from))
+    {
+        return Some(format!(
+            "no data passes between {} and {}, {}",
+            state.peer_name(from),
+            state.name_of(to),
+            relied_on[&to]
+        ));
+    }
+    if let Some(slow) = culprits.slow_drives.iter().find(|it| relied_on.contains_key(&it.drive.host())) {
+        return Some(format!("{} is slow, and every write would wait for it", describe(slow.drive)));
+    }
+    let reports = &without_writes_missed_by(wave, reports);
     let unaccounted = hints::unaccounted_gateways(state, reports, asked);
     if hints::are_overruled(state, reports, &unaccounted, waited) {
         return None;
@@ -72,4 +96,19 @@ pub fn reason_not_to_stop(
     }
     let name = state.host_name(*unaccounted.first()?);
     Some(format!("the gateway {name} has not said whether its latest writes have reached every node"))
+}
+
+/// A write that only the wave has missed is on both other replicas. So a node that is slow or cut off may itself stop.
+fn without_writes_missed_by(wave: &[NodeId], reports: &Reports) -> Reports {
+    let mut reports = reports.clone();
+    for (peer, received) in &mut reports {
+        let report = &mut received.report;
+        if matches!(report.gateway.missing, Missing::Only(node) if wave.contains(&node)) {
+            (report.gateway.hints_owed, report.gateway.last_hint_age) = (0, None);
+        }
+        if matches!(peer, Peer::Node(node) if wave.contains(node)) {
+            report.stores = report.stores.map(|&store| StoreReport { slots_behind: 0, ..store });
+        }
+    }
+    reports
 }

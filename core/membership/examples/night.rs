@@ -201,6 +201,7 @@ impl Fleet {
             match job {
                 NodeJob::Attach(disk) => self.gateway.attach_in_background(now, &disk),
                 NodeJob::Transfer(disk) => self.gateway.transfer(now, disk),
+                NodeJob::ProbeLinks => {}
             }
         }
         while self.gateway.poll(now).is_some() {}

@@ -8,7 +8,7 @@
 
 use paddock_types::{DriveId, GatewayId, NodeId, ObjectIndex};
 
-use crate::{Disk, GatewayMember, GatewayProcess, Hold, Role, State, SwitchOverRequest};
+use crate::{Disk, GatewayMember, GatewayProcess, Hold, Member, Role, State, SwitchOverRequest};
 
 impl Disk {
     /// The request that a migration's destination has made, or would make now.
@@ -67,7 +67,9 @@ impl State {
     /// An owner that was reported gone may be only cut off. A background attachment leaves its clients alone,
     /// so the owner attaches the disk again when it is back.
     pub fn needs_background_attachment(&self, disk: &Disk) -> bool {
-        let abandoned = |attachment: GatewayProcess| self.live_process(attachment).is_none();
+        let abandoned = |attachment: GatewayProcess| {
+            self.live_process(attachment).is_none() || self.is_in_the_wrong_place(disk, attachment)
+        };
         // Replacing an attachment that was not quiesced leaves the disk unclean.
         let will_be_unclean = disk.unclean || disk.attachment.is_some();
         // A clean disk that is detached is sealed without a gateway, if need be once its group is ready.
@@ -99,13 +101,23 @@ impl State {
     }
 
     /// The node that makes the disk's background attachment. Any choice would do on which all nodes agree and
-    /// that spreads the work.
+    /// that spreads the work. It must reach every replica, so nodes with broken links come last.
     pub(crate) fn background_node(&self, disk: &Disk) -> Option<NodeId> {
         self.slot(disk.slot_of(ObjectIndex(0)))?
             .homes()
             .into_iter()
-            .find(|&it| self.is_present(it))
+            .filter(|&it| self.is_present(it))
+            .min_by_key(|&it| self.reach_of(it))
             .map(DriveId::host)
+    }
+
+    /// Whether this is the background attachment of a node with a broken link, which another node is to take over.
+    fn is_in_the_wrong_place(&self, disk: &Disk, attachment: GatewayProcess) -> bool {
+        let member = self.gateway(attachment.gateway).and_then(|it| self.member_named(&it.name));
+        let is_worse = |(_, member): (NodeId, &Member)| {
+            self.background_node(disk).is_some_and(|node| self.expect_member(node).reach < member.reach)
+        };
+        !disk.ownership.is_used_by(attachment) && member.is_some_and(is_worse)
     }
 
     /// The gateway, if this very process of it is thought to be running.

@@ -7,7 +7,7 @@
 use paddock_types::{DriveId, Epoch, SlotId};
 use rustc_hash::FxHashSet;
 
-use crate::{Drive, MemberState, Move, ReplicaSet, Seat, Spares, Standing, State};
+use crate::{Disk, Drive, MemberState, Move, Reach, ReplicaSet, Seat, Spares, Standing, State};
 
 /// The most levellings that one event opens, so that applying it holds up no process for long.
 pub const MAX_LEVELLINGS_OPENED: usize = 8192;
@@ -57,14 +57,50 @@ impl State {
             unsettled.contains(slot)
                 || (drives.iter().any(|it| homes.contains(it)) && self.stand_in_of(*slot).is_none())
         });
-        candidates.filter_map(move |(slot, _)| self.levelling_in(slot, spares))
+        let surveyed = self.slots_that_await_a_survey();
+        candidates.filter_map(move |(slot, _)| self.levelling_for(slot, spares, surveyed.contains(&slot)))
+    }
+
+    /// The fills that cannot end because their drive is cut off, and that keep a survey waiting for it. A fill of a slot
+    /// with damage is spared, since it may have fetched the last good copy.
+    pub fn fills_in_the_way(&self) -> impl Iterator<Item = (SlotId, Epoch)> {
+        let mut surveyed = self.slots_that_await_a_survey();
+        for block in self.listed_blocks() {
+            surveyed.remove(&block.object.slot);
+        }
+        let stuck = self.moves().filter(move |(slot, moving)| {
+            surveyed.contains(slot) && moving.incoming().is_some_and(|it| self.is_cut_off(it))
+        });
+        stuck.map(|(slot, moving)| (slot, moving.epoch))
+    }
+
+    /// The slots whose every replica must answer before a snapshot can be taken or read. None while no node is cut off.
+    fn slots_that_await_a_survey(&self) -> FxHashSet<SlotId> {
+        if self.members().all(|(_, member)| member.reach != Reach::CutOff) {
+            return FxHashSet::default();
+        }
+        let disks = self.disks.with_jobs().filter_map(|disk| self.disk(disk));
+        disks
+            .filter(|disk| disk.unclean || disk.history.reconciliation.is_some())
+            .flat_map(Disk::slots)
+            .collect()
     }
 
     pub fn levelling_in(&self, id: SlotId, spares: &Spares) -> Option<Levelling> {
+        self.levelling_for(id, spares, false)
+    }
+
+    fn levelling_for(&self, id: SlotId, spares: &Spares, awaits_survey: bool) -> Option<Levelling> {
+        // Afterwards every write needs both other drives, so their links must be sound.
+        let is_in_the_way = |homes: [DriveId; ReplicaSet::COPIES], seat: Seat| {
+            let wanted = |drive| if drive == seat.drive { Reach::CutOff } else { Reach::Whole };
+            seat.holder() == Some(seat.drive) && homes.into_iter().all(|it| self.reach_of(it) == wanted(it))
+        };
         let slot = self.slot(id).filter(|slot| slot.moving.is_none_or(gives_way))?;
         slot.seats.into_iter().enumerate().find_map(|(nth, seat)| {
             let stand_in = self.wants_stand_in(seat).then(|| spares.pick(id, slot.homes(), nth)).flatten();
-            let is_due = (stand_in.is_some() || self.is_missed(seat)) && self.can_do_without(slot.seats, nth);
+            let is_missed = self.is_missed(seat) || (awaits_survey && is_in_the_way(slot.homes(), seat));
+            let is_due = (stand_in.is_some() || is_missed) && self.can_do_without(slot.seats, nth);
             is_due.then_some(Levelling { slot: id, seat: nth, stand_in })
         })
     }
@@ -90,6 +126,7 @@ impl State {
         (!record.state.is_present() && self.slot_count(drive) as usize > unheld())
             || self.has_lost_data_on(drive)
             || self.is_stopping(drive)
+            || self.is_cut_off(drive)
             || (record.state == MemberState::Out && unheld() > 0 && self.stand_in_count() > 0)
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use paddock_types::{Epoch, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{HeartbeatId, Session, State};
+use crate::{HeartbeatId, Reach, Session, State};
 
 /// Names the processes of a node that share one note, and so remember each other's votes (voter-recovery rule).
 /// A process that finds no note begins a later boot, and the voters then ignore all earlier ones.
@@ -48,6 +48,7 @@ pub struct Member {
     pub absence: Option<Absence>,
 
     pub maintenance: Option<MaintenanceReservation>,
+    pub reach: Reach,
 
     /// The last heartbeat that was logged, and the process that sent it.
     pub heartbeat: Option<(Session, HeartbeatId)>,

@@ -8,13 +8,15 @@ use paddock_types::{DiskId, NodeId, ObjectIndex, SlotId};
 use crate::tables::changed_keys;
 use crate::{State, View};
 
-/// Work on a disk that the cluster's state assigns to a node, and that no client asks for.
+/// Work that the cluster's state assigns to a node, and that no client asks for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum NodeJob {
     /// Attach the disk of this name, which has no guest, to run its consistency check or to quiesce it for a snapshot.
     Attach(String),
     /// Flatten the disk, or reconcile its layers.
     Transfer(DiskId),
+    /// Probe the links to other nodes, for as long as the process runs.
+    ProbeLinks,
 }
 
 #[derive(Debug)]
@@ -33,6 +35,7 @@ impl NodeJobs {
     /// The jobs that may have fallen to the node since the last call. Starting a job twice does no harm.
     pub fn follow(&mut self, view: &Arc<View>) -> Vec<NodeJob> {
         let (node, earlier) = (self.node, self.view.replace(Arc::clone(view)));
+        let mut jobs = Vec::from_iter(earlier.is_none().then_some(NodeJob::ProbeLinks));
         let (disks, slots) = match &earlier {
             Some(earlier) => (view.disks_changed_since(earlier), view.slots_changed_since(earlier)),
             None => (Vec::new(), view.slots().map(|(slot, _)| slot).collect()),
@@ -51,7 +54,6 @@ impl NodeJobs {
         }
         concerned
             .extend(view.damaged_disks().map(|disk| disk.id).chain(view.owners.index().disks_with_standby()));
-        let mut jobs = Vec::new();
         for id in concerned {
             self.nearby.remove(&id);
             let Some(disk) = view.disk(id).filter(|disk| is_on(view, disk.slot_of(ObjectIndex(0)), node))

@@ -11,7 +11,7 @@ use paddock_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, PerDrive, State, Traffic};
+use crate::{Format, PerDrive, Probed, State, Traffic};
 
 /// The latest report that the voters have received from each process.
 pub type Reports = BTreeMap<Peer, ReceivedReport>;
@@ -47,6 +47,14 @@ pub fn store_of(reports: &Reports, drive: DriveId) -> Option<StoreReport> {
 }
 
 impl State {
+    /// The name of the host whose process this is.
+    pub fn peer_name(&self, peer: Peer) -> String {
+        match peer {
+            Peer::Node(node) => self.name_of(node),
+            Peer::Gateway(gateway) => self.host_name(gateway),
+        }
+    }
+
     /// Whether a quorum of some slot may still serve requests that the entry at `position` has fenced. One node
     /// is no quorum, and a node that has been reported gone has lost its lease (lease rule).
     pub fn may_ignore_fence(&self, position: Position, reports: &Reports) -> bool {
@@ -180,6 +188,21 @@ pub struct StoreReport {
     pub has_unlisted_damage: bool,
     /// The store has some slot, if only as an old copy.
     pub has_copies: bool,
+    /// `None` while it serves no guest.
+    pub pace: Option<Pace>,
+}
+
+/// How quickly a store serves guests' requests, measured in windows of ten seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    pub requests_per_second: u32,
+    /// The mean of the last window.
+    pub latency_micros: u32,
+    /// The least and the greatest of the last minute's means. The least is zero until a whole minute has been measured.
+    pub latencies_micros: (u32, u32),
+    /// Likewise for the time that the store was busy for each request. A long queue does not raise that, so it tells a
+    /// slow drive from a popular one.
+    pub efforts_micros: (u32, u32),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,6 +215,8 @@ pub struct GatewayReport {
     /// How long ago a replica last accepted a hint, if that was lately. Only a later report of its node shows that it
     /// is behind.
     pub last_hint_age: Option<Duration>,
+    /// Which nodes the hints are for, owed or lately accepted.
+    pub missing: Missing,
     /// The longest that a recent request took whose answer was useless, because a new epoch had begun meanwhile.
     /// If epochs follow each other more quickly than this, the gateway's guests make no progress.
     pub overtaken_round_trip: Duration,
@@ -202,6 +227,27 @@ pub struct GatewayReport {
     /// A node whose watermark the gateway has seen fall within one process, and whose answers it no longer
     /// counts. It is only shown, because a gateway may lie.
     pub rolled_back: Option<DriveId>,
+    pub probed: Probed,
+}
+
+/// Which nodes miss a gateway's writes. One node alone may stop all the same, since the others have them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Missing {
+    #[default]
+    Nobody,
+    Only(NodeId),
+    Several,
+}
+
+impl Missing {
+    #[must_use]
+    pub fn plus(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Nobody, it) | (it, Self::Nobody) => it,
+            _ if self == other => self,
+            _ => Self::Several,
+        }
+    }
 }
 
 impl GatewayReport {

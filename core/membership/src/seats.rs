@@ -58,6 +58,7 @@ impl State {
     pub(crate) fn awaits_home_fill(&self, seat: Seat) -> bool {
         !seat.is_at_home()
             && self.is_present(seat.drive)
+            && !self.is_cut_off(seat.drive)
             && (seat.stand_in.is_none() || !self.is_stopping(seat.drive))
     }
 

@@ -89,6 +89,7 @@ impl State {
         record.state == MemberState::Up
             && self.is_target(drive)
             && record.rejoin_epoch >= self.forced_at()
+            && !self.is_cut_off(drive)
             && self.host_of(drive).maintenance.is_none()
     }
 

@@ -42,7 +42,7 @@ impl BackgroundJob {
     pub fn worker_name(&self) -> &str {
         match &self.0 {
             NodeJob::Attach(disk) => disk,
-            NodeJob::Transfer(_) => "",
+            NodeJob::Transfer(_) | NodeJob::ProbeLinks => "",
         }
     }
 
@@ -51,6 +51,7 @@ impl BackgroundJob {
         match &self.0 {
             NodeJob::Attach(disk) => gateway.attach_in_background(now, disk),
             NodeJob::Transfer(disk) => gateway.transfer(now, *disk),
+            NodeJob::ProbeLinks => gateway.probe_links(now),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Format, GatewayReport, Rates, Report, Traffic};
+use paddock_membership::{Format, GatewayReport, Missing, Probed, Rates, Report, Traffic};
 use paddock_types::Time;
 
 const RATE_WINDOW: Duration = Duration::from_secs(3);
@@ -42,6 +42,8 @@ impl Reports {
                 .unwrap_or_default(),
             operations: workers().map(|report| report.operations).sum(),
             traffic: workers().filter_map(|report| report.traffic).reduce(Traffic::plus),
+            missing: workers().map(|report| report.missing).fold(Missing::Nobody, Missing::plus),
+            probed: workers().map(|report| report.probed).reduce(Probed::plus).unwrap_or_default(),
             rolled_back: workers().find_map(|report| report.rolled_back),
         }
     }

@@ -18,6 +18,7 @@ mod fencing;
 mod fill_meter;
 mod job;
 mod merger;
+mod pace;
 mod reclaim;
 mod rejoin;
 mod reliance;

@@ -1,13 +1,18 @@
 //! Listing, adding, replacing and removing drives. A request that names a path goes to the node that has it.
 
 use http::Method;
-use paddock_admin_types::{Drive, Growth, Name, NewDrive, Preview};
+use paddock_admin_types::{Drive, Growth, Name, NewDrive, Preview, Top};
 use serde::de::DeserializeOwned;
 
 use crate::transport::Request;
 use crate::{Client, REQUEST_TIMEOUT, Result, escaped};
 
 impl Client {
+    /// The busiest disks and the slowest drives, up to `limit` of each.
+    pub fn top(&self, limit: usize) -> Result<Top> {
+        self.send(&Request::get(format!("/top?limit={limit}")))
+    }
+
     pub fn drives(&self) -> Result<Vec<Drive>> {
         self.send(&Request::get("/drives"))
     }

@@ -17,6 +17,7 @@ mod node;
 mod problem;
 mod project;
 mod status;
+mod top;
 
 pub use attachment::{
     AttachmentRole, DEFAULT_PORTAL, DiskAttachment, IssuedAttachment, KeyKind, NewAttachment,
@@ -48,6 +49,7 @@ pub use status::{
     Exception, ForceQuorum, Health, NodeCounts, Settings, SettingsChange, SlotCounts, Status, VoterProcess,
     VoterStatus,
 };
+pub use top::{BusyDisk, DrivePace, Top};
 
 /// Where a gateway serves NBD unless it is configured otherwise.
 pub const DEFAULT_SOCKET: &str = "/run/paddock/nbd.sock";

@@ -169,6 +169,16 @@ fn encode_drives(out: &mut Exposition<'_>, shared: &Shared, drives: &Drives) -> 
     )?;
     let capacities = stores().map(|(name, it)| (name, it.capacity_bytes));
     out.gauges("drive_capacity_bytes", "The most data that the drive holds", "drive", capacities)?;
+    let paces = || stores().map(|(name, it)| (name, it.pace.unwrap_or_default()));
+    let help = "The mean time of a guest's read or write in the store, over ten seconds";
+    out.gauges(
+        "drive_latency_seconds",
+        help,
+        "drive",
+        paces().map(|(name, it)| (name, f64::from(it.latency_micros) / 1e6)),
+    )?;
+    let rates = paces().map(|(name, it)| (name, u64::from(it.requests_per_second)));
+    out.gauges("drive_requests_per_second", "Guests' reads and writes, over ten seconds", "drive", rates)?;
     let writes = drives.iter().map(|(drive, it)| (name(drive), it.writes().total(), it.writes().buckets()));
     out.histograms(
         "drive_write_seconds",

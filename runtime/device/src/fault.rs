@@ -16,9 +16,13 @@ pub enum Fault {
     Errors,
     /// No operation ends.
     Hang,
+    /// Every operation takes [`Self::DELAY`] longer.
+    Slow,
 }
 
 impl Fault {
+    pub const DELAY: Duration = Duration::from_millis(20);
+
     /// Sets or ends the fault of the drive at this path, and returns once that is in effect.
     pub fn set(drive: &Path, fault: Option<Self>) -> io::Result<()> {
         match fault {
@@ -34,6 +38,7 @@ impl Fault {
         match self {
             Self::Errors => "errors",
             Self::Hang => "hang",
+            Self::Slow => "slow",
         }
     }
 }
@@ -59,8 +64,10 @@ impl Injector {
         let (mut last, now) = (self.last.lock().expect("nothing panics under this lock"), Instant::now());
         if now >= last.1 {
             let word = fs::read_to_string(&self.file).unwrap_or_default();
-            *last =
-                ([Fault::Errors, Fault::Hang].into_iter().find(|it| it.name() == word), now + CHECK_INTERVAL);
+            *last = (
+                [Fault::Errors, Fault::Hang, Fault::Slow].into_iter().find(|it| it.name() == word),
+                now + CHECK_INTERVAL,
+            );
         }
         last.0
     }
@@ -70,6 +77,10 @@ impl Injector {
         loop {
             match self.fault() {
                 Some(Fault::Hang) => thread::sleep(CHECK_INTERVAL),
+                Some(Fault::Slow) => {
+                    thread::sleep(Fault::DELAY);
+                    return false;
+                }
                 fault => return fault.is_some(),
             }
         }

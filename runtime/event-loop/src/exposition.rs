@@ -22,7 +22,7 @@ impl Exposition<'_> {
         name: &str,
         help: &str,
         label: &str,
-        values: impl IntoIterator<Item = (impl EncodeLabelValue, u64)>,
+        values: impl IntoIterator<Item = (impl EncodeLabelValue, impl EncodeGaugeValue)>,
     ) -> fmt::Result {
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
         values

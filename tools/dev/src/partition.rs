@@ -23,16 +23,23 @@ pub enum PartitionError {
 
 impl Partition {
     pub fn between(one: &[Ipv4Addr], other: &[Ipv4Addr]) -> Result<Self, PartitionError> {
-        Self::dropping(&[(one, other), (other, one)])
+        Self::dropping(&[(one, other), (other, one)], "")
+    }
+
+    /// Drops only the packets that exceed Ethernet's usual MTU, as a switch port does that lacks jumbo frames.
+    pub fn of_large_packets(one: &[Ipv4Addr], other: &[Ipv4Addr]) -> Result<Self, PartitionError> {
+        Self::dropping(&[(one, other), (other, one)], "meta length > 1500")
     }
 
     pub fn one_way(from: &[Ipv4Addr], to: &[Ipv4Addr]) -> Result<Self, PartitionError> {
-        Self::dropping(&[(from, to)])
+        Self::dropping(&[(from, to)], "")
     }
 
-    fn dropping(flows: &[(&[Ipv4Addr], &[Ipv4Addr])]) -> Result<Self, PartitionError> {
+    fn dropping(flows: &[(&[Ipv4Addr], &[Ipv4Addr])], condition: &str) -> Result<Self, PartitionError> {
         let list = |hosts: &[Ipv4Addr]| hosts.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
-        let rule = |from, to| format!("ip saddr {{ {} }} ip daddr {{ {} }} drop; ", list(from), list(to));
+        let rule = |from, to| {
+            format!("ip saddr {{ {} }} ip daddr {{ {} }} {condition} drop; ", list(from), list(to))
+        };
         let rules: String = flows.iter().map(|&(from, to)| rule(from, to)).collect();
         let table = format!("ip paddock_{:016x}", rand::random::<u64>());
 

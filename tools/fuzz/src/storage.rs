@@ -151,6 +151,7 @@ impl Cluster {
                 match job {
                     NodeJob::Attach(disk) => gateway.attach_in_background(self.now, &disk),
                     NodeJob::Transfer(disk) => gateway.transfer(self.now, disk),
+                    NodeJob::ProbeLinks => gateway.probe_links(self.now),
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! The promises, through every kind of fault, under a load that checks each answer.
 
 mod blackouts;
+mod culprits;
 mod drives;
 mod fencing;
 mod network;

@@ -36,6 +36,7 @@ impl Gateway {
     /// show the same `key` whenever it reconnects. If it wants a dirty bitmap, `base` names that bitmap's snapshot.
     pub fn open(&mut self, now: Time, client: ClientId, export: &str, key: Key, base: Option<&str>) {
         self.cx.now = now;
+        self.probes.start(&self.cx);
         self.scheduler.join(now, client, export, limits_of(&self.cx.view, export));
         self.clients.insert(
             client,

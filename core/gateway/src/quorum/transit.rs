@@ -15,7 +15,7 @@ use paddock_wire::RequestId;
 #[derive(Debug, Default)]
 pub(super) struct Transit {
     /// No request before this one is in transit.
-    delivered_before: RequestId,
+    pub(super) delivered_before: RequestId,
     /// Just after the latest request.
     sent_before: RequestId,
     slow_start: Option<SlowStart>,

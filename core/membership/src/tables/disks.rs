@@ -60,6 +60,10 @@ impl Disks {
         self.with_jobs.range((slot, DiskId(0))..=(slot, DiskId(u64::MAX))).map(|&(_, disk)| disk)
     }
 
+    pub(crate) fn with_jobs(&self) -> impl Iterator<Item = DiskId> {
+        self.with_jobs.iter().map(|&(_, disk)| disk)
+    }
+
     pub(crate) fn attached_to(&self, host: GatewayId) -> impl Iterator<Item = DiskId> {
         self.attached.range((host, DiskId(0))..=(host, DiskId(u64::MAX))).map(|&(_, disk)| disk)
     }

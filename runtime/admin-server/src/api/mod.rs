@@ -25,6 +25,7 @@ mod status;
 mod strictness;
 mod tables;
 mod tokens;
+mod top;
 mod trash;
 mod usage;
 
@@ -191,6 +192,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(projects::list))
         .routes(routes!(projects::set_quota))
         .routes(routes!(usage::metrics))
+        .routes(routes!(top::show))
         .routes(routes!(audit::show))
         .routes(routes!(local::epochs))
         .routes(routes!(local::boot))

@@ -15,7 +15,6 @@ use paddock_credentials::Identity;
 use paddock_health::{Code, Level, unaccounted_gateways};
 use paddock_membership::words::{list, natural};
 use paddock_membership::{self as membership, Command, View};
-use paddock_types::Peer;
 use serde::Deserialize;
 use tokio::time::sleep;
 use utoipa::IntoParams;
@@ -242,10 +241,7 @@ fn exception(exception: &paddock_health::Exception, health: &paddock_health::Hea
 
 fn expiry_exception(report: &ClusterReport, admin: Option<&Identity>) -> Option<Exception> {
     let expiring = report.reports.iter().filter(|(_, heard)| heard.report.credential_expires_soon);
-    let hosts = expiring.map(|(&peer, _)| match peer {
-        Peer::Node(node) => report.view.name_of(node),
-        Peer::Gateway(gateway) => report.view.host_name(gateway),
-    });
+    let hosts = expiring.map(|(&peer, _)| report.view.peer_name(peer));
     let mut names =
         Vec::from_iter(hosts.chain(admin.filter(|admin| admin.expires_soon()).map(Identity::to_string)));
     names.sort_by(|a, b| natural(a).cmp(&natural(b)));

@@ -1,4 +1,4 @@
-//! The whole cluster as Prometheus metrics. They need no credential, so they name no node and no disk.
+//! The whole cluster as Prometheus metrics. They need no credential, so they name no disk, and no host but a culprit.
 //!
 //! They are at `/metrics/cluster`, apart from the process's own, because collecting them costs a request to the
 //! voters. Prometheus is meant to scrape them from a few nodes, while it scrapes `/metrics` from every process.
@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use paddock_admin_types::Status;
 use paddock_daemon::Exposition;
+use paddock_health::Code;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, prometheus_text};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
 use super::overview::Overview;
@@ -80,6 +82,15 @@ fn of_status(out: &mut Exposition<'_>, status: &Status) -> fmt::Result {
         ("lost", slots.lost),
     ];
     out.gauges("slots", "Slots, by conditions that may overlap", "condition", slots.map(widen))?;
+    let help = "The hosts and drives that status blames for broken links, or for being slow";
+    let mut culprits = out.0.encode_descriptor("culprit", help, None, MetricType::Gauge)?;
+    for code in [Code::LinksBroken, Code::DrivesSlow].map(Code::name) {
+        // This series is always there, so that a healthy cluster does not look like a missing metric.
+        culprits.encode_family(&[("code", code), ("name", "")])?.encode_gauge(&0_u64)?;
+        for name in exceptions.iter().filter(|it| it.code == code).flat_map(|it| &it.names) {
+            culprits.encode_family(&[("code", code), ("name", name)])?.encode_gauge(&1_u64)?;
+        }
+    }
     let applies = |code| (code, u64::from(exceptions.iter().any(|exception| exception.code == code)));
     out.gauges(
         "exception",

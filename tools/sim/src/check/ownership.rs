@@ -272,8 +272,9 @@ impl Step<'_> {
                 readmitted == host && disk.as_deref().is_none_or(|disk| disk == name)
             }
             Event::Command(Command::SetAccess { disk, access }, _) => {
-                let disk = self.later.disk(disk).or(self.earlier.disk(disk));
-                access == Access::Only(host) && disk.is_some_and(|disk| disk.name == name)
+                // The same entry may rename the disk, before this command or after it.
+                let mut records = self.earlier.disk(disk).into_iter().chain(self.later.disk(disk));
+                access == Access::Only(host) && records.any(|disk| disk.name == name)
             }
             _ => false,
         })

@@ -18,9 +18,9 @@ impl StaleRequestCheck {
         self.admissible.insert((replica, link.number(), request, epoch));
     }
 
-    /// Whether the reply is a refusal, or answers an admissible request under that request's own epoch.
+    /// Whether the reply is a refusal or an echo, which serve nothing, or answers an admissible request under that request's own epoch.
     pub(crate) fn allows(&self, replica: HostId, link: Link, reply: &Reply) -> bool {
-        matches!(reply.body, ReplyBody::Refused(_))
+        matches!(reply.body, ReplyBody::Refused(_) | ReplyBody::Echo)
             || self.admissible.contains(&(replica, link.number(), reply.id, reply.epoch))
     }
 }

@@ -56,6 +56,15 @@ impl Cluster {
         self.world.forward(interceptor.held);
     }
 
+    /// Likewise, but none of them overtakes another.
+    pub fn release_in_order(&mut self, interception: Interception) {
+        let interceptor = self.world.interceptors.remove(&interception.0).expect("it is still held");
+        for held in interceptor.held {
+            self.world.forward(vec![held]);
+            self.run_for(self.world.network.conditions.latency * 2);
+        }
+    }
+
     /// Ends an interception of [`Traffic::Data`], and delivers each message with one bit of its data flipped.
     pub fn flip_bits(&mut self, interception: Interception) {
         for held in &mut self.world.interceptors.get_mut(&interception.0).expect("it is still held").held {

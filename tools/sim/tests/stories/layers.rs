@@ -1,7 +1,6 @@
 //! Nodes coalesce and flatten layers, and nothing that a gateway sends changes a snapshot or a clone of one.
 
 use paddock_gateway::WaitReason;
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event, MemberState, Transfer, TransferSource};
 use paddock_sim::story::{
     Block, Cluster, Ending, Forgery, Guest, HostId, Interception, Sim, Thread, Traffic,
@@ -652,7 +651,7 @@ fn an_unclean_disk_gets_its_snapshot_although_two_of_its_replicas_cannot_reach_e
     let is_in_time = cluster.comes_within(minutes(1), is_taken);
     cluster.lose(link);
     cluster.wait_until(is_taken);
-    expect_failure("it waits for the link", || assert!(is_in_time, "it waits for the link"));
+    assert!(is_in_time, "it waits for the link");
 }
 
 /// The replicas have different data under one stamp, and the first, which is to reconcile them, cannot reach the last.

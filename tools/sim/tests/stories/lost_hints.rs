@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use paddock_health::{Health, reason_not_to_stop};
-use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
@@ -183,7 +182,7 @@ fn no_wave_is_approved_while_a_gateway_whose_guest_only_reads_cannot_reach_anoth
 
     cluster.lose(cut);
     assert!(is_approved(&mut cluster), "refused although the cut has healed");
-    expect_failure("reads would wait", || assert!(!is_approved_beside_the_cut, "reads would wait"));
+    assert!(!is_approved_beside_the_cut, "reads would wait");
 }
 
 /// The request comes right after the write, and `check` is told how long ago that was. The gateway may die at once.

@@ -792,7 +792,7 @@ fn a_guest_that_ends_while_its_gateway_s_attachment_is_on_its_way_takes_no_disk(
     cluster.disconnect(destination);
     cluster.run_for(MOMENT);
 
-    cluster.release(attachment);
+    cluster.release_in_order(attachment);
     cluster.run_for(MOMENT);
     let reader = cluster.reconnect(destination, "web-1").unwrap();
     assert_eq!(cluster.read(reader, block), "monday");

@@ -3,6 +3,7 @@
 use std::slice;
 use std::time::Duration;
 
+use paddock_membership::{GatewayReport, Missing};
 use paddock_types::{DriveId, SlotId, Time};
 use paddock_wire::{RequestBody, RequestId};
 
@@ -40,20 +41,40 @@ impl ReplicaTracker {
         }
     }
 
-    /// Roughly how many slots of present nodes may lack a write that those nodes have not been told of.
-    pub(crate) fn hints_owed(&self, cx: &Context, now: Time) -> usize {
-        let told = self
-            .replicas
-            .values()
-            .map(|replica| replica.hints.len() + replica.hints_in_flight)
-            .sum::<usize>();
+    /// Roughly how many slots of present nodes may lack a write that those nodes have not been told of. A drive may
+    /// come several times.
+    fn debts(&self, cx: &Context, now: Time) -> impl Iterator<Item = (DriveId, usize)> {
+        let hints = self.replicas.iter().map(|(&drive, it)| (drive, it.hints.len() + it.hints_in_flight));
         // Under load some write is always a little overdue, and that is no reason to call a slot degraded.
-        let silent =
-            self.sent.iter().map(|(_, sent)| sent).take_while(|sent| sent.at + cx.tuning.silence <= now);
-        let is_owed = |sent: &&Sent| {
-            matches!(sent.purpose, RequestPurpose::Straggler(_)) && cx.view.is_present(sent.drive)
+        let silent = self.stragglers(cx).take_while(move |sent| sent.at + cx.tuning.silence <= now);
+        hints.filter(|&(_, count)| count > 0).chain(silent.map(|sent| (sent.drive, 1)))
+    }
+
+    /// The part of the heartbeat that accounts for third copies.
+    pub(crate) fn report(&self, cx: &Context, now: Time) -> GatewayReport {
+        // A node that has sent no report for two leases is reported gone.
+        let accepted = || {
+            let ages =
+                self.replicas.iter().filter_map(|(&drive, it)| Some((drive, now - it.hint_accepted_at?)));
+            ages.filter(|&(_, age)| age < 2 * cx.view.settings().lease)
         };
-        told + silent.filter(is_owed).count()
+        let drives = self.debts(cx, now).map(|(drive, _)| drive).chain(accepted().map(|(drive, _)| drive));
+        GatewayReport {
+            hints_owed: self
+                .debts(cx, now)
+                .map(|(_, count)| count)
+                .sum::<usize>()
+                .try_into()
+                .unwrap_or(u32::MAX),
+            // An older straggler is among the debts.
+            lag: self
+                .stragglers(cx)
+                .next()
+                .map_or(Duration::ZERO, |sent| cx.tuning.silence.min(now - sent.at)),
+            last_hint_age: accepted().map(|(_, age)| age).min(),
+            missing: drives.map(|drive| Missing::Only(drive.host())).fold(Missing::Nobody, Missing::plus),
+            ..GatewayReport::default()
+        }
     }
 
     /// Whether a present replica of one of these slots, which are in order, may lack a write and not know that.
@@ -68,18 +89,11 @@ impl ReplicaTracker {
         under_way.chain(unsent).any(|slot| slots.binary_search(slot).is_ok())
     }
 
-    /// When the oldest acknowledged write was sent that a present replica has yet to answer.
-    pub(crate) fn oldest_straggler(&self, cx: &Context) -> Option<Time> {
-        let is_straggler = |sent: &&Sent| {
+    /// The acknowledged writes that a present replica has yet to answer, the oldest first.
+    fn stragglers(&self, cx: &Context) -> impl Iterator<Item = &Sent> {
+        self.sent.iter().map(|(_, sent)| sent).filter(|sent| {
             matches!(sent.purpose, RequestPurpose::Straggler(_)) && cx.view.is_present(sent.drive)
-        };
-        self.sent.iter().map(|(_, sent)| sent).find(is_straggler).map(|sent| sent.at)
-    }
-
-    /// See [`GatewayReport::last_hint_age`](paddock_membership::GatewayReport::last_hint_age). A node that has sent no
-    /// report for two leases is reported gone.
-    pub(crate) fn last_hint_age(&self, cx: &Context, now: Time) -> Option<Duration> {
-        self.hint_accepted_at.map(|at| now - at).filter(|&age| age < 2 * cx.view.settings().lease)
+        })
     }
 
     /// Whether every responsive node has answered all its requests and been sent all its hints.

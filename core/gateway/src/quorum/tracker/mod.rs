@@ -62,8 +62,6 @@ pub(crate) struct ReplicaTracker {
     /// The replicas that need a ping or have hints to be sent, and when to see to them.
     needs_service: BTreeSet<DriveId>,
     service_at: Option<Time>,
-    /// When a replica last accepted a hint.
-    hint_accepted_at: Option<Time>,
     /// Operations that should look at their calls again. They are woken in order, or new requests would keep
     /// overtaking an old one that waits for a window to open.
     pub woken: VecDeque<OperationId>,
@@ -96,6 +94,7 @@ struct TrackedReplica {
     /// The epoch in which the latest of the hints was added.
     hinted_under: Epoch,
     hints_in_flight: usize,
+    hint_accepted_at: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -336,7 +335,7 @@ impl ReplicaTracker {
             // shut until their timeout.
             RequestPurpose::Ping if reply.body.is_done() => self.lose_before(cx, drive, reply.id),
             _ if matches!(reply.body, ReplyBody::Refused(_)) => self.fail(cx, sent),
-            RequestPurpose::Hints(_) => self.hint_accepted_at = Some(cx.now),
+            RequestPurpose::Hints(_) => replica.hint_accepted_at = Some(cx.now),
             _ => {}
         }
         None

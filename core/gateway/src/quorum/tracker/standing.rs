@@ -1,6 +1,7 @@
 //! What an operation wants to know of a replica when it chooses whom to ask, and whom to wait for.
 
 use paddock_types::{DriveId, Time};
+use paddock_wire::RequestId;
 
 use super::ReplicaTracker;
 use crate::context::Context;
@@ -28,6 +29,19 @@ impl ReplicaTracker {
 
     pub(crate) fn unanswered_bytes(&self, drive: DriveId) -> usize {
         self.replicas.get(&drive).map_or(0, |replica| replica.unanswered_bytes)
+    }
+
+    /// The replicas that have not answered since a request became overdue.
+    pub(crate) fn late_replicas(&self) -> impl Iterator<Item = DriveId> {
+        self.replicas
+            .iter()
+            .filter(|(_, replica)| replica.health != Health::Responsive)
+            .map(|(&drive, _)| drive)
+    }
+
+    /// No earlier request is still on the link to the drive.
+    pub(crate) fn delivered_before(&self, drive: DriveId) -> RequestId {
+        self.replicas.get(&drive).map(|replica| replica.transit.delivered_before).unwrap_or_default()
     }
 
     pub(crate) fn was_late_lately(&self, now: Time, drive: DriveId) -> bool {

@@ -1,0 +1,149 @@
+//! Finds the nodes that full-sized packets do not reach, although they send heartbeats (culprit rule).
+//!
+//! Guests' requests cannot show that: an idle guest sends none, and reads avoid a silent replica. So a worker probes a
+//! fixed sample of the nodes, from every zone, and any node that is late with a request. A bad port or a cut between
+//! zones is in many samples, and a large cluster costs each process no more than a small one.
+
+use std::collections::BTreeMap;
+
+use paddock_membership::{Member, Probed};
+use paddock_placement::tie_break;
+use paddock_types::{DriveId, Epoch, NodeId, SlotId, Time};
+use paddock_wire::{Request, RequestBody, RequestId};
+
+use crate::Output;
+use crate::context::Context;
+use crate::quorum::tracker::ReplicaTracker;
+
+const SAMPLE: usize = 12;
+/// With the late ones.
+const MAX_WATCHED: usize = 16;
+/// That takes two leases or more, within which a node that has stopped is reported gone.
+const MISSES_OF_A_BROKEN_LINK: u32 = 4;
+
+#[derive(Debug, Default)]
+pub(crate) struct Probes {
+    /// This worker probes for its node, and so goes on without clients.
+    pub is_for_node: bool,
+    watched: BTreeMap<NodeId, Watch>,
+    next_round: Option<Time>,
+    sent: u64,
+}
+
+#[derive(Debug)]
+struct Watch {
+    drive: DriveId,
+    since: Epoch,
+    is_in_own_zone: bool,
+    misses: u32,
+    /// While a probe is unanswered: the first request that followed it.
+    ahead_of: Option<RequestId>,
+    /// How far the link had delivered requests at the last round.
+    delivered_before: RequestId,
+}
+
+impl Watch {
+    fn is_broken(&self) -> bool {
+        self.misses >= MISSES_OF_A_BROKEN_LINK
+    }
+}
+
+impl Probes {
+    pub(crate) fn start(&mut self, cx: &Context) {
+        self.next_round.get_or_insert(cx.now + cx.tuning.probe_interval.max(cx.view.settings().lease / 2));
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.next_round.unwrap_or(Time::NEVER)
+    }
+
+    /// Takes in a new epoch. A link gets a clean record when either end has rejoined.
+    pub(crate) fn install(&mut self, cx: &Context) {
+        let own_rejoin = own_node(cx).map(|(_, member)| member.rejoin_epoch).unwrap_or_default();
+        self.watched.retain(|_, watch| {
+            let record = cx.view.drive(watch.drive).filter(|it| it.state.is_present());
+            record.is_some_and(|it| it.rejoin_epoch.max(own_rejoin) <= watch.since)
+        });
+    }
+
+    pub(crate) fn round(&mut self, cx: &mut Context, tracker: &ReplicaTracker, has_clients: bool) {
+        self.next_round = None;
+        if !has_clients && !self.is_for_node {
+            return self.watched.clear();
+        }
+        self.choose(cx, tracker);
+        for (&node, watch) in &mut self.watched {
+            let earlier =
+                std::mem::replace(&mut watch.delivered_before, tracker.delivered_before(watch.drive));
+            match watch.ahead_of {
+                None => watch.ahead_of = Some(tracker.next_id()),
+                // The link is only slow: it is still delivering what was sent before the probe.
+                Some(next) if earlier < watch.delivered_before && watch.delivered_before <= next => continue,
+                Some(_) => watch.misses = watch.misses.saturating_add(1),
+            }
+            if watch.misses == MISSES_OF_A_BROKEN_LINK {
+                tracing::warn!(
+                    node = cx.view.name_of(node),
+                    "full-sized packets do not get to a node and back"
+                );
+            }
+            self.sent += 1;
+            // Counting down keeps these apart from the tracker's ids.
+            let request = Request::new(RequestId(u64::MAX - self.sent), &cx.view, RequestBody::Probe);
+            cx.out.push_back(Output::Request { to: watch.drive, request });
+        }
+        self.start(cx);
+    }
+
+    pub(crate) fn hear_echo(&mut self, from: DriveId) {
+        if let Some(watch) = self.watched.get_mut(&from.host()) {
+            (watch.misses, watch.ahead_of) = (0, None);
+        }
+    }
+
+    pub(crate) fn report(&self) -> Probed {
+        let unreached = self.watched.iter().filter(|(_, watch)| watch.is_broken()).map(|(&node, _)| node);
+        Probed::new(unreached, self.watched.values().any(|it| !it.is_in_own_zone && !it.is_broken()))
+    }
+
+    /// A node stays watched for as long as it owes an answer.
+    fn choose(&mut self, cx: &Context, tracker: &ReplicaTracker) {
+        self.watched.retain(|_, watch| watch.ahead_of.is_some());
+        let own_zone = own_node(cx).map(|(_, member)| &member.zone);
+        let late = tracker.late_replicas().filter(|&drive| cx.view.is_present(drive));
+        for (nth, drive) in sample(cx).chain(late).enumerate() {
+            if nth >= SAMPLE && self.watched.len() >= MAX_WATCHED {
+                break;
+            }
+            self.watched.entry(drive.host()).or_insert_with(|| Watch {
+                drive,
+                since: cx.view.epoch(),
+                is_in_own_zone: cx.view.member(drive.host()).map(|member| &member.zone) == own_zone,
+                misses: 0,
+                ahead_of: None,
+                delivered_before: RequestId::default(),
+            });
+        }
+    }
+}
+
+fn own_node(cx: &Context) -> Option<(NodeId, &Member)> {
+    cx.view.member_named(&cx.view.gateway(cx.me.gateway)?.name)
+}
+
+/// One drive each of some present nodes, taken from the zones in turn. Every host has an order of its own.
+fn sample(cx: &Context) -> impl Iterator<Item = DriveId> + use<> {
+    let (me, seed) = (own_node(cx).map(|(node, _)| node), SlotId((cx.me.gateway.0 >> 32) as u32));
+    let others = cx.view.members().filter(|&(node, _)| Some(node) != me);
+    let mut drives = Vec::from_iter(others.filter_map(|(node, member)| {
+        let (drive, _) = cx.view.drives_of(node).find(|(_, record)| record.state.is_present())?;
+        Some((0, tie_break(seed, drive), &member.zone, drive))
+    }));
+    drives.sort_unstable();
+    let mut turns = BTreeMap::new();
+    for (turn, _, zone, _) in &mut drives {
+        *turn = *turns.entry(*zone).and_modify(|it| *it += 1).or_insert(0);
+    }
+    drives.sort_unstable();
+    Vec::from_iter(drives.into_iter().take(SAMPLE).map(|(.., drive)| drive)).into_iter()
+}

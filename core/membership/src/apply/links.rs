@@ -1,0 +1,27 @@
+//! Applies the nodes' verdict on each other's links (culprit rule).
+
+use paddock_types::NodeId;
+
+use super::{Change, Outcome, require};
+use crate::Reach;
+
+impl Change<'_> {
+    pub(super) fn set_reach(&mut self, node: NodeId, reach: Reach) -> Outcome {
+        let earlier = self.member(node)?.reach;
+        require(earlier != reach)?;
+        self.state.members.update(node, |member| member.reach = reach);
+        if earlier == Reach::CutOff {
+            let unheld = self.state.drives_of(node).flat_map(|(drive, _)| self.state.unheld_slots(drive));
+            for slot in Vec::from_iter(unheld) {
+                self.open_home_fill(slot);
+            }
+        }
+        let cause = match reach {
+            Reach::Whole => "back in touch",
+            Reach::Partial => "behind a broken link",
+            Reach::CutOff => "cut off",
+        };
+        self.causes.name(self.state.name_of(node), cause);
+        Ok(())
+    }
+}
