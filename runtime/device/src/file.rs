@@ -232,10 +232,7 @@ impl StoreFile {
             Action::Write { offset, parts, is_durable } => {
                 self.write(*offset, parts, *is_durable).map_err(|error| self.failed_write(error))?;
             }
-            Action::Grow { offset, length } => match self.grow(*offset, *length) {
-                Err(error) if is_no_space(&error) => return Ok(Outcome::NoSpace),
-                outcome => outcome?,
-            },
+            Action::Grow { offset, length } => return self.grow(*offset..offset + length, true),
             // A drive that cannot discard keeps the bytes, and the store reuses their space all the same.
             Action::Discard { offset, length } => _ = block_device::discard(&self.file, *offset, *length),
             Action::Sync if self.in_memory => {}
@@ -282,21 +279,25 @@ impl StoreFile {
         Ok(())
     }
 
+    /// Allocates one part of a growth.
+    ///
     /// A refused `fallocate` keeps what it has got, which is all that the file system had. So the file gets its new size
-    /// only afterwards, and what lies beyond the old one is given back otherwise.
-    fn grow(&self, offset: u64, length: u64) -> io::Result<()> {
-        let (size, end) = (block_device::size(&self.file)?, offset + length);
-        let allocate = || rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, length);
+    /// only after the last part, and what lies beyond the old one is given back otherwise.
+    pub(crate) fn grow(&self, part: Range<u64>, is_last: bool) -> io::Result<Outcome> {
+        let (size, length) = (block_device::size(&self.file)?, part.end - part.start);
+        let allocate = || rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, part.start, length);
         let allocated = rustix::io::retry_on_intr(allocate);
-        if end > size {
-            self.file.set_len(if allocated.is_ok() { end } else { size })?;
+        if part.end > size && (is_last || allocated.is_err()) {
+            self.file.set_len(if allocated.is_ok() { part.end } else { size })?;
         }
-        allocated.map_err(|errno| match errno {
-            Errno::OPNOTSUPP => {
-                io::Error::other("its file system cannot allocate space ahead; use ext4 or XFS")
+        match allocated {
+            Ok(()) => Ok(Outcome::Done),
+            Err(errno) if is_no_space(&errno.into()) => Ok(Outcome::NoSpace),
+            Err(Errno::OPNOTSUPP) => {
+                Err(io::Error::other("its file system cannot allocate space ahead; use ext4 or XFS"))
             }
-            _ => errno.into(),
-        })
+            Err(errno) => Err(errno.into()),
+        }
     }
 }
 

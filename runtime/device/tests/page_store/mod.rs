@@ -3,17 +3,18 @@
 mod drive;
 mod guest;
 
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use paddock_device::{Backend, Driver, FileError};
 use paddock_page_store::{Settings, Store};
 use paddock_store_api::{BlockStore, Op, OpenError};
-use paddock_types::{LayerId, ReserveAccess, SlotId};
+use paddock_types::{BlockRange, LayerId, ReserveAccess, SlotId};
 
 use self::drive::{Drive, Kind};
 use self::guest::Guest;
-use crate::common::{Loop, settings as thin};
-use crate::{BACKENDS, TIMEOUT, run};
+use crate::common::{Loop, settings as thin, write};
+use crate::{BACKENDS, TIMEOUT, object, run};
 
 const MIB: u64 = 1 << 20;
 const FILE_SYSTEMS: [Kind; 3] = [Kind::Tmpfs, Kind::Ext4, Kind::Xfs];
@@ -82,6 +83,25 @@ fn a_thin_store_is_full_when_its_file_system_refuses_to_grow_it_and_grows_again_
         assert!(guest.fill(&mut node) >= 120 * MIB, "{kind:?}");
         guest.check(&mut node);
     }
+}
+
+#[test]
+fn a_file_in_memory_grows_a_little_at_each_turn_and_gives_back_a_growth_that_is_refused_midway_as_root() {
+    let drive = Drive::new(Kind::Tmpfs);
+    let mut node = open(&drive, thin(128 * MIB), Backend::Inline);
+    let allocated = || drive.store.metadata().unwrap().blocks() * 512;
+    let is_midway = || allocated() > drive.store.metadata().unwrap().len();
+    let (range, mut count) = (BlockRange::new(0, 32), 0);
+    while count < 500 || !is_midway() {
+        let before = allocated();
+        run(&mut node, [write(object(count), range, 1, vec![1; range.bytes()].into())]);
+        assert!(allocated() - before < MIB, "write {count} waited for {} bytes", allocated() - before);
+        count += 1;
+    }
+    drive.fill();
+    until(&mut node, "it has been refused", |store| store.capacity_bytes() < 100 * MIB && !is_midway());
+    drive.empty();
+    until(&mut node, "it has grown", |store| store.capacity_bytes() > 120 * MIB);
 }
 
 #[test]
