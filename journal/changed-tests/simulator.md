@@ -248,3 +248,8 @@ They now change a node's weight by one, and the leader paces that command as it 
 - `writes_over_a_slow_link` asks for its first epoch after 50 ms, when it used to remove its first snapshot. We first asked at once, and only 53 of the required 76 writes ended.
   An epoch within half a resend interval of a burst begins no slow start, so the link carried that burst twice in vain. That is still so.
 - `frequent_epochs_do_not_put_the_reads_that_wait_for_a_verification_first_again` needs epochs that are not paced. It now changes the node's zone instead of its weight, and still counts over 150 of them.
+
+## Bit rot in a renamed disk
+
+The fault model found a disk by its first name alone. Seed 2601 rotted a base's block on three drives at once, renamed a clone, and read the block there. That `EIO` is right, and the run failed.
+The model now knows every name that a disk has had. What it demands of the slot's harms is the same.

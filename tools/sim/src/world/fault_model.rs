@@ -28,6 +28,8 @@ pub(super) struct FaultModel {
     accepted: BTreeMap<SlotId, Acceptance>,
     /// Every disk that there has been, with the lineage that it was cloned from. Flattening does not erase that.
     ancestry: BTreeMap<Lineage, (Disk, Option<Lineage>)>,
+    /// Every name that each of them has had.
+    names: BTreeSet<(Lineage, String)>,
 }
 
 /// An operator has accepted a loss in a slot.
@@ -109,6 +111,7 @@ impl World {
 
     pub(super) fn note_ancestry(&mut self, head: &State) {
         for disk in head.disks() {
+            self.fault_model.names.insert((disk.lineage, disk.name.clone()));
             // A clone of a running disk gets its base only once that has been sealed.
             let (_, origin) =
                 self.fault_model.ancestry.entry(disk.lineage).or_insert_with(|| (disk.clone(), None));
@@ -235,7 +238,9 @@ impl World {
     }
 
     fn disks_named(&self, export: &str) -> impl Iterator<Item = &Disk> {
-        self.all_disks().filter(move |disk| Some(disk.name.as_str()) == export.split('@').next())
+        let FaultModel { names, ancestry, .. } = &self.fault_model;
+        let named = names.iter().filter(move |(_, name)| Some(name.as_str()) == export.split('@').next());
+        named.map(|(lineage, _)| &ancestry[lineage].0)
     }
 
     /// The disk, and then those that it descends from.
