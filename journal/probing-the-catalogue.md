@@ -54,6 +54,9 @@ These runs had the mix alone, without the audit's usual guests, on three cores o
 | 6 nodes of 2 drives, likewise | 400 | 8,167 | 229 | 108 | 53 | passed |
 | 3 nodes; only groups and clones, during 277 migrations, while the leader was killed or paused | 200 | 843 | 132 | 132 | 0 | passed |
 
+After the fixes, the mix passed on 3 nodes for 300 seconds with faults and for 240 without, with 12,670 checks and 334 clones.
+The whole scenario passed too, with 68,720 requests of its guests. The hang had come only once, so the story is the evidence for its fix.
+
 About 40 commands with a project's and a read-only credential showed or changed nothing beyond their limits.
 
 The following were only read, and showed no fault: late writes across an NVMe reset, pending clones during `accept-loss`,

@@ -48,3 +48,8 @@ That one status may now name g1 beside the nodes. It still fails if it names the
 The wait and the ten statuses after it are unchanged.
 
 A tester who did not write the change to `hostile_gateway` tried its pattern, which still rejects g2 in any position, and ran it three times. It is as strict, except that this one status may name g1, and a node names only its last hinter.
+
+## `catalogue_in_a_random_mix`
+
+Its first run failed because its 16 clients were hung up on. The scenario had stopped their gateway, and had not allowed for that.
+It now allows hang-ups, as `backups_in_a_random_mix` does. Its faults and its checks of data are the same.

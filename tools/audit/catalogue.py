@@ -301,6 +301,7 @@ def churn(t: Cluster, seconds: float, fault: Callable[[Cluster], None] = some_fa
 
 
 def catalogue_in_a_random_mix(t: Trial) -> None:
+    t.allowed_errors.add("hangup")
     churn(t, 90)
 
 
