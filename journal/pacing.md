@@ -20,7 +20,7 @@ A fill was held to 96 MiB/s beside guests, and a catch-up to 192, whatever the h
 These runs are too noisy to rank the three. We kept the last because it alone both bounds the queue and can yield below one page at a time.
 On 32 quiet cores, with stores in files in memory, it gave 502 and 204 (1.4 times) for a wiped node, and 1,109 and 585 for a lost one, with a p99 of 53 ms (43 times).
 
-## That p99 was the growth of files in memory
+## The long turns were the growth of files in memory
 
 We logged each phase of a drive's turn that took over 2 ms of processor time, during `paddock-bench recovery --losses lost-node --rates 417 --data 700M`.
 A tmpfs allocates page by page, at 0.5 ms a MiB here, and the drive's own thread did a whole step at once. The pacer only made the steps come more often.
@@ -28,20 +28,22 @@ A block device never grows, and a file on a drive grows on another thread.
 
 | A growth is allocated | Longest phase, processor ms | MiB/s | p99, ms | Times calm |
 | --- | --- | --- | --- | --- |
-| At once, 83 to 104 MiB | 61; 61 | 117; 82 | 55; 103 | 4.3; 5.2 |
+| At once, 83 to 104 MiB | 61; 61; 58 | 117; 82; 199 | 55; 103; 32 | 4.3; 5.2; 2.8 |
 | 1 MiB a turn, and twelve times what the turn wrote | 6; 9 | 77; 95 | 40; 45 | 4.4; 3.2 |
-| The same, with the old pacer | 11 | 44 | 30 | 2.7 |
-| **256 KiB a turn, and what the turn wrote** | 7, and no growth over 2 | 110 | 15 | 1.0 |
+| The same, with the old pacer | 11; 6 | 44; 49 | 30; 4.2 | 2.7; 2.2 |
+| **256 KiB a turn, and what the turn wrote** | 7; 9; 8, and no growth over 2 | 110; 200; 170 | 15; 6.6; 31 | 1.0; 2.9; 3.1 |
 
-Each figure is one run of a debug build on three cores, at a load average of 80 to 130. Only the processor times are firm.
+Each figure is one run of a debug build on three cores, at a load average of 30 to 130. Only the processor times are firm.
 The first slices were too large because we took allocating to be four times as fast as writing.
 
-`paddock-bench wave --quick --scenarios stop --rate 2000` compared the last two rows' catch-ups, in turn:
+`paddock-bench wave --quick --scenarios stop --rate 2000` compared the last two rows' catch-ups, five times each. These are the medians and ranges:
 
 | | Longest stall, ms | When calm | p99.9, ms | When calm | Three copies, s |
 | --- | --- | --- | --- | --- | --- |
-| Old pacer | 32; 19 | 32; 33 | 22; 15 | 24; 24 | 1.1; 2.1 |
-| Window and rests | 56; 39 | 42; 33 | 43; 30 | 29; 23 | 3.3; 2.5 |
+| Old pacer | 32 (19 to 87) | 33 | 17 (15 to 58) | 24 | 2.7 |
+| Window and rests | 46 (16 to 56) | 26 | 30 (11 to 43) | 18 | 2.7 |
+
+The new medians are worse, though within the old ranges. So these runs do not show that a catch-up is no worse for guests. The two builds differ in their slices too.
 
 ## What is open
 

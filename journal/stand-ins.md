@@ -52,3 +52,13 @@ Two drives that died 15 s apart needed no operator and lost nothing. Guests wait
 
 The aims were 20 ms and 300 kB. Most of the log is reports, since each drive lists its slots. One report for each host, which names an epoch and only the exceptions, would shrink that.
 Entries of half the work would come near 20 ms. But the leader spaces them by 0.6 s at that size, so `begin` would take about 20 s and not 11.
+
+## Looking for the stalls after `begin` and after the restart
+
+With 30 nodes on three busy cores, in a debug build at 400 operations a second, three waves stalled guests for 89 to 234 ms. In a profile of one, both stalls lay where the cluster had all three cores full.
+That lasted 0.3 s after `begin` and 0.6 s after the restart, and was spread over all the nodes' control, liveness, main and drive threads, with no hot function. Ten nodes stalled for 40 ms, against 31 when calm.
+This does not explain the stalls on 32 idle cores, whose cause is still unknown. These guesses found nothing on three:
+
+- **A long turn of a drive's thread.** No phase of one took over 6 ms of processor time.
+- **A wait in the kernel,** as for a growing table of descriptors. Outside its poll, no gateway's thread slept for over 12 ms. Drives' threads did four times, on a lock, for up to 33 ms.
+- **The benchmark's own `fork` holds up its guests.** It starts nodes without one.
