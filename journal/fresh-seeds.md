@@ -513,3 +513,8 @@ We also took the voter for merely slow, until its trace showed that no download 
 | A story | A slow start ended when nobody waited for the replica. That also held for an instant whenever a forgotten ping had woken those who waited. | It does not end while operations are being woken. | `writes_end_although_their_queue_on_a_slow_link_is_longer_than_any_gap_between_epochs` |
 
 Changes of weight were not paced, so a stream of them let no write end over a slow link. The leader now holds each back for up to 2 s while a gateway or a resync reports wasted round trips.
+
+## Zeroes that took space
+
+In seed 2204826 a discard began within an empty block of an unclean disk, and got `ENOSPC`. The block needed a new stamp, and the gateway stored it as 4 KiB of data. It now stores a zero, as a discard of the whole block does.
+The test is `a_full_cluster_zeroes_part_of_an_empty_block_although_that_needs_a_new_stamp`.

@@ -45,6 +45,18 @@ fn reboot(cluster: &mut Cluster, node: HostId) {
 }
 
 #[test]
+fn a_full_cluster_zeroes_part_of_an_empty_block_although_that_needs_a_new_stamp() {
+    let (mut cluster, guest, block, [large, ..]) = two_small_replicas(Sim::new().half_blocks());
+    let refused = fill(&mut cluster, guest, block);
+    cluster.intercept(Traffic::Io, &[cluster.gateway(2)], &[large]);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+
+    let zero = cluster.begin_zero(guest, refused);
+    assert_eq!(cluster.finish(zero), Ok(""));
+    assert_eq!(cluster.read(guest, refused), "");
+}
+
+#[test]
 fn writes_that_race_for_the_last_space_are_stored_or_reach_no_replica() {
     let (mut cluster, guest, block, [large, first, _]) = two_small_replicas(Sim::new());
     let blocks = Vec::from_iter((1..100).map(|number| block.plus(number)));
