@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use paddock_gateway::Tuning;
+use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Cluster, Ending, Sim, Thread, Traffic};
 
@@ -205,13 +206,16 @@ fn a_write_that_waits_for_a_full_window_is_not_overtaken_for_ever() {
 
 /// How many writes end in half a minute, over a link that could carry 300, while epochs follow each other. Three copies
 /// of each write take 0.1 s, and `depth` of them are under way.
-fn writes_over_a_slow_link(depth: u64) -> u64 {
+fn writes_over_a_slow_link(depth: u64, has_epoch_at_once: bool) -> u64 {
     let sim = Sim::new().nodes(3).tune(|it| it.gateway.resend = Duration::from_millis(50));
     let (mut cluster, guest, block) = monday(sim.auditing_one_write_in(1000));
     cluster.limit_link_of(guest.gateway, 480 << 10);
 
     let begin = |cluster: &mut Cluster, at| cluster.begin_long_write(guest, block.plus(at * 4), 4, "tuesday");
     let mut writes = Vec::from_iter((0..depth).map(|at| (at, begin(&mut cluster, at))));
+    if has_epoch_at_once {
+        cluster.ask_for_epoch();
+    }
     let mut ended = 0;
     for _ in 0..30 * 20 {
         cluster.run_for(Duration::from_millis(50));
@@ -227,12 +231,48 @@ fn writes_over_a_slow_link(depth: u64) -> u64 {
 
 #[test]
 fn repeats_leave_most_of_a_slow_link_to_the_guest_while_epochs_follow_each_other() {
-    let ended = writes_over_a_slow_link(8);
+    let ended = writes_over_a_slow_link(8, false);
     assert!(ended > 150, "only {ended} writes have ended");
 }
 
 #[test]
 fn writes_end_although_their_queue_on_a_slow_link_is_longer_than_any_gap_between_epochs() {
-    let ended = writes_over_a_slow_link(100);
+    let ended = writes_over_a_slow_link(100, false);
     assert!(ended > 75, "only {ended} writes have ended");
+}
+
+#[test]
+fn an_epoch_right_after_a_burst_does_not_fill_a_slow_link_twice() {
+    let ended = writes_over_a_slow_link(100, true);
+    assert!(ended > 0);
+    expect_failure("writes have ended", || assert!(ended > 75, "only {ended} writes have ended"));
+}
+
+#[test]
+fn a_clone_is_read_although_snapshots_of_its_origin_are_removed_faster_than_a_round_trip() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let (disk, name) = (block.disk, |number: usize| format!("s{number}"));
+    for number in 0..=50 {
+        cluster.command(Command::Snapshot { disk, name: name(number) });
+        cluster.run_for(cluster.lease() / 4);
+    }
+    let clone = cluster.clone_disk(block, "s0", "web-2");
+    let guest = cluster.open(cluster.gateway(2), clone);
+    assert_eq!(cluster.read(guest, clone), "monday");
+
+    let mut requests = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
+    let read = cluster.begin_read(guest, clone);
+    for number in 1..=50 {
+        cluster.command(Command::RemoveSnapshot { disk, name: name(number) });
+        cluster.run_for(Duration::from_millis(50));
+        let answers = cluster.intercept(Traffic::Io, &cluster.nodes(), &[guest.gateway]);
+        cluster.release(requests);
+        requests = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
+        cluster.run_for(Duration::from_millis(50));
+        cluster.release(answers);
+    }
+    let has_ended = cluster.has_ended(read);
+    cluster.release(requests);
+    assert_eq!(cluster.finish(read), Ok("monday"));
+    expect_failure("starved", || assert!(has_ended, "the revisions have starved the read"));
 }
