@@ -37,7 +37,12 @@ impl WorkerAssignment {
 
     /// The index of the worker that serves the disk. A name that is new goes to the least loaded worker, by
     /// `open_disks`, which tells how many disks a worker has open now.
+    ///
+    /// Work that attaches no disk has an empty name. It shares the first disk's worker, and so costs no thread or links.
     pub fn worker_for(&mut self, disk_name: &str, open_disks: impl Fn(usize) -> u64) -> usize {
+        if disk_name.is_empty() {
+            return 0;
+        }
         let hash = (xxh3_64(disk_name.as_bytes()) >> 48) as u16;
         if let Some(&worker) = self.worker_of.get(&hash) {
             return worker;
@@ -67,7 +72,7 @@ mod tests {
     #[test]
     fn new_disks_are_spread_out_and_avoid_a_loaded_worker() {
         let mut workers = WorkerAssignment::new(3);
-        assert_eq!(["a", "b", "c"].map(|disk| workers.worker_for(disk, |_| 0)), [0, 1, 2]);
+        assert_eq!(["", "a", "b", "c"].map(|disk| workers.worker_for(disk, |_| 0)), [0, 0, 1, 2]);
         assert_eq!(workers.worker_for("d", |worker| if worker == 0 { OPEN_DISKS_STEP } else { 0 }), 1);
     }
 
