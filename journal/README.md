@@ -117,6 +117,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The dev cluster](dev-cluster.md) | How does a cluster run on one machine, with no supervisor? |
 | [Measuring](measuring.md) | How is a figure made that can be trusted? |
 | [The baseline](baseline.md) | How fast was the first whole version, and what has changed since? |
+| [Runs of the new features](runs-of-new-features.md) | Which goals do stand-ins, many drives, NVMe/TCP, nights and backups meet on an idle machine? |
 | **Moved out of the manual** | |
 | [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? |
 | [The simulator in detail](simulator-in-detail.md) | Which features, aims and trials does it have? |
