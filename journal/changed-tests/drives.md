@@ -12,3 +12,6 @@ A scrub's random start missed one object in 30 restarts, as it would one time in
 
 `maintenance_is_refused_while_a_node_is_silent_that_shares_the_zone_and_still_shares_slots` failed with stripes of 8, because n1 and n4 no longer shared a slot,
 so the wave was rightly approved. It has 16 slots again, and picks a node that does share one.
+
+`scrub_across_a_restart` failed to pause its command in time on an idle machine. It relied on a scrub being slow beside guests, which ended with the pacer's constant rates.
+It now slows the scrub by `recovery cap`. The fault and the assertions are unchanged.

@@ -175,9 +175,9 @@ fn scrub_across_a_restart(after_restart: impl FnOnce(&Rig)) -> (bool, String) {
     let (admin, node, said) = (rig.admin(), rig.member("n1"), rig.dir().join("said"));
     let is_running = || admin.scrub(&node).unwrap().running;
     let mut caught = None;
+    // The scrub would otherwise end within milliseconds.
+    rig.run("recovery cap 32M");
     until("the command is paused before the scrub has ended", || {
-        // A node with guests scrubs slowly.
-        probe.write(0, &NEW).unwrap();
         let mut command = Background::spawn(rig.command("scrub n1").stdout(File::create(&said).unwrap()));
         until("the scrub has begun", || is_running() || !command.is_running());
         caught = command.pause().then_some(command).filter(|_| is_running());
