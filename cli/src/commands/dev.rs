@@ -65,6 +65,8 @@ pub(crate) enum Command {
     },
     /// Stop every process, and keep the data
     Down(Folder),
+    /// Convert a stopped cluster that the program of commit d397aac3 has made
+    Upgrade(Folder),
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -162,6 +164,12 @@ impl Command {
                     format!("{drive} {text}"),
                 );
                 Ok(())
+            }
+            Self::Upgrade(folder) => {
+                let cluster = Cluster::open(folder.dir)?;
+                let nodes = cluster.manifest()?.nodes;
+                let files = nodes.iter().filter_map(|node| node.process.command.last());
+                super::upgrade::whole_cluster(context, files.map(Path::new), &cluster.dir().join("summaries"))
             }
             Self::Down(folder) => {
                 let cluster = Cluster::open(folder.dir)?;

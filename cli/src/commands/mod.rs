@@ -24,6 +24,7 @@ mod snapshots;
 mod status;
 mod top;
 mod trash;
+mod upgrade;
 mod verify;
 mod web;
 
@@ -78,6 +79,8 @@ pub(crate) enum Command {
     /// Set this host up as a node, gateway or admin of a cluster, with a token
     #[command(subcommand)]
     Join(host::Join),
+    /// Convert a stopped node's data from the formats of commit d397aac3
+    Upgrade(upgrade::Args),
     /// Make, list and withdraw tokens, with which hosts join
     #[command(subcommand)]
     Token(credential::TokenCommand),
@@ -128,6 +131,7 @@ impl Command {
             Self::Verify(arguments) => verify::run(&arguments, context),
             Self::Init(command) => command.run(context),
             Self::Join(command) => command.run(context),
+            Self::Upgrade(command) => command.run(context),
             Self::Token(command) => command.run(context),
             Self::Credential(command) => command.run(context),
             Self::Project(command) => command.run(context),

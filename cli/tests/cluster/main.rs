@@ -25,6 +25,7 @@ mod maintenance;
 mod monitoring;
 mod nbd;
 mod nvme;
+mod old_data;
 mod operations;
 mod ownership;
 mod package;

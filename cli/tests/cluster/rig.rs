@@ -56,7 +56,7 @@ impl Rig {
         Self::inside(Scratch::under(folder), options)
     }
 
-    fn inside(scratch: Scratch, options: &Options) -> Self {
+    pub(crate) fn inside(scratch: Scratch, options: &Options) -> Self {
         let cluster = Cluster::launch(scratch.path(), PADDOCK, options, Lifetime::Handle).unwrap();
         let rig = Self { cluster, _scratch: scratch };
         // Where the folder's path is too long for sockets, they lie elsewhere.

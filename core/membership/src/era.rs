@@ -52,13 +52,13 @@ impl Era {
 
 /// The first entry of an era.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct EraStart {
+pub struct EraStart {
     /// A forced voter skips a random number of terms, so this tells two uses of one era apart.
-    pub(crate) term: u64,
-    pub(crate) position: Position,
-    pub(crate) epoch: Epoch,
+    pub term: u64,
+    pub position: Position,
+    pub epoch: Epoch,
     /// What [`State::mark`] was at the end of the era before.
-    pub(crate) follows: HistoryMark,
+    pub follows: HistoryMark,
 }
 
 impl State {

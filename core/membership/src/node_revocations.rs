@@ -37,6 +37,11 @@ struct NodeRevocation {
 }
 
 impl NodeRevocations {
+    pub(crate) fn imported(history: Vec<(Position, NodeId, u64)>) -> Self {
+        let revocation = |(position, node, through)| NodeRevocation { position, node, through };
+        Vec::from_iter(history.into_iter().map(revocation)).into()
+    }
+
     pub(crate) fn record(&mut self, position: Position, name: &str, through: u64) {
         self.push(NodeRevocation { position, node: NodeId::of(name), through });
     }

@@ -12,3 +12,4 @@ mod weights;
 pub use draw::tie_break;
 pub use rendezvous::{Candidate, Placement};
 pub use stripe::{SLOT_COUNT, STRIPE_WIDTH, Salts, Stripes, max_slots};
+pub use weights::chance_of_zone;

@@ -32,6 +32,13 @@ impl Salts {
     pub const NONE: &Self = &Self(BTreeMap::new());
 }
 
+/// The salts that are not zero, by their columns.
+impl From<BTreeMap<u32, u8>> for Salts {
+    fn from(salts: BTreeMap<u32, u8>) -> Self {
+        Self(salts)
+    }
+}
+
 /// How one disk's objects map to slots.
 #[derive(Clone, Copy, Debug)]
 pub struct Stripes<'a> {

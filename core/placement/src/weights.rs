@@ -62,7 +62,7 @@ fn weights_for(fair: &[f64]) -> Vec<f64> {
     for _ in 0..ROUNDS {
         // Odds grow about as weights do, but all zones change at once, so each goes only part of the way.
         let step = |(zone, &fair): (usize, &f64)| {
-            let chance = chance_of(zone, &weights).min(1.0);
+            let chance = chance_of_zone(zone, &weights).min(1.0);
             let (wanted, found) = (fair * (1.0 - chance), chance * (1.0 - fair));
             weights[zone] * (3.0 * wanted + 2.0 * found) / (2.0 * wanted + 3.0 * found)
         };
@@ -74,7 +74,7 @@ fn weights_for(fair: &[f64]) -> Vec<f64> {
 }
 
 /// The chance that the zone is drawn first, second or third, if each draw goes by the weights of the zones that are left.
-fn chance_of(zone: usize, weights: &[f64]) -> f64 {
+pub fn chance_of_zone(zone: usize, weights: &[f64]) -> f64 {
     let others = || weights.iter().enumerate().filter(|&(other, _)| other != zone);
     let after = |(first, a): (usize, &f64)| {
         let third: f64 =

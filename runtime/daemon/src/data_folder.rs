@@ -115,6 +115,37 @@ pub fn is_running(node: &NodeConfig) -> bool {
     File::open(&node.data).is_ok_and(|folder| matches!(folder.try_lock(), Err(TryLockError::WouldBlock)))
 }
 
+/// The event log of a stopped node. The node cannot start for as long as this exists.
+pub struct StoppedLog {
+    folder: DataFolder,
+    log: EventLog,
+}
+
+impl StoppedLog {
+    pub fn open(node: &NodeConfig) -> Result<Self, DaemonError> {
+        let folder = DataFolder::lock(&node.data)?;
+        Ok(Self { log: folder.open_log()?, folder })
+    }
+
+    pub fn contents(&self) -> &[u8] {
+        self.log.contents()
+    }
+
+    /// Replaces the log atomically. First it removes the node's notes and its records of heartbeats, which speak of
+    /// the former log.
+    pub fn replace(&mut self, node: &NodeConfig, contents: &[u8]) -> io::Result<()> {
+        node.notes.iter().for_each(|folder| notes::remove(folder));
+        for name in [TRAIL, HEARD] {
+            match rustix::fs::unlinkat(&self.folder.handle, name, rustix::fs::AtFlags::empty()) {
+                Err(rustix::io::Errno::NOENT) => {}
+                outcome => outcome?,
+            }
+        }
+        self.folder.handle.sync_all()?;
+        self.log.replace(contents)
+    }
+}
+
 impl DataFolder {
     /// Creates the folder if it is missing.
     pub(crate) fn lock(path: &Path) -> Result<Self, DaemonError> {

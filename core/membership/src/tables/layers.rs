@@ -36,6 +36,11 @@ type Aliases = OrdMap<(LayerId, LayerId), LayerId>;
 type Encoded = (OrdMap<LayerId, Layer>, Aliases, u64);
 
 impl Layers {
+    /// Every later batch lies above `last_id`.
+    pub(crate) fn imported(layers: Vec<(LayerId, Layer)>, last_id: u64) -> Self {
+        Self::from((layers.into_iter().collect(), Aliases::new(), last_id.next_multiple_of(IDS_PER_BATCH)))
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.by_id.len()
     }

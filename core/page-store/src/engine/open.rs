@@ -80,7 +80,7 @@ impl Found {
         Ok(Self { superblock, replayed, log })
     }
 
-    fn blank(device: &dyn Device, settings: &Settings, store: StoreId) -> Self {
+    pub(super) fn blank(device: &dyn Device, settings: &Settings, store: StoreId) -> Self {
         let share = settings.capacity_bytes / PAGE;
         let ring_pages =
             (share.min(max_pages(device)) / RING_SHARE).max(MIN_RING_PAGES).min(settings.ring_bytes / PAGE);

@@ -1,0 +1,80 @@
+//! The cluster's replicated state machine: members, slots, disks and layers, derived from the events in the
+//! log.
+//!
+//! Every process applies the same entries in the same order, and so has the same [`State`]. This crate does
+//! not know how entries get into the log, nor how blocks are read, written or stored.
+//!
+//! - [`Event`] and [`Command`] are the inputs, and [`State::apply`] is the only function that changes the
+//!   state.
+//! - [`Ownership`] says which host may use a disk, and [`Slot`] which nodes store a slot.
+//! - The leader's [`Balancer`] proposes the events that need a clock or a plan.
+//! - [`Health`] combines the state with the heartbeats' [`Reports`], for `paddock status`.
+
+mod access;
+mod apply;
+mod attachment;
+mod chain;
+mod command;
+mod copy;
+mod credentials;
+mod damage;
+mod disk;
+mod drain;
+mod epoch;
+mod era;
+mod event;
+mod exclusion;
+mod export;
+mod format;
+mod history;
+mod lazy_box;
+mod left_out;
+mod loss;
+mod lost_hints;
+mod member;
+mod node_revocations;
+mod ownership;
+mod quorum;
+mod refusal;
+mod replaced_drive;
+mod report;
+mod safety;
+mod slot;
+mod state;
+mod tables;
+mod verification;
+pub(crate) mod words;
+
+pub(crate) use access::Access;
+pub(crate) use apply::Outcome;
+pub(crate) use command::{Caller, Command, Provenance};
+pub(crate) use copy::{CopyId, Unfinished};
+pub(crate) use credentials::Credentials;
+pub(crate) use credentials::{EnrolledAs, Enrolment, TokenRefusal};
+pub(crate) use damage::BlockId;
+pub(crate) use disk::{Attachment, Disk, GatewayMember, Layer, Limits, Session, Writers};
+pub(crate) use drain::WriteDrain;
+pub(crate) use epoch::EpochRecord;
+pub(crate) use era::Era;
+pub(crate) use era::EraStart;
+pub(crate) use event::{
+    Arrival, Departure, Elapsed, Entry, Event, HoldElapsed, PlannedMove, ProposalId, Rebalance,
+    SwitchOverRequest,
+};
+pub(crate) use exclusion::Exclusion;
+pub(crate) use format::Format;
+pub(crate) use history::{History, Snapshot, SnapshotId, Transfer, TransferSource};
+pub(crate) use lazy_box::{LazyBox, StaticDefault};
+pub(crate) use left_out::{LeftOut, Outsider};
+pub(crate) use loss::LossPlan;
+pub(crate) use member::{Absence, Intent, MaintenanceReservation, Member, MemberState, VoterBoot};
+pub(crate) use ownership::{
+    Bar, Claim, ClientIdentity, ClientList, Hold, Migration, Obstacle, OwnerChange, Ownership,
+};
+pub(crate) use quorum::ReplicaSet;
+pub(crate) use refusal::{Refusal, UnsafeToStop};
+pub(crate) use replaced_drive::ReplacedDrive;
+pub(crate) use report::HeartbeatId;
+pub(crate) use slot::{AssignedReplica, Move, Slot};
+pub(crate) use state::{Recovery, Settings, State};
+pub(crate) use verification::{Continuity, SupersededDrive};
