@@ -88,6 +88,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Keys](keys.md) | How does a disk know its client, when NBD does not say who that is? |
 | [Attacks on keys](attacks-on-keys.md) | Do keys, tokens and the keeper hold on real processes? |
 | [Installing](installing.md) | What does a real systemd need? |
+| [The upgrade from format 1](upgrade-from-format-1.md) | How does a stopped cluster get new stores and one new state? |
 | [Upgrades](upgrades.md) | How do two releases run side by side? |
 | [The web page](web-page.md) | How does any node show the whole cluster? |
 | [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |

@@ -169,7 +169,12 @@ impl Command {
                 let cluster = Cluster::open(folder.dir)?;
                 let nodes = cluster.manifest()?.nodes;
                 let files = nodes.iter().filter_map(|node| node.process.command.last());
-                super::upgrade::whole_cluster(context, files.map(Path::new), &cluster.dir().join("summaries"))
+                super::upgrade::whole_cluster(
+                    context,
+                    files.map(Path::new),
+                    &cluster.dir().join("summaries"),
+                )?;
+                Ok(cluster.modernize()?)
             }
             Self::Down(folder) => {
                 let cluster = Cluster::open(folder.dir)?;

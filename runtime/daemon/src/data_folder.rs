@@ -127,6 +127,10 @@ impl StoppedLog {
         Ok(Self { log: folder.open_log()?, folder })
     }
 
+    pub fn path(&self) -> &Path {
+        self.log.path()
+    }
+
     pub fn contents(&self) -> &[u8] {
         self.log.contents()
     }

@@ -37,6 +37,13 @@ pub enum Error {
     NoSpace { path: PathBuf, needed: u64, free: u64 },
     #[error("{} has format {found}, and only that of commit d397aac3 can be upgraded", path.display())]
     OtherFormat { path: PathBuf, found: u8 },
+    #[error(
+        "the event log in {} is missing, damaged, or not of the same program as the store\n  \
+         next:  if the cluster is still old, start it with the old program to repair the log; otherwise give this node \
+         an empty folder and drive with `paddock node replace-drive`",
+        .0.display()
+    )]
+    MixedFormats(PathBuf),
     #[error("{} is damaged\n  next:  delete it, and repeat the upgrade on the node that made it", .0.display())]
     DamagedSummary(PathBuf),
     #[error("cannot upgrade the store {}: {cause}", path.display())]

@@ -83,6 +83,8 @@ impl Node {
             Err(OpenError::NewerFormat { .. } | OpenError::Blank) if !has_old_log => {
                 files.tidy().map(|()| None).map_err(Error::io(&path))
             }
+            Err(OpenError::NewerFormat { .. }) => Err(Error::MixedFormats(path)),
+            Ok(_) if !has_old_log => Err(Error::MixedFormats(path)),
             Err(cause) => Err(Error::Store { path: files.store_name, cause }),
             Ok(old) => Self::checked(files, old, &credential).map(Some),
         }
@@ -150,8 +152,11 @@ impl Node {
             path: path.to_string_lossy().into_owned(),
             serial: String::new(),
         };
+        let stopped_at =
+            files.log.path().metadata().map_err(Error::io(files.log.path()))?.mtime().unsigned_abs();
         let log = files.log.contents().to_vec();
-        let summary = Summary { name, drive, watermark: old.watermark(), proof: old.proof(), log };
+        let summary =
+            Summary { name, drive, watermark: old.watermark(), proof: old.proof(), stopped_at, log };
         let prepared = files.still_prepared(old.watermark()).map_err(Error::io(&path))?;
         let node = Self { files, old, summary, prepared };
         if node.prepared.is_none() {

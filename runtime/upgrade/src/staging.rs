@@ -43,12 +43,18 @@ impl Staged {
 
     /// Whether [`Self::switch`] has come so far that the old store is gone.
     pub(crate) fn has_begun(&self, device: &mut dyn Device) -> io::Result<bool> {
-        let first = SUPERBLOCKS[0];
-        Ok(checksum(device, &(first * PAGE..(first + 1) * PAGE))? == Some(xxh3_64(&self.head[&first])))
+        self.is_written(device, SUPERBLOCKS[0])
     }
 
-    /// Writes the head. That may be repeated until the new store is first opened.
+    fn is_written(&self, device: &mut dyn Device, page: Page) -> io::Result<bool> {
+        Ok(checksum(device, &(page * PAGE..(page + 1) * PAGE))? == Some(xxh3_64(&self.head[&page])))
+    }
+
+    /// Writes the head, unless that is done. The new store may then have run, and have later roots.
     pub(crate) fn switch(&self, device: &mut dyn Device) -> io::Result<()> {
+        if self.is_written(device, SUPERBLOCKS[1])? {
+            return device.perform(&Action::Sync).map(drop);
+        }
         let others = self.head.keys().copied().filter(|page| !SUPERBLOCKS.contains(page));
         for page in [SUPERBLOCKS[0]].into_iter().chain(others).chain([SUPERBLOCKS[1]]) {
             device.perform(&Action::write(page * PAGE, self.head[&page].clone()))?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use paddock_membership::{
-    Absence, Access, BlockId, CopyId, Disk, Drive, EraStart, Format, GatewayMember, History, Import,
+    Absence, Access, BlockId, CopyId, Disk, Drive, Era, EraStart, Format, GatewayMember, History, Import,
     ImportedCredentials, Intent, JoinToken, Labels, Layer, LazyBox, Limits, Member, MemberState, Moment,
     OwnerChange, Ownership, Recovery, Session, Settings, Snapshot, SnapshotId, State, StaticDefault, Stock,
     Unfinished, VoterBoot, Writers,
@@ -96,6 +96,8 @@ pub(crate) fn convert(old: &old::State, summaries: &Summaries, weights: &BTreeMa
     let bars = old.bars.iter().flat_map(|(name, bars)| {
         bars.iter().filter(|(_, bar)| is_in_force(bar)).map(|(&host, bar)| (name.clone(), host, bar.since))
     });
+    // The old program kept no dates. With an early one, a script that removes old snapshots would remove them all.
+    let time = summaries.values().map(|it| it.stopped_at).max().unwrap_or(0);
     State::from(Import {
         position: old.position,
         epoch: old.epoch(),
@@ -116,7 +118,7 @@ pub(crate) fn convert(old: &old::State, summaries: &Summaries, weights: &BTreeMa
         seats: old.slots().filter_map(|(slot, _)| seats(slot)).collect(),
         accepted_losses: accepted_losses.collect(),
         damage: damage.collect(),
-        disks: old.disks().map(|it| disk(it, old.position)).collect(),
+        disks: old.disks().map(|it| disk(it, Moment { position: old.position, time })).collect(),
         layers: old.layers.by_id.iter().map(|(&id, it)| (id, layer(it))).collect(),
         last_id: old.last_id,
         bars: bars.collect(),
@@ -166,6 +168,7 @@ fn member(old: &old::Member, weight: u32) -> Member {
         // A reservation would now give the node's seats to stand-ins.
         maintenance: None,
         heartbeat: None,
+        reach: Default::default(),
     }
 }
 
@@ -187,7 +190,7 @@ fn drive(old: &old::Member, summary: Option<&Summary>) -> Drive {
     }
 }
 
-fn disk(old: &old::Disk, now: Position) -> Disk {
+fn disk(old: &old::Disk, now: Moment) -> Disk {
     let old::Limits { operations_per_second, bytes_per_second, burst } = *old.limits;
     Disk {
         id: old.id,
@@ -207,9 +210,9 @@ fn disk(old: &old::Disk, now: Position) -> Disk {
         probes_answered: 0,
         // The old program knew too little of a client to derive its key. It attaches anew when it reconnects.
         ownership: Ownership::default(),
-        ownership_changed: now,
+        ownership_changed: now.position,
         created: old.created,
-        created_at: 0,
+        created_at: now.time,
         named: old.created,
         labels: Labels::default(),
         removed: LazyBox::default(),
@@ -217,7 +220,7 @@ fn disk(old: &old::Disk, now: Position) -> Disk {
         closed: old.closed,
         drain: None,
         last_owner_change: OwnerChange::Ordinary,
-        history: boxed(history(&old.history)),
+        history: boxed(history(&old.history, now.time)),
         limits: boxed(Limits { operations_per_second, bytes_per_second, burst }),
         access: match old.access {
             old::Access::Anyone => Access::Anyone,
@@ -231,14 +234,14 @@ fn disk(old: &old::Disk, now: Position) -> Disk {
     }
 }
 
-fn history(old: &old::History) -> History {
+fn history(old: &old::History, time: u64) -> History {
     let snapshot = |old: &old::Snapshot| Snapshot {
         id: SnapshotId(old.id.0),
         name: old.name.clone(),
         layer: old.layer,
         size: old.size,
         sealed: old.sealed,
-        requested: Moment::default(),
+        requested: Moment { position: Era::and_position(old.sealed).1, time },
         has_lost_data: old.has_lost_data,
         checksum: None,
     };

@@ -19,6 +19,8 @@ pub struct Summary {
     pub(crate) drive: DriveInfo,
     pub(crate) watermark: Watermark,
     pub(crate) proof: DriveProof,
+    /// When the log was last written, in seconds since 1970.
+    pub(crate) stopped_at: u64,
     pub(crate) log: Vec<u8>,
 }
 

@@ -125,6 +125,11 @@ impl Cluster {
         Manifest::load(&self.dir)
     }
 
+    /// Adds to the configurations of an upgraded cluster what the program that made it did not know of.
+    pub fn modernize(&self) -> Result<(), Error> {
+        self.update(|manifest| provision::modernize(&self.dir, manifest))
+    }
+
     /// Launches `count` new nodes at once, spread over the zones, and returns their names.
     pub fn add(&self, count: usize) -> Result<Vec<String>, Error> {
         let names = self.update(|manifest| provision::nodes(&self.dir, manifest, count))?;

@@ -163,6 +163,27 @@ pub(crate) fn nodes(dir: &Path, manifest: &mut Manifest, count: usize) -> Result
     Ok(names)
 }
 
+/// Gives a cluster that has no keeper all that a new one gets: the keeper, NVMe portals, and drives that can be failed.
+pub(crate) fn modernize(dir: &Path, manifest: &mut Manifest) -> Result<(), Error> {
+    if manifest.keeper.is_some() {
+        return Ok(());
+    }
+    let first = &manifest.nodes[0].process;
+    let (program, subnet) = (Path::new(&first.command[0]), Subnet::containing(first.address));
+    let authority = Authority::load(&dir.join(AUTHORITY))?;
+    let provisioner = Provisioner { dir, program, subnet, options: &manifest.options, authority };
+    for process in manifest.processes() {
+        let file = Path::new(process.command.last().expect("a command ends in its configuration"));
+        let mut config = Config::load(file)?;
+        (config.nbd.keeper_socket, config.nbd.nvme) = (Some(provisioner.keeper_socket()), portal(process));
+        config.node.iter_mut().for_each(|node| node.inject_faults = true);
+        config.save(file)?;
+    }
+    manifest.keeper = Some(provisioner.keeper()?);
+    let admin = AdminConfig::path_in(dir);
+    admin_config(manifest).save(&admin).map_err(cannot("write", &admin))
+}
+
 fn admin_config(manifest: &Manifest) -> AdminConfig {
     let address =
         |number: usize| SocketAddr::from((manifest.nodes[number - 1].process.address, PORT)).to_string();

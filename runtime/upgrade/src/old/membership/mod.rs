@@ -1,14 +1,4 @@
-//! The cluster's replicated state machine: members, slots, disks and layers, derived from the events in the
-//! log.
-//!
-//! Every process applies the same entries in the same order, and so has the same [`State`]. This crate does
-//! not know how entries get into the log, nor how blocks are read, written or stored.
-//!
-//! - [`Event`] and [`Command`] are the inputs, and [`State::apply`] is the only function that changes the
-//!   state.
-//! - [`Ownership`] says which host may use a disk, and [`Slot`] which nodes store a slot.
-//! - The leader's [`Balancer`] proposes the events that need a clock or a plan.
-//! - [`Health`] combines the state with the heartbeats' [`Reports`], for `paddock status`.
+//! The replicated state machine, which an upgrade needs to apply the entries that follow a log's snapshot.
 
 mod access;
 mod apply;
