@@ -24,7 +24,8 @@ fn all_that_the_old_program_stored_opens_after_an_upgrade_and_nothing_moves() {
     rig.settle();
     let checksums = fs::read_to_string(dir.join("checksums")).unwrap();
     let checksum = |export: &str| {
-        shell(&dir, &format!("set -o pipefail; $PADDOCK disk export {export} - | sha256sum"))[..64].to_owned()
+        shell(&dir, &format!("set -o pipefail; $PADDOCK disk export {export} - --raw | sha256sum"))[..64]
+            .to_owned()
     };
     let assert_unchanged = || {
         assert_eq!(checksums.lines().count(), 5);
@@ -33,6 +34,7 @@ fn all_that_the_old_program_stored_opens_after_an_upgrade_and_nothing_moves() {
         }
     };
     assert_unchanged();
+    assert!(rig.total(&["n2".into()], rig::CATCH_UP_BYTES) <= 8 << 10, "n2 had missed only one write");
     assert!(rig.run("disk limit wide").contains("5000"));
     assert!(shell(&dir, "! timeout 60 $PADDOCK gateway run g2/gateway.toml 2>&1").contains("revoked"));
 

@@ -273,12 +273,13 @@ impl OldCluster {
         NODES.map(|name| self.open(name).unwrap().unwrap().summary().clone()).into()
     }
 
-    /// The node's store, in a file or on a device of which its extents take 80%.
+    /// The node's store, in a file or on a device that has 80% of its extents in use.
     fn device(&self, node: &str, seed: u64, is_raw: bool) -> MemoryDevice {
         let mut file = paddock_device::StoreFile::peek(&self.file(node, "store")).unwrap();
-        let occupied = old::store::Store::open(&mut file).unwrap().occupied();
+        let old = old::store::Store::open(&mut file).unwrap();
+        let occupied = old.occupied();
         let end = occupied.last().unwrap().end * PAGE;
-        let size = (occupied.len() as u64 * (5 << 20)).max(end);
+        let size = (old.first_extent_page() * PAGE + occupied.len() as u64 * (5 << 20)).max(end);
         let mut device = if is_raw { MemoryDevice::fixed(seed, size) } else { MemoryDevice::new(seed) };
         let mut offset = 0;
         while let Ok(found) = rustix::fs::seek(&file, rustix::fs::SeekFrom::Data(offset))
