@@ -52,7 +52,8 @@ These used the old release and a development build, on a busy machine, in memory
 
 - Old snapshots were first dated 1970. A script that removes snapshots by age would have removed them all.
 - Two checksums differed because `disk export` gives a pipe a backup, and not a raw image. The test was wrong.
-- The test's device of 80% had left the old log out of its size, and was in fact full. The estimate of space said so.
+- The test's device of 80% had left the old log out of its size, and was in fact full. The estimate of space said so. It then had 8 MiB free, and any store needs 9. It now has 12, and is 73% full.
+- A bound of 8 KiB on the catch-up after the upgrade forgot that the counter includes digests.
 
 ## What is left
 

@@ -34,7 +34,8 @@ fn all_that_the_old_program_stored_opens_after_an_upgrade_and_nothing_moves() {
         }
     };
     assert_unchanged();
-    assert!(rig.total(&["n2".into()], rig::CATCH_UP_BYTES) <= 8 << 10, "n2 had missed only one write");
+    // That counts digests too. The stores have 44 MiB, and one of them has missed 8 KiB.
+    assert!(rig.total(&rig.nodes(), rig::CATCH_UP_BYTES) < 100 << 10, "the converted replicas differ");
     assert!(rig.run("disk limit wide").contains("5000"));
     assert!(shell(&dir, "! timeout 60 $PADDOCK gateway run g2/gateway.toml 2>&1").contains("revoked"));
 

@@ -213,7 +213,7 @@ fn every_state_that_the_old_cluster_went_through_is_refused_or_converts_to_a_sou
 #[test]
 fn no_slot_changes_its_target_whatever_the_old_weights_and_sizes() {
     // Zones, and a pattern of weights and sizes in TB that repeats over the nodes.
-    let clusters: [(usize, usize, &[(u32, u64)]); 7] = [
+    let clusters: [(_, _, &[_]); 7] = [
         (9, 3, &[(100, 8)]),
         (9, 3, &[(100, 4), (100, 15)]),
         (5, 4, &[(100, 8)]),
@@ -273,13 +273,15 @@ impl OldCluster {
         NODES.map(|name| self.open(name).unwrap().unwrap().summary().clone()).into()
     }
 
-    /// The node's store, in a file or on a device that has 80% of its extents in use.
+    /// The node's store, in a file or on a device that has 80% of its extents in use. Three at least are free,
+    /// since even an empty new store needs 9 MiB.
     fn device(&self, node: &str, seed: u64, is_raw: bool) -> MemoryDevice {
         let mut file = paddock_device::StoreFile::peek(&self.file(node, "store")).unwrap();
         let old = old::store::Store::open(&mut file).unwrap();
         let occupied = old.occupied();
         let end = occupied.last().unwrap().end * PAGE;
-        let size = (old.first_extent_page() * PAGE + occupied.len() as u64 * (5 << 20)).max(end);
+        let extents = occupied.len() + (occupied.len() / 4).max(3);
+        let size = (old.first_extent_page() * PAGE + extents as u64 * paddock_types::OBJECT_BYTES).max(end);
         let mut device = if is_raw { MemoryDevice::fixed(seed, size) } else { MemoryDevice::new(seed) };
         let mut offset = 0;
         while let Ok(found) = rustix::fs::seek(&file, rustix::fs::SeekFrom::Data(offset))
