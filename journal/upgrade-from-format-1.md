@@ -44,7 +44,7 @@ A flag in the state for the old ranking would be exact, but would keep that rank
 
 These used the old release and a development build, on a busy machine, in memory.
 
-- Two loop devices that were 81% full, and one file, under `paddock verify --reconnect`. The upgrade was killed four times, and then took 3.2 s for 1.3 GiB. The load saw no error, and the snapshot's checksum was right.
+- Two loop devices of 1 GiB, on which the old program had used 456 of its 560 MiB, and one file, under `paddock verify --reconnect`. The upgrade was killed four times, and then took 3.2 s for 1.3 GiB. The load saw no error, and the snapshot's checksum was right.
   After a `dev power-off` of everything, the load saw no error either.
 - Eleven nodes in four zones, with a changed weight, a rolled-back disk, a barred host and a reconnecting `qemu-io`. No move was opened. The old program ran again after one node had been prepared.
 
@@ -53,7 +53,7 @@ These used the old release and a development build, on a busy machine, in memory
 - Old snapshots were first dated 1970. A script that removes snapshots by age would have removed them all.
 - Two checksums differed because `disk export` gives a pipe a backup, and not a raw image. The test was wrong.
 - The test's device of 80% had left the old log out of its size, and was in fact full. The estimate of space said so. It then had 8 MiB free, and any store needs 9. It now has 12, and is 73% full.
-- A bound of 8 KiB on the catch-up after the upgrade forgot that the counter includes digests.
+- A bound of 8 KiB on the catch-up after the upgrade forgot that the counter includes digests. The node got 9,119 bytes for the 8,192 that it had missed.
 
 ## What is left
 

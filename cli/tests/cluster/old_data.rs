@@ -35,12 +35,17 @@ fn all_that_the_old_program_stored_opens_after_an_upgrade_and_nothing_moves() {
     };
     assert_unchanged();
     // That counts digests too. The stores have 44 MiB, and one of them has missed 8 KiB.
-    assert!(rig.total(&rig.nodes(), rig::CATCH_UP_BYTES) < 100 << 10, "the converted replicas differ");
+    assert!(rig.total(&rig.nodes(), rig::CATCH_UP_BYTES) < 32 << 10, "the converted replicas differ");
     assert!(rig.run("disk limit wide").contains("5000"));
-    assert!(shell(&dir, "! timeout 60 $PADDOCK gateway run g2/gateway.toml 2>&1").contains("revoked"));
+    let log = dir.join("g2/log");
+    let mut revoked = rig.command("gateway run g2/gateway.toml");
+    let revoked = rig::Background::spawn(revoked.current_dir(&dir).stderr(fs::File::create(&log).unwrap()));
+    rig::until("g2 is still revoked", || fs::read_to_string(&log).unwrap().contains("revoked"));
+    drop(revoked);
 
     // New layers, beside and on top of the old ones.
     rig.run("disk clone base@first restored");
+    rig.run("disk snapshot restored first");
     shell(&dir, "$PADDOCK disk apply second.diff restored");
     assert_eq!(checksum("restored"), checksum("base@second"));
     for disk in ["base", "clone", "wide"] {
