@@ -28,13 +28,14 @@ static BENCH: LazyLock<String> = LazyLock::new(|| {
 });
 
 #[test]
-fn both_transports_carry_every_load() {
-    let results = bench(&Scratch::new(), "transports --nodes 3 --runs 1 --duration 200ms");
+fn each_transport_carries_every_load() {
+    let results = bench(&Scratch::new(), "transports --nodes 3 --runs 1 --duration 200ms --cold-blocks 1000");
 
     let runs = results.as_array().unwrap();
-    assert_eq!(runs.len(), 8);
+    assert_eq!(runs.len(), 17);
     assert!(
-        runs.iter().all(|run| ["nbd", "nvme"].iter().all(|it| run[it].as_f64().unwrap() > 0.0)),
+        runs.iter()
+            .all(|run| ["nbd", "vhost", "nvme"].iter().all(|it| run[it]["operations"].as_u64().unwrap() > 0)),
         "{results}"
     );
 }

@@ -15,6 +15,7 @@ mod interrupt;
 mod load;
 mod maintenance;
 mod month;
+mod native;
 mod neighbours;
 mod night;
 mod plot;

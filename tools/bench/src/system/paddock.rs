@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -107,10 +108,32 @@ impl Paddock {
 
     /// Restarts each gateway with so many threads.
     pub(crate) fn set_workers(&self, workers: u16) -> Result<(), Error> {
+        self.reconfigure_gateways(|_| format!("workers = {workers}"))
+    }
+
+    /// Restarts each gateway with a folder for vhost-user-blk's sockets.
+    pub(crate) fn offer_vhost(&self) -> Result<(), Error> {
+        self.reconfigure_gateways(|name| format!("vhost_folder = '{}'", self.vhost_folder(name).display()))
+    }
+
+    /// Has the gateway make the export's socket. It must [offer](Self::offer_vhost) those.
+    pub(crate) fn vhost_socket(&self, gateway: &str, export: &str) -> Result<PathBuf, Error> {
+        let socket = self.vhost_folder(gateway).join(export);
+        match fs::File::create_new(&socket) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(cannot("create", &socket)(error)),
+            _ => interrupt::until("the file has become a socket", || Ok(!socket.is_file())).map(|()| socket),
+        }
+    }
+
+    fn vhost_folder(&self, gateway: &str) -> PathBuf {
+        self.cluster.dir().join(format!("{gateway}.v"))
+    }
+
+    fn reconfigure_gateways(&self, line_for: impl Fn(&str) -> String) -> Result<(), Error> {
         for Process { name, command, .. } in self.cluster.manifest()?.gateways {
             let path = Path::new(command.last().expect("a gateway's command ends with its configuration"));
             let config = fs::read_to_string(path).map_err(cannot("read", path))?;
-            let config = config.replace("[nbd]\n", &format!("[nbd]\nworkers = {workers}\n"));
+            let config = config.replace("[nbd]\n", &format!("[nbd]\n{}\n", line_for(&name)));
             fs::write(path, config).map_err(cannot("write", path))?;
             self.cluster.stop(&[&name])?;
             self.cluster.start(&[&name])?;
