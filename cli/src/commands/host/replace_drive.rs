@@ -79,10 +79,13 @@ impl ReplaceDrive {
             Err(problem) if self.preview || self.wait => return Err(problem),
             Err(_) if self.force => None,
             Err(problem) => {
-                return Err(refusal(
-                    &name,
-                    &format!("its other copies cannot be checked: {}", problem.message),
-                ));
+                let refusal =
+                    refusal(&name, &format!("its other copies cannot be checked: {}", problem.message));
+                return Err(if problem.code == "bad_config" {
+                    refusal.next("make this host an admin, with `paddock token create --role admin` on another and `paddock join admin` here")
+                } else {
+                    refusal
+                });
             }
         };
         let bytes = cluster.as_ref().map(Cluster::bytes_to_copy);
