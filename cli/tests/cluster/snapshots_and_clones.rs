@@ -243,6 +243,14 @@ fn an_image_keeps_its_holes_and_a_diff_carries_only_what_changed() {
     assert!(diff.len() < 8192 + 256, "the diff has {} bytes", diff.len());
     let map = ["--map=qemu:dirty-bitmap:monday", "--totals", &rig.uri("vm@tuesday").to_string()];
     assert!(succeed(Command::new("nbdinfo").args(map)).contains(" 12288 "));
+    let offers = |export: &str, base: &str| {
+        let contexts = succeed(Command::new("nbdinfo").arg(rig.uri(export).to_string()));
+        assert!(contexts.contains("base:allocation"));
+        contexts.contains(&format!("qemu:dirty-bitmap:{base}"))
+    };
+    assert!(
+        offers("vm@tuesday", "monday") && !offers("vm@tuesday", "noon") && !offers("vm@monday", "tuesday")
+    );
 
     fs::write(path("short"), &diff[..diff.len() - 1]).unwrap();
     assert!(refusal(&rig, &format!("disk apply {} backup", path("short"))).contains("cut short"));

@@ -7,7 +7,7 @@ use bytes::{Buf, BufMut, BytesMut};
 use crate::numbers::{
     CONTEXT_ID, allocation, dirty_bitmap, export_flag, handshake_flag, info, magic, opt, rep,
 };
-use crate::option::{ClientOption, MAX_STRING_BYTES};
+use crate::option::{ClientOption, ContextSearch, MAX_STRING_BYTES};
 use crate::{Export, MAX_PAYLOAD_BYTES, Map, Terms, Transmission, Violation};
 
 const OPTION_HEADER_BYTES: usize = 16;
@@ -47,6 +47,8 @@ pub enum Security {
 pub enum Query {
     /// Answer with [`Handshake::list`].
     List,
+    /// Answer with [`Handshake::list_contexts`] or [`Handshake::refuse`].
+    ListContexts(ContextSearch),
     /// Answer with [`Handshake::describe`] or [`Handshake::refuse`], and attach nothing.
     Describe(String),
     /// Answer with [`Handshake::open`] or [`Handshake::refuse`].
@@ -114,6 +116,17 @@ impl Handshake {
             self.reply(rep::SERVER, &[&length_of(&[name.as_bytes()]).to_be_bytes(), name.as_bytes()]);
         }
         self.reply(rep::ACK, &[]);
+    }
+
+    /// `snapshots` are those since which the export can show its changes.
+    pub fn list_contexts<'a>(
+        &mut self,
+        search: &ContextSearch,
+        snapshots: impl IntoIterator<Item = &'a str>,
+    ) {
+        let bitmaps = snapshots.into_iter().map(|name| format!("{}{name}", dirty_bitmap::PREFIX));
+        let contexts = [allocation::NAME.to_owned()].into_iter().chain(bitmaps);
+        self.offer_contexts(0, contexts.filter(|context| search.covers(context)));
     }
 
     pub fn describe(&mut self, export: Export) {
@@ -228,14 +241,12 @@ impl Handshake {
                 self.structured_replies = true;
                 self.reply(rep::ACK, &[]);
             }
-            Some(ClientOption::ListContexts { matches }) => {
-                self.offer_context(0, matches.then_some(allocation::NAME))
-            }
+            Some(ClientOption::ListContexts(search)) => return Ok(Some(Query::ListContexts(search))),
             Some(ClientOption::SetContexts { .. }) if !self.structured_replies => {
                 self.reject(rep::ERR_INVALID, "ask for structured replies first");
             }
             Some(ClientOption::SetContexts { name, context }) => {
-                self.offer_context(CONTEXT_ID, context.as_deref());
+                self.offer_contexts(CONTEXT_ID, context.clone());
                 self.context = context.map(|context| (name, context));
             }
         }
@@ -258,8 +269,8 @@ impl Handshake {
         Ok(None)
     }
 
-    fn offer_context(&mut self, id: u32, context: Option<&str>) {
-        if let Some(context) = context {
+    fn offer_contexts(&mut self, id: u32, contexts: impl IntoIterator<Item = String>) {
+        for context in contexts {
             self.reply(rep::META_CONTEXT, &[&id.to_be_bytes(), context.as_bytes()]);
         }
         self.reply(rep::ACK, &[]);

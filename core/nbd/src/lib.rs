@@ -12,6 +12,7 @@ mod request;
 mod transmission;
 
 pub use handshake::{Handshake, Query, Refusal, Security};
+pub use option::ContextSearch;
 pub use reply::{Answer, Extent, Failure};
 pub use request::Command;
 pub use transmission::{Step, Tag, Transmission};

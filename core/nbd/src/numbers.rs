@@ -101,6 +101,5 @@ pub(crate) mod dirty_bitmap {
 
 pub(crate) mod allocation {
     pub(crate) const NAME: &str = "base:allocation";
-    pub(crate) const NAMESPACE: &str = "base:";
     pub(crate) const HOLE_AND_ZERO: u32 = 0b11;
 }

@@ -16,15 +16,25 @@ pub(crate) enum ClientOption {
     Info(String),
     Go(String),
     StructuredReply,
-    /// `matches` says whether the queries cover `base:allocation`.
-    ListContexts {
-        matches: bool,
-    },
-    SetContexts {
-        name: String,
-        context: Option<String>,
-    },
+    ListContexts(ContextSearch),
+    SetContexts { name: String, context: Option<String> },
     Unknown,
+}
+
+/// Asks which metadata contexts of an export can be chosen.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ContextSearch {
+    pub export: String,
+    queries: Vec<String>,
+}
+
+impl ContextSearch {
+    /// A query that ends in a colon stands for every name that begins with it, and no query for all names.
+    pub(crate) fn covers(&self, context: &str) -> bool {
+        let covers =
+            |query: &String| query == context || (query.ends_with(':') && context.starts_with(query));
+        self.queries.is_empty() || self.queries.iter().any(covers)
+    }
 }
 
 impl ClientOption {
@@ -40,9 +50,7 @@ impl ClientOption {
             opt::GO => Self::Go(name_before_info_requests(body)?),
             opt::STRUCTURED_REPLY => Self::StructuredReply,
             opt::LIST_META_CONTEXT => {
-                let (_, queries) = (string(body)?, strings(body)?);
-                let covers = |query: &String| query == allocation::NAME || query == allocation::NAMESPACE;
-                Self::ListContexts { matches: queries.is_empty() || queries.iter().any(covers) }
+                Self::ListContexts(ContextSearch { export: string(body)?, queries: strings(body)? })
             }
             opt::SET_META_CONTEXT => {
                 let (name, queries) = (string(body)?, strings(body)?);

@@ -49,6 +49,7 @@ fn shake_hands(
                         reached.insert("TLS is started");
                     }
                     Query::List => handshake.list(["vm"]),
+                    Query::ListContexts(search) => handshake.list_contexts(&search, ["monday"]),
                     Query::Describe(name) if name == "vm" => handshake.describe(export),
                     Query::Open(name) if name == "vm" => return Some(handshake.open(&name, export)),
                     Query::Describe(name) | Query::Open(name) => {
