@@ -1,19 +1,53 @@
-//! The fio jobs that every system gets, over NBD.
+//! The fio jobs that every system gets.
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
 use paddock_load::Uri;
 use serde::{Deserialize, Serialize};
 
-use crate::device::DeviceWork;
+use crate::device::{DeviceWork, KernelWorkers};
 use crate::error::{Error, cannot};
 use crate::system::{System, process};
 
 const SKEWED: &str = "--bssplit=4k/70:16k/20:64k/9:256k/1 --random_distribution=zipf:0.9";
+const PACED: &str = "--bs=4k --rate_iops=300 --rate_process=poisson";
+
+/// The options with which fio reaches one disk: its engine, and what that needs.
+#[derive(Clone, Debug)]
+pub(crate) struct Target(pub(crate) Vec<String>);
+
+impl From<&Uri> for Target {
+    fn from(uri: &Uri) -> Self {
+        Self(vec!["--ioengine=nbd".to_owned(), format!("--uri={uri}")])
+    }
+}
+
+/// What a job runs on, and whose work is counted.
+#[derive(Clone, Debug)]
+pub(crate) struct Subject {
+    pub(crate) disks: Vec<Target>,
+    pub(crate) pids: Vec<i32>,
+    /// The block devices that have the data, or else its folder.
+    pub(crate) storage: Vec<PathBuf>,
+}
+
+impl Subject {
+    pub(crate) fn over_nbd(system: &dyn System, disks: &[Uri], folder: &Path) -> Result<Self, Error> {
+        let pids = system.members()?.iter().map(|member| member.pid).collect();
+        Ok(Self { disks: disks.iter().map(Target::from).collect(), pids, storage: vec![folder.to_owned()] })
+    }
+
+    /// Writes every disk once.
+    pub(crate) fn fill(&self) -> Result<(), Error> {
+        let mut fio = Command::new("fio");
+        fio.args(["--thread", "--rw=write", "--bs=1m", "--iodepth=4"]);
+        process::run(add_disks(&mut fio, &self.disks)).map(drop)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum, strum::Display)]
 #[serde(rename_all = "kebab-case")]
@@ -23,6 +57,10 @@ pub(crate) enum Job {
     WriteLatency,
     /// Random 4 KiB reads, one at a time
     ReadLatency,
+    /// Random 4 KiB writes at random moments, 300 a second on every disk
+    WritePaced,
+    /// Random 4 KiB reads at random moments, 300 a second on every disk
+    ReadPaced,
     /// Random 4 KiB writes, 32 at a time on every disk
     WritePeak,
     /// Random 4 KiB reads, 32 at a time on every disk
@@ -31,12 +69,18 @@ pub(crate) enum Job {
     MixedPeak,
     /// As those, but from 4 to 256 KiB long and drawn by Zipf's law, so that some blocks are hot
     SkewedPeak,
+    /// Random 4 KiB writes, 128 at a time on one disk
+    WriteOneDisk,
     /// Random 4 KiB reads, 128 at a time on one disk
     ReadOneDisk,
     /// Sequential 1 MiB writes, 4 at a time on every disk
     WriteStream,
     /// Sequential 1 MiB reads, 4 at a time on every disk
     ReadStream,
+    /// Sequential 1 MiB writes, 8 at a time on one disk
+    WriteOneStream,
+    /// Sequential 1 MiB reads, 8 at a time on one disk
+    ReadOneStream,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -47,8 +91,12 @@ pub(crate) struct Figures {
     pub(crate) longest_ms: f64,
     /// The rate in the run's slowest tenth, as a share of that in its first.
     pub(crate) held_percent: f64,
-    /// Over every process but fio.
+    /// Over every process, fio included.
     pub(crate) cpu_us_per_operation: f64,
+    /// fio's part of that.
+    pub(crate) fio_us_per_operation: f64,
+    /// No part of that, since these serve the whole machine.
+    pub(crate) kernel_workers_us_per_operation: f64,
     pub(crate) device_work_per_operation: Option<DeviceWork>,
 }
 
@@ -66,16 +114,26 @@ impl Job {
         folder: &Path,
         duration: Duration,
     ) -> Result<Figures, Error> {
+        self.measure(&Subject::over_nbd(system, disks, folder)?, duration)
+    }
+
+    pub(crate) fn measure(self, subject: &Subject, duration: Duration) -> Result<Figures, Error> {
+        let disks = &subject.disks[..];
         let (pattern, blocks, depth, disks) = match self {
             Self::WriteLatency => ("randwrite", "--bs=4k", 1, &disks[..1]),
             Self::ReadLatency => ("randread", "--bs=4k", 1, &disks[..1]),
+            Self::WritePaced => ("randwrite", PACED, 1, disks),
+            Self::ReadPaced => ("randread", PACED, 1, disks),
             Self::WritePeak => ("randwrite", "--bs=4k", 32, disks),
             Self::ReadPeak => ("randread", "--bs=4k", 32, disks),
             Self::MixedPeak => ("randrw", "--bs=4k", 32, disks),
             Self::SkewedPeak => ("randrw", SKEWED, 32, disks),
+            Self::WriteOneDisk => ("randwrite", "--bs=4k", 128, &disks[..1]),
             Self::ReadOneDisk => ("randread", "--bs=4k", 128, &disks[..1]),
             Self::WriteStream => ("write", "--bs=1m", 4, disks),
             Self::ReadStream => ("read", "--bs=1m", 4, disks),
+            Self::WriteOneStream => ("write", "--bs=1m", 8, &disks[..1]),
+            Self::ReadOneStream => ("read", "--bs=1m", 8, &disks[..1]),
         };
         let mut fio = fio(duration);
         fio.args(
@@ -86,24 +144,27 @@ impl Job {
         // A little short, because fio does not log a period that ends with the run.
         let tenth = duration * 99 / 1000;
         fio.arg(format!("--log_avg_msec={}", tenth.as_millis()));
-        for (number, uri) in disks.iter().enumerate() {
-            fio.arg(format!("--name=disk{number}")).arg(format!("--uri={uri}"));
-        }
+        add_disks(&mut fio, disks);
 
-        let members = system.members()?;
-        let cpu_time = || members.iter().map(|member| process::cpu_time(member.pid)).sum::<Duration>();
-        let (before, device_before) = (cpu_time(), DeviceWork::under(folder));
-        let [totals] = totals_of(&mut fio)?;
+        let cpu_time = || subject.pids.iter().copied().map(process::cpu_time).sum::<Duration>();
+        let (workers, device_before) = (KernelWorkers::now(), DeviceWork::of(&subject.storage));
+        let before = cpu_time();
+        let [Group { mixed: totals, job_runtime, usr_cpu, sys_cpu }] = groups_of(&mut fio)?;
+        let daemons_time = cpu_time().saturating_sub(before);
+        let fio_time = Duration::from_secs_f64(job_runtime / 1e3 * (usr_cpu + sys_cpu) / 100.0);
+        let micros_each = |time: Duration| time.as_secs_f64() * 1e6 / totals.total_ios;
         Ok(Figures {
             operations_per_second: totals.iops,
             p50_us: totals.lat_ns.percentile.p50 / 1e3,
             p99_us: totals.lat_ns.percentile.p99 / 1e3,
             longest_ms: totals.lat_ns.max / 1e6,
             held_percent: held_percent(logs.path(), tenth)?,
-            device_work_per_operation: DeviceWork::under(folder)
+            device_work_per_operation: DeviceWork::of(&subject.storage)
                 .zip(device_before)
                 .map(|(work, before)| work.per_operation(totals.total_ios, before)),
-            cpu_us_per_operation: cpu_time().saturating_sub(before).as_secs_f64() * 1e6 / totals.total_ios,
+            cpu_us_per_operation: micros_each(daemons_time + fio_time),
+            fio_us_per_operation: micros_each(fio_time),
+            kernel_workers_us_per_operation: micros_each(KernelWorkers::now().since(&workers)),
         })
     }
 }
@@ -116,23 +177,30 @@ pub(crate) fn side_by_side<const N: usize>(
     let mut fio = fio(duration);
     fio.arg("--ramp_time=700ms");
     for (number, (uri, options)) in jobs.into_iter().enumerate() {
-        fio.arg(format!("--name=disk{number}")).arg(format!("--uri={uri}")).args(options.split(' '));
+        fio.arg(format!("--name=disk{number}")).args(Target::from(uri).0).args(options.split(' '));
     }
     let pace = |it: Totals| Pace { operations_per_second: it.iops, p99_us: it.lat_ns.percentile.p99 / 1e3 };
-    Ok(totals_of(&mut fio)?.map(pace))
+    Ok(groups_of(&mut fio)?.map(|group| pace(group.mixed)))
 }
 
 fn fio(duration: Duration) -> Command {
-    let options = "--ioengine=nbd --time_based --norandommap --randrepeat=0 --unified_rw_reporting=1 \
+    let options = "--thread --time_based --norandommap --randrepeat=0 --unified_rw_reporting=1 \
                    --lat_percentiles=1 --percentile_list=50:99 --output-format=json";
     let mut fio = Command::new("fio");
     fio.args(options.split(' ')).arg(format!("--runtime={}ms", duration.as_millis()));
     fio
 }
 
-fn totals_of<const N: usize>(fio: &mut Command) -> Result<[Totals; N], Error> {
+fn add_disks<'a>(fio: &'a mut Command, disks: &[Target]) -> &'a mut Command {
+    for (number, Target(options)) in disks.iter().enumerate() {
+        fio.arg(format!("--name=disk{number}")).args(options);
+    }
+    fio
+}
+
+fn groups_of<const N: usize>(fio: &mut Command) -> Result<[Group; N], Error> {
     let mut groups = process::json::<Output>(fio)?.jobs.into_iter();
-    Ok(std::array::from_fn(|_| groups.next().expect("fio reports on each group").mixed))
+    Ok(std::array::from_fn(|_| groups.next().expect("fio reports on each group")))
 }
 
 /// Each line of fio's logs starts with the end of a tenth, in milliseconds, and one disk's rate in it.
@@ -157,6 +225,11 @@ struct Output {
 #[derive(Deserialize)]
 struct Group {
     mixed: Totals,
+    /// In milliseconds, summed over the group's threads. It leaves out fio's start.
+    job_runtime: f64,
+    /// In percent of that.
+    usr_cpu: f64,
+    sys_cpu: f64,
 }
 
 #[derive(Deserialize)]

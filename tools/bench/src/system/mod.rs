@@ -2,8 +2,10 @@
 
 mod ceph;
 mod floor;
+mod loop_device;
 mod paddock;
 pub(crate) mod process;
+mod vitastor;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -17,7 +19,9 @@ use serde::Serialize;
 
 pub(crate) use self::ceph::Ceph;
 pub(crate) use self::floor::Floor;
+pub(crate) use self::loop_device::WriteThrough;
 pub(crate) use self::paddock::{Paddock, gauge, scrape};
+pub(crate) use self::vitastor::Vitastor;
 use crate::error::{Error, cannot};
 
 pub(crate) const BLOCK_BYTES: u64 = 4 << 10;
@@ -163,6 +167,10 @@ impl Environment {
 
     pub(crate) fn with_drives(&self, drives: NonZeroU16) -> Self {
         Self { drives, ..self.clone() }
+    }
+
+    pub(crate) fn with_program(&self, program: &Path) -> Self {
+        Self { program: Program { program: Some(program.to_owned()) }, ..self.clone() }
     }
 
     pub(crate) fn options(&self, nodes: usize, zones: usize, gateways: usize) -> Options {

@@ -12,6 +12,7 @@ use paddock_dev::{Cluster, Lifetime, Options, Process};
 use paddock_load::Uri;
 use serde::Deserialize;
 
+use super::loop_device::LoopDevice;
 use super::{
     Action, Block, Copied, Environment, Member, OBJECT_BYTES, Program, Replicated, Role, Shape, System,
     disk_name, in_parallel, process,
@@ -27,6 +28,8 @@ pub(crate) struct Paddock {
     cluster: Cluster,
     program: PathBuf,
     shape: Shape,
+    /// Only for a build whose development clusters have no loop devices of their own.
+    devices: Vec<LoopDevice>,
 }
 
 #[derive(Deserialize)]
@@ -59,7 +62,8 @@ impl Paddock {
         if program != Program::sibling()? {
             return Self::up_another_build(dir, program, shape, &options);
         }
-        Ok(Self { cluster: Cluster::up(dir, &program, &options, Lifetime::Handle)?, program, shape })
+        let cluster = Cluster::up(dir, &program, &options, Lifetime::Handle)?;
+        Ok(Self { cluster, program, shape, devices: Vec::new() })
     }
 
     /// Another build may understand neither this build's files nor its API. So that build founds the cluster
@@ -70,23 +74,50 @@ impl Paddock {
         shape: Shape,
         options: &Options,
     ) -> Result<Self, Error> {
-        let Options { nodes, zones, gateways, drives, on_loop_devices, .. } = options;
+        let Options { nodes, zones, gateways, drives, capacity_bytes, on_loop_devices, .. } = options;
         // An earlier build may not know these options.
         let drives = if drives.get() > 1 { format!(" --drives {drives}") } else { String::new() };
-        let devices = if *on_loop_devices { " --loop" } else { "" };
         let dev =
             |line: &str| process::run(Command::new(&program).args(line.split(' ')).arg("--dir").arg(dir));
+        let knows_loops = String::from_utf8_lossy(&dev("dev up --help")?).contains("--loop");
+        let devices = if *on_loop_devices && knows_loops { " --loop" } else { "" };
         let founded = dev(&format!(
-            "dev up --detach --nodes {nodes} --zones {zones} --gateways {gateways}{drives}{devices}"
+            "dev up --detach --nodes {nodes} --zones {zones} --gateways {gateways} \
+             --capacity {capacity_bytes}{drives}{devices}"
         ));
         // Detached processes would be scheduled differently, and outlive an interrupted benchmark.
         founded.and(dev("dev down"))?;
-        let paddock =
-            Self { cluster: Cluster::launch(dir, &program, options, Lifetime::Handle)?, program, shape };
+        let cluster = Cluster::launch(dir, &program, options, Lifetime::Handle)?;
+        let mut paddock = Self { cluster, program, shape, devices: Vec::new() };
         paddock.settle()?;
+        if *on_loop_devices && !knows_loops {
+            paddock.move_to_loop_devices(*capacity_bytes)?;
+        }
         let gateways = paddock.cluster.manifest()?.gateways;
         let listens = |gateway: &Process| UnixStream::connect(&gateway.socket).is_ok();
         interrupt::until("the gateways listen", || Ok(gateways.iter().all(listens))).map(|()| paddock)
+    }
+
+    /// Replaces each store of a cluster that is still empty.
+    fn move_to_loop_devices(&mut self, bytes: u64) -> Result<(), Error> {
+        for node in self.cluster.manifest()?.nodes {
+            let Process { name, command, .. } = node.process;
+            let device = LoopDevice::on_new_image(&node.data.with_extension("img"), bytes)?;
+            self.cluster.stop(&[&name])?;
+            let mut replace = self.command("node replace-drive --force --yes --device");
+            process::run(replace.arg(&device.path).arg("--file").args(command.last()))?;
+            self.devices.push(device);
+            self.cluster.start(&[&name])?;
+            self.settle()?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn loop_devices(&self) -> Result<Vec<PathBuf>, Error> {
+        let drives = self.cluster.manifest()?.nodes.into_iter().flat_map(|node| node.drives);
+        let paths = drives.map(|it| it.path).chain(self.devices.iter().map(|it| it.path.clone()));
+        let loops = BTreeSet::from_iter(paths.filter(|path| path.to_string_lossy().starts_with("/dev/loop")));
+        Ok(Vec::from_iter(loops))
     }
 
     pub(crate) fn cluster(&self) -> &Cluster {
