@@ -1,6 +1,6 @@
 # Promises that have changed
 
-[The list](../docs/promise-list.md) had 64 entries at `cdf07e0`, and said that none would ever be weakened. Authors of features then edited several in place. A reader who wrote none of the code compared the two lists. The verdicts are model-labelled.
+[The list](../tools/audit/promise-list.md) had 64 entries at `cdf07e0`, and said that none would ever be weakened. Authors of features then edited several in place. A reader who wrote none of the code compared the two lists. The verdicts are model-labelled.
 The brief's five, and the customer's V6 to V11, are word for word as they were.
 
 | Id | It said | Why it changed | Verdict |
@@ -15,4 +15,4 @@ The brief's five, and the customer's V6 to V11, are word for word as they were.
 V65 to V76 are new.
 
 The exceptions were those of `cdf07e0`, and are now today's. Those of V20 and V39 are gone, since their bugs are cured. V17, V23 and V38 have gained one, which other documents already stated.
-The list no longer says how to check each entry. `git show 19ad37d0:docs/promise-list.md` does.
+The list no longer says how to check each entry. `git show 19ad37d0:tools/audit/promise-list.md` does.

@@ -1,7 +1,7 @@
 # The changes that led to format 1
 
 What each release means for those who run it, the newest first. Each names its format: an upgrade to a
-release with a later one can be undone only [until the cluster has risen to it](../docs/operating.md#upgrading).
+release with a later one can be undone only [until the cluster has risen to it](../docs/runbooks.md#upgrading).
 
 ## 0.1.0 (not yet released)
 

@@ -10,7 +10,7 @@ These runs of the audit are from before commit d397aac3. [The checks of the prom
 | --- | --- | --- |
 | `af6f754` | All 126 scenarios, with data in memory. Ten are new: losses of power, sick hosts and a proxy, in the random mix. | 125 passed. One took a right wait for a fault, and passes since it [was changed](changed-tests/audit.md). |
 | `6f78de8` | All 116 scenarios, with data in memory | 114 passed. Two took documented behaviour for a fault, and pass since they [were changed](changed-tests/audit.md). |
-| `9870e01`, `78ea753` | All 116 scenarios, about half at each commit, with data in memory | 114 passed. Two found a needless refusal of `replace-drive`, which is fixed. [The journal](promise-checks.md) has this run, and the outside checks of [the list of promises](../docs/promise-list.md). |
+| `9870e01`, `78ea753` | All 116 scenarios, about half at each commit, with data in memory | 114 passed. Two found a needless refusal of `replace-drive`, which is fixed. [The journal](promise-checks.md) has this run, and the outside checks of [the list of promises](../tools/audit/promise-list.md). |
 | `e6a9d88` | All 116 scenarios, with data in memory | 115 passed. `vhost_migrations_in_a_random_mix` failed; in further runs it [sometimes ends with a slot that needs an operator](fresh-seeds.md#after-the-renaming-at-e6a9d88). |
 | `dff9497` | All 116 scenarios, with data in memory | All passed, with 9,380,630 requests. |
 | `b4d1093` | Separate machines, with 12 power cuts and 10 partitions | 622,835 requests, and no wrong answer. A blackout while a zone with two voters was down needed `paddock force-quorum`. |

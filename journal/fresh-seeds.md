@@ -371,7 +371,7 @@ Of the first 35,100 seeds from 440,000,000 on, 23,100 were ordinary. 1,767 were 
 | Seed | Failure | Cause | Outcome |
 | --- | --- | --- | --- |
 | 440015702 | Two reads waited for a hung replica. | As in 410024132, a full cluster was rebuilt without the data after an accepted loss, and n6 had the only copies. These were beneath snapshots. | No system could have answered. [The check was wrong](changed-tests/simulator.md#after-the-seeds-at-e61fb9a5-and-91714674). With it mended, the seed takes the same course, the others fetch the data, and the repeated trial passes. |
-| 440048785 (`busy-operator`, in a later run) | Two states at one position | n2 and n3 committed entries 65 to 68 while n1 was cut off. Then n2 was cut off, and n3 lost power and a bit of its log. It kept 64 entries, and knew that it owed more. The operator forced a quorum through n1, with one whole log of three, and n1 elected n3 in a new era. Unlike in [410038887](#at-e61fb9a5-and-91714674), no drive passed for current. | A [stated limit](../docs/operating.md#awaiting_force_quorum): the command says "This is not safe" there. The busy operator sends it without that question, and the check allows no event to be given up. It is unchanged, so the seed still fails. |
+| 440048785 (`busy-operator`, in a later run) | Two states at one position | n2 and n3 committed entries 65 to 68 while n1 was cut off. Then n2 was cut off, and n3 lost power and a bit of its log. It kept 64 entries, and knew that it owed more. The operator forced a quorum through n1, with one whole log of three, and n1 elected n3 in a new era. Unlike in [410038887](#at-e61fb9a5-and-91714674), no drive passed for current. | A [stated limit](../docs/runbooks.md#awaiting_force_quorum): the command says "This is not safe" there. The busy operator sends it without that question, and the check allows no event to be given up. It is unchanged, so the seed still fails. |
 
 ## All of the long run
 

@@ -29,7 +29,7 @@ No new kind of page was needed, so notes are as safe from rot as the index. The 
 | large overwrites to a fresh place | a table has no addresses; and in memory a first write costs 513 µs against an overwrite's 572 |
 
 **The way back.** An older program would take a catalogue with notes for ruined, and start empty. So a store keeps format 1
-until its cluster has reached format 3, after which [there is no going back](../docs/operating.md#upgrading) anyway. The next
+until its cluster has reached format 3, after which [there is no going back](../docs/runbooks.md#upgrading) anyway. The next
 checkpoint then writes both labels first, and the older program refuses the store by name. We tried both with real programs.
 
 ## Pace

@@ -1,6 +1,6 @@
 # The checks of the promises
 
-Someone who wrote none of the code checks [the list of promises](../docs/promise-list.md) against real processes. libnbd guests with up to three connections record every request
+Someone who wrote none of the code checks [the list of promises](../tools/audit/promise-list.md) against real processes. libnbd guests with up to three connections record every request
 and answer while nodes and gateways are killed, paused, cut off and given old or empty drives. Each sector's history must be linearizable. The checker is kept outside the project
 and shares no code with it, nor with [the audit](../tools/audit/README.md). It has 43 scenarios, and first shows on 24 planted faults that it can fail. In its second mode, which has
 eight of them, every kill stands for a loss of power.

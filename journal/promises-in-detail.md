@@ -13,7 +13,7 @@ of blocks that a snapshot or a clone's base holds frees nothing and stores their
 and [for the first overwrite of a block that a snapshot or a clone's base holds](bugs/overwrite-of-a-snapshot-s-block-needs-space.md).
 
 A read never fails for lack of space. It needs some only after a gateway has died, to settle what that may have left, and
-each node keeps a thirty-second of each of [its limits](../docs/operating.md#near_full) in reserve for it. No one gateway can take more than
+each node keeps a thirty-second of each of [its limits](../docs/runbooks.md#near_full) in reserve for it. No one gateway can take more than
 three quarters of the reserve that it finds. A read waits, for an absent replica or for space, if the reserve is gone:
 
 - Half of it can go to a flattening, and to such reads while a replica is silent but not yet [levelled away](../docs/design.md#the-levelling-rule), or the slot is moving. That replica may use the same half to catch up on their stamps.
@@ -45,10 +45,10 @@ After `accept-loss`, a slot's reads wait for each of its remaining drives, until
   2. **One drive loses it unnoticed, and the operator gives up the other** with `accept-loss`, or has set `recovery whole-copies accept`. What that one has left still counts if it is running, and has gone back no further than its last start and its last move or verification.
   3. **A host is reverted together with its memory, its [hardware clock](../docs/operating.md#nodes-in-virtual-machines) does not show that,** and it does not find out in time. It finds out before it serves if the voters that heard it between the write and the revert include one of every majority, not counting itself.
      Until its next heartbeat is answered it also votes. If it ends before that, its drive loses its seats, or is unverified after a loss of power. A voter that loses power forgets what it heard in the last 0.1 s or so, and a new one knows what the leader had heard.
-- After a loss of power or a `force-quorum`, reads wait for each replica that may have the last copy of a write: [`DRIVES_UNVERIFIED`](../docs/operating.md#drives_unverified). If that replica never returns, or returns without its data, they need an operator.
+- After a loss of power or a `force-quorum`, reads wait for each replica that may have the last copy of a write: [`DRIVES_UNVERIFIED`](../docs/runbooks.md#drives_unverified). If that replica never returns, or returns without its data, they need an operator.
   Kills, pauses, partitions and clean reboots add no wait, and neither does one node or zone that loses power and returns. [The known issues](../docs/known-issues.md#waits-that-are-the-price-of-a-right-answer) lists the exceptions.
 - A drive that has no space for a slot does not regain its seat, and the slot has two copies until there is space.
-- If the only copy of a write is found damaged while a copy waits for it, the block reads as `EIO` until it is overwritten or [recovered](../docs/operating.md#blocks_lost). That holds even if the write was
+- If the only copy of a write is found damaged while a copy waits for it, the block reads as `EIO` until it is overwritten or [recovered](../docs/runbooks.md#blocks_lost). That holds even if the write was
   never acknowledged, because no replica can tell that from a write whose second copy was rolled back.
 - The founder's drive is the only one with the cluster's events until a moment after there are three nodes, of which two run.
   No disk is made before then.
@@ -56,4 +56,4 @@ After `accept-loss`, a slot's reads wait for each of its remaining drives, until
 - A block with no good copy reads as `EIO` until all of it is overwritten, and status names it ([a known issue](bugs/restart-hides-a-lost-block.md#what-remains) can delay that). A flattening carries it along as that,
   once every replica has answered; it waits for one that is `Out` to return or be replaced, which takes its removal or `accept-loss` if the others have no good copy. It also waits while a drive only fails to read its copy.
 - An old voter's drive can still begin a second history if the operator forces a quorum with it, or if one of three or five voters is reverted or copied together with its memory, and its hardware clock hides that. When two
-  histories meet, the one without a quorum [stops](../docs/operating.md#two-histories), [even if it is the longer](bugs/stranger-s-event-log-erases-the-cluster.md). Wipe a node rather than restore it.
+  histories meet, the one without a quorum [stops](../docs/runbooks.md#two-histories), [even if it is the longer](bugs/stranger-s-event-log-erases-the-cluster.md). Wipe a node rather than restore it.

@@ -63,7 +63,7 @@ as through a tunnel, must leave `remember` out of `admin.toml`.
 - **A node that is behind does not know of a revocation** or a detachment, such as one that is cut off or has an empty drive. So without a quorum, a node answers only an admin who can also read a node's credential, and tells others only which voters are silent.
   `force-quorum` always needs that credential. Commands look for `node.pem` beside `admin.toml`, or for the file that `node_credential` names there.
   A node that is behind also takes entries and blocks from a revoked node, as a gateway that is cut off takes entries. No process that has applied the revocation gets false events from it, and it stops as having
-  [another history](../docs/operating.md#two-histories) if its own lacks the revocation. But it can pass on false blocks, and give a false state to a process that starts or is far behind.
+  [another history](../docs/runbooks.md#two-histories) if its own lacks the revocation. But it can pass on false blocks, and give a false state to a process that starts or is far behind.
   As a voter it can also undo the first events after the revocation, if the leader dies just as it commits those.
   So a stolen node credential is harmless only once every process has heard of its revocation. `credential revoke` waits for the running nodes, and names those that have not heard.
   To tell a node that is away, stop it, copy another node's `revoked-` file to the same place on its host, and start it. If the thief may have reached it already, wipe it instead.

@@ -168,7 +168,7 @@ tests:
           - exp_labels: { severity: warning, drive: n2/3, path: /dev/sdc, serial: ZA1X }
             exp_annotations:
               summary: "The drive n2/3 has failed: /dev/sdc, serial ZA1X."
-              runbook: operating.md#drives_failed
+              runbook: runbooks.md#drives_failed
 
   - name: two nodes name the same broken link, and one a slow drive
     interval: 1m
@@ -183,14 +183,14 @@ tests:
           - exp_labels: { severity: warning, name: n5 }
             exp_annotations:
               summary: "A link of n5 passes heartbeats, but no data."
-              runbook: operating.md#links_broken
+              runbook: runbooks.md#links_broken
       - eval_time: 1m
         alertname: "PaddockDriveSlow"
         exp_alerts:
           - exp_labels: { severity: warning, name: n2/3 }
             exp_annotations:
               summary: "The drive n2/3 is far slower than its like."
-              runbook: operating.md#drives_slow
+              runbook: runbooks.md#drives_slow
 
   - name: a credential has a month left
     interval: 1m

@@ -9,7 +9,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The cluster has no quorum, so all I/O is waiting."
-          runbook: operating.md#no_quorum
+          runbook: runbooks.md#no_quorum
 
       - alert: PaddockUnseen
         expr: absent(paddock_cluster_quorum)
@@ -17,7 +17,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No node reports the cluster's state to Prometheus."
-          runbook: operating.md#no_quorum
+          runbook: runbooks.md#no_quorum
 
       - alert: PaddockDataLost
         expr: max(paddock_cluster_exception{code="DATA_LOST"}) == 1
@@ -25,7 +25,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Some data has too few copies left."
-          runbook: operating.md#data_lost
+          runbook: runbooks.md#data_lost
 
       - alert: PaddockDisksStalled
         expr: max(paddock_cluster_disks_stalled) > 0
@@ -33,7 +33,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} disks have too few running copies, and their guests are waiting."
-          runbook: operating.md#disks_stalled
+          runbook: runbooks.md#disks_stalled
 
       - alert: PaddockGuestWaiting
         expr: >
@@ -43,14 +43,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A guest's request is unanswered, although its disk has enough copies."
-          runbook: operating.md#slow-or-failing-io
+          runbook: runbooks.md#slow-or-failing-io
 
       - alert: PaddockGuestErrors
         expr: sum by (instance) (increase(paddock_gateway_errors_total[5m])) > 0
         labels: { severity: critical }
         annotations:
           summary: "Guests on {{ $labels.instance }} were answered with errors."
-          runbook: operating.md#slow-or-failing-io
+          runbook: runbooks.md#slow-or-failing-io
 
       - alert: PaddockRecoveryHeld
         expr: max(paddock_cluster_exception{code="RECOVERY_HELD"}) == 1
@@ -58,7 +58,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Missing copies are not being made, for lack of space."
-          runbook: operating.md#recovery_held
+          runbook: runbooks.md#recovery_held
 
       - alert: PaddockStoreFull
         expr: paddock_store_utilization_percent > 93
@@ -66,7 +66,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is about to refuse writes: it has nearly reached its limit on {{ $labels.limit }}."
-          runbook: operating.md#near_full
+          runbook: runbooks.md#near_full
 
   - name: paddock-warning
     rules:
@@ -75,7 +75,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A node is still away, and its data is about to be copied elsewhere."
-          runbook: operating.md#nodes_away
+          runbook: runbooks.md#nodes_away
 
       - alert: PaddockNodesOut
         expr: max(paddock_cluster_exception{code="NODES_OUT"}) == 1
@@ -83,7 +83,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A node has run out of grace, and its copies are being made anew."
-          runbook: operating.md#nodes_out
+          runbook: runbooks.md#nodes_out
 
       - alert: PaddockDriveFailed
         expr: paddock_drive_failed == 1
@@ -91,21 +91,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The drive {{ $labels.drive }} has failed: {{ $labels.path }}{{ with $labels.serial }}, serial {{ . }}{{ end }}."
-          runbook: operating.md#drives_failed
+          runbook: runbooks.md#drives_failed
 
       - alert: PaddockLinkBroken
         expr: max by (name) (paddock_cluster_culprit{code="LINKS_BROKEN"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "A link of {{ $labels.name }} passes heartbeats, but no data."
-          runbook: operating.md#links_broken
+          runbook: runbooks.md#links_broken
 
       - alert: PaddockDriveSlow
         expr: max by (name) (paddock_cluster_culprit{code="DRIVES_SLOW"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "The drive {{ $labels.name }} is far slower than its like."
-          runbook: operating.md#drives_slow
+          runbook: runbooks.md#drives_slow
 
       - alert: PaddockLongDegraded
         expr: >
@@ -115,7 +115,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Some data has lacked a copy for an hour."
-          runbook: operating.md#writes_missed
+          runbook: runbooks.md#writes_missed
 
       - alert: PaddockVoterSilent
         expr: >
@@ -125,7 +125,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A voter has not voted for half an hour, so the quorum has less slack."
-          runbook: operating.md#voters_healing
+          runbook: runbooks.md#voters_healing
 
       - alert: PaddockNearFull
         expr: max(paddock_cluster_exception{code="NEAR_FULL"}) == 1
@@ -133,7 +133,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A node is over 80% of its capacity, its file system or its objects."
-          runbook: operating.md#near_full
+          runbook: runbooks.md#near_full
 
       - alert: PaddockTooFewZones
         expr: max(paddock_cluster_exception{code="TOO_FEW_ZONES"}) == 1
@@ -141,7 +141,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Nodes serve in fewer than three zones."
-          runbook: operating.md#too_few_zones
+          runbook: runbooks.md#too_few_zones
 
       - alert: PaddockHostSpansZones
         expr: max(paddock_cluster_exception{code="HOST_SPANS_ZONES"}) == 1
@@ -149,7 +149,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Nodes of one host are in different zones."
-          runbook: operating.md#host_spans_zones
+          runbook: runbooks.md#host_spans_zones
 
       - alert: PaddockNodesFlapping
         expr: max(paddock_cluster_exception{code="NODES_FLAPPING"}) == 1
@@ -157,7 +157,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A node keeps rejoining without catching up."
-          runbook: operating.md#nodes_flapping
+          runbook: runbooks.md#nodes_flapping
 
       - alert: PaddockRecoveryPaused
         expr: max(paddock_cluster_exception{code="RECOVERY_PAUSED"}) == 1
@@ -165,7 +165,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Recovery has been paused for four hours."
-          runbook: operating.md#recovery_paused
+          runbook: runbooks.md#recovery_paused
 
       - alert: PaddockSlowRequests
         expr: histogram_quantile(0.99, sum by (le) (rate(paddock_gateway_request_seconds_bucket[5m]))) > 0.25
@@ -173,14 +173,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "One request in a hundred takes over 250 ms."
-          runbook: operating.md#slow-or-failing-io
+          runbook: runbooks.md#slow-or-failing-io
 
       - alert: PaddockDamagedBlocks
         expr: increase(paddock_damaged_blocks_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: "A drive of {{ $labels.instance }} has returned damaged blocks."
-          runbook: operating.md#damaged-blocks
+          runbook: runbooks.md#damaged-blocks
 
       - alert: PaddockProcessDown
         expr: up{job="paddock"} == 0
@@ -188,7 +188,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has not answered for longer than a reboot takes."
-          runbook: operating.md#nodes_away
+          runbook: runbooks.md#nodes_away
 
       - alert: PaddockCredentialExpiring
         expr: paddock_credential_expiry_timestamp_seconds - time() < 30 * 86400
@@ -196,4 +196,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The credential of {{ $labels.instance }} expires within 30 days."
-          runbook: operating.md#credentials
+          runbook: runbooks.md#credentials

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-[The list of promises](../../docs/promise-list.md) says that overwriting still works in a full cluster, and makes no exception for this. It has never worked.
+[The list of promises](../../tools/audit/promise-list.md) says that overwriting still works in a full cluster, and makes no exception for this. It has never worked.
 The record does not say who found it.
 
 ## Cause

@@ -50,7 +50,7 @@ The fix above was then attacked, and two ways round it were staged. Neither give
    have L's empty one. Those four are left, and must go on. In one run F had A's entry, which was committed, and L lied. In the other L had not heard of any commit, was elected by B, E and F, and committed the empty entry with them.
    The four have the same drives in both runs, and each run needs the other entry. With other numbers of voters an election that compared all their logs might tell. That was not built.
 
-Nothing keeps a node from passing on false blocks, which have no signature. And a misled node that believes in a quorum stops those that have none when it meets them, as any [other history](../../docs/operating.md#two-histories) does.
+Nothing keeps a node from passing on false blocks, which have no signature. And a misled node that believes in a quorum stops those that have none when it meets them, as any [other history](../../docs/runbooks.md#two-histories) does.
 Frames that were read already are checked by their serial alone, so a credential that is revoked only [by its basis](unused-credential-escapes-revocation.md) can get a few more through. These three were found by reading.
 
 

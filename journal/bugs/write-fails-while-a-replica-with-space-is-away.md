@@ -2,7 +2,7 @@
 
 ## How it showed
 
-[The list of promises](../../docs/promise-list.md) says that a node's restart causes no error for a request that can be served later, and names this case as a breach.
+[The list of promises](../../tools/audit/promise-list.md) says that a node's restart causes no error for a request that can be served later, and names this case as a breach.
 The record does not say who found it.
 
 ## Cause

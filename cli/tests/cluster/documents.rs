@@ -10,11 +10,12 @@ use paddock_health::Code;
 use crate::rig::{PADDOCK, Rig, keeps_writing, steady, succeed};
 
 pub(crate) const GUIDE: &str = include_str!("../../../docs/operating.md");
+pub(crate) const RUNBOOKS: &str = include_str!("../../../docs/runbooks.md");
 
 #[test]
 fn every_status_code_has_a_runbook() {
     for code in paddock_admin_server::exception_codes() {
-        assert!(GUIDE.contains(&format!("\n### {code}\n\n")), "{code} has no runbook");
+        assert!(RUNBOOKS.contains(&format!("\n## {code}\n\n")), "{code} has no runbook");
     }
 }
 
@@ -25,7 +26,7 @@ fn the_operator_s_guide_can_be_followed_from_top_to_bottom_under_load() {
     let load = disks.start(&steady()).unwrap();
     rig.settle();
 
-    for line in blocks(GUIDE, "sh").flat_map(str::lines) {
+    for line in blocks(GUIDE, "sh").chain(blocks(RUNBOOKS, "sh")).flat_map(str::lines) {
         rig.run(line.strip_prefix("paddock ").unwrap());
     }
 
@@ -51,7 +52,7 @@ fn the_control_plane_s_example_makes_and_attaches_a_clone_and_can_be_repeated_at
 
 #[test]
 fn every_command_that_a_document_or_a_status_mentions_exists_with_those_options() {
-    let pages = [".", "docs"].into_iter().flat_map(pages_in);
+    let pages = [".", "docs", "tools/audit"].into_iter().flat_map(pages_in);
     let mut mentions: Vec<String> = Code::ALL.iter().map(|code| code.next_step().replace(',', ";")).collect();
     for page in pages.map(|path| fs::read_to_string(path).unwrap()) {
         // Between backticks are both the blocks and the words that are set as code.
@@ -68,7 +69,7 @@ fn every_command_that_a_document_or_a_status_mentions_exists_with_those_options(
 
 #[test]
 fn every_link_in_a_document_leads_to_a_file() {
-    for page in [".", "docs", "journal"].into_iter().flat_map(pages_in) {
+    for page in [".", "docs", "journal", "tools/audit"].into_iter().flat_map(pages_in) {
         let text = fs::read_to_string(&page).unwrap();
         let links = text.split("](").skip(1).filter_map(|rest| rest.split([')', '#']).next());
         for link in links.filter(|link| !link.contains("://")) {
@@ -83,10 +84,10 @@ fn every_test_that_a_document_cites_exists() {
     let defined = defined_names();
     let (mut cited, mut missing) = (0, Vec::new());
     let waits = Path::new(env!("CARGO_MANIFEST_DIR")).join("../journal/waits.md");
-    for page in [".", "docs"].into_iter().flat_map(pages_in).chain([waits]) {
+    for page in [".", "docs", "tools/audit"].into_iter().flat_map(pages_in).chain([waits]) {
         let text = fs::read_to_string(&page).unwrap();
         // Elsewhere, a short name may as well be a field or a setting.
-        let min_words = if page.ends_with("promises.md") { 2 } else { 5 };
+        let min_words = if page.ends_with("promises.md") || page.ends_with("evidence.md") { 2 } else { 5 };
         for name in text.split('`').skip(1).step_by(2).filter(|it| is_test_name(it, min_words)) {
             let exists = match name.strip_suffix('*') {
                 Some(prefix) => defined.iter().any(|it| it.starts_with(prefix)),

@@ -9,7 +9,7 @@ use paddock_dev::Process;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value, json};
 
-use crate::documents::GUIDE;
+use crate::documents::{GUIDE, RUNBOOKS};
 use crate::rig::{Rig, keeps_writing, steady, succeed, until};
 
 const ALERTS: &str = include_str!("../../../monitoring/alerts.yml");
@@ -26,8 +26,8 @@ fn every_alert_fires_in_its_test_and_names_a_runbook() {
         assert!(ALERT_TESTS.contains(&format!("\"{alert}\"")), "{alert} fires in no story");
     }
     let anchors: Vec<String> =
-        after(GUIDE, "### ").map(|title| title.to_lowercase().replace(' ', "-").replace('/', "")).collect();
-    let runbooks: Vec<&str> = after(ALERTS, "runbook: operating.md#").collect();
+        after(RUNBOOKS, "## ").map(|title| title.to_lowercase().replace(' ', "-").replace('/', "")).collect();
+    let runbooks: Vec<&str> = after(ALERTS, "runbook: runbooks.md#").collect();
     assert_eq!(runbooks.len(), after(ALERTS, "- alert: ").count());
     for runbook in runbooks {
         assert!(anchors.iter().any(|anchor| anchor == runbook), "there is no runbook {runbook}");
@@ -104,7 +104,7 @@ fn every_series_that_is_asked_for_exists_and_the_cluster_s_follow_its_faults() {
     };
     let pages = [scrape("n1", ""), scrape("g1", ""), scrape("n1", "/cluster")].concat();
 
-    let asked = [ALERTS, DASHBOARD, GUIDE].concat().replace('\\', "");
+    let asked = [ALERTS, DASHBOARD, GUIDE, RUNBOOKS].concat().replace('\\', "");
     let words = asked.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
     for name in words.filter(|word| word.starts_with("paddock_")).collect::<BTreeSet<_>>() {
         assert!(after(&pages, name).any(|rest| rest.starts_with([' ', '{'])), "nobody exports {name}");

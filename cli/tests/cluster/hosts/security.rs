@@ -184,7 +184,7 @@ fn status_warns_a_month_before_a_credential_expires_and_the_runbook_replaces_one
             .contains("Expired")
     );
     assert!(
-        include_str!("../../../../docs/operating.md").contains("$ paddock credential issue node n2 n2.pem")
+        include_str!("../../../../docs/runbooks.md").contains("$ paddock credential issue node n2 n2.pem")
     );
     site.run("credential issue node n2 n2.pem --authority n1/authority.pem");
     fs::rename(site.path("n2.pem"), site.path("n2/node.pem")).unwrap();
