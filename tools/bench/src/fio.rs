@@ -11,10 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::{DeviceWork, KernelWorkers};
 use crate::error::{Error, cannot};
+use crate::native::{self, Address, Load, Order};
 use crate::system::{System, process};
-
-const SKEWED: &str = "--bssplit=4k/70:16k/20:64k/9:256k/1 --random_distribution=zipf:0.9";
-const PACED: &str = "--bs=4k --rate_iops=300 --rate_process=poisson";
 
 /// The options with which fio reaches one disk: its engine, and what that needs.
 #[derive(Clone, Debug)]
@@ -26,10 +24,20 @@ impl From<&Uri> for Target {
     }
 }
 
+#[derive(Clone, Debug)]
+pub(crate) enum Disks {
+    Fio(Vec<Target>),
+    /// For an interface that fio cannot speak. The native generator puts the same load on it.
+    Native {
+        addresses: Vec<Address>,
+        bytes: u64,
+    },
+}
+
 /// What a job runs on, and whose work is counted.
 #[derive(Clone, Debug)]
 pub(crate) struct Subject {
-    pub(crate) disks: Vec<Target>,
+    pub(crate) disks: Disks,
     pub(crate) pids: Vec<i32>,
     /// The block devices that have the data, or else its folder.
     pub(crate) storage: Vec<PathBuf>,
@@ -38,14 +46,23 @@ pub(crate) struct Subject {
 impl Subject {
     pub(crate) fn over_nbd(system: &dyn System, disks: &[Uri], folder: &Path) -> Result<Self, Error> {
         let pids = system.members()?.iter().map(|member| member.pid).collect();
-        Ok(Self { disks: disks.iter().map(Target::from).collect(), pids, storage: vec![folder.to_owned()] })
+        Ok(Self {
+            disks: Disks::Fio(disks.iter().map(Target::from).collect()),
+            pids,
+            storage: vec![folder.to_owned()],
+        })
     }
 
     /// Writes every disk once.
     pub(crate) fn fill(&self) -> Result<(), Error> {
-        let mut fio = Command::new("fio");
-        fio.args(["--thread", "--rw=write", "--bs=1m", "--iodepth=4"]);
-        process::run(add_disks(&mut fio, &self.disks)).map(drop)
+        match &self.disks {
+            Disks::Fio(targets) => {
+                let mut fio = Command::new("fio");
+                fio.args(["--thread", "--rw=write", "--bs=1m", "--iodepth=4"]);
+                process::run(add_disks(&mut fio, targets)).map(drop)
+            }
+            Disks::Native { addresses, bytes } => native::fill(addresses, *bytes).map_err(Error::Transport),
+        }
     }
 }
 
@@ -89,12 +106,12 @@ pub(crate) struct Figures {
     pub(crate) p50_us: f64,
     pub(crate) p99_us: f64,
     pub(crate) longest_ms: f64,
-    /// The rate in the run's slowest tenth, as a share of that in its first.
-    pub(crate) held_percent: f64,
-    /// Over every process, fio included.
+    /// The rate in the run's slowest tenth, as a share of that in its first. Only fio gives it.
+    pub(crate) held_percent: Option<f64>,
+    /// Over every process, and the client that makes the load.
     pub(crate) cpu_us_per_operation: f64,
-    /// fio's part of that.
-    pub(crate) fio_us_per_operation: f64,
+    /// The client's part of that.
+    pub(crate) client_us_per_operation: f64,
     /// No part of that, since these serve the whole machine.
     pub(crate) kernel_workers_us_per_operation: f64,
     pub(crate) device_work_per_operation: Option<DeviceWork>,
@@ -118,55 +135,102 @@ impl Job {
     }
 
     pub(crate) fn measure(self, subject: &Subject, duration: Duration) -> Result<Figures, Error> {
-        let disks = &subject.disks[..];
-        let (pattern, blocks, depth, disks) = match self {
-            Self::WriteLatency => ("randwrite", "--bs=4k", 1, &disks[..1]),
-            Self::ReadLatency => ("randread", "--bs=4k", 1, &disks[..1]),
-            Self::WritePaced => ("randwrite", PACED, 1, disks),
-            Self::ReadPaced => ("randread", PACED, 1, disks),
-            Self::WritePeak => ("randwrite", "--bs=4k", 32, disks),
-            Self::ReadPeak => ("randread", "--bs=4k", 32, disks),
-            Self::MixedPeak => ("randrw", "--bs=4k", 32, disks),
-            Self::SkewedPeak => ("randrw", SKEWED, 32, disks),
-            Self::WriteOneDisk => ("randwrite", "--bs=4k", 128, &disks[..1]),
-            Self::ReadOneDisk => ("randread", "--bs=4k", 128, &disks[..1]),
-            Self::WriteStream => ("write", "--bs=1m", 4, disks),
-            Self::ReadStream => ("read", "--bs=1m", 4, disks),
-            Self::WriteOneStream => ("write", "--bs=1m", 8, &disks[..1]),
-            Self::ReadOneStream => ("read", "--bs=1m", 8, &disks[..1]),
-        };
-        let mut fio = fio(duration);
-        fio.args(
-            format!("--rw={pattern} --rwmixread=70 {blocks} --iodepth={depth} --group_reporting").split(' '),
-        );
-        let logs = tempfile::tempdir().map_err(cannot("create a folder in", &std::env::temp_dir()))?;
-        fio.arg(format!("--write_iops_log={}/rate", logs.path().display()));
-        // A little short, because fio does not log a period that ends with the run.
-        let tenth = duration * 99 / 1000;
-        fio.arg(format!("--log_avg_msec={}", tenth.as_millis()));
-        add_disks(&mut fio, disks);
-
         let cpu_time = || subject.pids.iter().copied().map(process::cpu_time).sum::<Duration>();
         let (workers, device_before) = (KernelWorkers::now(), DeviceWork::of(&subject.storage));
         let before = cpu_time();
-        let [Group { mixed: totals, job_runtime, usr_cpu, sys_cpu }] = groups_of(&mut fio)?;
-        let daemons_time = cpu_time().saturating_sub(before);
-        let fio_time = Duration::from_secs_f64(job_runtime / 1e3 * (usr_cpu + sys_cpu) / 100.0);
-        let micros_each = |time: Duration| time.as_secs_f64() * 1e6 / totals.total_ios;
+        let (totals, held_percent) = match &subject.disks {
+            Disks::Fio(targets) => {
+                let (totals, held_percent) = run_fio(self.load(), self.used(targets), duration)?;
+                (totals, Some(held_percent))
+            }
+            Disks::Native { addresses, bytes } => {
+                (self.load().run(self.used(addresses), *bytes, duration).map_err(Error::Transport)?, None)
+            }
+        };
+        let native::Totals { operations, operations_per_second, p50_us, p99_us, longest_ms, cpu } = totals;
+        let micros_each = |time: Duration| time.as_secs_f64() * 1e6 / operations as f64;
         Ok(Figures {
-            operations_per_second: totals.iops,
-            p50_us: totals.lat_ns.percentile.p50 / 1e3,
-            p99_us: totals.lat_ns.percentile.p99 / 1e3,
-            longest_ms: totals.lat_ns.max / 1e6,
-            held_percent: held_percent(logs.path(), tenth)?,
+            operations_per_second,
+            p50_us,
+            p99_us,
+            longest_ms,
+            held_percent,
+            cpu_us_per_operation: micros_each(cpu_time().saturating_sub(before) + cpu),
+            client_us_per_operation: micros_each(cpu),
+            kernel_workers_us_per_operation: micros_each(KernelWorkers::now().since(&workers)),
             device_work_per_operation: DeviceWork::of(&subject.storage)
                 .zip(device_before)
-                .map(|(work, before)| work.per_operation(totals.total_ios, before)),
-            cpu_us_per_operation: micros_each(daemons_time + fio_time),
-            fio_us_per_operation: micros_each(fio_time),
-            kernel_workers_us_per_operation: micros_each(KernelWorkers::now().since(&workers)),
+                .map(|(work, before)| work.per_operation(operations as f64, before)),
         })
     }
+
+    fn load(self) -> Load {
+        match self {
+            Self::WriteLatency => Load::LONE_WRITE,
+            Self::WritePaced => Load { per_second: Some(300), ..Load::LONE_WRITE },
+            Self::WritePeak => Load { depth: 32, ..Load::LONE_WRITE },
+            Self::WriteOneDisk => Load { depth: 128, ..Load::LONE_WRITE },
+            Self::WriteStream => Load::STREAM,
+            Self::WriteOneStream => Load { depth: 8, ..Load::STREAM },
+            Self::ReadLatency => Self::WriteLatency.load().reading(),
+            Self::ReadPaced => Self::WritePaced.load().reading(),
+            Self::ReadPeak => Self::WritePeak.load().reading(),
+            Self::ReadOneDisk => Self::WriteOneDisk.load().reading(),
+            Self::ReadStream => Self::WriteStream.load().reading(),
+            Self::ReadOneStream => Self::WriteOneStream.load().reading(),
+            Self::MixedPeak => Load { read_percent: 70, ..Self::WritePeak.load() },
+            Self::SkewedPeak => Load::SKEWED,
+        }
+    }
+
+    fn used<T>(self, disks: &[T]) -> &[T] {
+        match self {
+            Self::WriteLatency
+            | Self::ReadLatency
+            | Self::WriteOneDisk
+            | Self::ReadOneDisk
+            | Self::WriteOneStream
+            | Self::ReadOneStream => &disks[..1],
+            _ => disks,
+        }
+    }
+}
+
+/// Also returns [`Figures::held_percent`].
+fn run_fio(load: Load, disks: &[Target], duration: Duration) -> Result<(native::Totals, f64), Error> {
+    let Load { read_percent, lengths, order, depth, per_second, .. } = load;
+    let pattern = match order {
+        Order::Sequential => "rw",
+        Order::Zipf => "randrw --random_distribution=zipf:0.9",
+        _ => "randrw",
+    };
+    let weights: u32 = lengths.iter().map(|&(_, weight)| weight).sum();
+    let share = |&(bytes, weight): &(u32, u32)| format!("{bytes}/{}", weight * 100 / weights);
+    let lengths = Vec::from_iter(lengths.iter().map(share)).join(":");
+    let options = format!(
+        "--rw={pattern} --rwmixread={read_percent} --bssplit={lengths} --iodepth={depth} --group_reporting"
+    );
+    let mut fio = fio(duration);
+    fio.args(options.split(' '));
+    if let Some(rate) = per_second {
+        fio.args([&format!("--rate_iops={rate}"), "--rate_process=poisson"]);
+    }
+    let logs = tempfile::tempdir().map_err(cannot("create a folder in", &std::env::temp_dir()))?;
+    fio.arg(format!("--write_iops_log={}/rate", logs.path().display()));
+    // A little short, because fio does not log a period that ends with the run.
+    let tenth = duration * 99 / 1000;
+    fio.arg(format!("--log_avg_msec={}", tenth.as_millis()));
+
+    let [Group { mixed, job_runtime, usr_cpu, sys_cpu }] = groups_of(add_disks(&mut fio, disks))?;
+    let totals = native::Totals {
+        operations: mixed.total_ios,
+        operations_per_second: mixed.iops,
+        p50_us: mixed.lat_ns.percentile.p50 / 1e3,
+        p99_us: mixed.lat_ns.percentile.p99 / 1e3,
+        longest_ms: mixed.lat_ns.max / 1e6,
+        cpu: Duration::from_secs_f64(job_runtime / 1e3 * (usr_cpu + sys_cpu) / 100.0),
+    };
+    Ok((totals, held_percent(logs.path(), tenth)?))
 }
 
 /// Runs a job with its own options on each disk, all at once, and leaves out how they start.
@@ -235,7 +299,7 @@ struct Group {
 #[derive(Deserialize)]
 struct Totals {
     iops: f64,
-    total_ios: f64,
+    total_ios: u64,
     lat_ns: Latency,
 }
 

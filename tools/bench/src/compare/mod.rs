@@ -12,9 +12,11 @@ use paddock_units::parse_size;
 
 use self::results::{Results, Series};
 use crate::error::cannot;
-use crate::fio::{Job, Subject};
+use crate::fio::{Disks, Job, Subject};
+use crate::native::Address;
 use crate::system::{
-    Ceph, Environment, Floor, Paddock, Role, Shape, System, Vitastor, WriteThrough, in_parallel, process,
+    Ceph, Environment, Floor, Paddock, Role, Shape, System, Vitastor, WriteThrough, disk_name, in_parallel,
+    process,
 };
 use crate::{Error, cores, interrupt};
 
@@ -36,7 +38,7 @@ pub(crate) struct Args {
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
     #[arg(default_value = "paddock,ceph,floor", default_value_if("quick", "true", "paddock"))]
     system: Vec<Kind>,
-    /// Also measure this other build of Paddock; may be repeated
+    /// Also measure this other build of Paddock, through vhost-user-blk if that is listed first; may be repeated
     #[arg(long, value_name = "PATH")]
     against: Vec<PathBuf>,
     /// Where Vitastor is installed. It needs etcd and node on the PATH
@@ -80,7 +82,11 @@ pub(crate) struct Args {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, strum::Display)]
 enum Kind {
+    /// Paddock through NBD
     Paddock,
+    /// Paddock through vhost-user-blk. This program makes the load, with less CPU than fio would take
+    #[strum(to_string = "Paddock-vhost")]
+    Vhost,
     /// Ceph RBD through qemu-nbd
     Ceph,
     /// Vitastor through its own engine for fio, without encryption
@@ -112,9 +118,10 @@ impl Args {
 
     fn start_all(&self, dir: &Path) -> Result<Vec<Contender>, Error> {
         let systems = self.system.iter().map(|&kind| (kind.to_string(), kind, self.environment.clone()));
+        let kind = if self.system.first() == Some(&Kind::Vhost) { Kind::Vhost } else { Kind::Paddock };
         let builds = self.against.iter().map(|program| {
             let name = program.file_name().unwrap_or_default().to_string_lossy().into_owned();
-            (name, Kind::Paddock, self.environment.with_program(program))
+            (name, kind, self.environment.with_program(program))
         });
         let all = Vec::from_iter(systems.chain(builds).enumerate());
         in_parallel(&all, |(number, (name, kind, environment))| {
@@ -137,6 +144,13 @@ impl Args {
                 let mut paddock = Paddock::up(dir, environment, self.shape())?;
                 (self.over_nbd(&mut paddock, dir)?, paddock.loop_devices()?, Box::new(paddock))
             }
+            Kind::Vhost => {
+                let mut paddock = Paddock::up(dir, environment, self.shape())?;
+                paddock.offer_vhost()?;
+                let subject = self.over_nbd(&mut paddock, dir)?;
+                let subject = Subject { disks: self.over_vhost(&paddock)?, ..subject };
+                (subject, paddock.loop_devices()?, Box::new(paddock))
+            }
             Kind::Ceph => {
                 let mut ceph = Ceph::up(dir, self.shape())?;
                 (self.over_nbd(&mut ceph, dir)?, Vec::new(), Box::new(ceph))
@@ -148,7 +162,7 @@ impl Args {
             Kind::Vitastor => {
                 let needs_flushes = self.flushes || !environment.on_loop_devices;
                 let vitastor = Vitastor::up(&self.vitastor, dir, environment, self.shape(), needs_flushes)?;
-                let (disks, pids) = (vitastor.create_disks()?, vitastor.pids());
+                let (disks, pids) = (Disks::Fio(vitastor.create_disks()?), vitastor.pids());
                 let subject = Subject { disks, pids, storage: vec![dir.to_owned()] };
                 (subject, vitastor.loop_devices(), Box::new(vitastor))
             }
@@ -171,6 +185,15 @@ impl Args {
             }
         }
         Subject::over_nbd(system, &uris, dir)
+    }
+
+    fn over_vhost(&self, paddock: &Paddock) -> Result<Disks, Error> {
+        let address = |disk: u16| {
+            let gateway = format!("g{}", disk % self.gateways + 1);
+            paddock.vhost_socket(&gateway, &disk_name(disk.into())).map(Address::Vhost)
+        };
+        let addresses = (0..self.disks).map(address).collect::<Result<_, _>>()?;
+        Ok(Disks::Native { addresses, bytes: self.disk_size })
     }
 
     /// The systems take turns at each job, so that a machine whose speed drifts favours none of them.

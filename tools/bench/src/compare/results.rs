@@ -61,7 +61,8 @@ impl Series {
         let ranged = [RATE, P50, |run| run.p99_us, CPU].map(|figure| {
             crate::spread(self.runs.iter().map(figure), usize::from(self.median(figure) < 100.0))
         });
-        let plain: [Figure; 2] = [|run| run.fio_us_per_operation, |run| run.kernel_workers_us_per_operation];
+        let plain: [Figure; 2] =
+            [|run| run.client_us_per_operation, |run| run.kernel_workers_us_per_operation];
         let plain = plain.map(|figure| format!("{:.1}", self.median(figure)));
         [self.job.to_string(), self.system.clone()].into_iter().chain(ranged).chain(plain).collect()
     }
@@ -70,10 +71,12 @@ impl Series {
     fn device_row(&self) -> Option<Vec<String>> {
         let DeviceWork { reads, read_kib, writes, written_kib, flushes } =
             self.runs.last()?.device_work_per_operation?;
-        let (longest, held) =
-            (self.sorted(|run| run.longest_ms).pop()?, self.sorted(|run| run.held_percent)[0]);
-        let worst =
-            [self.job.to_string(), self.system.clone(), format!("{longest:.0}"), format!("{held:.0}%")];
+        let (longest, held) = (
+            self.sorted(|run| run.longest_ms).pop()?,
+            self.sorted(|run| run.held_percent.unwrap_or(f64::NAN))[0],
+        );
+        let held = if held.is_nan() { String::new() } else { format!("{held:.0}%") };
+        let worst = [self.job.to_string(), self.system.clone(), format!("{longest:.0}"), held];
         let work = [reads, read_kib, writes, written_kib, flushes].map(|share| format!("{share:.2}"));
         Some(worst.into_iter().chain(work).collect())
     }
@@ -113,8 +116,16 @@ impl Findings for Results {}
 
 impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let header =
-            ["job", "system", "ops/s", "p50, µs", "p99, µs", "CPU µs an op", "of it fio", "kernel workers"];
+        let header = [
+            "job",
+            "system",
+            "ops/s",
+            "p50, µs",
+            "p99, µs",
+            "CPU µs an op",
+            "of it the client",
+            "kernel workers",
+        ];
         writeln!(f, "On {} cores. Each cell: median (range).\n", self.cores)?;
         writeln!(f, "{}\n", crate::table(2, &header, self.series.iter().map(Series::row)).trim_fmt())?;
         let rows: Vec<_> = self.series.iter().filter_map(Series::device_row).collect();

@@ -150,7 +150,7 @@ impl Paddock {
     /// Has the gateway make the export's socket. It must [offer](Self::offer_vhost) those.
     pub(crate) fn vhost_socket(&self, gateway: &str, export: &str) -> Result<PathBuf, Error> {
         let socket = self.vhost_folder(gateway).join(export);
-        match fs::File::create_new(&socket) {
+        match fs::File::create_new(&socket).map(drop) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(cannot("create", &socket)(error)),
             _ => interrupt::until("the file has become a socket", || Ok(!socket.is_file())).map(|()| socket),
         }
