@@ -377,6 +377,14 @@ impl Clients {
         self.resources.requests().len()
     }
 
+    pub(crate) fn held_bytes(&self) -> usize {
+        self.resources.budget.held_bytes()
+    }
+
+    pub(crate) fn poll_until(&self) -> Time {
+        self.resources.poll_until
+    }
+
     /// Hangs up on a client, but answers its requests in flight first.
     fn dismiss(&mut self, now: Time, core: &mut Gateway, key: usize) {
         let client = &mut self.clients[key];

@@ -29,6 +29,7 @@ pub(crate) struct WorkerResources {
     pub(crate) registry: Registry,
     pub(crate) budget: WorkerBudget,
     pub(crate) stats: Arc<WorkerStats>,
+    pub(crate) poll_until: Time,
     /// The I/O that the core has not answered yet. Its key here is its tag in the core, and is called a ticket
     /// to tell it from the front end's own tag.
     in_flight: Slab<InFlight>,
@@ -53,7 +54,7 @@ struct InFlight {
 
 impl WorkerResources {
     pub(crate) fn new(registry: Registry, stats: Arc<WorkerStats>) -> Self {
-        Self { registry, budget: WorkerBudget::default(), stats, in_flight: Slab::new() }
+        Self { registry, budget: WorkerBudget::default(), stats, poll_until: Time::ZERO, in_flight: Slab::new() }
     }
 
     /// The client of each request in flight, and when the request was submitted.
@@ -116,6 +117,7 @@ impl ClientContext<'_> {
         let (client, kind, bytes) = (self.usage.id, IoKind::of(&io), io.data_bytes());
         let ticket = self.worker.in_flight.insert(InFlight { client, tag, kind, bytes, started: self.now });
         self.usage.in_flight += 1;
+        self.worker.poll_until = self.worker.poll_until.max(self.disk.rhythm.begin(self.now));
         self.core.submit(self.now, client, ticket as u64, io);
     }
 
@@ -133,17 +135,21 @@ impl ClientContext<'_> {
 
     /// Records that the core has answered a request. Returns the front end's tag for it.
     pub(crate) fn finish(&mut self, ticket: usize, succeeded: bool) -> usize {
-        let InFlight { tag, kind, bytes, started, .. } = self.worker.in_flight.remove(ticket);
+        let InFlight { tag, kind, bytes, started, .. } = self.take(ticket);
         self.worker.stats.record(kind, bytes, self.now - started, succeeded);
         self.disk.operations += 1;
-        self.usage.in_flight -= 1;
         tag
     }
 
     /// Forgets a request that the core has given up, and that gets no answer.
     pub(crate) fn withdraw(&mut self, ticket: usize) {
-        self.worker.in_flight.remove(ticket);
+        self.take(ticket);
+    }
+
+    fn take(&mut self, ticket: usize) -> InFlight {
         self.usage.in_flight -= 1;
+        self.worker.poll_until = self.worker.poll_until.max(self.disk.rhythm.end(self.now));
+        self.worker.in_flight.remove(ticket)
     }
 
     pub(crate) fn budgets(&mut self) -> Budgets<'_> {

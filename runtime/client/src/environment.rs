@@ -41,9 +41,9 @@ pub trait Environment: Send + Sync {
     /// [`Reports::set_gateway`](paddock_process::Reports::set_gateway).
     fn report(&self, worker: usize, report: GatewayReport, as_of: Time);
 
-    /// Starts a worker's thread. The process decides what a panic there leads to, and may read `stopwatch` to
-    /// notice a worker that hangs.
-    fn spawn_worker(
+    /// Starts a thread for workers. The process decides what a panic there leads to, and may read `stopwatch` to
+    /// notice a thread that hangs.
+    fn spawn_thread(
         &self,
         name: String,
         _stopwatch: Arc<Stopwatch>,

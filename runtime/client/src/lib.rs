@@ -7,9 +7,9 @@
 //! 2. Once the disk is attached, [`PendingClient::accept`] turns the pending client into a [`Frontend`].
 //! 3. The disk's worker then calls the [`Frontend`] to receive requests, complete them and send the replies.
 //!
-//! Each disk belongs to one worker thread, whose event loop runs the disk's front ends, the gateway core
-//! (`paddock-gateway`) and the links to the storage nodes. A request therefore never crosses a thread, and
-//! takes no lock. One pass of that loop is called a *turn*.
+//! Each disk belongs to one *worker*, which has the disk's front ends and a gateway core (`paddock-gateway`). A thread's
+//! event loop runs some workers, and its own links to the storage nodes. So a request takes no lock, and crosses a thread
+//! only if its worker is saturated. One pass of that loop is called a *turn*.
 //!
 //! The library knows no guest protocol, and changes no process-wide state: it installs no signal handler,
 //! raises no limit and never ends the process. What it needs from its process is listed in [`Environment`].
@@ -22,12 +22,16 @@ mod exits;
 mod frontend;
 pub mod keys;
 mod open_disks;
+mod packing;
 mod polling;
 mod pool;
 mod quiet_times;
 mod read_barrier;
+mod router;
 mod run_queue;
 mod stats;
+mod thread;
+mod threads;
 mod traffic;
 mod worker;
 
@@ -39,3 +43,6 @@ pub use paddock_membership::{BadToken, CopyId, Key, Process, Token, View};
 pub use paddock_types::{ClusterId, Generation, MAX_REQUEST_BYTES, RequestCost, Time};
 pub use pool::{Settings, WorkerPool};
 pub use read_barrier::ReadBarrier;
+
+macro_rules! knob { ($name:literal, $default:expr) => {{ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap())); *K }}; }
+pub(crate) use knob;

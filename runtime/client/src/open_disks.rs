@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use slab::Slab;
 
 use crate::budget::DiskBudget;
+use crate::polling::Rhythm;
 
 #[derive(Default)]
 pub(crate) struct OpenDisks {
@@ -15,6 +16,7 @@ pub(crate) struct OpenDisks {
 pub(crate) struct OpenDisk {
     pub(crate) name: String,
     pub(crate) budget: DiskBudget,
+    pub(crate) rhythm: Rhythm,
     /// How many requests have finished in the present traffic window.
     pub(crate) operations: u64,
     /// The keys of the disk's clients.
@@ -32,6 +34,7 @@ impl OpenDisks {
             self.by_key.insert(OpenDisk {
                 name: name.clone(),
                 budget: DiskBudget::default(),
+ rhythm: Rhythm::default(),
                 operations: 0,
                 clients: Vec::new(),
             })

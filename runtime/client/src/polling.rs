@@ -1,128 +1,98 @@
-//! Adaptive polling: when a worker spins instead of sleeping, since waking a thread takes longer than serving
-//! a request.
+//! When a thread polls instead of sleeping, since waking it takes longer than serving a request.
 //!
-//! A guest at queue depth 1 sends each request as soon as the last was answered, so every wake-up adds to its
-//! latency. The worker polls while such a guest's requests and replies come quickly, and yields to any thread
-//! that wants the CPU. It sleeps when it is idle, when requests come at random or many at once, and when the
-//! nodes or their drives are slow.
+//! A guest that waits for each answer before it asks again pays for every wake-up with its rate. So the thread polls for
+//! such a guest: for the nodes' replies, up to twice their usual time, and then briefly for the next request. It
+//! sleeps if requests come at random or many at once, or if the nodes are so slow that a wake-up hardly counts.
 
-use std::thread;
 use std::time::Duration;
 
-use mio::{Events, Poll};
-use paddock_event_loop::Clock;
 use paddock_types::Time;
 
-/// A worker polls for no longer than this, and only while nearly all of its waits are shorter.
-const SHORT_WAIT: Duration = Duration::from_micros(250);
-/// Polling begins after this many short waits in a row. Requests that come at random do not make such a streak.
-const MIN_STREAK: u32 = 32;
-/// A long wait shortens the streak by this much instead of ending it, so that one outlier does not stop the polling.
-const LONG_WAIT_PENALTY: u32 = 8;
-/// A poll that took this long has lost its CPU to a thread with real work, so polling pauses for [`CONTENTION_PAUSE`].
-const PREEMPTED_AFTER: Duration = Duration::from_millis(2);
-const CONTENTION_PAUSE: Duration = Duration::from_millis(500);
+/// A request that comes this soon after the last answer is taken to have waited for it.
+const MAX_PAUSE: Duration = Duration::from_micros(250);
+/// Polling begins after this many such requests in a row. Requests that come at random do not make such a streak.
+const MIN_STREAK: u32 = 16;
+/// Any other request shortens the streak by this much instead of ending it, so that an outlier does not stop the polling.
+const PENALTY: u32 = 8;
+/// A guest may wait for a few requests together, such as a record and its commit.
+const MAX_TOGETHER: u32 = 4;
+const MAX_USUAL_LATENCY: Duration = Duration::from_millis(1);
 
+/// How one disk's requests follow each other.
 #[derive(Default)]
-pub(crate) struct Polling {
+pub(crate) struct Rhythm {
+    in_flight: u32,
+    /// When the disk last became busy, or idle.
+    since: Time,
     streak: u32,
-    paused_until: Time,
+    usual_latency: Duration,
 }
 
-impl Polling {
-    /// Waits for events or the timeout, and returns the time afterwards. `requests` is how many are in flight.
-    pub(crate) fn wait(
-        &mut self,
-        clock: Clock,
-        poll: &mut Poll,
-        events: &mut Events,
-        timeout: Option<Duration>,
-        requests: usize,
-    ) -> Time {
-        let began = clock.now();
-        events.clear();
-        if self.is_worthwhile(began, requests) && timeout != Some(Duration::ZERO) {
-            while events.is_empty() && clock.now() - began < SHORT_WAIT {
-                // The thread that is waited for may have been woken on this very CPU.
-                thread::yield_now();
-                wait_for_events(poll, events, Some(Duration::ZERO));
-            }
-            self.polled(began, clock.now());
+impl Rhythm {
+    /// Notes a request. Returns until when to poll for its answer.
+    pub(crate) fn begin(&mut self, now: Time) -> Time {
+        self.in_flight += 1;
+        if self.in_flight == 1 {
+            self.streak = if now - self.since <= MAX_PAUSE {
+                (self.streak + 1).min(2 * MIN_STREAK)
+            } else {
+                self.streak.saturating_sub(PENALTY)
+            };
+            self.since = now;
+        } else if self.in_flight > MAX_TOGETHER {
+            self.streak = 0;
         }
-        if events.is_empty() {
-            wait_for_events(poll, events, timeout);
+        self.poll_for(2 * self.usual_latency)
+    }
+
+    /// Notes an answer. Returns until when to poll for the next request.
+    pub(crate) fn end(&mut self, now: Time) -> Time {
+        self.in_flight -= 1;
+        if self.in_flight > 0 {
+            return Time::ZERO;
         }
-        let now = clock.now();
-        self.waited(now - began, requests);
-        now
+        let latency = (now - self.since).min(2 * MAX_USUAL_LATENCY);
+        (self.usual_latency, self.since) = ((self.usual_latency * 7 + latency) / 8, now);
+        self.poll_for(MAX_PAUSE)
     }
 
-    fn is_worthwhile(&self, now: Time, requests: usize) -> bool {
-        requests <= 1 && self.streak >= MIN_STREAK && now >= self.paused_until
+    fn poll_for(&self, length: Duration) -> Time {
+        let is_worthwhile = self.streak >= MIN_STREAK && self.usual_latency <= MAX_USUAL_LATENCY;
+        if is_worthwhile { self.since + length } else { Time::ZERO }
     }
-
-    fn polled(&mut self, began: Time, now: Time) {
-        if now - began >= PREEMPTED_AFTER {
-            self.paused_until = now + CONTENTION_PAUSE;
-        }
-    }
-
-    fn waited(&mut self, length: Duration, requests: usize) {
-        self.streak = if requests <= 1 && length <= SHORT_WAIT {
-            (self.streak + 1).min(2 * MIN_STREAK)
-        } else {
-            self.streak.saturating_sub(LONG_WAIT_PENALTY)
-        };
-    }
-}
-
-fn wait_for_events(poll: &mut Poll, events: &mut Events, timeout: Option<Duration>) {
-    paddock_event_loop::wait(poll, events, timeout).expect("cannot wait for events");
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Goes through waits, each with so many requests in flight and of so many microseconds. Counts the polled.
-    fn polls(polling: &mut Polling, waits: impl IntoIterator<Item = (usize, u64)>) -> usize {
-        let is_polled = |&(requests, micros): &_| {
-            let is_polled = polling.is_worthwhile(Time::ZERO, requests);
-            polling.waited(Duration::from_micros(micros), requests);
-            is_polled
+    /// Goes through requests, each after a pause and with a latency, in microseconds. Counts those that are polled for
+    /// until their answer.
+    fn polled(depth: usize, requests: impl IntoIterator<Item = (u64, u64)>) -> usize {
+        let (mut rhythm, mut now) = (Rhythm::default(), Time::ZERO);
+        let is_polled = |&(pause, latency): &_| {
+            now = now + Duration::from_micros(pause);
+            let until = Vec::from_iter((0..depth).map(|_| rhythm.begin(now)))[0];
+            now = now + Duration::from_micros(latency);
+            assert!((0..depth).all(|_| rhythm.end(now) <= now + MAX_PAUSE), "an idle thread would poll");
+            until >= now
         };
-        waits.into_iter().filter(is_polled).count()
-    }
-
-    /// A guest that waits for each answer, which takes so long.
-    fn chain(requests: usize, answer_micros: u64) -> impl Iterator<Item = (usize, u64)> {
-        [(0, 60), (1, answer_micros)].into_iter().cycle().take(2 * requests)
+        requests.into_iter().filter(is_polled).count()
     }
 
     #[test]
-    fn it_polls_for_a_guest_that_waits_for_each_quick_answer_and_stops_when_that_does() {
-        let mut polling = Polling::default();
-        assert!(polls(&mut polling, chain(100, 150)) > 150);
-        polls(&mut polling, [(1, 900)]);
-        assert_eq!(polls(&mut polling, chain(10, 150)), 20, "a hiccup ended it");
-        assert!(polls(&mut polling, [(0, 100_000); 100]) <= 5);
+    fn it_polls_for_a_guest_that_waits_for_each_answer_and_stops_when_that_does() {
+        let steady = [(60, 600); 100];
+        assert_eq!(polled(1, steady), 85);
+        assert_eq!(polled(1, [&steady[..], &[(900, 600), (60, 9000)], &steady].concat()), 186);
+        assert_eq!(polled(1, [steady, [(100_000, 600); 100]].concat()), 87);
     }
 
     #[test]
     fn it_never_polls_for_slow_answers_deep_queues_or_requests_that_come_at_random() {
-        assert_eq!(polls(&mut Polling::default(), chain(1000, 400)), 0);
-        assert_eq!(polls(&mut Polling::default(), [(8, 20), (1, 20)].repeat(1000)), 0);
+        assert_eq!(polled(1, [(60, 1500); 1000]), 0);
+        assert_eq!(polled(8, [(20, 150); 1000]), 0);
         let mut random = fastrand::Rng::with_seed(1);
-        let gaps = (0..1000).flat_map(|_| [(0, random.u64(..1000)), (1, 150)]);
-        assert_eq!(polls(&mut Polling::default(), gaps), 0);
-    }
-
-    #[test]
-    fn it_stops_polling_for_a_while_when_another_thread_needs_the_core() {
-        let (mut polling, back) = (Polling::default(), Time::from_micros(3000));
-        polls(&mut polling, chain(100, 150));
-        polling.polled(Time::ZERO, back);
-        assert!(!polling.is_worthwhile(back, 1));
-        assert!(polling.is_worthwhile(back + CONTENTION_PAUSE, 1));
+        assert_eq!(polled(1, (0..1000).map(|_| (random.u64(..1000), 150))), 0);
     }
 }

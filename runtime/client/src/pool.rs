@@ -1,4 +1,4 @@
-//! The worker threads, and how work reaches the one that serves a disk.
+//! The workers, and how work reaches the one that serves a disk.
 //!
 //! A disk keeps its worker for the life of the pool. [`WorkerAssignment`] explains why stamps would otherwise not
 //! be unique.
@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use paddock_event_loop::{Mailbox, Stopwatch};
+use paddock_event_loop::Mailbox;
 use paddock_membership::NodeJobs;
 use paddock_process::{BackgroundJob, WorkerAssignment};
 use paddock_types::NodeId;
@@ -17,6 +17,7 @@ use prometheus_client::collector::Collector;
 
 use crate::quiet_times::QuietTimes;
 use crate::stats::Stats;
+use crate::threads::{Delivery, Threads};
 use crate::worker::{Command, Worker, latest_view};
 use crate::{Environment, Key, PendingClient, ReadBarrier, View, exits};
 
@@ -24,8 +25,7 @@ const MAX_DEFAULT_WORKERS: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Settings {
-    /// The most threads that serve disks. By default half of the cores, and at most 8: each worker has its own
-    /// links to the nodes, and fewer workers send fuller batches.
+    /// The most threads that serve disks. By default half of the cores, and at most 8. Only as many run as the load needs.
     pub workers: Option<NonZeroUsize>,
     // Off by default, because the hang-up is an I/O error for a client that does not reconnect. It lets a running
     // client use its disk's new size. Turn it on if all clients reconnect. The gain was not measured. See
@@ -42,6 +42,7 @@ pub struct WorkerPool {
     settings: Settings,
     quiet_times: Vec<QuietTimes>,
     stats: Arc<Stats>,
+    threads: Arc<Threads>,
     /// Locked to open a disk, never for I/O.
     table: Mutex<WorkerTable>,
 }
@@ -54,7 +55,7 @@ struct WorkerTable {
 
 struct RunningWorker {
     mailbox: Arc<Mailbox<Command>>,
-    /// Disconnects when the thread ends. Unlike a join, that can be awaited with a deadline.
+    /// Disconnects when the worker ends.
     ended: Receiver<()>,
 }
 
@@ -74,6 +75,7 @@ impl WorkerPool {
             assignment: WorkerAssignment::new(max_workers),
         };
         Self {
+            threads: Threads::new(environment.clone(), max_workers),
             environment,
             settings,
             quiet_times: QuietTimes::for_workers(max_workers),
@@ -161,21 +163,19 @@ impl WorkerPool {
     }
 
     fn start(&self, index: usize) -> io::Result<RunningWorker> {
+        let (alive, ended) = mpsc::channel();
         let (worker, mailbox) = Worker::new(
             index,
             self.environment.clone(),
             self.settings,
             self.quiet_times[index].clone(),
             self.stats.worker(index).clone(),
+            alive,
         )?;
-        let (alive, ended) = mpsc::channel();
-        let stopwatch = Arc::new(Stopwatch::default());
-        let watched = stopwatch.clone();
-        let run = move || {
-            worker.run(&stopwatch);
-            drop(alive);
-        };
-        self.environment.spawn_worker(format!("gateway-{index}"), watched, Box::new(run))?;
+        let thread = self.threads.packing().add(index);
+        let thread = self.threads.mailbox(thread).inspect_err(|_| _ = self.threads.packing().remove(index))?;
+        self.threads.workers[index].get_or_init(|| mailbox.clone());
+        thread.post(Delivery::Worker(Box::new(worker)));
         Ok(RunningWorker { mailbox, ended })
     }
 }

@@ -1,40 +1,43 @@
-//! One worker thread: an event loop over its clients, its gateway core and its own links to the nodes.
+//! One worker: some disks, with their clients and their gateway core.
 //!
-//! A turn reads all that is ready, runs the core, and then writes once to each socket. So the busier the
-//! worker is, the more requests each system call carries.
+//! A worker has all its clients' event sources in one epoll of its own, and no link. So it can change threads between
+//! any two turns.
 
 use std::io;
-use std::sync::Arc;
+use std::os::fd::AsRawFd;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use mio::{Events, Poll, Token};
-use paddock_event_loop::{Clock, Mailbox, Stopwatch, Subscription};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token};
+use paddock_event_loop::{Mailbox, Subscription};
 use paddock_gateway::{Gateway, Tuning};
 use paddock_membership::GatewayReport;
-use paddock_net::{Lane, LinkEvent, Links};
 use paddock_process::{BackgroundJob, GatewayEffect};
-use paddock_wire::Reply;
+use paddock_types::DriveId;
+use paddock_wire::Request;
 
 use crate::clients::Clients;
-use crate::polling::Polling;
+use crate::packing::Demand;
+use crate::router::Arrival;
 use crate::quiet_times::QuietTimes;
 use crate::stats::WorkerStats;
 use crate::traffic::TrafficWindow;
 use crate::{Environment, Key, PendingClient, Settings, Time, View};
 
-/// Clients have the tokens below this one, and links those above it.
-const MAILBOX: Token = Token(Links::FIRST_TOKEN.0 - 1);
+/// Clients have the tokens below this one.
+const MAILBOX: Token = Token(1 << 62);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// Long, so that a guest that wakes after a pause does not have to wait for TLS handshakes.
-const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(crate) struct Worker {
-    index: usize,
+    pub(crate) index: usize,
+    /// When the worker next needs a turn, unless an event or a reply comes first.
+    pub(crate) due_at: Time,
+    pub(crate) demand: Demand,
     poll: Poll,
-    clock: Clock,
+    events: Events,
     core: Gateway,
     clients: Clients,
-    links: Links,
     quiet_times: QuietTimes,
     mailbox: Arc<Mailbox<Command>>,
     environment: Arc<dyn Environment>,
@@ -43,6 +46,8 @@ pub(crate) struct Worker {
     report_at: Time,
     traffic: TrafficWindow,
     views: Subscription,
+    /// Disconnects when the worker ends.
+    _alive: mpsc::Sender<()>,
 }
 
 /// What other threads ask of a worker.
@@ -55,6 +60,8 @@ pub(crate) enum Command {
     Job(BackgroundJob),
     /// One of this export's clients may have ended, with no connection whose close would say so.
     ReviewFates(String),
+    /// From the links of another thread.
+    Hear(Vec<Arrival>),
     Stop,
 }
 
@@ -65,18 +72,20 @@ impl Worker {
         settings: Settings,
         quiet_times: QuietTimes,
         stats: Arc<WorkerStats>,
+        alive: mpsc::Sender<()>,
     ) -> io::Result<(Self, Arc<Mailbox<Command>>)> {
         let poll = Poll::new()?;
         let mailbox = Arc::new(Mailbox::new(poll.registry(), MAILBOX)?);
         let waker = mailbox.clone();
-        let links = Links::new(environment.endpoint().clone(), Lane::Data, poll.registry())?;
         let worker = Self {
             index,
-            clock: environment.clock(),
+            due_at: Time::ZERO,
+            demand: Demand::default(),
+            events: Events::with_capacity(1024),
             views: environment.views().subscribe(move || waker.wake()),
             core: Gateway::new(environment.attachment(), latest_view(&*environment), Tuning::default()),
             clients: Clients::new(poll.registry().try_clone()?, settings.reconnect_on_growth, stats.clone()),
-            links: links.closing_idle_after(LINK_IDLE_TIMEOUT),
+            _alive: alive,
             report_at: Time::NEVER,
             traffic: TrafficWindow::default(),
             poll,
@@ -88,61 +97,79 @@ impl Worker {
         Ok((worker, mailbox))
     }
 
-    /// Returns once the worker has been asked to stop and every disk is detached.
-    pub(crate) fn run(mut self, stopwatch: &Stopwatch) {
-        let mut events = Events::with_capacity(1024);
-        let mut polling = Polling::default();
-        while !(self.clients.have_stopped() && self.core.is_idle()) {
-            let (timeout, requests) = (self.timeout(), self.clients.requests());
-            let now = polling.wait(self.clock, &mut self.poll, &mut events, timeout, requests);
-            stopwatch.start(now);
-            self.turn(now, &events);
-            stopwatch.stop();
+    /// Has the thread with this registry woken by the worker's events, with the worker's index as the token.
+    pub(crate) fn join(&self, registry: &Registry) -> io::Result<()> {
+        registry.register(&mut SourceFd(&self.poll.as_raw_fd()), Token(self.index), Interest::READABLE)
+    }
+
+    pub(crate) fn leave(&self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut SourceFd(&self.poll.as_raw_fd()))
+    }
+
+    /// Whether the worker has been asked to stop, and every disk is detached.
+    pub(crate) fn has_stopped(&self) -> bool {
+        self.clients.have_stopped() && self.core.is_idle()
+    }
+
+    /// Until when one of its guests is worth [polling](crate::polling) for.
+    pub(crate) fn poll_until(&self) -> Time {
+        self.clients.poll_until()
+    }
+
+    pub(crate) fn take_events(&mut self, now: Time) {
+        self.due_at = now;
+        paddock_event_loop::wait(&mut self.poll, &mut self.events, Some(Duration::ZERO))
+            .expect("cannot look for events");
+        let mut has_commands = false;
+        for event in &self.events {
+            if event.token() == MAILBOX {
+                has_commands = true;
+            } else {
+                self.clients.on_event(now, &mut self.core, event);
+            }
+        }
+        // The thread is not told again of events that did not fit.
+        if self.events.iter().count() == self.events.capacity() {
+            self.mailbox.wake();
+        }
+        if has_commands {
+            self.read_mailbox(now);
         }
     }
 
-    fn timeout(&self) -> Option<Duration> {
-        let deadline = self
-            .core
-            .deadline()
-            .min(self.clients.deadline(self.clock.now()))
-            .min(self.report_at)
-            .min(self.traffic.deadline());
-        self.clock.timeout(deadline, self.links.timeout())
+    pub(crate) fn hear(&mut self, now: Time, arrival: Arrival) {
+        self.due_at = now;
+        match arrival {
+            Arrival::Reply(from, reply) => self.core.reply(now, from, reply),
+            Arrival::Down(drive) => self.core.disconnected(now, drive),
+        }
     }
 
-    fn turn(&mut self, now: Time, events: &Events) {
+    /// The first half of a turn, which ends with the requests for the nodes.
+    pub(crate) fn serve(&mut self, now: Time, send: &mut impl FnMut(DriveId, Request)) {
         self.stats.turns.add(1);
         if self.report_at == Time::NEVER {
             self.publish_report(now, true);
         }
         self.quiet_times.exchange(&mut self.core);
-        let mut has_commands = false;
-        for event in events {
-            if event.token() == MAILBOX {
-                has_commands = true;
-            } else if !self.links.ready(event) {
-                self.clients.on_event(now, &mut self.core, event);
-            }
-        }
-        if has_commands {
-            self.read_mailbox(now);
-        }
-        // Replies are read before the core's timers run. Otherwise a worker that was descheduled for a while
-        // would time out nodes whose replies are waiting in its sockets.
-        self.read_links(now);
-        self.run_core(now);
-        if self.core.is_throttling() {
+        self.run_core(now, send);
+        if self.core.is_throttling() || crate::knob!("EARLY", 0) > 0 {
             // A quiet disk's reply must not wait until a busy disk's next requests have gone to every node.
             self.clients.send(now, &mut self.core);
         }
         self.clients.receive(now, &mut self.core);
-        self.run_core(now);
-        self.links.flush();
+        self.run_core(now, send);
+    }
+
+    /// The second half of a turn, once those requests have left.
+    pub(crate) fn answer(&mut self, now: Time, send: &mut impl FnMut(DriveId, Request)) {
         self.clients.send(now, &mut self.core);
         // Sending may have found that a client has left, which starts a detach.
-        self.run_core(now);
+        self.run_core(now, send);
         self.report(now);
+        self.demand.note(now, self.clients.held_bytes());
+        let deadlines = [self.clients.deadline(now), self.report_at, self.traffic.deadline()];
+        self.due_at = deadlines.into_iter().fold(self.core.deadline(), Time::min);
     }
 
     fn read_mailbox(&mut self, now: Time) {
@@ -160,31 +187,20 @@ impl Worker {
                 }
                 Command::Job(job) => job.start(now, &mut self.core),
                 Command::ReviewFates(name) => self.clients.review_fates(now, &mut self.core, &name),
+                Command::Hear(arrivals) => {
+                    for arrival in arrivals {
+                        self.hear(now, arrival);
+                    }
+                }
                 Command::Stop => self.clients.stop(now, &mut self.core),
             }
         }
     }
 
-    fn read_links(&mut self, now: Time) {
-        while let Some(event) = self.links.poll() {
-            match event {
-                LinkEvent::DriveReply { from, frame } => match Reply::decode(frame) {
-                    Ok(reply) => self.core.reply(now, from, reply),
-                    Err(error) => tracing::warn!(drive = %from, "ignored a reply: {error}"),
-                },
-                LinkEvent::Down(drive) => self.core.disconnected(now, drive),
-                LinkEvent::Lost { .. } => {}
-                LinkEvent::Request { .. } | LinkEvent::Reply { .. } => {
-                    unreachable!("a worker has links only to drives")
-                }
-            }
-        }
-    }
-
-    fn run_core(&mut self, now: Time) {
+    fn run_core(&mut self, now: Time, send: &mut impl FnMut(DriveId, Request)) {
         while let Some(output) = self.core.poll(now) {
             match output.into() {
-                GatewayEffect::Request { to, request } => self.links.send(to, |head| request.encode(head)),
+                GatewayEffect::Request { to, request } => send(to, request),
                 GatewayEffect::Done { tag, result, .. } => {
                     self.clients.done(now, &mut self.core, tag, result)
                 }

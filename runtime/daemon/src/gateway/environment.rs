@@ -42,7 +42,7 @@ impl Environment for DaemonEnvironment {
         self.0.0.plane.report(worker, report, as_of);
     }
 
-    fn spawn_worker(
+    fn spawn_thread(
         &self,
         name: String,
         stopwatch: Arc<Stopwatch>,

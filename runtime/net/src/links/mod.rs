@@ -43,6 +43,7 @@ pub struct Links {
     lane: Lane,
     registry: Registry,
     idle_timeout: Duration,
+    max_queued_bytes: usize,
     entries: BTreeMap<LinkId, Box<Entry>>,
     routes: BTreeMap<Target, Route>,
     /// The links that each peer dialed.
@@ -95,6 +96,7 @@ impl Links {
             lane,
             registry: registry.try_clone()?,
             idle_timeout: 2 * IDLE_CHECK_INTERVAL,
+            max_queued_bytes: lane.max_queued_bytes(),
             entries: BTreeMap::new(),
             routes: BTreeMap::new(),
             accepted_by_peer: BTreeSet::new(),
@@ -115,6 +117,12 @@ impl Links {
     #[must_use]
     pub fn closing_idle_after(self, idle_timeout: Duration) -> Self {
         Self { idle_timeout, ..self }
+    }
+
+    /// Lets a link queue as much as so many senders could on links of their own.
+    #[must_use]
+    pub fn shared_by(self, senders: usize) -> Self {
+        Self { max_queued_bytes: senders * self.max_queued_bytes, ..self }
     }
 
     /// Queues a frame for a drive, and dials if need be. `encode` appends the frame's head and returns its payload.
@@ -148,7 +156,7 @@ impl Links {
     /// Queues a frame on a link that a peer dialed. If the link is gone, so is the frame.
     pub fn reply(&mut self, link: LinkId, encode: impl FnOnce(&mut Vec<u8>) -> Bytes) {
         let Some(entry) = self.entries.get_mut(&link) else { return };
-        if entry.outbox.len() > self.lane.max_queued_bytes() {
+        if entry.outbox.len() > self.max_queued_bytes {
             return self.fail(link, &LinkError::Overflow);
         }
         entry.outbox.push(encode);

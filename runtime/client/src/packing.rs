@@ -1,0 +1,226 @@
+//! Which thread runs which workers, and whose links carry their requests.
+//!
+//! One busy thread costs far less than several that keep falling asleep, and its links carry fuller batches. So workers
+//! share a thread until it is saturated, or until a deep queue would hold up a shallow one. A worker that saturates a
+//! thread by itself gets *relays*: idle threads that encrypt, send and receive for it.
+
+use std::time::Duration;
+
+use paddock_types::Time;
+
+/// A thread reports its load in its first turn after this long.
+pub(crate) const PERIOD: Duration = Duration::from_millis(20);
+/// A thread is given up if the others would then be no busier than this.
+const COMFORTABLE_PERCENT: u32 = 60;
+/// How long a thread must have been needless before it is given up.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// A worker has a deep queue if its requests hold this much memory on average, in two periods in a row.
+const DEEP_BYTES: u128 = 48 << 10;
+/// How long a worker still counts as active, or its queue as deep.
+const MEMORY: Duration = Duration::from_millis(250);
+
+pub(crate) struct Packing {
+    threads: Vec<Thread>,
+    /// `None` for a worker that is not running.
+    workers: Vec<Option<Placed>>,
+}
+
+/// What a thread is to do after its report.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Orders {
+    /// Workers, each with the thread that it must be handed to.
+    pub(crate) moves: Vec<(usize, usize)>,
+    pub(crate) relays: Vec<usize>,
+}
+
+/// Measures what one worker's guests ask of it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Demand {
+    held_bytes: usize,
+    held_since: Time,
+    /// The integral of `held_bytes` over the period so far.
+    byte_micros: u128,
+    period_began: Time,
+    was_deep: bool,
+    active_until: Time,
+    deep_until: Time,
+}
+
+#[derive(Clone, Default)]
+struct Thread {
+    load_percent: u32,
+    reported_at: Time,
+    /// When the thread and its relays were last all needed.
+    needed_at: Time,
+    relays: Vec<usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Placed {
+    thread: usize,
+    demand: Demand,
+}
+
+impl Demand {
+    /// Notes how much memory the worker's requests hold from now on.
+    pub(crate) fn note(&mut self, now: Time, held_bytes: usize) {
+        self.byte_micros += self.held_bytes as u128 * (now - self.held_since).as_micros();
+        (self.held_bytes, self.held_since) = (held_bytes, now);
+        if held_bytes > 0 {
+            self.active_until = now + MEMORY;
+        }
+        let length = now - self.period_began;
+        if length >= PERIOD {
+            let is_deep = self.byte_micros >= DEEP_BYTES * length.as_micros();
+            if is_deep && self.was_deep {
+                self.deep_until = now + MEMORY + PERIOD;
+            }
+            (self.was_deep, self.byte_micros, self.period_began) = (is_deep, 0, now);
+        }
+    }
+
+    fn is_active(&self, now: Time) -> bool {
+        now < self.active_until
+    }
+
+    fn is_deep(&self, now: Time) -> bool {
+        now < self.deep_until
+    }
+
+    /// A queue that has only just filled is neither deep nor shallow.
+    fn is_shallow(&self, now: Time) -> bool {
+        self.is_active(now) && !self.is_deep(now) && !self.was_deep && (self.held_bytes as u128) < DEEP_BYTES
+    }
+}
+
+impl Packing {
+    /// There are as many threads as workers, so each worker can have its own.
+    pub(crate) fn new(workers: usize) -> Self {
+        Self { threads: vec![Thread::default(); workers], workers: vec![None; workers] }
+    }
+
+    /// Returns the thread for a worker that starts.
+    pub(crate) fn add(&mut self, worker: usize) -> usize {
+        let thread = self.workers.iter().flatten().map(|it| it.thread).min().unwrap_or(0);
+        self.workers[worker] = Some(Placed { thread, demand: Demand::default() });
+        thread
+    }
+
+    /// Returns whether any worker is left.
+    pub(crate) fn remove(&mut self, worker: usize) -> bool {
+        self.workers[worker] = None;
+        self.workers.iter().any(Option::is_some)
+    }
+
+    /// Takes a thread's load in the last period, and the demands on its workers.
+    pub(crate) fn report(
+        &mut self,
+        now: Time,
+        thread: usize,
+        load_percent: u32,
+        demands: &[(usize, Demand)],
+    ) -> Orders {
+        (self.threads[thread].load_percent, self.threads[thread].reported_at) = (load_percent, now);
+        for &(worker, demand) in demands {
+            self.workers[worker] = Some(Placed { thread, demand });
+        }
+        let mut moves = Vec::new();
+        // Nothing changes while a worker is on its way here.
+        if !demands.is_empty() && demands.len() == self.workers_of(thread, |_| true).len() {
+            moves = self.rearrange(now, thread);
+        }
+        for &(worker, to) in &moves {
+            self.workers[worker].as_mut().expect("it has just reported").thread = to;
+            self.threads[to].needed_at = now;
+            self.threads[thread].relays.clear();
+        }
+        Orders { moves, relays: self.threads[thread].relays.clone() }
+    }
+
+    fn rearrange(&mut self, now: Time, thread: usize) -> Vec<(usize, usize)> {
+        let mut active = self.workers_of(thread, |it| it.is_active(now));
+        let (leaving, to) = if self.would_hold_up(now, thread, thread) {
+            (self.workers_of(thread, |it| it.is_deep(now)), self.take_thread())
+        } else if active.len() > 1 && self.is_strained(now, thread) {
+            (active.split_off(active.len().div_ceil(2)), self.take_thread())
+        } else if let Some(other) = self.adjust(now, thread) {
+            self.threads[other].load_percent += self.load(now, thread);
+            (self.workers_of(thread, |_| true), other)
+        } else {
+            return Vec::new();
+        };
+        self.threads[thread].needed_at = now;
+        leaving.into_iter().map(|worker| (worker, to)).collect()
+    }
+
+    /// Gives the thread as many relays as it needs. Returns another thread if that can do all its work too.
+    fn adjust(&mut self, now: Time, thread: usize) -> Option<usize> {
+        let relays = &self.threads[thread].relays;
+        let load: u32 = relays.iter().chain([&thread]).map(|&it| self.load(now, it)).sum();
+        let senders = if relays.is_empty() { &[thread][..] } else { relays };
+        let wanted = if senders.iter().any(|&it| self.load(now, it) >= crate::knob!("SAT", 85)) && crate::knob!("RELAYS", 1) > 0 {
+            relays.len() + 1
+        } else {
+            relays.len().min((load / COMFORTABLE_PERCENT) as usize)
+        };
+        let has_room = |&other: &usize| {
+            self.has_workers(other)
+                && self.threads[other].relays.iter().all(|&relay| self.load(now, relay) == 0)
+                && load + self.load(now, other) <= crate::knob!("COMFY", COMFORTABLE_PERCENT)
+                && !self.would_hold_up(now, thread, other)
+                && !self.would_hold_up(now, other, thread)
+        };
+        let other = (0..thread).find(has_room);
+        let spare = self.spare_thread().filter(|_| wanted > relays.len());
+        let thread = &mut self.threads[thread];
+        if wanted >= thread.relays.len() && other.is_none() {
+            thread.needed_at = now;
+            thread.relays.extend(spare);
+        }
+        if now - thread.needed_at < PATIENCE {
+            return None;
+        }
+        thread.relays.truncate(wanted);
+        other
+    }
+
+    fn is_strained(&self, now: Time, thread: usize) -> bool {
+        self.load(now, thread) >= crate::knob!("SAT", 85) || !self.threads[thread].relays.is_empty()
+    }
+
+    /// Whether the first thread has a worker with a deep queue, and the second one with a shallow queue.
+    fn would_hold_up(&self, now: Time, first: usize, second: usize) -> bool {
+        !self.workers_of(first, |it| it.is_deep(now)).is_empty()
+            && !self.workers_of(second, |it| it.is_shallow(now)).is_empty()
+    }
+
+    /// A thread without workers. If it was a relay, it no longer is.
+    fn take_thread(&mut self) -> usize {
+        let relay = || (0..self.threads.len()).rfind(|&it| !self.has_workers(it));
+        let taken = self.spare_thread().or_else(relay).expect("two workers share a thread");
+        for thread in &mut self.threads {
+            thread.relays.retain(|&relay| relay != taken);
+        }
+        taken
+    }
+
+    fn spare_thread(&self) -> Option<usize> {
+        let is_relay = |thread| self.threads.iter().any(|it| it.relays.contains(&thread));
+        (0..self.threads.len()).find(|&thread| !self.has_workers(thread) && !is_relay(thread))
+    }
+
+    /// A thread that has not reported lately is asleep.
+    fn load(&self, now: Time, thread: usize) -> u32 {
+        let Thread { load_percent, reported_at, .. } = self.threads[thread];
+        if now - reported_at <= 3 * PERIOD { load_percent } else { 0 }
+    }
+
+    fn has_workers(&self, thread: usize) -> bool {
+        self.workers.iter().flatten().any(|it| it.thread == thread)
+    }
+
+    fn workers_of(&self, thread: usize, is_wanted: impl Fn(&Demand) -> bool) -> Vec<usize> {
+        let matches = |it: Placed| it.thread == thread && is_wanted(&it.demand);
+        (0..self.workers.len()).filter(|&worker| self.workers[worker].is_some_and(matches)).collect()
+    }
+}

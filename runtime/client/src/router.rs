@@ -1,0 +1,134 @@
+//! Carries requests from one thread's workers to the nodes, and each reply to its worker, wherever that runs by then.
+//!
+//! All the workers of a thread share its links, so on a link the low bits of a request's id name its worker. When a
+//! worker changes threads or relays, its requests may overtake earlier ones. The protocol allows that, as after any
+//! new dial.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use paddock_event_loop::Mailbox;
+use paddock_net::{LinkEvent, Links};
+use paddock_types::{DriveId, Time};
+use paddock_wire::{Reply, Request, RequestId};
+
+use crate::threads::{Delivery, Threads};
+use crate::worker::Command;
+
+/// A worker of another thread is told of a broken link for this long after its last request through this thread. By
+/// then it has repeated any request that the link could have lost.
+const TELL_OF_LOSSES_FOR: Duration = Duration::from_secs(5);
+
+pub(crate) struct Router {
+    pub(crate) links: Links,
+    threads: Arc<Threads>,
+    /// If there are any, they send all the requests of this thread's workers.
+    relays: Vec<Relay>,
+    /// One for each worker of the pool.
+    senders: Vec<Sender>,
+    worker_bits: u32,
+}
+
+/// What a link has for a worker.
+pub(crate) enum Arrival {
+    Reply(DriveId, Reply),
+    Down(DriveId),
+}
+
+struct Relay {
+    mailbox: Arc<Mailbox<Delivery>>,
+    requests: Vec<(DriveId, Request)>,
+}
+
+#[derive(Default)]
+struct Sender {
+    may_lose_until: Time,
+    arrivals: Vec<Arrival>,
+}
+
+impl Router {
+    pub(crate) fn new(links: Links, threads: Arc<Threads>) -> Self {
+        let senders = Vec::from_iter(threads.workers.iter().map(|_| Sender::default()));
+        let worker_bits = senders.len().next_power_of_two().ilog2();
+        Self { links, threads, relays: Vec::new(), senders, worker_bits }
+    }
+
+    pub(crate) fn use_relays(&mut self, mailboxes: impl Iterator<Item = Arc<Mailbox<Delivery>>>) {
+        self.hand_to_relays();
+        self.relays = mailboxes.map(|mailbox| Relay { mailbox, requests: Vec::new() }).collect();
+    }
+
+    /// Queues a request of one of this thread's workers.
+    pub(crate) fn send(&mut self, now: Time, worker: usize, to: DriveId, mut request: Request) {
+        request.id.0 = request.id.0 << self.worker_bits | worker as u64;
+        match (to.host().0 as usize + usize::from(to.number())).checked_rem(self.relays.len()) {
+            Some(relay) => self.relays[relay].requests.push((to, request)),
+            None => self.relay(now, to, &request),
+        }
+    }
+
+    /// Queues a request, whose id names its worker, on this thread's own link.
+    pub(crate) fn relay(&mut self, now: Time, to: DriveId, request: &Request) {
+        let (worker, _) = self.split(request.id);
+        self.senders[worker].may_lose_until = now + TELL_OF_LOSSES_FOR;
+        self.links.send(to, |head| request.encode(head));
+    }
+
+    /// Reads the links. `deliver` gives an arrival back if its worker runs elsewhere.
+    pub(crate) fn read(&mut self, now: Time, mut deliver: impl FnMut(usize, Arrival) -> Option<Arrival>) {
+        while let Some(event) = self.links.poll() {
+            match event {
+                LinkEvent::DriveReply { from, frame } => match Reply::decode(frame) {
+                    Ok(reply) => {
+                        let (worker, id) = self.split(reply.id);
+                        if let Some(sender) = self.senders.get_mut(worker) {
+                            sender.arrivals.extend(deliver(worker, Arrival::Reply(from, Reply { id, ..reply })));
+                        }
+                    }
+                    Err(error) => tracing::warn!(drive = %from, "ignored a reply: {error}"),
+                },
+                LinkEvent::Down(drive) => {
+                    for (worker, sender) in self.senders.iter_mut().enumerate() {
+                        let elsewhere = deliver(worker, Arrival::Down(drive));
+                        sender.arrivals.extend(elsewhere.filter(|_| now < sender.may_lose_until));
+                    }
+                }
+                LinkEvent::Lost { .. } => {}
+                LinkEvent::Request { .. } | LinkEvent::Reply { .. } => {
+                    unreachable!("these threads have links only to drives")
+                }
+            }
+        }
+        for (sender, mailbox) in self.senders.iter_mut().zip(&self.threads.workers) {
+            if !sender.arrivals.is_empty() {
+                let arrivals = take_batch(&mut sender.arrivals);
+                if let Some(mailbox) = mailbox.get() {
+                    mailbox.post(Command::Hear(arrivals));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn flush(&mut self) {
+        self.hand_to_relays();
+        self.links.flush();
+    }
+
+    pub(crate) fn hand_to_relays(&mut self) {
+        for relay in self.relays.iter_mut().filter(|relay| !relay.requests.is_empty()) {
+            relay.mailbox.post(Delivery::Requests(take_batch(&mut relay.requests)));
+        }
+    }
+
+    /// The worker, and its own id for the request. The shift keeps the sign, because probes count down from the top.
+    fn split(&self, RequestId(id): RequestId) -> (usize, RequestId) {
+        let worker = usize::try_from(id % (1 << self.worker_bits)).expect("it is near the number of workers");
+        (worker, RequestId((id.cast_signed() >> self.worker_bits).cast_unsigned()))
+    }
+}
+
+/// Leaves room for another batch of that size.
+fn take_batch<T>(batch: &mut Vec<T>) -> Vec<T> {
+    mem::replace(batch, Vec::with_capacity(batch.len()))
+}

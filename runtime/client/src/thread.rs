@@ -1,0 +1,208 @@
+//! One thread of a pool: an event loop over the workers that it runs now, and over its own links to the nodes.
+//!
+//! A turn reads all that is ready, runs the workers' cores, and then writes once to each socket. So the busier the
+//! thread is, the more requests each system call carries.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::{Events, Poll, Token};
+use paddock_event_loop::{Clock, Mailbox, Stopwatch};
+use paddock_net::{Lane, Links};
+use paddock_types::Time;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::packing::{Orders, PERIOD};
+use crate::router::Router;
+use crate::threads::{Delivery, Threads};
+use crate::worker::Worker;
+
+/// A worker's token is its index, and links have those above this one.
+const MAILBOX: Token = Token(Links::FIRST_TOKEN.0 - 1);
+/// Long, so that a guest that wakes after a pause does not have to wait for TLS handshakes.
+const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A look that took this long has lost its CPU to a thread with real work, so polling pauses for [`CONTENTION_PAUSE`].
+const PREEMPTED_AFTER: Duration = Duration::from_millis(2);
+const CONTENTION_PAUSE: Duration = Duration::from_millis(200);
+
+pub(crate) struct Thread {
+    index: usize,
+    threads: Arc<Threads>,
+    poll: Poll,
+    clock: Clock,
+    mailbox: Arc<Mailbox<Delivery>>,
+    router: Router,
+    /// By their indexes in the pool.
+    workers: Vec<Option<Box<Worker>>>,
+    period: Period,
+    no_polling_until: Time,
+    has_ended: bool,
+    outstanding: i64,
+    linger: Time,
+}
+
+/// What is needed to tell the thread's load since its last report.
+struct Period {
+    began: Time,
+    cpu_before: Duration,
+    polled: Duration,
+    worked: Duration,
+}
+
+impl Thread {
+    pub(crate) fn new(index: usize, threads: Arc<Threads>) -> io::Result<(Self, Arc<Mailbox<Delivery>>)> {
+        let (poll, clock) = (Poll::new()?, threads.environment.clock());
+        let mailbox = Arc::new(Mailbox::new(poll.registry(), MAILBOX)?);
+        let links = Links::new(threads.environment.endpoint().clone(), Lane::Data, poll.registry())?
+            .closing_idle_after(LINK_IDLE_TIMEOUT)
+            .shared_by(threads.workers.len());
+        let thread = Self {
+            index,
+            poll,
+            clock,
+            mailbox: mailbox.clone(),
+            router: Router::new(links, threads.clone()),
+            workers: threads.workers.iter().map(|_| None).collect(),
+            period: Period { began: clock.now(), cpu_before: Duration::ZERO, polled: Duration::ZERO, worked: Duration::ZERO },
+            no_polling_until: Time::ZERO,
+            has_ended: false,
+            outstanding: 0,
+            linger: Time::ZERO,
+            threads,
+        };
+        Ok((thread, mailbox))
+    }
+
+    /// Returns once every worker of the pool has ended.
+    pub(crate) fn run(mut self, stopwatch: &Stopwatch) {
+        let mut events = Events::with_capacity(1024);
+        while !self.has_ended {
+            self.wait(&mut events);
+            let mut now = self.clock.now();
+            stopwatch.start(now);
+            // This comes first, so that a request after a pause goes through no relay that is no longer needed.
+            if now - self.period.began >= PERIOD {
+                self.report(now);
+            }
+            if events.iter().any(|event| event.token() == MAILBOX) {
+                for delivery in self.mailbox.take() {
+                    self.take_delivery(now, delivery);
+                }
+                // A worker that has just arrived may have seen a later time on its last thread.
+                now = self.clock.now();
+            }
+            self.take_events(now, &events);
+            self.turn(now);
+            self.period.worked += self.clock.now() - now;
+            stopwatch.stop();
+        }
+    }
+
+    fn wait(&mut self, events: &mut Events) {
+        let began = self.clock.now();
+        let workers = || self.workers.iter().flatten();
+        let links = self.router.links.timeout().map_or(Time::NEVER, |timeout| began + timeout);
+        let deadline = workers().map(|worker| worker.due_at).fold(links, Time::min);
+        let poll_until = workers().map(|worker| worker.poll_until()).fold(self.linger, Time::max);
+        let mut wait = |events: &mut Events, timeout| {
+            paddock_event_loop::wait(&mut self.poll, events, timeout).expect("cannot wait for events")
+        };
+        let mut now = began;
+        events.clear();
+        while events.is_empty() && (self.no_polling_until..poll_until.min(deadline)).contains(&now) {
+            // The thread that is waited for may have been woken on this very CPU.
+            std::thread::yield_now();
+            wait(events, Some(Duration::ZERO));
+            let looked_at = std::mem::replace(&mut now, self.clock.now());
+            if now - looked_at >= PREEMPTED_AFTER {
+                self.no_polling_until = now + CONTENTION_PAUSE;
+            }
+        }
+        self.period.polled += now - began;
+        if events.is_empty() {
+            wait(events, self.clock.timeout(deadline, None));
+        }
+    }
+
+    fn take_events(&mut self, now: Time, events: &Events) {
+        for event in events.iter().filter(|event| event.token() != MAILBOX) {
+            if !self.router.links.ready(event)
+                && let Some(worker) = &mut self.workers[event.token().0]
+            {
+                worker.take_events(now);
+            }
+        }
+    }
+
+    fn take_delivery(&mut self, now: Time, delivery: Delivery) {
+        match delivery {
+            Delivery::Worker(worker) => {
+                worker.join(self.poll.registry()).expect("cannot watch a worker's events");
+                let index = worker.index;
+                self.workers[index] = Some(worker);
+            }
+            Delivery::Requests(requests) => {
+                for (to, request) in requests {
+                    self.router.relay(now, to, &request);
+                }
+            }
+            Delivery::End => self.has_ended = true,
+        }
+    }
+
+    fn turn(&mut self, now: Time) {
+        let Self { router, workers, outstanding, .. } = self;
+        let mut heard = false;
+        // Replies are read before the cores' timers run. Otherwise a thread that was descheduled for a while
+        // would time out nodes whose replies are waiting in its sockets.
+        router.read(now, |worker, arrival| {
+            let Some(worker) = &mut workers[worker] else { return Some(arrival) };
+            *outstanding = (*outstanding - 1).max(0); heard = true;
+            worker.hear(now, arrival);
+            None
+        });
+        let before = *outstanding;
+        for worker in workers.iter_mut().flatten().filter(|worker| worker.due_at <= now) {
+            let index = worker.index;
+            worker.serve(now, &mut |to, request| { *outstanding += 1; router.send(now, index, to, request)});
+        }
+        router.flush();
+        for worker in workers.iter_mut().flatten().filter(|worker| worker.due_at <= now) {
+            let index = worker.index;
+            worker.answer(now, &mut |to, request| router.send(now, index, to, request));
+        }
+        router.hand_to_relays();
+        if *outstanding == 0 { self.linger = Time::ZERO }
+        else if *outstanding > before && crate::knob!("SENT", 0) > 0 { self.linger = self.clock.now() + Duration::from_micros(crate::knob!("SENT", 0).into()) }
+        else if heard && *outstanding < 6 && crate::knob!("HEARD", 0) > 0 { self.linger = self.linger.max(self.clock.now() + Duration::from_micros(crate::knob!("HEARD", 0).into())) }
+        for worker in workers.iter_mut().filter_map(|it| it.take_if(|worker| worker.has_stopped())) {
+            if !self.threads.packing().remove(worker.index) {
+                self.threads.end();
+            }
+        }
+    }
+
+    /// Tells the [`Packing`](crate::packing::Packing) of the thread's load, and follows its orders.
+    fn report(&mut self, now: Time) {
+        let cpu: Duration = clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative");
+        let mut worked = (cpu - self.period.cpu_before).saturating_sub(self.period.polled);
+        if crate::knob!("WALL", 0) > 0 { worked = self.period.worked; }
+        if now - self.period.began > 2 * PERIOD { self.outstanding = 0 }
+        let percent = (100 * worked.as_micros() / (now - self.period.began).as_micros()).min(100) as u32;
+        self.period = Period { began: now, cpu_before: cpu, polled: Duration::ZERO, worked: Duration::ZERO };
+
+        let demands = Vec::from_iter(self.workers.iter().flatten().map(|it| (it.index, it.demand)));
+        let Orders { moves, relays } = self.threads.packing().report(now, self.index, percent, &demands);
+        if crate::knob!("TRACE", 0) > 0 { eprintln!("{} t{} {percent}% {:?} {moves:?} {relays:?}", now.as_micros()/1000, self.index, Vec::from_iter(demands.iter().map(|it| it.0))); }
+        // A thread cannot be started while the process is out of descriptors. This one then keeps the work.
+        self.router.use_relays(relays.into_iter().filter_map(|relay| self.threads.mailbox(relay).ok()));
+        for (worker, to) in moves {
+            if let Ok(mailbox) = self.threads.mailbox(to) {
+                let worker = self.workers[worker].take().expect("a thread moves only its own workers");
+                worker.leave(self.poll.registry()).expect("its events were watched");
+                mailbox.post(Delivery::Worker(worker));
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What the threads of a pool share: how to reach each thread and each worker, and which runs where.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+use paddock_event_loop::{Mailbox, Stopwatch};
+use paddock_types::DriveId;
+use paddock_wire::Request;
+
+use crate::Environment;
+use crate::packing::Packing;
+use crate::thread::Thread;
+use crate::worker::{Command, Worker};
+
+pub(crate) struct Threads {
+    pub(crate) environment: Arc<dyn Environment>,
+    /// A worker's mailbox stays the same, whichever thread runs it.
+    pub(crate) workers: Box<[OnceLock<Arc<Mailbox<Command>>>]>,
+    /// A thread is started when it is first needed.
+    mailboxes: Mutex<Vec<Option<Arc<Mailbox<Delivery>>>>>,
+    packing: Mutex<Packing>,
+}
+
+/// What one thread hands to another.
+pub(crate) enum Delivery {
+    Worker(Box<Worker>),
+    /// For a relay to send.
+    Requests(Vec<(DriveId, Request)>),
+    /// Every worker has ended.
+    End,
+}
+
+impl Threads {
+    pub(crate) fn new(environment: Arc<dyn Environment>, count: usize) -> Arc<Self> {
+        Arc::new(Self {
+            environment,
+            workers: (0..count).map(|_| OnceLock::new()).collect(),
+            mailboxes: Mutex::new(vec![None; count]),
+            packing: Mutex::new(Packing::new(count)),
+        })
+    }
+
+    pub(crate) fn packing(&self) -> MutexGuard<'_, Packing> {
+        self.packing.lock().expect("nothing panics under this lock")
+    }
+
+    /// Starts the thread, unless it is running.
+    pub(crate) fn mailbox(self: &Arc<Self>, index: usize) -> io::Result<Arc<Mailbox<Delivery>>> {
+        let place = &mut self.mailboxes.lock().expect("nothing panics under this lock")[index];
+        if let Some(mailbox) = place {
+            return Ok(mailbox.clone());
+        }
+        let (thread, mailbox) = Thread::new(index, self.clone())?;
+        let stopwatch = Arc::new(Stopwatch::default());
+        let watched = stopwatch.clone();
+        let run = Box::new(move || thread.run(&stopwatch));
+        self.environment.spawn_thread(format!("gateway-{index}"), watched, run)?;
+        Ok(place.insert(mailbox).clone())
+    }
+
+    pub(crate) fn end(&self) {
+        for mailbox in self.mailboxes.lock().expect("nothing panics under this lock").iter().flatten() {
+            mailbox.post(Delivery::End);
+        }
+    }
+}
