@@ -54,7 +54,13 @@ struct InFlight {
 
 impl WorkerResources {
     pub(crate) fn new(registry: Registry, stats: Arc<WorkerStats>) -> Self {
-        Self { registry, budget: WorkerBudget::default(), stats, poll_until: Time::ZERO, in_flight: Slab::new() }
+        Self {
+            registry,
+            budget: WorkerBudget::default(),
+            stats,
+            poll_until: Time::ZERO,
+            in_flight: Slab::new(),
+        }
     }
 
     /// The client of each request in flight, and when the request was submitted.

@@ -43,6 +43,3 @@ pub use paddock_membership::{BadToken, CopyId, Key, Process, Token, View};
 pub use paddock_types::{ClusterId, Generation, MAX_REQUEST_BYTES, RequestCost, Time};
 pub use pool::{Settings, WorkerPool};
 pub use read_barrier::ReadBarrier;
-
-macro_rules! knob { ($name:literal, $default:expr) => {{ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap())); *K }}; }
-pub(crate) use knob;

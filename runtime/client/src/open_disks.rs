@@ -34,7 +34,7 @@ impl OpenDisks {
             self.by_key.insert(OpenDisk {
                 name: name.clone(),
                 budget: DiskBudget::default(),
- rhythm: Rhythm::default(),
+                rhythm: Rhythm::default(),
                 operations: 0,
                 clients: Vec::new(),
             })

@@ -2,7 +2,7 @@
 //!
 //! One busy thread costs far less than several that keep falling asleep, and its links carry fuller batches. So workers
 //! share a thread until it is saturated, or until a deep queue would hold up a shallow one. A worker that saturates a
-//! thread by itself gets *relays*: idle threads that encrypt, send and receive for it.
+//! thread by itself gets *carriers*: idle threads that encrypt, send and receive for it.
 
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use paddock_types::Time;
 
 /// A thread reports its load in its first turn after this long.
 pub(crate) const PERIOD: Duration = Duration::from_millis(20);
+const SATURATED_PERCENT: u32 = 90;
 /// A thread is given up if the others would then be no busier than this.
 const COMFORTABLE_PERCENT: u32 = 60;
 /// How long a thread must have been needless before it is given up.
@@ -30,7 +31,7 @@ pub(crate) struct Packing {
 pub(crate) struct Orders {
     /// Workers, each with the thread that it must be handed to.
     pub(crate) moves: Vec<(usize, usize)>,
-    pub(crate) relays: Vec<usize>,
+    pub(crate) carriers: Vec<usize>,
 }
 
 /// Measures what one worker's guests ask of it.
@@ -50,9 +51,9 @@ pub(crate) struct Demand {
 struct Thread {
     load_percent: u32,
     reported_at: Time,
-    /// When the thread and its relays were last all needed.
+    /// When the thread and its carriers were last all needed.
     needed_at: Time,
-    relays: Vec<usize>,
+    carriers: Vec<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -132,9 +133,9 @@ impl Packing {
         for &(worker, to) in &moves {
             self.workers[worker].as_mut().expect("it has just reported").thread = to;
             self.threads[to].needed_at = now;
-            self.threads[thread].relays.clear();
+            self.threads[thread].carriers.clear();
         }
-        Orders { moves, relays: self.threads[thread].relays.clone() }
+        Orders { moves, carriers: self.threads[thread].carriers.clone() }
     }
 
     fn rearrange(&mut self, now: Time, thread: usize) -> Vec<(usize, usize)> {
@@ -153,39 +154,39 @@ impl Packing {
         leaving.into_iter().map(|worker| (worker, to)).collect()
     }
 
-    /// Gives the thread as many relays as it needs. Returns another thread if that can do all its work too.
+    /// Gives the thread as many carriers as it needs. Returns another thread if that can do all its work too.
     fn adjust(&mut self, now: Time, thread: usize) -> Option<usize> {
-        let relays = &self.threads[thread].relays;
-        let load: u32 = relays.iter().chain([&thread]).map(|&it| self.load(now, it)).sum();
-        let senders = if relays.is_empty() { &[thread][..] } else { relays };
-        let wanted = if senders.iter().any(|&it| self.load(now, it) >= crate::knob!("SAT", 85)) && crate::knob!("RELAYS", 1) > 0 {
-            relays.len() + 1
+        let carriers = &self.threads[thread].carriers;
+        let load: u32 = carriers.iter().chain([&thread]).map(|&it| self.load(now, it)).sum();
+        let senders = if carriers.is_empty() { &[thread][..] } else { carriers };
+        let wanted = if senders.iter().any(|&it| self.load(now, it) >= SATURATED_PERCENT) {
+            carriers.len() + 1
         } else {
-            relays.len().min((load / COMFORTABLE_PERCENT) as usize)
+            carriers.len().min((load / COMFORTABLE_PERCENT) as usize)
         };
         let has_room = |&other: &usize| {
             self.has_workers(other)
-                && self.threads[other].relays.iter().all(|&relay| self.load(now, relay) == 0)
-                && load + self.load(now, other) <= crate::knob!("COMFY", COMFORTABLE_PERCENT)
+                && self.threads[other].carriers.iter().all(|&carrier| self.load(now, carrier) == 0)
+                && load + self.load(now, other) <= COMFORTABLE_PERCENT
                 && !self.would_hold_up(now, thread, other)
                 && !self.would_hold_up(now, other, thread)
         };
         let other = (0..thread).find(has_room);
-        let spare = self.spare_thread().filter(|_| wanted > relays.len());
+        let spare = self.spare_thread().filter(|_| wanted > carriers.len());
         let thread = &mut self.threads[thread];
-        if wanted >= thread.relays.len() && other.is_none() {
+        if wanted >= thread.carriers.len() && other.is_none() {
             thread.needed_at = now;
-            thread.relays.extend(spare);
+            thread.carriers.extend(spare);
         }
         if now - thread.needed_at < PATIENCE {
             return None;
         }
-        thread.relays.truncate(wanted);
+        thread.carriers.truncate(wanted);
         other
     }
 
     fn is_strained(&self, now: Time, thread: usize) -> bool {
-        self.load(now, thread) >= crate::knob!("SAT", 85) || !self.threads[thread].relays.is_empty()
+        self.load(now, thread) >= SATURATED_PERCENT || !self.threads[thread].carriers.is_empty()
     }
 
     /// Whether the first thread has a worker with a deep queue, and the second one with a shallow queue.
@@ -194,19 +195,19 @@ impl Packing {
             && !self.workers_of(second, |it| it.is_shallow(now)).is_empty()
     }
 
-    /// A thread without workers. If it was a relay, it no longer is.
+    /// A thread without workers. If it was a carrier, it no longer is.
     fn take_thread(&mut self) -> usize {
-        let relay = || (0..self.threads.len()).rfind(|&it| !self.has_workers(it));
-        let taken = self.spare_thread().or_else(relay).expect("two workers share a thread");
+        let carrier = || (0..self.threads.len()).rfind(|&it| !self.has_workers(it));
+        let taken = self.spare_thread().or_else(carrier).expect("two workers share a thread");
         for thread in &mut self.threads {
-            thread.relays.retain(|&relay| relay != taken);
+            thread.carriers.retain(|&carrier| carrier != taken);
         }
         taken
     }
 
     fn spare_thread(&self) -> Option<usize> {
-        let is_relay = |thread| self.threads.iter().any(|it| it.relays.contains(&thread));
-        (0..self.threads.len()).find(|&thread| !self.has_workers(thread) && !is_relay(thread))
+        let is_carrier = |thread| self.threads.iter().any(|it| it.carriers.contains(&thread));
+        (0..self.threads.len()).find(|&thread| !self.has_workers(thread) && !is_carrier(thread))
     }
 
     /// A thread that has not reported lately is asleep.
@@ -222,5 +223,87 @@ impl Packing {
     fn workers_of(&self, thread: usize, is_wanted: impl Fn(&Demand) -> bool) -> Vec<usize> {
         let matches = |it: Placed| it.thread == thread && is_wanted(&it.demand);
         (0..self.workers.len()).filter(|&worker| self.workers[worker].is_some_and(matches)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a worker's guests ask for: a share of a thread, in percent, and bytes in flight.
+    type Ask = (u32, usize);
+
+    const IDLE: Ask = (0, 0);
+    const LIGHT: Ask = (5, 4096);
+    const DEEP: usize = 1 << 20;
+
+    struct Host {
+        packing: Packing,
+        now: Time,
+    }
+
+    impl Host {
+        fn new() -> Self {
+            let mut packing = Packing::new(4);
+            assert_eq!([0, 1, 2, 3].map(|worker| packing.add(worker)), [0; 4]);
+            Self { packing, now: Time::ZERO }
+        }
+
+        /// Runs for so many periods, in which carriers take nine tenths of their threads' work. Returns each worker's
+        /// thread, and how many carriers there are.
+        fn run(&mut self, periods: usize, asks: [Ask; 4]) -> ([usize; 4], usize) {
+            let Self { packing, now } = self;
+            for thread in (0..periods * 4).map(|step| step % 4) {
+                *now = *now + PERIOD / 4;
+                let owner = packing.threads.iter().position(|it| it.carriers.contains(&thread));
+                let served = owner.unwrap_or(thread);
+                let work: u32 = packing.workers_of(served, |_| true).iter().map(|&it| asks[it].0).sum();
+                let load = match u32::try_from(packing.threads[served].carriers.len()).unwrap() {
+                    0 => work,
+                    carriers if owner.is_some() => work * 9 / 10 / carriers,
+                    _ => work / 10,
+                };
+                let demands =
+                    Vec::from_iter(packing.workers_of(thread, |_| true).into_iter().map(|worker| {
+                        let mut demand = packing.workers[worker].unwrap().demand;
+                        demand.note(*now, asks[worker].1);
+                        (worker, demand)
+                    }));
+                assert!(owner.is_none() || demands.is_empty(), "a carrier has workers");
+                packing.report(*now, thread, load.min(100), &demands);
+            }
+            let carriers = packing.threads.iter().map(|it| it.carriers.len()).sum();
+            ([0, 1, 2, 3].map(|worker| packing.workers[worker].unwrap().thread), carriers)
+        }
+    }
+
+    #[test]
+    fn a_load_gets_as_many_threads_as_it_needs_and_gives_them_back() {
+        for (asks, expected) in [
+            ([LIGHT; 4], ([0, 0, 0, 0], 0)),
+            ([(20, DEEP); 4], ([0, 0, 0, 0], 0)),
+            ([(40, DEEP); 4], ([0, 0, 1, 1], 0)),
+            ([(100, DEEP); 4], ([0, 3, 1, 2], 0)),
+            ([LIGHT, (10, DEEP), LIGHT, (10, DEEP)], ([0, 1, 0, 1], 0)),
+            ([IDLE, (150, DEEP), IDLE, IDLE], ([0, 0, 0, 0], 2)),
+            ([LIGHT, (400, DEEP), IDLE, IDLE], ([0, 1, 0, 0], 2)),
+        ] {
+            let mut host = Host::new();
+            assert_eq!(host.run(6, asks), expected, "{asks:?}");
+            assert_eq!(host.run(100, asks), expected, "{asks:?} does not stay put");
+            assert_eq!(host.run(40, [LIGHT; 4]), ([0; 4], 0), "after {asks:?}");
+        }
+    }
+
+    #[test]
+    fn after_any_history_no_shallow_queue_shares_a_thread_with_a_deep_one() {
+        let (mut host, mut random) = (Host::new(), fastrand::Rng::with_seed(1));
+        for _ in 0..2000 {
+            let asks = [(); 4].map(|()| [IDLE, LIGHT, (random.u32(..300), DEEP)][random.usize(..3)]);
+            let periods = random.usize(..40);
+            let (threads, _) = host.run(periods, asks);
+            let has = |thread, bytes| (0..4).any(|it| threads[it] == thread && asks[it].1 == bytes);
+            assert!(periods < 20 || !(0..4).any(|it| has(it, DEEP) && has(it, LIGHT.1)), "{asks:?}");
+        }
     }
 }

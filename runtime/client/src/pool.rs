@@ -173,7 +173,8 @@ impl WorkerPool {
             alive,
         )?;
         let thread = self.threads.packing().add(index);
-        let thread = self.threads.mailbox(thread).inspect_err(|_| _ = self.threads.packing().remove(index))?;
+        let thread =
+            self.threads.mailbox(thread).inspect_err(|_| _ = self.threads.packing().remove(index))?;
         self.threads.workers[index].get_or_init(|| mailbox.clone());
         thread.post(Delivery::Worker(Box::new(worker)));
         Ok(RunningWorker { mailbox, ended })

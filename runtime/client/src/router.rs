@@ -1,7 +1,7 @@
 //! Carries requests from one thread's workers to the nodes, and each reply to its worker, wherever that runs by then.
 //!
 //! All the workers of a thread share its links, so on a link the low bits of a request's id name its worker. When a
-//! worker changes threads or relays, its requests may overtake earlier ones. The protocol allows that, as after any
+//! worker changes threads or carriers, its requests may overtake earlier ones. The protocol allows that, as after any
 //! new dial.
 
 use std::mem;
@@ -24,7 +24,7 @@ pub(crate) struct Router {
     pub(crate) links: Links,
     threads: Arc<Threads>,
     /// If there are any, they send all the requests of this thread's workers.
-    relays: Vec<Relay>,
+    carriers: Vec<Carrier>,
     /// One for each worker of the pool.
     senders: Vec<Sender>,
     worker_bits: u32,
@@ -36,7 +36,7 @@ pub(crate) enum Arrival {
     Down(DriveId),
 }
 
-struct Relay {
+struct Carrier {
     mailbox: Arc<Mailbox<Delivery>>,
     requests: Vec<(DriveId, Request)>,
 }
@@ -51,25 +51,25 @@ impl Router {
     pub(crate) fn new(links: Links, threads: Arc<Threads>) -> Self {
         let senders = Vec::from_iter(threads.workers.iter().map(|_| Sender::default()));
         let worker_bits = senders.len().next_power_of_two().ilog2();
-        Self { links, threads, relays: Vec::new(), senders, worker_bits }
+        Self { links, threads, carriers: Vec::new(), senders, worker_bits }
     }
 
-    pub(crate) fn use_relays(&mut self, mailboxes: impl Iterator<Item = Arc<Mailbox<Delivery>>>) {
-        self.hand_to_relays();
-        self.relays = mailboxes.map(|mailbox| Relay { mailbox, requests: Vec::new() }).collect();
+    pub(crate) fn use_carriers(&mut self, mailboxes: impl Iterator<Item = Arc<Mailbox<Delivery>>>) {
+        self.hand_to_carriers();
+        self.carriers = mailboxes.map(|mailbox| Carrier { mailbox, requests: Vec::new() }).collect();
     }
 
     /// Queues a request of one of this thread's workers.
     pub(crate) fn send(&mut self, now: Time, worker: usize, to: DriveId, mut request: Request) {
         request.id.0 = request.id.0 << self.worker_bits | worker as u64;
-        match (to.host().0 as usize + usize::from(to.number())).checked_rem(self.relays.len()) {
-            Some(relay) => self.relays[relay].requests.push((to, request)),
-            None => self.relay(now, to, &request),
+        match (to.host().0 as usize + usize::from(to.number())).checked_rem(self.carriers.len()) {
+            Some(carrier) => self.carriers[carrier].requests.push((to, request)),
+            None => self.carry(now, to, &request),
         }
     }
 
     /// Queues a request, whose id names its worker, on this thread's own link.
-    pub(crate) fn relay(&mut self, now: Time, to: DriveId, request: &Request) {
+    pub(crate) fn carry(&mut self, now: Time, to: DriveId, request: &Request) {
         let (worker, _) = self.split(request.id);
         self.senders[worker].may_lose_until = now + TELL_OF_LOSSES_FOR;
         self.links.send(to, |head| request.encode(head));
@@ -83,7 +83,9 @@ impl Router {
                     Ok(reply) => {
                         let (worker, id) = self.split(reply.id);
                         if let Some(sender) = self.senders.get_mut(worker) {
-                            sender.arrivals.extend(deliver(worker, Arrival::Reply(from, Reply { id, ..reply })));
+                            sender
+                                .arrivals
+                                .extend(deliver(worker, Arrival::Reply(from, Reply { id, ..reply })));
                         }
                     }
                     Err(error) => tracing::warn!(drive = %from, "ignored a reply: {error}"),
@@ -111,13 +113,13 @@ impl Router {
     }
 
     pub(crate) fn flush(&mut self) {
-        self.hand_to_relays();
+        self.hand_to_carriers();
         self.links.flush();
     }
 
-    pub(crate) fn hand_to_relays(&mut self) {
-        for relay in self.relays.iter_mut().filter(|relay| !relay.requests.is_empty()) {
-            relay.mailbox.post(Delivery::Requests(take_batch(&mut relay.requests)));
+    pub(crate) fn hand_to_carriers(&mut self) {
+        for carrier in self.carriers.iter_mut().filter(|carrier| !carrier.requests.is_empty()) {
+            carrier.mailbox.post(Delivery::Requests(take_batch(&mut carrier.requests)));
         }
     }
 

@@ -38,8 +38,6 @@ pub(crate) struct Thread {
     period: Period,
     no_polling_until: Time,
     has_ended: bool,
-    outstanding: i64,
-    linger: Time,
 }
 
 /// What is needed to tell the thread's load since its last report.
@@ -47,7 +45,6 @@ struct Period {
     began: Time,
     cpu_before: Duration,
     polled: Duration,
-    worked: Duration,
 }
 
 impl Thread {
@@ -64,11 +61,9 @@ impl Thread {
             mailbox: mailbox.clone(),
             router: Router::new(links, threads.clone()),
             workers: threads.workers.iter().map(|_| None).collect(),
-            period: Period { began: clock.now(), cpu_before: Duration::ZERO, polled: Duration::ZERO, worked: Duration::ZERO },
+            period: Period { began: clock.now(), cpu_before: Duration::ZERO, polled: Duration::ZERO },
             no_polling_until: Time::ZERO,
             has_ended: false,
-            outstanding: 0,
-            linger: Time::ZERO,
             threads,
         };
         Ok((thread, mailbox))
@@ -81,7 +76,7 @@ impl Thread {
             self.wait(&mut events);
             let mut now = self.clock.now();
             stopwatch.start(now);
-            // This comes first, so that a request after a pause goes through no relay that is no longer needed.
+            // This comes first, so that a request after a pause goes through no carrier that is no longer needed.
             if now - self.period.began >= PERIOD {
                 self.report(now);
             }
@@ -94,7 +89,6 @@ impl Thread {
             }
             self.take_events(now, &events);
             self.turn(now);
-            self.period.worked += self.clock.now() - now;
             stopwatch.stop();
         }
     }
@@ -104,7 +98,7 @@ impl Thread {
         let workers = || self.workers.iter().flatten();
         let links = self.router.links.timeout().map_or(Time::NEVER, |timeout| began + timeout);
         let deadline = workers().map(|worker| worker.due_at).fold(links, Time::min);
-        let poll_until = workers().map(|worker| worker.poll_until()).fold(self.linger, Time::max);
+        let poll_until = workers().map(|worker| worker.poll_until()).fold(Time::ZERO, Time::max);
         let mut wait = |events: &mut Events, timeout| {
             paddock_event_loop::wait(&mut self.poll, events, timeout).expect("cannot wait for events")
         };
@@ -144,7 +138,7 @@ impl Thread {
             }
             Delivery::Requests(requests) => {
                 for (to, request) in requests {
-                    self.router.relay(now, to, &request);
+                    self.router.carry(now, to, &request);
                 }
             }
             Delivery::End => self.has_ended = true,
@@ -152,30 +146,24 @@ impl Thread {
     }
 
     fn turn(&mut self, now: Time) {
-        let Self { router, workers, outstanding, .. } = self;
-        let mut heard = false;
+        let Self { router, workers, .. } = self;
         // Replies are read before the cores' timers run. Otherwise a thread that was descheduled for a while
         // would time out nodes whose replies are waiting in its sockets.
         router.read(now, |worker, arrival| {
             let Some(worker) = &mut workers[worker] else { return Some(arrival) };
-            *outstanding = (*outstanding - 1).max(0); heard = true;
             worker.hear(now, arrival);
             None
         });
-        let before = *outstanding;
         for worker in workers.iter_mut().flatten().filter(|worker| worker.due_at <= now) {
             let index = worker.index;
-            worker.serve(now, &mut |to, request| { *outstanding += 1; router.send(now, index, to, request)});
+            worker.serve(now, &mut |to, request| router.send(now, index, to, request));
         }
         router.flush();
         for worker in workers.iter_mut().flatten().filter(|worker| worker.due_at <= now) {
             let index = worker.index;
             worker.answer(now, &mut |to, request| router.send(now, index, to, request));
         }
-        router.hand_to_relays();
-        if *outstanding == 0 { self.linger = Time::ZERO }
-        else if *outstanding > before && crate::knob!("SENT", 0) > 0 { self.linger = self.clock.now() + Duration::from_micros(crate::knob!("SENT", 0).into()) }
-        else if heard && *outstanding < 6 && crate::knob!("HEARD", 0) > 0 { self.linger = self.linger.max(self.clock.now() + Duration::from_micros(crate::knob!("HEARD", 0).into())) }
+        router.hand_to_carriers();
         for worker in workers.iter_mut().filter_map(|it| it.take_if(|worker| worker.has_stopped())) {
             if !self.threads.packing().remove(worker.index) {
                 self.threads.end();
@@ -186,17 +174,15 @@ impl Thread {
     /// Tells the [`Packing`](crate::packing::Packing) of the thread's load, and follows its orders.
     fn report(&mut self, now: Time) {
         let cpu: Duration = clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative");
-        let mut worked = (cpu - self.period.cpu_before).saturating_sub(self.period.polled);
-        if crate::knob!("WALL", 0) > 0 { worked = self.period.worked; }
-        if now - self.period.began > 2 * PERIOD { self.outstanding = 0 }
+        let worked = (cpu - self.period.cpu_before).saturating_sub(self.period.polled);
         let percent = (100 * worked.as_micros() / (now - self.period.began).as_micros()).min(100) as u32;
-        self.period = Period { began: now, cpu_before: cpu, polled: Duration::ZERO, worked: Duration::ZERO };
+        self.period = Period { began: now, cpu_before: cpu, polled: Duration::ZERO };
 
         let demands = Vec::from_iter(self.workers.iter().flatten().map(|it| (it.index, it.demand)));
-        let Orders { moves, relays } = self.threads.packing().report(now, self.index, percent, &demands);
-        if crate::knob!("TRACE", 0) > 0 { eprintln!("{} t{} {percent}% {:?} {moves:?} {relays:?}", now.as_micros()/1000, self.index, Vec::from_iter(demands.iter().map(|it| it.0))); }
+        let Orders { moves, carriers } = self.threads.packing().report(now, self.index, percent, &demands);
         // A thread cannot be started while the process is out of descriptors. This one then keeps the work.
-        self.router.use_relays(relays.into_iter().filter_map(|relay| self.threads.mailbox(relay).ok()));
+        self.router
+            .use_carriers(carriers.into_iter().filter_map(|carrier| self.threads.mailbox(carrier).ok()));
         for (worker, to) in moves {
             if let Ok(mailbox) = self.threads.mailbox(to) {
                 let worker = self.workers[worker].take().expect("a thread moves only its own workers");

@@ -24,7 +24,7 @@ pub(crate) struct Threads {
 /// What one thread hands to another.
 pub(crate) enum Delivery {
     Worker(Box<Worker>),
-    /// For a relay to send.
+    /// For a carrier to send.
     Requests(Vec<(DriveId, Request)>),
     /// Every worker has ended.
     End,

@@ -19,8 +19,8 @@ use paddock_wire::Request;
 
 use crate::clients::Clients;
 use crate::packing::Demand;
-use crate::router::Arrival;
 use crate::quiet_times::QuietTimes;
+use crate::router::Arrival;
 use crate::stats::WorkerStats;
 use crate::traffic::TrafficWindow;
 use crate::{Environment, Key, PendingClient, Settings, Time, View};
@@ -153,7 +153,7 @@ impl Worker {
         }
         self.quiet_times.exchange(&mut self.core);
         self.run_core(now, send);
-        if self.core.is_throttling() || crate::knob!("EARLY", 0) > 0 {
+        if self.core.is_throttling() {
             // A quiet disk's reply must not wait until a busy disk's next requests have gone to every node.
             self.clients.send(now, &mut self.core);
         }

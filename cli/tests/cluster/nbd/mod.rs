@@ -9,6 +9,7 @@ pub(crate) mod raw;
 mod remote;
 mod restart;
 mod slow_requests;
+mod threads;
 mod tools;
 mod transports;
 
