@@ -1,7 +1,7 @@
 //! What a worker needs from a front end, whichever protocol the front end speaks.
 //!
-//! The worker calls every method here on its own thread, between the requests of all its other disks, so no
-//! method may block.
+//! The worker calls every method here between the requests of other disks, so no method may block. The worker may
+//! change threads between two calls.
 
 use std::error::Error;
 use std::io::{self, ErrorKind};

@@ -254,7 +254,7 @@ mod tests {
         fn run(&mut self, periods: usize, asks: [Ask; 4]) -> ([usize; 4], usize) {
             let Self { packing, now } = self;
             for thread in (0..periods * 4).map(|step| step % 4) {
-                *now = *now + PERIOD / 4;
+                *now += PERIOD / 4;
                 let owner = packing.threads.iter().position(|it| it.carriers.contains(&thread));
                 let served = owner.unwrap_or(thread);
                 let work: u32 = packing.workers_of(served, |_| true).iter().map(|&it| asks[it].0).sum();

@@ -71,9 +71,9 @@ mod tests {
     fn polled(depth: usize, requests: impl IntoIterator<Item = (u64, u64)>) -> usize {
         let (mut rhythm, mut now) = (Rhythm::default(), Time::ZERO);
         let is_polled = |&(pause, latency): &_| {
-            now = now + Duration::from_micros(pause);
+            now += Duration::from_micros(pause);
             let until = Vec::from_iter((0..depth).map(|_| rhythm.begin(now)))[0];
-            now = now + Duration::from_micros(latency);
+            now += Duration::from_micros(latency);
             assert!((0..depth).all(|_| rhythm.end(now) <= now + MAX_PAUSE), "an idle thread would poll");
             until >= now
         };

@@ -9,7 +9,7 @@ pub(crate) mod raw;
 mod remote;
 mod restart;
 mod slow_requests;
-mod threads;
+pub(crate) mod threads;
 mod tools;
 mod transports;
 

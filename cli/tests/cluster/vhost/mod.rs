@@ -16,12 +16,13 @@ use std::process::Command;
 
 pub(crate) use self::bridge::bridge;
 use paddock_admin_types::Disk;
-use paddock_load::{Client, Uri};
+use paddock_load::{Client, Disks, Uri};
 use rustix::process::Pid;
 
 use self::hypervisor::Hypervisor;
 use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::raw::await_hang_up;
+use crate::nbd::threads::stream_on_second_thread;
 use crate::nbd::{reconfigure_gateway, small_cluster};
 use crate::rig::{Background, Rig, WAIT_TIMEOUT, keeps_writing, steady, until, without_descriptors};
 
@@ -242,6 +243,26 @@ fn a_hypervisor_that_takes_its_memory_away_loses_its_device_and_harms_nobody() {
             await_hang_up(&mut hypervisor.stream);
         }
     });
+}
+
+#[test]
+fn so_does_one_whose_worker_has_changed_threads_since_it_shared_the_memory() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "workers = 2");
+    rig.run("disk create evil 64M");
+    rig.run("disk create stream 64M");
+    // The workers get the disks in turn.
+    let mut hypervisor = Hypervisor::connect(&rig.vhost_socket("g1", "evil"));
+    let (mut quiet, mut stream) = (rig.filled_disks(1), Disks::blank([rig.uri("stream")]));
+    let _beside = quiet.start(&steady()).unwrap();
+    let load = stream_on_second_thread(&rig, &mut stream);
+
+    hypervisor.queue(true);
+    hypervisor.memory.set_len(hypervisor::DATA).unwrap();
+    hypervisor.kick();
+
+    await_hang_up(&mut hypervisor.stream);
+    keeps_writing(&load);
 }
 
 /// Neither the abused disk nor another on the same worker suffers. What `abuse` returns is kept to the end.

@@ -5,13 +5,14 @@
 //! device must test that flag, with [`check`], before it acts on anything that it has read. Otherwise it could
 //! write those zeroes to the disk as if they were the guest's data.
 //!
-//! Only the worker that made a mapping accesses it, and SIGBUS goes to the faulting thread, so all state here is
-//! thread-local.
+//! SIGBUS goes to the faulting thread, so the flag is thread-local. The list of mappings is not, because a device changes
+//! threads with its worker.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::fs::File;
-use std::sync::{Arc, Once, Weak};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, Once, Weak};
 use std::{io, mem, ptr};
 
 use rustix::mm::{Advice, madvise};
@@ -19,8 +20,10 @@ use vm_memory::{FileOffset, MmapRegion};
 
 use crate::VhostError;
 
+/// Each with its addresses. No shared memory is accessed under this lock, so the signal handler may take it.
+static MAPPINGS: Mutex<Vec<(Range<usize>, Weak<MmapRegion>)>> = Mutex::new(Vec::new());
+
 thread_local! {
-    static MAPPINGS: RefCell<Vec<Weak<MmapRegion>>> = const { RefCell::new(Vec::new()) };
     static WAS_LOST: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -36,10 +39,10 @@ pub(crate) fn map(file: File, offset: u64, bytes: u64) -> io::Result<Arc<MmapReg
     let mapping =
         Arc::new(MmapRegion::from_file(FileOffset::new(file, offset), bytes).map_err(io::Error::other)?);
     keep_out_of_core_dumps(&mapping)?;
-    MAPPINGS.with_borrow_mut(|mappings| {
-        mappings.retain(|other| other.strong_count() > 0);
-        mappings.push(Arc::downgrade(&mapping));
-    });
+    let start = mapping.as_ptr().addr();
+    let mut mappings = MAPPINGS.lock().expect("nothing panics under this lock");
+    mappings.retain(|(_, other)| other.strong_count() > 0);
+    mappings.push((start..start + mapping.size(), Arc::downgrade(&mapping)));
     Ok(mapping)
 }
 
@@ -67,15 +70,13 @@ fn install_handler() {
     assert_eq!(result, 0, "SIGBUS can be handled");
 }
 
-/// Takes no lock and allocates nothing, unless the process is about to end anyway.
+/// Allocates nothing, unless the process is about to end anyway.
 #[expect(unsafe_code, reason = "no library can go on after a fault")]
 extern "C" fn on_bus_error(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
     // SAFETY: the kernel passes a valid `siginfo_t`.
     let address = unsafe { (*info).si_addr() }.addr();
-    let contains_address =
-        |mapping: &Arc<MmapRegion>| address.wrapping_sub(mapping.as_ptr().addr()) < mapping.size();
-    let lost =
-        MAPPINGS.with_borrow(|mappings| mappings.iter().filter_map(Weak::upgrade).find(contains_address));
+    let mappings = MAPPINGS.lock().expect("nothing panics under this lock");
+    let lost = mappings.iter().filter(|(range, _)| range.contains(&address)).find_map(|(_, it)| it.upgrade());
     let replace = |mapping: Arc<MmapRegion>| {
         let flags = libc::MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
         // SAFETY: the range is exactly a live mapping. It is guest memory, so all code that accesses
