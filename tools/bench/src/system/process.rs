@@ -101,11 +101,16 @@ pub(crate) fn cpu_time(pid: i32) -> Duration {
 
 /// Keeps every thread of a process to these cores, counted among those that this program may use.
 pub(crate) fn confine(pid: i32, cores: RangeInclusive<usize>) -> Result<(), Error> {
-    let own = sched_getaffinity(None).map_err(|errno| Error::Signal(errno.into()))?;
-    let own = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| own.is_set(core)));
-    let list = Vec::from_iter(cores.map(|index| own[index % own.len()].to_string())).join(",");
+    let list = core_list(cores)?;
     run(Command::new("taskset").args(["--all-tasks", "--pid", "--cpu-list", &list, &pid.to_string()]))
         .map(drop)
+}
+
+/// The kernel's numbers of such cores, with commas between them.
+pub(crate) fn core_list(cores: RangeInclusive<usize>) -> Result<String, Error> {
+    let own = sched_getaffinity(None).map_err(|errno| Error::Signal(errno.into()))?;
+    let own = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| own.is_set(core)));
+    Ok(Vec::from_iter(cores.map(|index| own[index % own.len()].to_string())).join(","))
 }
 
 /// Makes [`peak_memory_bytes`] start again from what the process holds now.
