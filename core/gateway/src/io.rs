@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use paddock_membership::{State, Unfinished};
 use paddock_types::{BLOCK_BYTES, Generation};
+use paddock_wire::{read_work, write_work};
 use smallvec::SmallVec;
 
 /// A status locks the blocks that it looks at, so one request looks at no more than this, whatever its horizon.
@@ -134,8 +135,8 @@ impl Io {
     pub(crate) fn weight(&self, bytes: u32) -> u64 {
         let blocks = u64::from(bytes) / BLOCK_BYTES as u64;
         match self {
-            Self::Read { .. } => 1 + blocks / 3,
-            Self::Write { .. } => 2 + blocks * 2 / 3,
+            Self::Read { .. } => read_work(blocks),
+            Self::Write { .. } => write_work(blocks),
             Self::Zero { .. } => 2 + blocks / 64,
             Self::Status { .. } | Self::Changes { .. } => 1 + blocks / 128,
         }

@@ -36,10 +36,12 @@ pub struct Tuning {
     pub retry_delay: Duration,
     /// When an unanswered query is overdue, and a report that has had no effect is sent again.
     pub resend_interval: Duration,
-    /// How many of the resyncs' pages may stand in queues while guests are being served, and when they are not.
-    pub queued_pages_beside_guests: u32,
-    pub queued_pages_when_idle: u32,
-    /// A resync slows down whenever an answer takes this much longer than the source's fastest.
+    /// The slack of the [windows](paddock_types::AdaptiveWindow) of requests that give way in the store, of a resync
+    /// beside guests, and of one on a drive without any.
+    pub store_slack: Duration,
+    pub resync_slack: Duration,
+    pub idle_resync_slack: Duration,
+    /// A resync beside guests rests whenever an answer takes this much longer than the source's fastest.
     pub slow_answer: Duration,
     /// The rate below which moves do not slow down. That of a slot which lacks a copy is twice this.
     pub min_bytes_per_second: u64,
@@ -76,9 +78,10 @@ impl Default for Tuning {
             late_after: Duration::from_millis(50),
             retry_delay: Duration::from_millis(100),
             resend_interval: Duration::from_secs(2),
-            queued_pages_beside_guests: 3,
-            queued_pages_when_idle: 16,
-            slow_answer: Duration::from_millis(3),
+            store_slack: Duration::from_micros(100),
+            resync_slack: Duration::from_micros(500),
+            idle_resync_slack: Duration::from_millis(10),
+            slow_answer: Duration::from_micros(3000),
             min_bytes_per_second: 12 << 20,
             move_pause: Duration::from_secs(20),
             report_delay: Duration::from_millis(30),

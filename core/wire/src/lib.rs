@@ -12,4 +12,6 @@ mod request;
 pub use frame::{MAX_DATA_BLOCKS, MAX_FRAME_BYTES, WireError};
 pub use group::{Group, WholeObject};
 pub use reply::{IndexPage, ObjectPage, Part, RUN_BLOCKS, RUNS, Refusal, Reply, ReplyBody, Summary};
-pub use request::{FencingToken, Query, Request, RequestBody, RequestId, Target, WriteKind};
+pub use request::{
+    Class, FencingToken, Query, Request, RequestBody, RequestId, Target, WriteKind, read_work, write_work,
+};

@@ -12,9 +12,6 @@ use crate::open_disks::OpenDisk;
 use crate::stats::{IoKind, WorkerStats};
 use crate::{Io, RequestCost, Time};
 
-/// A request above this size does not fit in a socket's buffer, so it takes several turns to arrive.
-const LARGE_REQUEST_BYTES: usize = 256 << 10;
-
 /// The worker, as one client's [`Frontend`](crate::Frontend) sees it during one call.
 pub struct ClientContext<'a> {
     pub(crate) now: Time,
@@ -105,9 +102,6 @@ impl ClientContext<'_> {
             return false;
         }
         self.budgets().charge(cost);
-        if cost.needs_disk && cost.memory_bytes > LARGE_REQUEST_BYTES {
-            self.core.begin_receiving(self.now, self.usage.id);
-        }
         true
     }
 

@@ -25,7 +25,6 @@ mod open_disks;
 mod packing;
 mod polling;
 mod pool;
-mod quiet_times;
 mod read_barrier;
 mod router;
 mod run_queue;

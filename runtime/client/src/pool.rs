@@ -15,7 +15,6 @@ use paddock_process::{BackgroundJob, WorkerAssignment};
 use paddock_types::NodeId;
 use prometheus_client::collector::Collector;
 
-use crate::quiet_times::QuietTimes;
 use crate::stats::Stats;
 use crate::threads::{Delivery, Threads};
 use crate::worker::{Command, Worker, latest_view};
@@ -40,7 +39,6 @@ pub struct Settings {
 pub struct WorkerPool {
     environment: Arc<dyn Environment>,
     settings: Settings,
-    quiet_times: Vec<QuietTimes>,
     stats: Arc<Stats>,
     threads: Arc<Threads>,
     /// Locked to open a disk, never for I/O.
@@ -78,7 +76,6 @@ impl WorkerPool {
             threads: Threads::new(environment.clone(), max_workers),
             environment,
             settings,
-            quiet_times: QuietTimes::for_workers(max_workers),
             stats: Arc::new(Stats::new(max_workers)),
             table: Mutex::new(table),
         }
@@ -168,7 +165,6 @@ impl WorkerPool {
             index,
             self.environment.clone(),
             self.settings,
-            self.quiet_times[index].clone(),
             self.stats.worker(index).clone(),
             alive,
         )?;

@@ -19,7 +19,6 @@ use paddock_wire::Request;
 
 use crate::clients::Clients;
 use crate::packing::Demand;
-use crate::quiet_times::QuietTimes;
 use crate::router::Arrival;
 use crate::stats::WorkerStats;
 use crate::traffic::TrafficWindow;
@@ -38,7 +37,6 @@ pub(crate) struct Worker {
     events: Events,
     core: Gateway,
     clients: Clients,
-    quiet_times: QuietTimes,
     mailbox: Arc<Mailbox<Command>>,
     environment: Arc<dyn Environment>,
     stats: Arc<WorkerStats>,
@@ -70,7 +68,6 @@ impl Worker {
         index: usize,
         environment: Arc<dyn Environment>,
         settings: Settings,
-        quiet_times: QuietTimes,
         stats: Arc<WorkerStats>,
         alive: mpsc::Sender<()>,
     ) -> io::Result<(Self, Arc<Mailbox<Command>>)> {
@@ -89,7 +86,6 @@ impl Worker {
             report_at: Time::NEVER,
             traffic: TrafficWindow::default(),
             poll,
-            quiet_times,
             mailbox: mailbox.clone(),
             environment,
             stats,
@@ -151,7 +147,6 @@ impl Worker {
         if self.report_at == Time::NEVER {
             self.publish_report(now, true);
         }
-        self.quiet_times.exchange(&mut self.core);
         self.run_core(now, send);
         if self.core.is_throttling() {
             // A quiet disk's reply must not wait until a busy disk's next requests have gone to every node.

@@ -15,7 +15,7 @@ use paddock_net::{Directory, Endpoint, Lane, LinkEvent, Links};
 use paddock_types::{
     BlockRange, Blocks, DiskId, Epoch, Generation, NodeId, ObjectIndex, Position, Stamp, Version,
 };
-use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
+use paddock_wire::{Class, FencingToken, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
 
 use super::{DISKS, NEW, OLD, crowded};
 use crate::rig::{self, Rig, WAIT_TIMEOUT, keeps_writing};
@@ -111,6 +111,7 @@ fn a_write_of_an_older_epoch_on_a_fresh_connection_is_refused_counted_and_change
             epoch: Epoch(epoch),
             position: Position(generation.0),
             revision: Position(0),
+            class: Class::Ordinary,
             body: ask.clone(),
         };
         rig.ask_as("g1", replica, &request)

@@ -226,7 +226,7 @@ fn piece(io: &Io, request_offset: u64, bytes: Range<u64>, map_use: MapUse) -> (P
             if whole { Purpose::Write(data) } else { Purpose::Patch { at, data } }
         }
     };
-    (Piece { index, range, purpose }, at..at + length)
+    (Piece::new(index, range, purpose), at..at + length)
 }
 
 /// The part of `part` that lies in `wanted`, counted from the start of `part`.

@@ -42,7 +42,7 @@ impl Gateway {
                 && let Some(request) = self.requests.get_mut(request)
                 && let Some(weight) = request.stall(part)
             {
-                self.scheduler.stall(self.cx.now, request.flow, weight);
+                self.scheduler.stall(request.flow, weight);
                 flows.insert(request.flow);
             }
         }

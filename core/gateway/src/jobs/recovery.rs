@@ -55,7 +55,7 @@ impl Recovery {
             operations.start(
                 cx,
                 io_target,
-                Piece { index: step.index, range, purpose },
+                Piece::new(step.index, range, purpose),
                 Requester::Recovery(step),
             );
             self.running += 1;

@@ -16,7 +16,7 @@ use paddock_membership::{Transfer, TransferSource};
 use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, DiskId, DriveId, LayerId, ObjectIndex, Time, Version,
 };
-use paddock_wire::{FencingToken, IndexPage, Reply, Target};
+use paddock_wire::{Class, FencingToken, IndexPage, Reply, Target};
 
 use super::transfer::{self, Step};
 use crate::context::{Context, OperationId};
@@ -68,7 +68,7 @@ pub(crate) enum StepResult {
 
 impl RunningStep {
     pub(super) fn new(id: OperationId, (disk, transfer): (DiskId, Transfer), step: Step) -> Self {
-        let (turn, phase) = (Turn::first_of(id), Phase::Resting(Time::ZERO));
+        let (turn, phase) = (Turn::first_of(id, Class::Background), Phase::Resting(Time::ZERO));
         Self { id, turn, disk, transfer, step, lost: None, phase }
     }
 

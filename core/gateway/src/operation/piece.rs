@@ -2,12 +2,20 @@
 
 use bytes::Bytes;
 use paddock_types::{BlockRange, Blocks, Generation, ObjectIndex};
+use paddock_wire::Class;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Piece {
     pub index: ObjectIndex,
     pub range: BlockRange,
     pub purpose: Purpose,
+    pub class: Class,
+}
+
+impl Piece {
+    pub(crate) fn new(index: ObjectIndex, range: BlockRange, purpose: Purpose) -> Self {
+        Self { index, range, purpose, class: Class::Ordinary }
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -1,40 +1,37 @@
 //! The scheduler decides when each piece of a guest's request starts: within its disk's limits, and fairly
 //! among disks.
 //!
-//! The requests to one disk are a *flow*, whose pieces start in the order in which they came. What delays a
-//! neighbour is the work that is already in the connections and on the nodes, where nothing can be reordered.
-//! So the scheduler bounds that work:
+//! The requests to one disk are a *flow*, whose pieces start in the order in which they came. The drives decide who goes
+//! first, by the class that a disk's [`usage`] gives its requests. But nothing can be reordered on the way there and back.
+//! So the scheduler bounds the work under way:
 //!
 //! - Every disk may always have a small *window* of work under way.
 //! - The disks that want more, the *deep* ones, get equal parts of a *shared window*.
-//! - A *busy* disk is *throttled* while another is *quiet*. It then keeps to an adaptive [`window`], which
-//!   widens only as far as that builds no queue, and its large requests are cut into slices. When no disk is
-//!   quiet, nobody would gain from that. The [`classifier`] says which disks are busy and which are quiet.
+//! - While drives say that they serve a quiet disk, bulk requests are cut into slices, and *busy* disks are *throttled*:
+//!   their shared window is only as wide as builds no queue on the way.
 //! - A piece that has *stalled* on a fault in its slot makes no work for the nodes, and leaves the window.
 //!
 //! Limits that an operator has set are enforced by the [`rate_limiter`].
 
-mod classifier;
 mod rate_limiter;
 #[cfg(test)]
 mod tests;
-mod window;
+mod usage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use paddock_membership::Limits;
-use paddock_types::Time;
-use paddock_wire::MAX_DATA_BLOCKS;
+use paddock_types::{AdaptiveWindow, DriveId, Sample, Time};
+use paddock_wire::Class;
 use slab::Slab;
 
-use self::classifier::LoadClassifier;
 use self::rate_limiter::RateLimiter;
-use self::window::Window;
+use self::usage::Usage;
 use crate::ClientId;
 
-/// The weight of a write of one block.
-const SMALL_WEIGHT: u64 = 2;
+/// Busy disks are throttled for this long after a drive has said that it serves a quiet one.
+const THROTTLE_MEMORY: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub(crate) struct Scheduler<T> {
@@ -48,13 +45,11 @@ pub(crate) struct Scheduler<T> {
     /// How many flows are deep, and how many jobs wait in all.
     deep_flows: u64,
     waiting_jobs: usize,
-    /// The last two flows that were seen to be quiet, and until when that counts. Two are enough to tell any
-    /// flow whether a flow other than itself is quiet.
-    quiet: [(Time, Option<FlowId>); 2],
-    /// Until when a disk of another gateway in this process counts as quiet.
-    quiet_elsewhere: Time,
-    /// Until when a flow counts as being throttled for one of this scheduler's own.
-    throttling_until: Time,
+    /// Until when busy flows are throttled, and the window that they then share.
+    throttle_until: Time,
+    window: AdaptiveWindow<DriveId>,
+    /// The weight of all pieces that are under way.
+    under_way: u64,
     /// When a limit lets a flow go on.
     timers: BTreeSet<(Time, FlowId)>,
 }
@@ -66,25 +61,17 @@ pub struct Fairness {
     pub window: u64,
     /// The further work that the deep disks may have under way between them.
     pub shared_window: u64,
-    /// A disk with more work than this outstanding has a backlog. One that has none for an eighth of a period
-    /// keeps up, and one that has none for seven eighths is in light use.
-    pub backlog_threshold: u64,
-    pub period: Duration,
-    /// The work that a disk may do without keeping up before it counts as busy: when it is opened, and at
-    /// most.
-    pub initial_credit: u64,
-    pub max_credit: u64,
-    /// How much work a quiet disk may do while it is not in light use, and still count as quiet.
-    pub quiet_allowance: u64,
-    /// Busy disks are throttled for this long after each answer to a quiet one.
-    pub quiet_memory: Duration,
-    /// The size of a slice at the narrowest window. Slices grow with the window.
+    /// A disk's requests are bulk if it has had more work than this outstanding, on average over the latest `memory` of its work.
+    pub bulk_load: u64,
+    pub memory: u64,
+    /// With more than this it is busy. That is more than the 16 mixed requests of a guest that works off a hiccup, which
+    /// must not be throttled below its usual rate.
+    pub busy_load: u64,
+    /// A disk that asks less often than this is idle, and nobody gives way to it.
+    pub idle_gap: Duration,
     pub slice_blocks: u16,
-    /// A disk that is throttled may widen its window until its latency is this percentage of its minimum.
-    pub slowing_percent: u64,
-    /// The same for small pieces, if no quiet disk shares the thread. Those wait mostly for their own thread,
-    /// which costs a quiet disk on another thread nothing.
-    pub slowing_alone_percent: u64,
+    /// The slack of the [window](AdaptiveWindow) of the disks that are throttled.
+    pub slack: Duration,
 }
 
 /// The requests of all the clients of one disk or snapshot.
@@ -110,11 +97,7 @@ struct Flow<T> {
     load: u64,
     /// How many pieces have stalled and not ended. They are in neither of those sums.
     stalled: usize,
-    /// A large request is on its way from a client.
-    is_receiving: bool,
-    classifier: LoadClassifier,
-    /// Set while the flow is throttled.
-    window: Option<Window>,
+    usage: Usage,
 }
 
 impl Default for Fairness {
@@ -122,15 +105,12 @@ impl Default for Fairness {
         Self {
             window: 8,
             shared_window: 1024,
-            backlog_threshold: 32,
-            period: Duration::from_millis(50),
-            initial_credit: 16_000,
-            max_credit: 250_000,
-            quiet_allowance: 8000,
-            quiet_memory: Duration::from_millis(250),
-            slice_blocks: 8,
-            slowing_percent: 115,
-            slowing_alone_percent: 200,
+            bulk_load: 32,
+            busy_load: 96,
+            memory: 1024,
+            idle_gap: Duration::from_millis(100),
+            slice_blocks: 16,
+            slack: Duration::from_micros(100),
         }
     }
 }
@@ -145,9 +125,9 @@ impl<T> Scheduler<T> {
             closed: BTreeMap::new(),
             deep_flows: 0,
             waiting_jobs: 0,
-            quiet: Default::default(),
-            quiet_elsewhere: Time::ZERO,
-            throttling_until: Time::ZERO,
+            throttle_until: Time::ZERO,
+            window: AdaptiveWindow::default(),
+            under_way: 0,
             timers: BTreeSet::new(),
         }
     }
@@ -157,11 +137,7 @@ impl<T> Scheduler<T> {
         let id = *self.by_export.entry(export.to_owned()).or_insert_with_key(|export| {
             let mut rate_limiter = self.closed.remove(export).unwrap_or_default();
             rate_limiter.set(limits);
-            FlowId(self.flows.insert(Flow::new(
-                export.clone(),
-                rate_limiter,
-                LoadClassifier::new(now, &self.fairness),
-            )))
+            FlowId(self.flows.insert(Flow::new(export.clone(), rate_limiter)))
         });
         self.flows[id.0].clients += 1;
         self.by_client.insert(client, id);
@@ -187,31 +163,21 @@ impl<T> Scheduler<T> {
         }
     }
 
-    pub(crate) fn begin_receiving(&mut self, now: Time, id: FlowId) {
-        self.flows[id.0].count_time(now, &self.fairness);
-        self.flows[id.0].is_receiving = true;
-    }
-
-    /// Notes that a request of this weight has arrived. If its disk is throttled, returns how many blocks
-    /// each of its pieces may have.
-    pub(crate) fn expect(&mut self, now: Time, id: FlowId, weight: u64) -> Option<u16> {
+    /// Notes that a request of this weight has arrived, and returns its class.
+    pub(crate) fn classify(&mut self, now: Time, id: FlowId, weight: u64) -> Class {
         let flow = &mut self.flows[id.0];
-        flow.count_time(now, &self.fairness);
-        flow.is_receiving = false;
-        if flow.load + weight > self.fairness.shared_window {
-            flow.classifier.note_oversized_load();
-        }
-        self.slice_blocks(now, id)
+        flow.usage.note(now, weight, flow.load + weight, &self.fairness);
+        flow.usage.class(now, &self.fairness)
     }
 
+    /// How many blocks each piece may have, if the flow's requests are to be sliced.
     pub(crate) fn slice_blocks(&self, now: Time, id: FlowId) -> Option<u16> {
-        let Fairness { window, slice_blocks, .. } = self.fairness;
-        let blocks = u64::from(slice_blocks) * self.width(now, id)? / window;
-        Some(blocks.min(MAX_DATA_BLOCKS.into()).try_into().expect("it was bounded"))
+        (now < self.throttle_until && self.flows[id.0].usage.class(now, &self.fairness) == Class::Bulk)
+            .then_some(self.fairness.slice_blocks)
     }
 
-    pub(crate) fn push(&mut self, now: Time, id: FlowId, job: Job<T>) {
-        self.set_load(now, id, self.flows[id.0].load + job.weight);
+    pub(crate) fn push(&mut self, id: FlowId, job: Job<T>) {
+        self.set_load(id, self.flows[id.0].load + job.weight);
         self.flows[id.0].waiting.push_back(job);
         self.waiting_jobs += 1;
     }
@@ -228,7 +194,7 @@ impl<T> Scheduler<T> {
             self.timers.insert((ready_at, id));
             return None;
         }
-        self.pop_at_once(now, id)
+        self.pop_at_once(id)
     }
 
     /// Whether the flow has as much work under way as it may. The piece that would start next is not counted,
@@ -236,8 +202,9 @@ impl<T> Scheduler<T> {
     pub(crate) fn is_window_full(&self, now: Time, id: FlowId) -> bool {
         let flow = &self.flows[id.0];
         let Some(borrowed) = flow.under_way.checked_sub(self.fairness.window) else { return false };
-        borrowed * self.deep_flows >= self.fairness.shared_window
-            || self.width(now, id).is_some_and(|width| flow.under_way >= width)
+        let shared = borrowed * self.deep_flows;
+        shared >= self.fairness.shared_window
+            || (self.is_throttled(now, id) && !self.window.has_room(shared + 1))
     }
 
     pub(crate) fn export_of(&self, id: FlowId) -> &str {
@@ -245,48 +212,25 @@ impl<T> Scheduler<T> {
     }
 
     /// The flow's next piece, whatever the limits and the neighbours.
-    pub(crate) fn pop_at_once(&mut self, now: Time, id: FlowId) -> Option<T> {
+    pub(crate) fn pop_at_once(&mut self, id: FlowId) -> Option<T> {
         let flow = self.flows.get_mut(id.0)?;
-        flow.count_time(now, &self.fairness);
         let Job { weight, piece, .. } = flow.waiting.pop_front()?;
         self.waiting_jobs -= 1;
         flow.under_way += weight;
+        self.under_way += weight;
         Some(piece)
     }
 
-    pub(crate) fn end(&mut self, now: Time, id: FlowId, weight: u64) {
-        self.set_load(now, id, self.flows[id.0].load - weight);
-        let (is_throttled, is_alone) = (self.is_throttled(now, id), !self.has_quiet_neighbour(now, id));
-        let (flow, fairness) = (&mut self.flows[id.0], &self.fairness);
-        flow.under_way -= weight;
-        if is_throttled {
-            let is_harmless = is_alone && weight <= SMALL_WEIGHT;
-            let percent = if is_harmless { fairness.slowing_alone_percent } else { fairness.slowing_percent };
-            flow.window
-                .get_or_insert_with(|| Window::new(now, fairness))
-                .worked(now, weight, percent, fairness);
-            if !is_alone {
-                self.throttling_until = now + fairness.period;
-            }
-        } else {
-            flow.window = None;
-        }
-        flow.classifier.worked(now, weight, fairness);
-        if flow.classifier.is_quiet() {
-            let until = now + self.fairness.quiet_memory;
-            let other = self.quiet[usize::from(self.quiet[0].1 == Some(id))];
-            self.quiet = [(until, Some(id)), other];
-        }
+    pub(crate) fn end(&mut self, id: FlowId, weight: u64) {
+        self.leave_window(id, weight);
         self.forget_if_unused(id);
     }
 
     /// Takes a piece that is under way out of the window. It must end with
     /// [`end_stalled`](Self::end_stalled).
-    pub(crate) fn stall(&mut self, now: Time, id: FlowId, weight: u64) {
-        self.set_load(now, id, self.flows[id.0].load - weight);
-        self.flows[id.0].under_way -= weight;
+    pub(crate) fn stall(&mut self, id: FlowId, weight: u64) {
+        self.leave_window(id, weight);
         self.flows[id.0].stalled += 1;
-        self.flows[id.0].classifier.note_stall();
     }
 
     pub(crate) fn end_stalled(&mut self, id: FlowId) {
@@ -329,36 +273,34 @@ impl<T> Scheduler<T> {
     }
 
     pub(crate) fn is_throttling(&self, now: Time) -> bool {
-        now < self.throttling_until
+        now < self.throttle_until && self.has_waiting()
     }
 
-    pub(crate) fn quiet_until(&self) -> Time {
-        self.quiet[0].0
+    /// A drive has said that it serves a quiet disk.
+    pub(crate) fn throttle(&mut self, now: Time) {
+        self.throttle_until = now + THROTTLE_MEMORY;
     }
 
-    pub(crate) fn hear_of_quiet(&mut self, until: Time) {
-        self.quiet_elsewhere = until;
+    /// Takes the time that a bulk request and its reply have spent on the way.
+    pub(crate) fn observe(&mut self, now: Time, sample: Sample<DriveId>) {
+        if now < self.throttle_until {
+            self.window.observe(sample, self.under_way, self.fairness.slack);
+        }
     }
 
     fn is_throttled(&self, now: Time, id: FlowId) -> bool {
-        self.flows[id.0].classifier.is_busy()
-            && (now < self.quiet_elsewhere || self.has_quiet_neighbour(now, id))
+        now < self.throttle_until && self.flows[id.0].usage.is_busy(&self.fairness)
     }
 
-    fn has_quiet_neighbour(&self, now: Time, id: FlowId) -> bool {
-        self.quiet.iter().any(|&(until, flow)| now < until && flow != Some(id))
+    fn leave_window(&mut self, id: FlowId, weight: u64) {
+        self.set_load(id, self.flows[id.0].load - weight);
+        self.flows[id.0].under_way -= weight;
+        self.under_way -= weight;
     }
 
-    /// How much work the flow may have under way, if it is throttled.
-    fn width(&self, now: Time, id: FlowId) -> Option<u64> {
-        let (window, fairness) = (self.flows[id.0].window.as_ref(), &self.fairness);
-        self.is_throttled(now, id).then(|| window.map_or(fairness.window, |window| window.width(fairness)))
-    }
-
-    fn set_load(&mut self, now: Time, id: FlowId, load: u64) {
+    fn set_load(&mut self, id: FlowId, load: u64) {
         let (flow, fairness) = (&mut self.flows[id.0], &self.fairness);
         let (was_deep, is_deep) = (flow.load > fairness.window, load > fairness.window);
-        flow.count_time(now, fairness);
         flow.load = load;
         self.deep_flows = self.deep_flows + u64::from(is_deep) - u64::from(was_deep);
     }
@@ -395,36 +337,14 @@ impl<T> Scheduler<T> {
             deep_flows += u64::from(flow.load > self.fairness.window);
         }
         assert_eq!((self.waiting_jobs, self.deep_flows), (waiting_jobs, deep_flows));
+        assert_eq!(self.under_way, self.flows.iter().map(|(_, flow)| flow.under_way).sum::<u64>());
         assert_eq!(self.by_export.len(), self.flows.len());
     }
 }
 
 impl<T> Flow<T> {
-    fn new(export: String, rate_limiter: RateLimiter, classifier: LoadClassifier) -> Self {
-        Self {
-            export,
-            clients: 0,
-            rate_limiter,
-            waiting: VecDeque::new(),
-            under_way: 0,
-            load: 0,
-            stalled: 0,
-            is_receiving: false,
-            classifier,
-            window: None,
-        }
-    }
-
-    /// Accounts for the time since the last call, and so must come before every change of the flow. Any
-    /// waiting piece counts as a backlog, because the front end leaves the requests behind it in the client's
-    /// socket.
-    fn count_time(&mut self, now: Time, fairness: &Fairness) {
-        self.classifier.count(
-            now,
-            self.load > fairness.backlog_threshold || self.is_receiving || !self.waiting.is_empty(),
-        );
-        if let Some(window) = &mut self.window {
-            window.count(now, self.under_way);
-        }
+    fn new(export: String, rate_limiter: RateLimiter) -> Self {
+        let (waiting, usage) = Default::default();
+        Self { export, clients: 0, rate_limiter, waiting, under_way: 0, load: 0, stalled: 0, usage }
     }
 }

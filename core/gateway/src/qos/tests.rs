@@ -5,6 +5,7 @@ use super::*;
 /// What one unit of work takes the server, and what every request spends on its way besides.
 const SERVICE_MICROS: u64 = 10;
 const TRAVEL_MICROS: u64 = 200;
+const SERVER: DriveId = paddock_types::NodeId(1).drive(1);
 const SECOND: u64 = 1_000_000;
 
 /// How many pieces a guest wants to have outstanding at some microsecond, and what each weighs.
@@ -30,10 +31,16 @@ fn run_at(travel_micros: u64, seconds: u64, guests: &[Guest]) -> Vec<Seen> {
     let (mut seen, mut answers, mut free_at) = (vec![Seen::default(); guests.len()], VecDeque::new(), 0);
     for micros in (0..seconds * SECOND).step_by(10) {
         let (now, counts) = (Time::from_micros(micros), micros >= (seconds - 1) * SECOND);
-        while let Some((_, guest, asked)) =
-            answers.pop_front_if(|&mut (at, ..): &mut (_, usize, _)| at <= micros)
+        while let Some((_, guest, asked, sent)) =
+            answers.pop_front_if(|&mut (at, ..): &mut (_, usize, _, (Class, Time))| at <= micros)
         {
-            scheduler.end(now, FlowId(guest), guests[guest].1);
+            let work = guests[guest].1;
+            match sent {
+                (Class::Quiet, _) => scheduler.throttle(now),
+                (Class::Bulk, at) => scheduler.observe(now, Sample { kind: SERVER, work, took: now - at }),
+                _ => {}
+            }
+            scheduler.end(FlowId(guest), work);
             let seen = &mut seen[guest];
             seen.outstanding -= 1;
             seen.work += if counts { guests[guest].1 } else { 0 };
@@ -42,12 +49,12 @@ fn run_at(travel_micros: u64, seconds: u64, guests: &[Guest]) -> Vec<Seen> {
         for (guest, &(depth, weight)) in guests.iter().enumerate() {
             while seen[guest].outstanding < depth(micros) {
                 seen[guest].outstanding += 1;
-                scheduler.expect(now, FlowId(guest), weight);
-                scheduler.push(now, FlowId(guest), Job { weight, charged_bytes: Some(0), piece: micros });
+                let class = scheduler.classify(now, FlowId(guest), weight);
+                scheduler.push(FlowId(guest), Job { weight, charged_bytes: Some(0), piece: (micros, class) });
             }
-            while let Some(asked) = scheduler.pop(now, FlowId(guest)) {
+            while let Some((asked, class)) = scheduler.pop(now, FlowId(guest)) {
                 free_at = micros.max(free_at) + weight * SERVICE_MICROS;
-                answers.push_back((free_at + travel_micros, guest, asked));
+                answers.push_back((free_at + travel_micros, guest, asked, (class, now)));
             }
             seen[guest].held_back |= counts && scheduler.is_backed_up(ClientId(guest as u64));
         }
@@ -90,49 +97,20 @@ fn a_disk_that_is_deep_only_in_bursts_is_never_held_back() {
 }
 
 #[test]
-fn a_popular_disk_works_off_a_long_hiccup_at_full_depth() {
-    let behind = |micros| if (SECOND..SECOND * 3 / 2).contains(&micros) { 200 } else { 24 };
-    assert!(!run(&[QUIET, (&behind, 1)])[1].held_back);
+fn idle_disks_hold_no_busy_one_back_although_they_all_read_at_once() {
+    let (idle, busy): (Guest, Guest) = ((&|micros| usize::from(micros % SECOND == 0), 1), (&|_| 500, 1));
+    assert!(!run_at(TRAVEL_MICROS, 30, &[vec![busy], vec![idle; 20]].concat())[0].held_back);
 }
 
 #[test]
-fn a_request_larger_than_the_shared_window_is_throttled_at_once_but_not_for_its_own_disk() {
-    let (mut scheduler, now) = (Scheduler::new(Fairness::default()), Time::ZERO);
-    let [first, second] = [0, 1].map(|it| {
-        scheduler.join(now, ClientId(it), &it.to_string(), Limits::default());
-        scheduler.flow_of(ClientId(it)).unwrap()
-    });
-    scheduler.push(now, first, Job { weight: 1, charged_bytes: None, piece: () });
-    scheduler.pop(now, first);
-    scheduler.end(now, first, 1);
-    assert_eq!(scheduler.expect(now, second, 1000), None);
-    assert_eq!(scheduler.expect(now, second, 2000), Some(8));
-    assert_eq!(scheduler.expect(now, first, 2000), None);
-}
-
-#[test]
-fn a_quiet_disk_whose_requests_pile_up_behind_its_neighbours_still_has_them_throttled() {
-    let piles_up = |micros| if micros < SECOND * 9 / 10 { 1 } else { 40 };
-    let mut guests: Vec<Guest> = vec![(&|_| 200, 8); 50];
-    guests.push((&piles_up, 1));
-    // The shared window would come on top of the neighbours' windows.
-    let Fairness { window, shared_window, .. } = Fairness::default();
-    assert!(run(&guests)[50].work > 30 * SECOND / SERVICE_MICROS / (50 * window + shared_window / 2));
-}
-
-#[test]
-fn a_disk_whose_writes_are_slow_to_arrive_does_not_pass_for_one_that_keeps_up() {
-    let mut scheduler = Scheduler::new(Fairness::default());
+fn a_huge_request_makes_a_quiet_disk_busy_at_once_and_light_use_makes_it_quiet_again() {
+    let mut scheduler = Scheduler::<()>::new(Fairness::default());
     scheduler.join(Time::ZERO, ClientId(0), "vm", Limits::default());
-    scheduler.hear_of_quiet(Time::NEVER);
-    let mut write = |number: u64| {
-        let [begins, arrives, ends] = [0, 2000, 4000].map(|it| Time::from_micros(number * 4000 + it));
-        scheduler.begin_receiving(begins, FlowId(0));
-        let is_throttled = scheduler.expect(arrives, FlowId(0), 172).is_some();
-        scheduler.push(arrives, FlowId(0), Job { weight: 172, charged_bytes: None, piece: () });
-        scheduler.pop(arrives, FlowId(0));
-        scheduler.end(ends, FlowId(0), 172);
-        is_throttled
+    let class_after = |(count, weight)| {
+        Vec::from_iter((0..count).map(|_| scheduler.classify(Time::ZERO, FlowId(0), weight))).pop().unwrap()
     };
-    assert!((0..250).any(&mut write));
+    assert_eq!(
+        [(1, 1), (20, 1), (1, 86), (1, 2000), (10_000, 1)].map(class_after),
+        [Class::Ordinary, Class::Quiet, Class::Quiet, Class::Bulk, Class::Quiet]
+    );
 }

@@ -152,7 +152,7 @@ impl QuorumCall {
         entry.state = CallState::Asked { request, again_at: cx.now + backoff(cx.tuning.resend, entry.tries) };
         entry.first.get_or_insert(request);
         entry.tries += 1;
-        entry.next_turn = Some(tracker.turn_after(request));
+        entry.next_turn = Some(tracker.turn_after(turn, request));
         true
     }
 

@@ -3,6 +3,7 @@
 use paddock_membership::{Slot, Standing};
 use paddock_store_api::BlockStore;
 use paddock_types::{DriveId, Epoch, ReserveAccess, SlotId};
+use paddock_wire::Class;
 use paddock_wire::WholeObject;
 
 use crate::context::Context;
@@ -82,6 +83,10 @@ impl Priority {
     /// Guests wait for the tasks that are not.
     pub(super) fn is_paced(self) -> bool {
         self >= Self::Repair
+    }
+
+    pub(super) fn class(self) -> Class {
+        if self.is_paced() { Class::Background } else { Class::Ordinary }
     }
 
     /// Whether `paddock recovery pause` and `cap` apply.

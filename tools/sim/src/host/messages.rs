@@ -48,6 +48,7 @@ pub(crate) enum Input {
 }
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly all messages are of that variant")]
 pub(crate) enum ToData {
     Install(Arc<View>),
     Lease(Time),

@@ -1,4 +1,4 @@
-//! Disks that share a gateway: their limits, and the throttling of a busy disk for a quiet one.
+//! Disks that share a gateway or drives: their limits, and the throttling of a busy disk for a quiet one.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
@@ -49,12 +49,12 @@ fn a_write_that_waited_for_its_limit_never_lands_after_a_takeover() {
 }
 
 #[test]
-fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_is_in_use() {
+fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_on_any_host_uses_its_drives() {
     let (mut cluster, busy, block) = monday(
-        Sim::new().tune(|it| (it.gateway.fairness.initial_credit, it.gateway.fairness.max_credit) = (0, 0)),
+        Sim::new().nodes(3).tune(|it| (it.gateway.fairness.busy_load, it.gateway.fairness.memory) = (4, 1)),
     );
     let other = cluster.create_disk("web-2");
-    let quiet = cluster.open(busy.gateway, other);
+    let quiet = cluster.open(cluster.gateway(2), other);
     let [replica, others @ ..] = cluster.replicas(block);
     // Only one replica hears of the writes, so none ends, and that replica shows how many have started.
     let started_of_fifty = |cluster: &mut Cluster, word| {
@@ -70,10 +70,14 @@ fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_is_in_use() {
         started
     };
 
-    cluster.read(quiet, other);
-    assert_eq!(started_of_fifty(&mut cluster, "tuesday"), 4);
-    cluster.run_for(MOMENT);
-    assert_eq!(started_of_fifty(&mut cluster, "wednesday"), 50);
+    for (writes, word, started) in [(1, "tuesday", 50), (20, "wednesday", 4), (0, "thursday", 50)] {
+        for _ in 0..writes {
+            cluster.write(quiet, other, word);
+        }
+        cluster.read(busy, block);
+        assert_eq!(started_of_fifty(&mut cluster, word), started, "beside {writes} writes");
+        cluster.run_for(Duration::from_secs(2));
+    }
 }
 
 #[test]

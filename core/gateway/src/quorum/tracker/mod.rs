@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use paddock_membership::Overtaken;
 use paddock_types::{DriveId, Epoch, SlotId, Time};
-use paddock_wire::{Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
+use paddock_wire::{Class, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
 
 pub(crate) use self::standing::Promptness;
 use crate::Output;
@@ -103,6 +103,8 @@ struct Sent {
     at: Time,
     epoch: Epoch,
     bytes: usize,
+    /// Its work, if it is of a busy disk.
+    bulk_work: Option<u64>,
     purpose: RequestPurpose,
 }
 
@@ -120,11 +122,13 @@ struct Lost {
 pub(crate) struct Turn {
     place: OperationId,
     previous_request: Option<RequestId>,
+    /// What decides its place in the replica's own queue.
+    class: Class,
 }
 
 impl Turn {
-    pub(crate) fn first_of(operation: OperationId) -> Self {
-        Self { place: operation, previous_request: None }
+    pub(crate) fn first_of(operation: OperationId, class: Class) -> Self {
+        Self { place: operation, previous_request: None, class }
     }
 }
 
@@ -226,12 +230,12 @@ impl ReplicaTracker {
             self.wait_for(cx, drive, (operation, turn));
             return None;
         }
-        Some(self.dispatch(cx, drive, ask, RequestPurpose::Operation(operation)))
+        Some(self.dispatch_as(cx, drive, (turn.class, ask), RequestPurpose::Operation(operation)))
     }
 
     /// The turn of an operation that has just sent this request, and may have to repeat it.
-    pub(crate) fn turn_after(&self, request: RequestId) -> Turn {
-        Turn { place: self.newest_operation, previous_request: Some(request) }
+    pub(crate) fn turn_after(&self, turn: Turn, request: RequestId) -> Turn {
+        Turn { place: self.newest_operation, previous_request: Some(request), ..turn }
     }
 
     /// Has `node` pinged until it answers and has room, and wakes `operation` then.
@@ -247,11 +251,15 @@ impl ReplicaTracker {
         self.replicas.get(&drive).is_some_and(|replica| replica.transit.may_hold(id))
     }
 
-    fn dispatch(
+    fn dispatch(&mut self, cx: &mut Context, drive: DriveId, ask: RequestBody, purpose: RequestPurpose) {
+        self.dispatch_as(cx, drive, (Class::Ordinary, ask), purpose);
+    }
+
+    fn dispatch_as(
         &mut self,
         cx: &mut Context,
         drive: DriveId,
-        ask: RequestBody,
+        (class, ask): (Class, RequestBody),
         purpose: RequestPurpose,
     ) -> RequestId {
         let bytes = REQUEST_BYTES
@@ -275,8 +283,9 @@ impl ReplicaTracker {
         replica.asked_at = cx.now;
         let id = self.next_id;
         self.next_id.0 += 1;
-        self.sent.insert(id.0, Sent { drive, at: cx.now, epoch: cx.view.epoch(), bytes, purpose });
-        let request = Request::new(id, &cx.view, ask);
+        let bulk_work = (class == Class::Bulk).then(|| ask.work());
+        self.sent.insert(id.0, Sent { drive, at: cx.now, epoch: cx.view.epoch(), bytes, bulk_work, purpose });
+        let request = Request { class, ..Request::new(id, &cx.view, ask) };
         cx.out.push_back(Output::Request { to: drive, request });
         id
     }

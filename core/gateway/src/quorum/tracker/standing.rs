@@ -1,11 +1,16 @@
 //! What an operation wants to know of a replica when it chooses whom to ask, and whom to wait for.
 
-use paddock_types::{DriveId, Time};
-use paddock_wire::RequestId;
+use std::time::Duration;
+
+use paddock_types::{DriveId, Sample, Time};
+use paddock_wire::{Reply, RequestId};
 
 use super::ReplicaTracker;
 use crate::context::Context;
 use crate::quorum::health::Health;
+
+/// Further time at a drive counts as time on the way. A long queue there harms no quiet disk, but makes requests overdue.
+const MAX_TIME_AT_DRIVE: Duration = Duration::from_millis(4);
 
 /// How soon a replica is likely to answer, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +30,19 @@ impl ReplicaTracker {
             Health::Responsive if now < replica.avoid_until => Promptness::Avoided,
             Health::Responsive => Promptness::Prompt,
         }
+    }
+
+    /// How long a busy disk's request and this reply to it have been on the way. Ask before the reply is received.
+    pub(crate) fn time_on_the_way(
+        &self,
+        now: Time,
+        drive: DriveId,
+        reply: &Reply,
+    ) -> Option<Sample<DriveId>> {
+        let sent = self.sent.get(reply.id.0)?;
+        let work = sent.bulk_work?;
+        let at_drive = Duration::from_micros(reply.spent_micros.into()).min(MAX_TIME_AT_DRIVE);
+        Some(Sample { kind: drive, work, took: (now - sent.at).saturating_sub(at_drive) })
     }
 
     pub(crate) fn unanswered_bytes(&self, drive: DriveId) -> usize {
