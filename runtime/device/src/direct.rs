@@ -10,9 +10,11 @@ use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
 use rustix::fs::{Advice, OFlags};
+use smallvec::SmallVec;
 
 /// Direct I/O wants its memory, offsets and lengths aligned as the device's blocks are.
 pub const ALIGNMENT: usize = 4096;
+const MIN_UNCOPIED_BYTES: usize = 16 << 10;
 
 /// Makes the file durable, and has every later read show what the drive holds.
 ///
@@ -27,6 +29,20 @@ pub fn bypass_page_cache(file: &File) -> io::Result<()> {
     Ok(())
 }
 
+/// The same bytes, in pieces that direct I/O accepts. Each part must be whole pages.
+///
+/// A long part that is aligned stays where it is. The others are copied together, which takes the kernel less time than
+/// many short pieces would.
+pub(crate) fn aligned(parts: &[Bytes]) -> SmallVec<[Bytes; 1]> {
+    let stays =
+        |part: &Bytes| part.len() >= MIN_UNCOPIED_BYTES && part.as_ptr().addr().is_multiple_of(ALIGNMENT);
+    let piece = |parts: &[Bytes]| match parts {
+        [part] if stays(part) => part.clone(),
+        _ => AlignedBuffer::concat(parts).into(),
+    };
+    parts.chunk_by(|one, next| !stays(one) && !stays(next)).map(piece).collect()
+}
+
 /// A buffer that direct I/O accepts.
 #[derive(Debug, Default)]
 pub struct AlignedBuffer {
@@ -36,12 +52,10 @@ pub struct AlignedBuffer {
 
 impl AlignedBuffer {
     pub fn zeroed(length: usize) -> Self {
-        let mut buffer = Self::with_capacity(length);
-        buffer.bytes.resize(buffer.start + length, 0);
-        buffer
+        Self::with_capacity(length).padded(length)
     }
 
-    pub(crate) fn concat(parts: &[Bytes]) -> Self {
+    fn concat(parts: &[Bytes]) -> Self {
         let mut buffer = Self::with_capacity(parts.iter().map(Bytes::len).sum());
         for part in parts {
             buffer.bytes.extend_from_slice(part);
@@ -49,11 +63,32 @@ impl AlignedBuffer {
         buffer
     }
 
-    fn with_capacity(length: usize) -> Self {
+    /// Empty, with room for `length` bytes.
+    pub(crate) fn with_capacity(length: usize) -> Self {
         let mut bytes: Vec<u8> = Vec::with_capacity(length + ALIGNMENT);
         let start = bytes.as_ptr().addr().wrapping_neg() % ALIGNMENT;
         bytes.resize(start, 0);
         Self { bytes, start }
+    }
+
+    /// Where the next bytes go.
+    pub(crate) fn end(&mut self) -> *mut u8 {
+        self.bytes.spare_capacity_mut().as_mut_ptr().cast()
+    }
+
+    /// # Safety
+    ///
+    /// So many bytes must have been written at [`Self::end`].
+    #[expect(unsafe_code, reason = "zeroing a buffer takes as long as checking what is read into it")]
+    pub(crate) unsafe fn extend_over(&mut self, count: usize) {
+        // SAFETY: the caller vouches for those bytes.
+        unsafe { self.bytes.set_len(self.bytes.len() + count) }
+    }
+
+    /// Fills the buffer up with zeroes, to at most the length that it has room for.
+    pub(crate) fn padded(mut self, length: usize) -> Self {
+        self.bytes.resize(self.start + length, 0);
+        self
     }
 }
 

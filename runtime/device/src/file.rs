@@ -15,7 +15,7 @@ use paddock_store_api::{Action, Device, OpenError, Outcome};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{FallocateFlags, FsWord};
 use rustix::io::{Errno, ReadWriteFlags};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use crate::block_device;
 use crate::direct::{self, AlignedBuffer};
@@ -260,11 +260,9 @@ impl StoreFile {
     }
 
     fn write(&self, mut offset: u64, parts: &[Bytes], is_durable: bool) -> io::Result<()> {
-        let aligned = (!self.in_memory).then(|| AlignedBuffer::concat(parts));
-        let mut slices: SmallVec<[_; 4]> = match &aligned {
-            Some(aligned) => smallvec![IoSlice::new(aligned)],
-            None => parts.iter().map(|part| IoSlice::new(part)).collect(),
-        };
+        let aligned = (!self.in_memory).then(|| direct::aligned(parts));
+        let mut slices: SmallVec<[_; 4]> =
+            aligned.as_deref().unwrap_or(parts).iter().map(|part| IoSlice::new(part)).collect();
         let mut rest = &mut slices[..];
         while !rest.is_empty() {
             let written = rustix::io::retry_on_intr(|| {

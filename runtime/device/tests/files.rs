@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use common::{Loop, settings, write};
+use paddock_device::direct::AlignedBuffer;
 use paddock_device::{Backend, Driver, FileError, StoreFile};
 use paddock_page_store::{Inspection, Store};
 use paddock_store_api::{BlockStore, Done, Op};
@@ -34,10 +35,12 @@ fn range(index: u16) -> BlockRange {
     BlockRange::new(index, index + if index.is_multiple_of(50) { 256 } else { 1 })
 }
 
+/// Some of the long ones are aligned, and so are written without a copy.
 fn data(index: u16) -> Bytes {
-    let mut data = vec![0; range(index).bytes()];
+    let shift = usize::from(index.is_multiple_of(3));
+    let mut data = AlignedBuffer::zeroed(shift + range(index).bytes());
     fastrand::Rng::with_seed(index.into()).fill(&mut data);
-    data.into()
+    Bytes::from(data).slice(shift..)
 }
 
 fn read(index: u16) -> Op {

@@ -1,18 +1,19 @@
 //! Device operations through io_uring, past the page cache.
 
+mod request;
+
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::Arc;
 
-use io_uring::types::{Fd, FsyncFlags};
-use io_uring::{IoUring, Probe, opcode, squeue};
-use paddock_store_api::{Action, Io, IoId, Outcome};
+use io_uring::types::Fd;
+use io_uring::{IoUring, Probe, opcode};
+use paddock_store_api::{Io, IoId, Outcome};
 use rustix::io::Errno;
 use slab::Slab;
 
-use crate::direct::{ALIGNMENT, AlignedBuffer};
-use crate::file::{failed_read, write_flags};
+use self::request::Request;
 use crate::queue::Queue;
 use crate::{Fault, StoreFile};
 
@@ -25,13 +26,6 @@ pub(crate) struct Ring {
     /// Requests that the kernel has yet to be given, or to be given again.
     waiting: VecDeque<usize>,
     in_kernel: u32,
-}
-
-struct Request {
-    io: Io,
-    buffer: AlignedBuffer,
-    /// Where the kernel is to go on after a short read or write.
-    next: usize,
 }
 
 impl Ring {
@@ -55,9 +49,12 @@ impl Queue for Ring {
     }
 
     fn flush(&mut self) -> io::Result<()> {
+        if self.waiting.is_empty() {
+            return Ok(());
+        }
         match self.file.fault() {
             Some(Fault::Hang) => return Ok(()),
-            Some(Fault::Slow) if !self.waiting.is_empty() => std::thread::sleep(Fault::DELAY),
+            Some(Fault::Slow) => std::thread::sleep(Fault::DELAY),
             _ => {}
         }
         let fd = Fd(self.file.as_fd().as_raw_fd());
@@ -66,7 +63,7 @@ impl Queue for Ring {
         {
             let entry = self.requests[key].entry(fd).user_data(key as u64);
             #[expect(unsafe_code, reason = "the kernel borrows the buffer")]
-            // SAFETY: the entry points into a heap buffer that stays in `requests`, untouched, until
+            // SAFETY: the entry points to heap memory that stays in `requests`, untouched, until
             // its completion has been seen; `drop` waits for that too. `file` keeps the descriptor open.
             unsafe { self.ring.submission().push(&entry) }.expect("the ring has space for its depth");
             self.in_kernel += 1;
@@ -86,8 +83,9 @@ impl Queue for Ring {
             let key = usize::try_from(completion.user_data()).expect("it was a key");
             let result = usize::try_from(completion.result())
                 .map_err(|_| Errno::from_raw_os_error(-completion.result()));
+            let result = if self.file.fault() == Some(Fault::Errors) { Err(Errno::IO) } else { result };
             match self.requests[key].advance(result, &self.file)? {
-                Some(outcome) => return Ok(Some((self.requests.remove(key).io.id, outcome))),
+                Some(outcome) => return Ok(Some((self.requests.remove(key).id, outcome))),
                 None => self.waiting.push_back(key),
             }
         }
@@ -116,49 +114,4 @@ impl Drop for Ring {
 
 fn is_transient(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::Interrupted | io::ErrorKind::WouldBlock)
-}
-
-impl Request {
-    fn new(io: Io) -> Self {
-        let buffer = match &io.action {
-            Action::Read { length, .. } => AlignedBuffer::zeroed(*length),
-            Action::Write { parts, .. } => AlignedBuffer::concat(parts),
-            Action::Grow { .. } | Action::Discard { .. } | Action::Sync => AlignedBuffer::default(),
-        };
-        Self { io, buffer, next: 0 }
-    }
-
-    fn entry(&mut self, fd: Fd) -> squeue::Entry {
-        let (done, rest) = (self.next as u64, &mut self.buffer[self.next..]);
-        let length = rest.len().try_into().expect("the store's operations are a few MiB at most");
-        match self.io.action {
-            Action::Read { offset, .. } => {
-                opcode::Read::new(fd, rest.as_mut_ptr(), length).offset(offset + done).build()
-            }
-            Action::Write { offset, is_durable, .. } => opcode::Write::new(fd, rest.as_ptr(), length)
-                .offset(offset + done)
-                .rw_flags(write_flags(is_durable).bits().cast_signed())
-                .build(),
-            Action::Grow { .. } | Action::Discard { .. } => unreachable!("a thread does these"),
-            Action::Sync => opcode::Fsync::new(fd).flags(FsyncFlags::DATASYNC).build(),
-        }
-    }
-
-    /// Takes the kernel's answer. None means that the request must go in again.
-    fn advance(&mut self, result: Result<usize, Errno>, file: &StoreFile) -> io::Result<Option<Outcome>> {
-        let result = if file.fault() == Some(Fault::Errors) { Err(Errno::IO) } else { result };
-        self.next += result.unwrap_or(0);
-        let is_whole = self.next == self.buffer.len();
-        match (&self.io.action, result) {
-            (_, Err(Errno::INTR | Errno::AGAIN)) => Ok(None),
-            (Action::Read { .. }, Err(errno)) => failed_read(errno).map(Some),
-            (Action::Write { .. }, Err(errno)) => Err(file.failed_write(errno.into())),
-            (_, Err(errno)) => Err(errno.into()),
-            (Action::Read { .. }, Ok(count)) if is_whole || count == 0 || count % ALIGNMENT != 0 => {
-                file.finish_read(std::mem::take(&mut self.buffer), self.next).map(Some)
-            }
-            (Action::Write { .. }, Ok(0)) => Err(io::ErrorKind::WriteZero.into()),
-            (_, Ok(_)) => Ok(is_whole.then_some(Outcome::Done)),
-        }
-    }
 }

@@ -1,0 +1,124 @@
+//! One operation in the ring, with the memory that the kernel borrows for it.
+
+use std::io::{self, IoSlice};
+use std::mem;
+
+use bytes::{Buf, Bytes};
+use io_uring::types::{Fd, FsyncFlags};
+use io_uring::{opcode, squeue};
+use paddock_store_api::{Action, Io, IoId, Outcome};
+use rustix::io::Errno;
+use smallvec::SmallVec;
+
+use crate::StoreFile;
+use crate::direct::{self, ALIGNMENT, AlignedBuffer};
+use crate::file::{failed_read, write_flags};
+
+/// The most pieces that the kernel takes in one write.
+const MAX_PIECES: usize = 1024;
+
+pub(super) struct Request {
+    pub(super) id: IoId,
+    work: Work,
+}
+
+/// What is left to do. A short read or write goes on where it has ended.
+enum Work {
+    Read { offset: u64, length: usize, buffer: AlignedBuffer },
+    Write { offset: u64, is_durable: bool, pieces: SmallVec<[Bytes; 1]>, vectors: Vec<Vector> },
+    Sync,
+}
+
+/// The kernel's `iovec`.
+#[repr(C)]
+struct Vector {
+    address: usize,
+    length: usize,
+}
+
+const _: () = assert!(size_of::<Vector>() == size_of::<IoSlice>());
+
+impl Request {
+    pub(super) fn new(Io { id, action }: Io) -> Self {
+        let work = match action {
+            Action::Read { offset, length } => {
+                Work::Read { offset, length, buffer: AlignedBuffer::with_capacity(length) }
+            }
+            Action::Write { offset, parts, is_durable } => {
+                Work::Write { offset, is_durable, pieces: direct::aligned(&parts), vectors: Vec::new() }
+            }
+            Action::Sync => Work::Sync,
+            Action::Grow { .. } | Action::Discard { .. } => unreachable!("a thread does these"),
+        };
+        Self { id, work }
+    }
+
+    /// The entry points only to the heap, so the request may move while the kernel has it.
+    pub(super) fn entry(&mut self, fd: Fd) -> squeue::Entry {
+        let small =
+            |count: usize| u32::try_from(count).expect("the store's operations are a few MiB at most");
+        match &mut self.work {
+            Work::Read { offset, length, buffer } => {
+                let done = buffer.len();
+                opcode::Read::new(fd, buffer.end(), small(*length - done))
+                    .offset(*offset + done as u64)
+                    .build()
+            }
+            Work::Write { offset, is_durable, pieces, vectors } => {
+                let flags = write_flags(*is_durable).bits().cast_signed();
+                if let [piece] = &pieces[..] {
+                    return opcode::Write::new(fd, piece.as_ptr(), small(piece.len()))
+                        .offset(*offset)
+                        .rw_flags(flags)
+                        .build();
+                }
+                let vector =
+                    |it: &Bytes| Vector { address: it.as_ptr().expose_provenance(), length: it.len() };
+                *vectors = pieces.iter().take(MAX_PIECES).map(vector).collect();
+                opcode::Writev::new(fd, vectors.as_ptr().cast(), small(vectors.len()))
+                    .offset(*offset)
+                    .rw_flags(flags)
+                    .build()
+            }
+            Work::Sync => opcode::Fsync::new(fd).flags(FsyncFlags::DATASYNC).build(),
+        }
+    }
+
+    /// Takes the kernel's answer to the last entry. None means that the request must go in again.
+    pub(super) fn advance(
+        &mut self,
+        result: Result<usize, Errno>,
+        file: &StoreFile,
+    ) -> io::Result<Option<Outcome>> {
+        match (&mut self.work, result) {
+            (_, Err(Errno::INTR | Errno::AGAIN)) => Ok(None),
+            (Work::Read { .. }, Err(errno)) => failed_read(errno).map(Some),
+            (Work::Write { .. }, Err(errno)) => Err(file.failed_write(errno.into())),
+            (Work::Sync, Err(errno)) => Err(errno.into()),
+            (Work::Read { length, buffer, .. }, Ok(count)) => {
+                #[expect(unsafe_code, reason = "the kernel has written to the buffer")]
+                // SAFETY: the entry had the kernel read to the buffer's end, and it has read this much.
+                unsafe {
+                    buffer.extend_over(count);
+                }
+                let done = buffer.len();
+                if done < *length && count > 0 && count.is_multiple_of(ALIGNMENT) {
+                    return Ok(None);
+                }
+                file.finish_read(mem::take(buffer).padded(*length), done).map(Some)
+            }
+            (Work::Write { .. }, Ok(0)) => Err(io::ErrorKind::WriteZero.into()),
+            (Work::Write { offset, pieces, .. }, Ok(mut count)) => {
+                *offset += count as u64;
+                pieces.retain(|piece| {
+                    let written = count.min(piece.len());
+                    piece.advance(written);
+                    count -= written;
+                    !piece.is_empty()
+                });
+                Ok(pieces.is_empty().then_some(Outcome::Done))
+            }
+            (Work::Sync, Ok(_)) => Ok(Some(Outcome::Done)),
+        }
+    }
+}
