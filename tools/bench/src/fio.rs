@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::device::{DeviceWork, KernelWorkers};
 use crate::error::{Error, cannot};
 use crate::native::{self, Address, Load, Order};
-use crate::system::{System, process};
+use crate::system::{Paddock, System, process};
 
 /// The options with which fio reaches one disk: its engine, and what that needs.
 #[derive(Clone, Debug)]
@@ -45,12 +45,18 @@ pub(crate) struct Subject {
 
 impl Subject {
     pub(crate) fn over_nbd(system: &dyn System, disks: &[Uri], folder: &Path) -> Result<Self, Error> {
+        Self::new(system, Disks::Fio(disks.iter().map(Target::from).collect()), folder)
+    }
+
+    /// Creates the disks too.
+    pub(crate) fn over_vhost(paddock: &mut Paddock, folder: &Path) -> Result<Self, Error> {
+        let disks = paddock.create_vhost_disks()?;
+        Self::new(paddock, disks, folder)
+    }
+
+    fn new(system: &dyn System, disks: Disks, folder: &Path) -> Result<Self, Error> {
         let pids = system.members()?.iter().map(|member| member.pid).collect();
-        Ok(Self {
-            disks: Disks::Fio(disks.iter().map(Target::from).collect()),
-            pids,
-            storage: vec![folder.to_owned()],
-        })
+        Ok(Self { disks, pids, storage: vec![folder.to_owned()] })
     }
 
     /// Writes every disk once.

@@ -13,10 +13,8 @@ use paddock_units::parse_size;
 use self::results::{Results, Series};
 use crate::error::cannot;
 use crate::fio::{Disks, Job, Subject};
-use crate::native::Address;
 use crate::system::{
-    Ceph, Environment, Floor, Paddock, Role, Shape, System, Vitastor, WriteThrough, disk_name, in_parallel,
-    process,
+    Ceph, Environment, Floor, Paddock, Role, Shape, System, Vitastor, WriteThrough, in_parallel, process,
 };
 use crate::{Error, cores, interrupt};
 
@@ -146,9 +144,8 @@ impl Args {
             }
             Kind::Vhost => {
                 let mut paddock = Paddock::up(dir, environment, self.shape())?;
-                paddock.offer_vhost()?;
-                let subject = self.over_nbd(&mut paddock, dir)?;
-                let subject = Subject { disks: self.over_vhost(&paddock)?, ..subject };
+                self.confine_nodes(&paddock)?;
+                let subject = Subject::over_vhost(&mut paddock, dir)?;
                 (subject, paddock.loop_devices()?, Box::new(paddock))
             }
             Kind::Ceph => {
@@ -167,8 +164,7 @@ impl Args {
                 (subject, vitastor.loop_devices(), Box::new(vitastor))
             }
         };
-        let caches = devices.iter().filter(|_| !self.flushes).map(|device| WriteThrough::set(device));
-        let caches = caches.collect::<Result<_, _>>()?;
+        let caches = if self.flushes { Vec::new() } else { WriteThrough::set_all(&devices)? };
         if !devices.is_empty() {
             subject.storage = devices;
         }
@@ -178,22 +174,18 @@ impl Args {
 
     fn over_nbd(&self, system: &mut dyn System, dir: &Path) -> Result<Subject, Error> {
         let uris = system.create_disks()?;
+        self.confine_nodes(system)?;
+        Subject::over_nbd(system, &uris, dir)
+    }
+
+    fn confine_nodes(&self, system: &dyn System) -> Result<(), Error> {
         if let Some(each) = self.node_cores.map(usize::from) {
             let nodes = system.members()?.into_iter().filter(|it| matches!(it.role, Role::Node { .. }));
             for (first, node) in (0..).step_by(each).zip(nodes) {
                 process::confine(node.pid, first..=first + each - 1)?;
             }
         }
-        Subject::over_nbd(system, &uris, dir)
-    }
-
-    fn over_vhost(&self, paddock: &Paddock) -> Result<Disks, Error> {
-        let address = |disk: u16| {
-            let gateway = format!("g{}", disk % self.gateways + 1);
-            paddock.vhost_socket(&gateway, &disk_name(disk.into())).map(Address::Vhost)
-        };
-        let addresses = (0..self.disks).map(address).collect::<Result<_, _>>()?;
-        Ok(Disks::Native { addresses, bytes: self.disk_size })
+        Ok(())
     }
 
     /// The systems take turns at each job, so that a machine whose speed drifts favours none of them.

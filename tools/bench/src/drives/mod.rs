@@ -80,16 +80,19 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
 }
 
 impl Args {
-    /// A cluster with a zone for each host, whose disks have been written once.
+    /// Each host has a zone.
+    fn shape(&self, nodes: usize) -> Shape {
+        Shape { nodes, zones: nodes, gateways: 2, disks: self.disks.into(), disk_bytes: self.disk_size }
+    }
+
+    /// A cluster whose disks have been written once.
     fn filled(
         &self,
         dir: &Path,
         environment: &Environment,
         nodes: usize,
     ) -> Result<(Paddock, Vec<Uri>, Disks), Error> {
-        let shape =
-            Shape { nodes, zones: nodes, gateways: 2, disks: self.disks.into(), disk_bytes: self.disk_size };
-        let mut paddock = Paddock::up(dir, environment, shape)?;
+        let mut paddock = Paddock::up(dir, environment, self.shape(nodes))?;
         let uris = paddock.create_disks()?;
         let mut disks = Disks::blank(uris.clone());
         disks.options = self.guests.options(self.disk_size);

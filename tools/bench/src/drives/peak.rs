@@ -1,7 +1,7 @@
 //! One host's peak. Each of three hosts stores every write, and has a core of its own for each drive.
 //!
-//! Gateways, fio and the loop devices need the same machine. So the table also shows how many cores a host kept busy:
-//! if that is fewer than it had, something else was the limit.
+//! The load and the loop devices need the same machine, so the load comes by the cheapest way, vhost-user-blk. The table
+//! also shows how many cores a host kept busy: if that is fewer than it had, something else was the limit.
 
 use std::path::Path;
 use std::time::Duration;
@@ -9,8 +9,8 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::Args;
-use crate::fio::Job;
-use crate::system::{Environment, Role, System, process};
+use crate::fio::{Job, Subject};
+use crate::system::{Environment, Paddock, Role, System, WriteThrough, process};
 use crate::{Error, cores, spread};
 
 const HOSTS: usize = 3;
@@ -23,10 +23,15 @@ pub(super) struct Peak {
     cores: usize,
     operations_per_second: f64,
     busy_cores: f64,
+    /// By all hosts, the gateways, the load and the kernel's workers together.
+    all_busy_cores: f64,
 }
 
 pub(super) fn measure(args: &Args, environment: &Environment, dir: &Path) -> Result<Vec<Peak>, Error> {
-    let (paddock, uris, _) = args.filled(dir, environment, HOSTS)?;
+    let mut paddock = Paddock::up(dir, environment, args.shape(HOSTS))?;
+    let subject = Subject::over_vhost(&mut paddock, dir)?;
+    let _caches = WriteThrough::set_all(&paddock.loop_devices()?)?;
+    subject.fill()?;
     let drives = environment.drives.get();
     let each = (cores() / (HOSTS + 1)).clamp(1, drives.into());
     let hosts =
@@ -37,9 +42,12 @@ pub(super) fn measure(args: &Args, environment: &Environment, dir: &Path) -> Res
     let cpu_time = || hosts.iter().map(|host| process::cpu_time(host.pid)).sum::<Duration>();
     let measure = |job: Job| {
         let before = cpu_time();
-        let operations_per_second = job.run(&paddock, &uris, dir, args.peak_time)?.operations_per_second;
+        let figures = job.measure(&subject, args.peak_time)?;
+        let operations_per_second = figures.operations_per_second;
+        let all_micros = figures.cpu_us_per_operation + figures.kernel_workers_us_per_operation;
+        let all_busy_cores = all_micros * operations_per_second / 1e6;
         let busy_cores = (cpu_time() - before).div_duration_f64(args.peak_time) / HOSTS as f64;
-        Ok(Peak { job, drives, cores: each, operations_per_second, busy_cores })
+        Ok(Peak { job, drives, cores: each, operations_per_second, busy_cores, all_busy_cores })
     };
     JOBS.into_iter().map(measure).collect()
 }
@@ -56,6 +64,7 @@ pub(super) fn table(peaks: &[Peak]) -> comfy_table::Table {
             drives.to_string(),
             runs(job, drives).next().map_or(0, |peak| peak.cores).to_string(),
             spread(runs(job, drives).map(|peak| peak.busy_cores), 1),
+            spread(runs(job, drives).map(|peak| peak.all_busy_cores), 1),
             spread(runs(job, drives).map(|peak| peak.operations_per_second), 0),
             spread(runs(job, drives).map(|peak| peak.busy_cores * 1e6 / peak.operations_per_second), 1),
             spread(gains, 1),
@@ -66,6 +75,7 @@ pub(super) fn table(peaks: &[Peak]) -> comfy_table::Table {
         "drives",
         "cores",
         "of them busy",
+        "busy in all",
         "ops/s",
         "its CPU for each, µs",
         "times (goal 5)",

@@ -30,7 +30,11 @@ impl LoopDevice {
 pub(crate) struct WriteThrough(PathBuf);
 
 impl WriteThrough {
-    pub(crate) fn set(device: &Path) -> Result<Self, Error> {
+    pub(crate) fn set_all(devices: &[PathBuf]) -> Result<Vec<Self>, Error> {
+        devices.iter().map(|device| Self::set(device)).collect()
+    }
+
+    fn set(device: &Path) -> Result<Self, Error> {
         let name = device.file_name().expect("a device has a name");
         let setting = Path::new("/sys/block").join(name).join("queue/write_cache");
         fs::write(&setting, "write through").map_err(cannot("write", &setting))?;

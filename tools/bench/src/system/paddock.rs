@@ -18,6 +18,8 @@ use super::{
     disk_name, in_parallel, process,
 };
 use crate::error::cannot;
+use crate::fio::Disks;
+use crate::native::Address;
 use crate::{Error, interrupt};
 
 /// Objects this far apart share a slot, within each [`STRIPE_SET_BYTES`] of a disk.
@@ -154,6 +156,15 @@ impl Paddock {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(cannot("create", &socket)(error)),
             _ => interrupt::until("the file has become a socket", || Ok(!socket.is_file())).map(|()| socket),
         }
+    }
+
+    pub(crate) fn create_vhost_disks(&mut self) -> Result<Disks, Error> {
+        self.offer_vhost()?;
+        self.create_disks()?;
+        let socket =
+            |disk| self.vhost_socket(&format!("g{}", disk % self.shape.gateways + 1), &disk_name(disk));
+        let addresses = (0..self.shape.disks).map(|disk| socket(disk).map(Address::Vhost));
+        Ok(Disks::Native { addresses: addresses.collect::<Result<_, _>>()?, bytes: self.shape.disk_bytes })
     }
 
     fn vhost_folder(&self, gateway: &str) -> PathBuf {
