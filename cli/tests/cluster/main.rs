@@ -14,6 +14,7 @@ mod copies;
 mod cpu_waits;
 mod dev;
 mod documents;
+mod drive_threads;
 mod embedded;
 mod faults;
 mod guest;

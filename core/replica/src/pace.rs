@@ -59,6 +59,10 @@ impl PaceMeter {
         self.open.bytes += bytes as u64;
     }
 
+    pub(crate) fn is_busy(&self) -> bool {
+        self.outstanding > 0
+    }
+
     pub(crate) fn deadline(&self) -> Time {
         self.began.map_or(Time::NEVER, |began| began + WINDOW)
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
-use paddock_event_loop::{Clock, Mailbox, Stopwatch};
+use paddock_event_loop::{Clock, Mailbox, Poller, Stopwatch};
 use paddock_net::{Lane, Links};
 use paddock_types::Time;
 use rustix::time::{ClockId, clock_gettime};
@@ -22,9 +22,6 @@ use crate::worker::Worker;
 const MAILBOX: Token = Token(Links::FIRST_TOKEN.0 - 1);
 /// Long, so that a guest that wakes after a pause does not have to wait for TLS handshakes.
 const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-/// A look that took this long has lost its CPU to a thread with real work, so polling pauses for [`CONTENTION_PAUSE`].
-const PREEMPTED_AFTER: Duration = Duration::from_millis(2);
-const CONTENTION_PAUSE: Duration = Duration::from_millis(200);
 
 pub(crate) struct Thread {
     index: usize,
@@ -36,7 +33,7 @@ pub(crate) struct Thread {
     /// By their indexes in the pool.
     workers: Vec<Option<Box<Worker>>>,
     period: Period,
-    no_polling_until: Time,
+    poller: Poller,
     has_ended: bool,
 }
 
@@ -62,7 +59,7 @@ impl Thread {
             router: Router::new(links, threads.clone()),
             workers: threads.workers.iter().map(|_| None).collect(),
             period: Period { began: clock.now(), cpu_before: Duration::ZERO, polled: Duration::ZERO },
-            no_polling_until: Time::ZERO,
+            poller: Poller::default(),
             has_ended: false,
             threads,
         };
@@ -99,23 +96,11 @@ impl Thread {
         let links = self.router.links.timeout().map_or(Time::NEVER, |timeout| began + timeout);
         let deadline = workers().map(|worker| worker.due_at).fold(links, Time::min);
         let poll_until = workers().map(|worker| worker.poll_until()).fold(Time::ZERO, Time::max);
-        let mut wait = |events: &mut Events, timeout| {
-            paddock_event_loop::wait(&mut self.poll, events, timeout).expect("cannot wait for events")
-        };
-        let mut now = began;
-        events.clear();
-        while events.is_empty() && (self.no_polling_until..poll_until.min(deadline)).contains(&now) {
-            // The thread that is waited for may have been woken on this very CPU.
-            std::thread::yield_now();
-            wait(events, Some(Duration::ZERO));
-            let looked_at = std::mem::replace(&mut now, self.clock.now());
-            if now - looked_at >= PREEMPTED_AFTER {
-                self.no_polling_until = now + CONTENTION_PAUSE;
-            }
-        }
-        self.period.polled += now - began;
+        let polled = self.poller.poll(&mut self.poll, events, self.clock, poll_until.min(deadline));
+        self.period.polled += polled.expect("cannot poll for events") - began;
         if events.is_empty() {
-            wait(events, self.clock.timeout(deadline, None));
+            let timeout = self.clock.timeout(deadline, None);
+            paddock_event_loop::wait(&mut self.poll, events, timeout).expect("cannot wait for events");
         }
     }
 

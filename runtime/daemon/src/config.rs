@@ -64,6 +64,13 @@ pub struct NodeConfig {
     pub notes: Option<PathBuf>,
     #[serde(rename = "store_memory", default, deserialize_with = "size")]
     pub store_memory_bytes: Option<u64>,
+    // Off by default, because a pinned thread cannot leave a core that something else keeps busy. It saves a fifth of
+    // a node's CPU at a light load. Set it on a host that only stores. See journal/node-data-path.md.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cores: Vec<u16>,
+    // Off by default, because it takes up to a core for each drive. 2000 shortens the requests of a light load by a
+    // quarter. Set it on a host with cores to spare. See journal/node-data-path.md.
+    pub poll_microseconds: Option<u16>,
     // Off by default, because a stray file could then fail a drive. It lets `paddock dev fail-drive` work, and
     // `paddock dev up` sets it. Never set it in production. See journal/a-thread-for-each-drive.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -143,6 +150,7 @@ impl NodeConfig {
     pub fn new(address: SocketAddr, data: PathBuf, capacity_bytes: Option<u64>) -> Self {
         let weight = Self::default_weight();
         let (zone, device, authority, notes, store_memory_bytes, inject_faults, drives) = Default::default();
+        let (cores, poll_microseconds) = Default::default();
         Self {
             address,
             data,
@@ -153,6 +161,8 @@ impl NodeConfig {
             authority,
             notes,
             store_memory_bytes,
+            cores,
+            poll_microseconds,
             inject_faults,
             drives,
         }

@@ -12,8 +12,8 @@ use mio::{Events, Poll, Registry, Token};
 use paddock_net::Links;
 use paddock_types::Time;
 
-use crate::Clock;
 use crate::mailbox::Mailbox;
+use crate::{Clock, Poller};
 
 const MAILBOX: Token = Token(0);
 
@@ -21,6 +21,7 @@ const MAILBOX: Token = Token(0);
 pub struct EventLoop<Input> {
     poll: Poll,
     events: Events,
+    poller: Poller,
     clock: Clock,
     handle: Arc<LoopHandle<Input>>,
 }
@@ -42,7 +43,7 @@ impl<Input> EventLoop<Input> {
         let poll = Poll::new()?;
         let mailbox = Mailbox::new(poll.registry(), MAILBOX)?;
         let handle = Arc::new(LoopHandle { mailbox, stopwatch: Stopwatch::default() });
-        Ok(Self { poll, events: Events::with_capacity(256), clock, handle })
+        Ok(Self { poll, events: Events::with_capacity(256), poller: Poller::default(), clock, handle })
     }
 
     pub fn handle(&self) -> Arc<LoopHandle<Input>> {
@@ -57,8 +58,22 @@ impl<Input> EventLoop<Input> {
     /// Ends a turn, and sleeps until a link is ready, the mailbox has inputs or `deadline` comes. Returns the time at
     /// which the next turn begins, and the inputs.
     pub fn wait(&mut self, links: &mut Links, deadline: Time) -> io::Result<(Time, Vec<Input>)> {
+        self.poll_then_wait(links, Time::ZERO, deadline)
+    }
+
+    /// Like [`Self::wait`], but it does not sleep before `poll_until`.
+    pub fn poll_then_wait(
+        &mut self,
+        links: &mut Links,
+        poll_until: Time,
+        deadline: Time,
+    ) -> io::Result<(Time, Vec<Input>)> {
         self.handle.stopwatch.stop();
-        wait(&mut self.poll, &mut self.events, self.clock.timeout(deadline, links.timeout()))?;
+        let deadline = links.timeout().map_or(deadline, |timeout| deadline.min(self.clock.now() + timeout));
+        self.poller.poll(&mut self.poll, &mut self.events, self.clock, poll_until.min(deadline))?;
+        if self.events.is_empty() {
+            wait(&mut self.poll, &mut self.events, self.clock.timeout(deadline, None))?;
+        }
         let now = self.clock.now();
         self.handle.stopwatch.start(now);
         let mut has_inputs = false;

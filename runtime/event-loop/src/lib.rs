@@ -7,6 +7,7 @@ mod clock;
 mod event_loop;
 mod exposition;
 mod mailbox;
+mod poller;
 mod views;
 
 use rustix::io::Errno;
@@ -15,6 +16,7 @@ pub use clock::{Clock, unix_time};
 pub use event_loop::{EventLoop, LoopHandle, Stopwatch, wait};
 pub use exposition::Exposition;
 pub use mailbox::Mailbox;
+pub use poller::Poller;
 pub use views::{Subscription, Views, caller_of};
 
 /// Whether the process or the system has no descriptor to spare. That passes, and says nothing about the file.

@@ -7,6 +7,7 @@ mod changes;
 mod config;
 mod drive;
 mod offer;
+mod polling;
 mod search;
 mod supervisor;
 mod thread;

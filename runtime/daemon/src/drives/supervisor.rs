@@ -18,6 +18,7 @@ use paddock_page_store::{Keys, Secret, Settings, Store};
 use paddock_process::{ControlRequest, ToReplica};
 use paddock_store_api::{Device, OpenError};
 use paddock_types::StoreId;
+use rustix::thread::{CpuSet, sched_setaffinity};
 use tracing::{error, info, warn};
 
 use super::Drives;
@@ -165,6 +166,7 @@ impl Supervisor {
         )?;
         let (drives, drive) = (Arc::clone(&self.drives), Arc::clone(&self.drive));
         let thread = self.drives.host.spawner.spawn_helper("drive", move || {
+            drives.pin_this_thread(&drive);
             // The failure is reported first, since closing the store waits for the device.
             if let Err(error) = thread.run() {
                 drives.report(&drive, Phase::Stopped, &error);
@@ -252,6 +254,22 @@ impl Drives {
         drive.set_phase(phase, problem);
         if let Some(handle) = self.handle.get() {
             handle.0.plane.request(ControlRequest::Heartbeat);
+        }
+    }
+
+    /// A core that has gone must not cost the cluster a drive, so the thread then runs anywhere.
+    fn pin_this_thread(&self, drive: &Drive) {
+        let mut cores = self.host.config.cores.iter().map(|&core| usize::from(core)).cycle();
+        let Some(core) = cores.nth(usize::from(drive.id.number()) - 1) else { return };
+        let mut set = CpuSet::new();
+        if core < CpuSet::MAX_CPU {
+            set.set(core);
+        }
+        if sched_setaffinity(None, &set).is_err() {
+            warn!(
+                "`cores` lists core {core}, which this node may not use, so {} runs on any core",
+                self.describe(drive)
+            );
         }
     }
 

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread;
+use std::time::Duration;
 
 use mio::Token;
 use paddock_client::Environment;
@@ -22,6 +23,7 @@ use paddock_wire::{Reply, Request};
 
 use super::Drives;
 use super::drive::{DriveInput, OpenDrive};
+use super::polling::Polling;
 use crate::displacement::THAW_INTERVAL;
 use crate::notes::StoreNote;
 use crate::{DaemonError, Handle};
@@ -96,6 +98,10 @@ impl DriveThread {
 
     /// Returns when the device fails, or the drive is told to stop.
     pub(super) fn run(&mut self) -> Result<(), DaemonError> {
+        let mut polling = Polling::new(Duration::from_micros(
+            self.drives.host.config.poll_microseconds.unwrap_or(0).into(),
+        ));
+        let mut turn_began = self.handle.now();
         while !self.open.must_stop() {
             if self.drives.is_frozen() || self.open.is_frozen.load(Ordering::SeqCst) {
                 thread::sleep(THAW_INTERVAL);
@@ -103,7 +109,12 @@ impl DriveThread {
             }
             let is_finished = self.serve()?;
             let deadline = self.run_background()?.min(if is_finished { Time::NEVER } else { Time::ZERO });
-            for input in self.event_loop.wait(&mut self.links, deadline)?.1 {
+            let (counters, is_awaited) =
+                (self.replica.machine().counters(), self.replica.machine().is_guest_waiting());
+            let poll_until = polling.until(turn_began, counters.reads + counters.writes, is_awaited);
+            let inputs;
+            (turn_began, inputs) = self.event_loop.poll_then_wait(&mut self.links, poll_until, deadline)?;
+            for input in inputs {
                 self.handle_input(input);
             }
             while let Some(event) = self.links.poll() {
