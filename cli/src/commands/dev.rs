@@ -66,7 +66,12 @@ pub(crate) enum Command {
     /// Stop every process, and keep the data
     Down(Folder),
     /// Convert a stopped cluster that the program of commit d397aac3 has made
-    Upgrade(Folder),
+    Upgrade {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        choices: super::upgrade::Choices,
+    },
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -165,15 +170,13 @@ impl Command {
                 );
                 Ok(())
             }
-            Self::Upgrade(folder) => {
+            Self::Upgrade { folder, choices } => {
                 let cluster = Cluster::open(folder.dir)?;
                 let nodes = cluster.manifest()?.nodes;
-                let files = nodes.iter().filter_map(|node| node.process.command.last());
-                super::upgrade::whole_cluster(
-                    context,
-                    files.map(Path::new),
-                    &cluster.dir().join("summaries"),
-                )?;
+                let processes = nodes.iter().map(|node| &node.process);
+                let files =
+                    processes.filter_map(|it| Some((it.name.as_str(), Path::new(it.command.last()?))));
+                choices.whole_cluster(context, &Vec::from_iter(files), &cluster.dir().join("summaries"))?;
                 Ok(cluster.modernize()?)
             }
             Self::Down(folder) => {

@@ -313,6 +313,10 @@ impl LoopDevice {
     pub(crate) fn with_sectors(folder: &Path, sector_bytes: u32) -> Self {
         let file = folder.join("device");
         fs::File::create(&file).and_then(|file| file.set_len(1 << 30)).unwrap();
+        Self::on(&file, sector_bytes)
+    }
+
+    pub(crate) fn on(file: &Path, sector_bytes: u32) -> Self {
         let options = ["--find", "--show", "--sector-size", &sector_bytes.to_string()];
         let path = succeed(Command::new("losetup").args(options).arg(file)).trim().to_owned();
         // A device that is detached while open stays until it is closed, which a killed test does too.

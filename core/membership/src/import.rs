@@ -10,12 +10,12 @@ use crate::credentials::Credentials;
 use crate::era::EraStart;
 use crate::tables::{Disks, Layers, Members, Outcomes, Slots};
 use crate::{
-    BlockId, Disk, Drive, EpochRecord, GatewayMember, JoinToken, Layer, Member, Owners, SeatChange, Settings,
-    State,
+    BlockId, Disk, Drive, EpochRecord, GatewayMember, JoinToken, Key, KeyState, Layer, Member, Owners, Seat,
+    SeatChange, Settings, Standing, State,
 };
 
-/// The records of a cluster at rest: every seat is held and verified, nothing moves, and no client is attached.
-/// [`State::from`] derives the indexes and digests.
+/// The records of a cluster in which nothing moves, and no gateway runs. [`State::from`] derives the indexes, the
+/// digests and the background jobs.
 pub struct Import {
     pub position: Position,
     pub epoch: Epoch,
@@ -28,8 +28,8 @@ pub struct Import {
     pub drives: Vec<(DriveId, Drive)>,
     pub voters: Vec<NodeId>,
     pub gateways: Vec<GatewayMember>,
-    /// For each slot of each disk, the holders and their assignments.
-    pub seats: BTreeMap<SlotId, [(DriveId, Epoch); 3]>,
+    /// For each slot of each disk. None is vacant or has a stand-in.
+    pub seats: BTreeMap<SlotId, [Seat; 3]>,
     /// When a loss was accepted in a slot, and whether that gave up data. Earlier ones come first.
     pub accepted_losses: Vec<(SlotId, Epoch, bool)>,
     pub damage: Vec<(DriveId, Vec<BlockId>)>,
@@ -39,7 +39,19 @@ pub struct Import {
     pub last_id: u64,
     /// The hosts that may attach no new key to an export, and since when.
     pub bars: Vec<(String, GatewayId, Position)>,
+    pub keys: Vec<ImportedKey>,
     pub credentials: ImportedCredentials,
+}
+
+/// A client that may still run, and that had an export or has lost it.
+pub struct ImportedKey {
+    /// `DISK` or `DISK@SNAPSHOT`. It exists, unless the key is revoked.
+    pub export: String,
+    pub host: GatewayId,
+    pub key: Key,
+    /// At most one key of a disk is attached.
+    pub state: KeyState,
+    pub has_expired_hold: bool,
 }
 
 /// Which credentials and join tokens count. None has a limited scope.
@@ -67,11 +79,17 @@ impl From<Import> for State {
 
         let mut slots = Slots::default();
         for disk in &import.disks {
-            slots.acquire(&disk.slots(), import.epoch, |_, slot| import.seats[&slot].map(|(drive, _)| drive));
+            slots.acquire(&disk.slots(), import.epoch, |_, slot| import.seats[&slot].map(|it| it.drive));
         }
         for (slot, seats) in import.seats {
-            for (seat, (drive, since)) in seats.into_iter().enumerate() {
-                slots.change(slot, seat, SeatChange::Filled(drive, since), import.epoch);
+            for (seat, Seat { drive, since, standing, .. }) in seats.into_iter().enumerate() {
+                let mut change = |change| slots.change(slot, seat, change, import.epoch);
+                change(SeatChange::Filled(drive, since));
+                match standing {
+                    Standing::Verified => {}
+                    Standing::Unverified => change(SeatChange::Doubted),
+                    Standing::Vacant | Standing::Lost => change(SeatChange::FellBehind),
+                }
             }
         }
         for (slot, at, gives_up_data) in import.accepted_losses {
@@ -117,6 +135,7 @@ impl From<Import> for State {
             lost_hints: Default::default(),
         };
         state.find_zone_conflicts();
+        state.finish_import(import.keys);
         state
     }
 }

@@ -24,7 +24,7 @@ pub enum OpenError {
     NewerFormat { found: u32, known: u32 },
     #[error(
         "its format is version {found}, and this program reads only {known}; \
-         run the program that wrote it, or erase it if other nodes have its data"
+         run `paddock upgrade` or the program that wrote it, or erase it if other nodes have its data"
     )]
     OlderFormat { found: u32, known: u32 },
     #[error("it belongs to another cluster; use that cluster's credentials, or erase the store")]

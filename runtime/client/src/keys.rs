@@ -23,8 +23,14 @@ use crate::{BadToken, CopyId, Key, Process, is_ready};
 static BOOT: LazyLock<Option<u64>> = LazyLock::new(|| {
     let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
     let namespace = fs::read_link("/proc/self/ns/pid").ok()?;
-    Some(xxh3_64(&[&boot, namespace.as_os_str().as_bytes()].concat()))
+    let hash = xxh3_64(&[&boot, namespace.as_os_str().as_bytes()].concat());
+    Some(hash << 16 | u64::from(short_hash(&boot) & 0xffff))
 });
+
+/// What a [shortened](Key::shortened) key keeps of a boot or a name is made from this, so it must not change.
+fn short_hash(bytes: &[u8]) -> u32 {
+    (xxh3_64(bytes) >> 32) as u32
+}
 
 /// Reads the boot id before any client comes. Later there may be no descriptor to read it with.
 pub(crate) fn read_boot_id() {
@@ -34,7 +40,8 @@ pub(crate) fn read_boot_id() {
 /// Takes the name that a client asks for apart: into the export's, and the key that it declares, if any.
 pub fn split(name: &str) -> Result<(&str, Option<Key>), BadToken> {
     if let Some((export, client)) = name.split_once('/').filter(|(_, client)| !client.is_empty()) {
-        return Ok((export, Some(Key::Name(xxh3_128(client.as_bytes()).to_le_bytes()))));
+        let hash = xxh3_128(client.as_bytes()) << 32 | u128::from(short_hash(client.as_bytes()));
+        return Ok((export, Some(Key::Name(hash.to_le_bytes()))));
     }
     if let Some((export, token)) = name.split_once(Token::SEPARATOR) {
         return Ok((export, Some(Key::Token(token.parse()?))));
@@ -45,7 +52,7 @@ pub fn split(name: &str) -> Result<(&str, Option<Key>), BadToken> {
 
 /// The key of a process that is no hypervisor, and that reaches its gateway under this path or name.
 pub fn of_program(process: Process, gateway: &Path) -> Key {
-    Key::Program(process, (xxh3_64(gateway.as_os_str().as_bytes()) >> 32) as u32)
+    Key::Program(process, short_hash(gateway.as_os_str().as_bytes()))
 }
 
 /// The process at the other end of a unix socket. `None` if it has no id in this PID namespace, or has ended.
@@ -109,7 +116,7 @@ pub(crate) fn open(process: Process) -> io::Result<Option<OwnedFd>> {
 }
 
 pub(crate) fn is_of_this_boot(process: Process) -> bool {
-    *BOOT == Some(process.boot)
+    BOOT.is_some_and(|boot| boot == process.boot || Process { boot, ..process }.shortened() == process)
 }
 
 /// Unknown in case of doubt. Waiting in vain for a dead client only delays the next, whereas forgetting a live one
@@ -133,7 +140,7 @@ mod tests {
         let mut child = Command::new("sleep").arg("600").spawn().unwrap();
         let running = process(child.id()).unwrap().unwrap();
         let fate = |process| fate_of(Key::Vm(process));
-        assert_eq!(fate(running), Fate::Unknown);
+        assert_eq!([running, running.shortened()].map(fate), [Fate::Unknown; 2]);
         assert_eq!(fate(Process { started: running.started - 1, ..running }), Fate::Ended);
 
         let descriptor = open(running).unwrap().unwrap();
@@ -141,7 +148,7 @@ mod tests {
         rustix::event::poll(&mut [rustix::event::PollFd::new(&descriptor, PollFlags::IN)], None).unwrap();
         assert_eq!(fate(running), Fate::Ended);
         child.wait().unwrap();
-        assert_eq!(fate(running), Fate::Ended);
+        assert_eq!([running, running.shortened()].map(fate), [Fate::Ended; 2]);
         assert_eq!(fate(Process { boot: !running.boot, ..running }), Fate::OfAnotherBoot);
     }
 

@@ -136,9 +136,18 @@ impl StoppedLog {
     }
 
     /// Replaces the log atomically. First it removes the node's notes and its records of heartbeats, which speak of
-    /// the former log.
-    pub fn replace(&mut self, node: &NodeConfig, contents: &[u8]) -> io::Result<()> {
+    /// the former log. With a `note`, the node may vote at once (voter-recovery rule).
+    pub fn replace(
+        &mut self,
+        (node, credential): (&NodeConfig, &Credential),
+        contents: &[u8],
+        note: Option<paddock_consensus::Note>,
+    ) -> io::Result<()> {
         node.notes.iter().for_each(|folder| notes::remove(folder));
+        if note.is_some() {
+            let notes = self.folder.open_notes(node.notes.as_deref(), credential, None);
+            notes.map_err(io::Error::other)?.voter.write(note)?;
+        }
         for name in [TRAIL, HEARD] {
             match rustix::fs::unlinkat(&self.folder.handle, name, rustix::fs::AtFlags::empty()) {
                 Err(rustix::io::Errno::NOENT) => {}

@@ -219,7 +219,8 @@ impl StoreFile {
         &self.path
     }
 
-    pub(crate) fn execute(&self, action: &Action) -> io::Result<Outcome> {
+    /// Like [`Device::perform`], from any thread. A lack of space is an outcome here, and no error.
+    pub fn execute(&self, action: &Action) -> io::Result<Outcome> {
         if self.injector.as_ref().is_some_and(Injector::fails) {
             return if matches!(action, Action::Read { .. }) {
                 failed_read(Errno::IO)

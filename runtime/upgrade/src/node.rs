@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use paddock_consensus::LogError;
@@ -13,71 +13,89 @@ use paddock_credentials::Credential;
 use paddock_daemon::{Config, DaemonError, NodeConfig, StoppedLog, store_in};
 use paddock_device::StoreFile;
 use paddock_membership::DriveInfo;
-use paddock_page_store::format::PAGE;
-use paddock_store_api::{Device, Identity, OpenError};
-use paddock_types::{Losses, NodeId, Watermark};
+use paddock_store_api::{Action, Device, Identity, OpenError};
+use paddock_types::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::old::log::Log;
 use crate::old::store::Store;
-use crate::staging::head_checksums;
+use crate::plan::NewLog;
+use crate::staging::{Staged, head_checksums};
 use crate::state::drive_of;
-use crate::store::{self, Converted};
-use crate::{Error, Plan, Summary, old, record};
+use crate::store::{Space, Survey};
+use crate::{Error, Options, Plan, Summary, old, plan, record};
 
 /// A stopped node with old data that has passed the checks. It cannot start for as long as this exists.
 pub struct Node {
     files: Files,
-    old: Store,
     summary: Summary,
-    prepared: Option<Progress>,
+    stage: Stage,
+}
+
+enum Stage {
+    Checked(Box<(Store, Survey)>),
+    Prepared(Prepared),
 }
 
 struct Files {
     config: NodeConfig,
+    credential: Credential,
     log: StoppedLog,
-    /// As configured, and with links resolved.
-    store_name: PathBuf,
     store_path: PathBuf,
     store: StoreFile,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Progress {
+struct Prepared {
     /// These show that the old store has not run since.
-    source: (Watermark, Vec<Option<u64>>),
-    /// The new store is in a file of its own.
-    is_packed: bool,
-    converted: Converted,
-    /// The new event log, once the switch may begin.
-    log: Option<Vec<u8>>,
+    old_head: Vec<Option<u64>>,
+    staged: Staged,
+    damaged_blocks: usize,
 }
+
+/// The summary that other nodes may have, the new store, and the new event log once the switch may begin.
+type Progress = (Summary, Prepared, Option<NewLog>);
 
 impl Node {
     /// `None` if the host has no old data. A switch that was cut short is finished first.
-    pub fn open(config_file: &Path) -> Result<Option<Self>, Error> {
+    pub fn open(config_file: &Path, options: &Options) -> Result<Option<Self>, Error> {
         let Config { credential: credential_file, node, .. } = Config::load(config_file)?;
         let Some(config) = node else { return Ok(None) };
         let credential = Credential::load(&credential_file)
             .map_err(io::Error::other)
             .map_err(Error::io(&credential_file))?;
         // A folder that is missing may only be unmounted, and must not be created.
-        config.data.metadata().map_err(Error::io(&config.data))?;
-        let (log, path) = (StoppedLog::open(&config)?, config.data.clone());
-        let has_old_log = match paddock_consensus::check_header(log.contents(), credential.cluster()) {
-            Ok(()) => false,
-            Err(LogError::EarlierFormat(old::log::VERSION)) => true,
-            Err(LogError::EarlierFormat(found)) => return Err(Error::OtherFormat { path, found }),
-            Err(source) => return Err(DaemonError::Log { path, source }.into()),
+        let path = config.data.clone();
+        path.metadata().map_err(Error::io(&path))?;
+        let is_old = |log: &[u8]| match paddock_consensus::check_header(log, credential.cluster()) {
+            Ok(()) => Ok(false),
+            Err(LogError::EarlierFormat(old::log::VERSION)) => Ok(true),
+            Err(LogError::EarlierFormat(found)) => Err(Error::OtherFormat { path: path.clone(), found }),
+            Err(source) => Err(DaemonError::Log { path: path.clone(), source }.into()),
         };
-        let store_name = config.device.clone().unwrap_or_else(|| store_in(&config.data));
-        if !has_old_log && !store_name.exists() {
+        if paddock_daemon::is_running(&config) {
+            let log = fs::read(path.join(old::log::FILE)).map_err(Error::io(&path))?;
+            if !is_old(&log)? {
+                return Ok(None);
+            }
+            let state = Log::parse(&log).ok_or(Error::MixedFormats(path))?.replay();
+            plan::check(&state, &Default::default(), &options.without)?;
+            return Err(Error::Running(credential.identity().name.clone()));
+        }
+
+        let log = StoppedLog::open(&config)?;
+        let has_old_log = is_old(log.contents())?;
+        let store_path = config.device.clone().unwrap_or_else(|| store_in(&config.data));
+        if !has_old_log && !store_path.exists() {
             return Ok(None);
         }
-        let store_path = store_name.canonicalize().map_err(Error::io(&store_name))?;
-        let mut files =
-            Files { store: StoreFile::open_existing(&store_path)?, config, log, store_name, store_path };
-        if has_old_log && files.resume().map_err(Error::io(&path))? {
-            return Ok(None);
+        let store = StoreFile::open_existing(&store_path).map_err(Error::File)?;
+        let mut files = Files { config, credential, log, store_path, store };
+        let mut progress = files.load().map_err(Error::io(&path))?.filter(|_| has_old_log);
+        if let Some((_, Prepared { staged, .. }, Some(log))) = &mut progress
+            && staged.has_begun(&files.store).map_err(Error::io(&files.store_path))?
+        {
+            return files.switch(staged, log, options).map(|()| None);
         }
         match Store::open(&mut files.store) {
             Err(OpenError::NewerFormat { .. } | OpenError::Blank) if !has_old_log => {
@@ -85,8 +103,8 @@ impl Node {
             }
             Err(OpenError::NewerFormat { .. }) => Err(Error::MixedFormats(path)),
             Ok(_) if !has_old_log => Err(Error::MixedFormats(path)),
-            Err(cause) => Err(Error::Store { path: files.store_name, cause }),
-            Ok(old) => Self::checked(files, old, &credential).map(Some),
+            Err(cause) => Err(Error::Store { path: files.store_path, cause }),
+            Ok(old) => Self::checked(files, old, progress, options).map(Some),
         }
     }
 
@@ -94,123 +112,122 @@ impl Node {
         &self.summary
     }
 
-    /// How much [`Self::prepare`] reads.
-    pub fn data_bytes(&self) -> u64 {
-        self.old.data_bytes()
+    pub fn data_folder(&self) -> &Path {
+        &self.files.config.data
     }
 
     /// Builds the new store, unless an earlier run has. Returns how many blocks are damaged.
-    pub fn prepare(&mut self, progress: &mut dyn FnMut(u64)) -> Result<usize, Error> {
-        let prepared = match self.prepared.take() {
-            Some(prepared) => prepared,
-            None => {
-                let built = self.build(self.should_pack()?, progress);
-                built
-                    .map_err(Error::store(&self.files.store_name))
-                    .inspect_err(|_| _ = remove(&self.files.packed_path()))?
-            }
-        };
-        Ok(self.prepared.insert(prepared).converted.damaged_blocks)
+    pub fn prepare(&mut self, options: &Options) -> Result<usize, Error> {
+        let Files { store, store_path, config, .. } = &self.files;
+        if let Stage::Checked(checked) = &self.stage {
+            let converted = checked.1.convert(&checked.0, store, self.summary.drive.size_bytes, options);
+            let (staged, damaged_blocks) = converted.map_err(Error::store(store_path))?;
+            let old_head = head_checksums(store).map_err(Error::io(store_path))?;
+            self.stage = Stage::Prepared(Prepared { old_head, staged, damaged_blocks });
+        }
+        let Stage::Prepared(prepared) = &self.stage else { unreachable!("it has just been prepared") };
+        self.files.save(&self.summary, prepared, None).map_err(Error::io(&config.data))?;
+        Ok(prepared.damaged_blocks)
     }
 
-    /// The node must be prepared, and the plan made with its summary.
-    pub fn switch(self, plan: &Plan) -> Result<(), Error> {
-        let Self { mut files, prepared, .. } = self;
-        let progress = Progress { log: Some(plan.log.clone()), ..prepared.expect("the node is prepared") };
-        let mut switch = || {
-            files.save(&progress)?;
-            if progress.is_packed {
-                files.store = StoreFile::open_existing(&files.packed_path()).map_err(io::Error::other)?;
-                progress.converted.staged.switch(&mut files.store)?;
-                fs::rename(files.packed_path(), &files.store_path)?;
-            }
-            files.finish(&progress.converted, &plan.log)
+    /// The node must be prepared.
+    pub fn switch(self, plan: &Plan, options: &Options) -> Result<(), Error> {
+        let Self { mut files, summary, stage: Stage::Prepared(mut prepared) } = self else {
+            panic!("the node is not prepared");
         };
-        switch().map_err(Error::io(&files.config.data))
+        let log = plan.log(&summary.name, Log::parse(files.log.contents()).map_or(0, |own| own.boot));
+        files.save(&summary, &prepared, Some(&log)).map_err(Error::io(&files.config.data))?;
+        files.switch(&mut prepared.staged, &log, options)
     }
 
-    fn checked(mut files: Files, old: Store, credential: &Credential) -> Result<Self, Error> {
-        let (name, path) = (credential.identity().name.clone(), files.store_name.clone());
+    fn checked(
+        files: Files,
+        old: Store,
+        progress: Option<Progress>,
+        options: &Options,
+    ) -> Result<Self, Error> {
+        let (name, path) = (files.credential.identity().name.clone(), &files.store_path);
         let found = Identity { cluster: old.identity().cluster, drive: drive_of(old.identity().node) };
-        if found.cluster != credential.cluster().0 {
-            return Err(Error::Store { path, cause: OpenError::OtherCluster { found } });
+        if found.cluster != files.credential.cluster().0 {
+            return Err(Error::store(path)(OpenError::OtherCluster { found }));
         }
         if found.drive.host() != NodeId::of(&name) {
-            return Err(Error::Store { path, cause: OpenError::OtherNode { found } });
+            return Err(Error::store(path)(OpenError::OtherNode { found }));
         }
-        if old::overflow::is_in_use(&path).map_err(Error::io(&path))? {
+        if old::overflow::is_in_use(path).map_err(Error::io(path))? {
             let problem =
                 format!("the file system of {name} was full, and some of its data is in the overflow area");
-            return Err(Error::NeedsOperator { problem, cure: "free some space there".into() });
+            return Err(Error::NeedsOldProgram { problem, cure: "free some space there".into() });
         }
-        if old.lost() != Losses::None {
-            return Err(Error::NotAtRest(format!("the store of {name} has lost stamps")));
-        }
-        let size_bytes = files.config.capacity_bytes.into_iter().chain(files.store.fixed_bytes()).min();
-        let drive = DriveInfo {
-            size_bytes: size_bytes.ok_or(DaemonError::MissingSection("node.capacity"))?,
-            path: path.to_string_lossy().into_owned(),
-            serial: String::new(),
+        let (watermark, proof) = (old.watermark(), old.proof());
+        let (earlier, prepared) = progress.map(|(summary, prepared, _)| (summary, prepared)).unzip();
+        let is_intact = |prepared: &Prepared| {
+            Ok(prepared.old_head == head_checksums(&files.store)?
+                && prepared.staged.is_intact(&files.store)?)
         };
-        let stopped_at =
-            files.log.path().metadata().map_err(Error::io(files.log.path()))?.mtime().unsigned_abs();
-        let log = files.log.contents().to_vec();
-        let summary =
-            Summary { name, drive, watermark: old.watermark(), proof: old.proof(), stopped_at, log };
-        let prepared = files.still_prepared(old.watermark()).map_err(Error::io(&path))?;
-        let node = Self { files, old, summary, prepared };
-        if node.prepared.is_none() {
-            node.should_pack()?;
-        }
-        Ok(node)
-    }
-
-    /// Whether to copy the data into a new file, because that takes less space than to fill the old one's holes.
-    /// Fails if the better way does not fit.
-    fn should_pack(&self) -> Result<bool, Error> {
-        let (path, occupied) = (&self.files.store_path, self.old.occupied());
-        let in_place = store::needed_bytes(&self.old, &occupied);
-        let (needed, free, is_packed) = if let Some(size) = self.files.store.fixed_bytes() {
-            let pages =
-                self.old.first_extent_page() + occupied.iter().map(|it| it.end - it.start).sum::<u64>();
-            (in_place - pages * PAGE, size.saturating_sub(pages * PAGE), false)
-        } else {
-            let allocated = |path: &Path| path.metadata().map_or(0, |found| found.blocks() * 512);
-            let end = occupied.last().map_or(0, |pages| pages.end * PAGE);
-            let growth = in_place.max(end).saturating_sub(allocated(path));
-            let packed = store::needed_bytes(&self.old, &[]);
-            let space = rustix::fs::statvfs(path).map_err(io::Error::from).map_err(Error::io(path))?;
-            let free = space.f_bavail * space.f_frsize + allocated(&self.files.packed_path());
-            (growth.min(packed), free, packed < growth)
+        let (losses, stage) = match earlier.as_ref().zip(prepared) {
+            Some((earlier, prepared)) if is_intact(&prepared).map_err(Error::store(path))? => {
+                (earlier.losses.clone(), Stage::Prepared(prepared))
+            }
+            _ => {
+                let survey = Survey::of(&old, &files.store, options).map_err(Error::store(path))?;
+                let space = survey.space(&old, &files.store, files.capacity_bytes()?);
+                files.check_space(&space.map_err(Error::store(path))?)?;
+                (survey.losses.clone(), Stage::Checked(Box::new((old, survey))))
+            }
         };
-        if needed <= free { Ok(is_packed) } else { Err(Error::NoSpace { path: path.clone(), needed, free }) }
-    }
-
-    fn build(&mut self, is_packed: bool, progress: &mut dyn FnMut(u64)) -> Result<Progress, OpenError> {
-        let (files, capacity_bytes) = (&mut self.files, self.summary.drive.size_bytes);
-        remove(&files.progress_path())?;
-        remove(&files.packed_path())?;
-        let mut packed = None;
-        if is_packed {
-            files.create(&files.packed_path())?;
-            packed = Some(StoreFile::open(&files.packed_path()).map_err(io::Error::other)?);
-        }
-        let converted =
-            store::convert(&mut self.old, &mut files.store, packed.as_mut(), capacity_bytes, progress)?;
-        let source = (self.old.watermark(), head_checksums(&mut files.store)?);
-        let progress = Progress { source, is_packed, converted, log: None };
-        files.save(&progress)?;
-        Ok(progress)
+        let fresh = Summary {
+            name,
+            drive: DriveInfo {
+                size_bytes: files.capacity_bytes()?,
+                path: path.to_string_lossy().into_owned(),
+                serial: String::new(),
+            },
+            watermark,
+            proof,
+            losses,
+            stopped_at: files
+                .log
+                .path()
+                .metadata()
+                .map_err(Error::io(files.log.path()))?
+                .mtime()
+                .unsigned_abs(),
+            log: files.log.contents().to_vec(),
+            without: Default::default(),
+        };
+        // Other nodes may have switched with the earlier summary, unless the cluster has run since.
+        let mut summary = earlier.filter(|it| it.log_end() == fresh.log_end()).unwrap_or(fresh);
+        summary.without.extend(options.without.iter().cloned());
+        Ok(Self { files, summary, stage })
     }
 }
 
 impl Files {
-    fn progress_path(&self) -> PathBuf {
-        self.config.data.join("upgrade")
+    fn capacity_bytes(&self) -> Result<u64, DaemonError> {
+        let limits = self.config.capacity_bytes.into_iter().chain(self.store.fixed_bytes());
+        limits.min().ok_or(DaemonError::MissingSection("node.capacity"))
     }
 
-    fn packed_path(&self) -> PathBuf {
-        self.store_path.with_added_extension("upgrade")
+    fn check_space(&self, space: &Space) -> Result<(), Error> {
+        let path = &self.store_path;
+        let (needed, free) = if self.store.fixed_bytes().is_some() {
+            (space.written_bytes, space.free_bytes)
+        } else {
+            // The first page has its space already, so this only shows whether the file system can allocate ahead.
+            self.store
+                .execute(&Action::Grow { offset: 0, length: 1 })
+                .map_err(|it| Error::store(path)(it.into()))?;
+            let allocated = path.metadata().map_err(Error::io(path))?.blocks() * 512;
+            let found = rustix::fs::statvfs(path).map_err(io::Error::from).map_err(Error::io(path))?;
+            let meanwhile = space.written_bytes + Staged::batch_bytes(space.total_bytes);
+            (meanwhile.max(space.total_bytes.saturating_sub(allocated)), found.f_bavail * found.f_frsize)
+        };
+        if needed <= free { Ok(()) } else { Err(Error::NoSpace { path: path.clone(), needed, free }) }
+    }
+
+    fn progress_path(&self) -> PathBuf {
+        self.config.data.join("upgrade")
     }
 
     fn load(&self) -> io::Result<Option<Progress>> {
@@ -220,59 +237,26 @@ impl Files {
         }
     }
 
-    fn save(&self, progress: &Progress) -> io::Result<()> {
+    /// The file holds the store's keys. Root may be writing it in a folder where the node's user could plant a link.
+    fn save(&self, summary: &Summary, prepared: &Prepared, log: Option<&NewLog>) -> io::Result<()> {
         let (path, draft) = (self.progress_path(), self.progress_path().with_added_extension("new"));
-        let mut file = self.create(&draft)?;
-        file.write_all(&record::encode(progress))?;
+        remove(&draft)?;
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+        file.write_all(&record::encode(&(summary, prepared, log)))?;
         file.sync_all()?;
         fs::rename(draft, &path)?;
         paddock_durable::sync_name(&path)
     }
 
-    /// The file will hold the store's keys. It belongs to the node's user, even if root runs the upgrade.
-    fn create(&self, path: &Path) -> io::Result<File> {
-        remove(path)?;
-        let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        let owner = self.config.data.metadata()?;
-        if rustix::process::geteuid().is_root() {
-            fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
-        }
-        Ok(file)
-    }
-
-    fn still_prepared(&mut self, watermark: Watermark) -> io::Result<Option<Progress>> {
-        let source = (watermark, head_checksums(&mut self.store)?);
-        let Some(progress) = self.load()?.filter(|it| it.source == source) else { return Ok(None) };
-        let is_intact = match progress.is_packed.then(|| StoreFile::open_existing(&self.packed_path())) {
-            None => progress.converted.staged.is_intact(&mut self.store)?,
-            Some(Ok(mut packed)) => progress.converted.staged.is_intact(&mut packed)?,
-            Some(Err(_)) => false,
-        };
-        Ok(is_intact.then_some(progress))
-    }
-
-    /// Finishes a switch, if one has begun.
-    fn resume(&mut self) -> io::Result<bool> {
-        match self.load()? {
-            Some(Progress { converted, log: Some(log), .. })
-                if converted.staged.has_begun(&mut self.store)? =>
-            {
-                self.finish(&converted, &log).map(|()| true)
-            }
-            _ => Ok(false),
-        }
-    }
-
-    fn finish(&mut self, converted: &Converted, log: &[u8]) -> io::Result<()> {
-        paddock_durable::sync_name(&self.store_path)?;
-        converted.staged.switch(&mut self.store)?;
-        self.log.replace(&self.config, log)?;
-        self.tidy()
+    fn switch(&mut self, staged: &mut Staged, log: &NewLog, options: &Options) -> Result<(), Error> {
+        staged.switch(&self.store, options).map_err(Error::store(&self.store_path))?;
+        let replaced = self.log.replace((&self.config, &self.credential), &log.bytes, log.note());
+        replaced.and_then(|()| self.tidy()).map_err(Error::io(&self.config.data))
     }
 
     fn tidy(&self) -> io::Result<()> {
         if self.progress_path().exists() {
-            old::overflow::companions(&self.store_name).iter().try_for_each(|path| remove(path))?;
+            old::overflow::companions(&self.store_path).iter().try_for_each(|path| remove(path))?;
         }
         remove(&self.progress_path())
     }

@@ -1,19 +1,19 @@
-//! Converts the replicated state, and refuses one whose meaning depends on a mechanism that no longer exists.
+//! Converts the replicated state.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use paddock_membership::{
-    Absence, Access, BlockId, CopyId, Disk, Drive, Era, EraStart, Format, GatewayMember, History, Import,
-    ImportedCredentials, Intent, JoinToken, Labels, Layer, LazyBox, Limits, Member, MemberState, Moment,
-    OwnerChange, Ownership, Recovery, Session, Settings, Snapshot, SnapshotId, State, StaticDefault, Stock,
-    Unfinished, VoterBoot, Writers,
+    Absence, Access, BlockId, CopyId, Disk, Drive, DriveInfo, Era, EraStart, Format, GatewayMember, History,
+    Import, ImportedCredentials, Intent, JoinToken, Labels, Layer, LazyBox, Limits, Member, MemberState,
+    Moment, OwnerChange, Ownership, Recovery, Session, Settings, Snapshot, SnapshotId, State, StaticDefault,
+    Stock, Unfinished, VoterBoot, Writers,
 };
-use paddock_types::{DriveId, NodeId, Position};
+use paddock_types::{DriveId, LayerId, NodeId, Position};
 
 use crate::old::membership as old;
 use crate::plan::Summaries;
-use crate::{Error, Summary};
+use crate::{clients, seats};
 
 /// Over how many slots the old program striped each 64 GiB.
 const STRIPE_WIDTH: u8 = 16;
@@ -23,55 +23,14 @@ pub(crate) fn drive_of(node: NodeId) -> DriveId {
     node.drive(1)
 }
 
-pub(crate) fn check(state: &old::State) -> Result<(), Error> {
-    let not_at_rest = |problem| Err(Error::NotAtRest(problem));
-    for (node, member) in state.members() {
-        let name = &member.name;
-        if member.state == old::MemberState::Out && state.slot_count(node) > 0 {
-            return not_at_rest(format!("{name} was out, and its data had not been copied elsewhere"));
-        }
-        if state.distrusted_slots(node).next().is_some() {
-            return not_at_rest(format!("{name} was being rebuilt"));
-        }
-    }
-    if state.unverified != Default::default() || !state.loss_accepted.is_empty() {
-        return not_at_rest("some copies had not been verified".into());
-    }
-    if state.moves().next().is_some() {
-        return not_at_rest("slots were moving".into());
-    }
-    state.disks().try_for_each(|disk| check_disk(state, disk))
+/// A node without a summary is taken to be like the others, until it says otherwise.
+pub(crate) fn capacity_bytes(summaries: &Summaries, node: NodeId) -> u64 {
+    let mean =
+        || summaries.values().map(|it| it.drive.size_bytes).sum::<u64>() / summaries.len().max(1) as u64;
+    summaries.get(&node).map_or_else(mean, |summary| summary.drive.size_bytes)
 }
 
-fn check_disk(state: &old::State, disk: &old::Disk) -> Result<(), Error> {
-    let (name, history) = (&disk.name, &*disk.history);
-    let refuse = |problem, cure| Err(Error::NeedsOperator { problem, cure });
-    if history.needs_background_job() || history.exclusion.is_some() || !history.left_out.is_empty() {
-        let problem = format!("{name} was being snapshotted, coalesced, flattened or checked");
-        return refuse(
-            problem,
-            format!("wait with all nodes up until `paddock disk info {name}` shows no such work"),
-        );
-    }
-    let is_barred = |host| state.bars.get(name).and_then(|bars| bars.get(&host)).is_some_and(is_in_force);
-    match &disk.ownership {
-        old::Ownership::Migrating(_) => {
-            refuse(format!("{name} was migrating"), "finish or cancel the migration".into())
-        }
-        // The old program's clients cannot be recognised, so a bar must keep out the whole host or nobody.
-        old::Ownership::Owned(claim) if is_barred(claim.by.gateway) => refuse(
-            format!("{name} was in use on a host where an earlier client is barred from it"),
-            "stop the present client".into(),
-        ),
-        _ => Ok(()),
-    }
-}
-
-fn is_in_force(bar: &old::Bar) -> bool {
-    bar.covers_host || !bar.clients.is_empty() && !bar.is_readmitted
-}
-
-/// The state must have passed [`check`]. A node that is not in `weights` keeps its own.
+/// The state must have passed [`check`](crate::plan::check). A node that is not in `weights` keeps its own.
 pub(crate) fn convert(old: &old::State, summaries: &Summaries, weights: &BTreeMap<NodeId, u32>) -> State {
     let era = |it: &old::EraStart| EraStart {
         term: it.term,
@@ -85,19 +44,15 @@ pub(crate) fn convert(old: &old::State, summaries: &Summaries, weights: &BTreeMa
         session: Session(it.session.0),
         since: it.since,
     };
-    let seats =
-        |slot| old.slot(slot).map(|it| (slot, it.replicas.map(|it| (drive_of(it.node), it.assignment))));
     let accepted_losses = old.accepted_losses.iter().flat_map(|(&slot, loss)| {
         loss.data_given_up_at.map(|at| (slot, at, true)).into_iter().chain([(slot, loss.at, false)])
     });
     let damage = old.damage.iter().map(|(&node, blocks)| {
         (drive_of(node), blocks.iter().map(|it| BlockId { object: it.object, block: it.block }).collect())
     });
-    let bars = old.bars.iter().flat_map(|(name, bars)| {
-        bars.iter().filter(|(_, bar)| is_in_force(bar)).map(|(&host, bar)| (name.clone(), host, bar.since))
-    });
     // The old program kept no dates. With an early one, a script that removes old snapshots would remove them all.
     let time = summaries.values().map(|it| it.stopped_at).max().unwrap_or(0);
+    let ids = &Reopened::of(old);
     State::from(Import {
         position: old.position,
         epoch: old.epoch(),
@@ -109,19 +64,17 @@ pub(crate) fn convert(old: &old::State, summaries: &Summaries, weights: &BTreeMa
             .members()
             .map(|(node, it)| member(it, *weights.get(&node).unwrap_or(&it.weight)))
             .collect(),
-        drives: old
-            .members()
-            .map(|(node, it)| (drive_of(node), drive(it, summaries.get(&node).copied())))
-            .collect(),
+        drives: old.members().map(|(node, it)| (drive_of(node), drive(node, it, summaries))).collect(),
         voters: old.voters().collect(),
         gateways: old.gateways().map(gateway).collect(),
-        seats: old.slots().filter_map(|(slot, _)| seats(slot)).collect(),
+        seats: seats::convert(old),
         accepted_losses: accepted_losses.collect(),
         damage: damage.collect(),
-        disks: old.disks().map(|it| disk(it, Moment { position: old.position, time })).collect(),
-        layers: old.layers.by_id.iter().map(|(&id, it)| (id, layer(it))).collect(),
+        disks: old.disks().map(|it| disk(it, Moment { position: old.position, time }, ids)).collect(),
+        layers: old.layers.by_id.keys().map(|&id| (ids.swap(id), layer(old, id, ids))).collect(),
         last_id: old.last_id,
-        bars: bars.collect(),
+        bars: clients::bars(old),
+        keys: clients::keys(old),
         credentials: credentials(&old.credentials),
     })
 }
@@ -172,9 +125,11 @@ fn member(old: &old::Member, weight: u32) -> Member {
     }
 }
 
-fn drive(old: &old::Member, summary: Option<&Summary>) -> Drive {
+fn drive(node: NodeId, old: &old::Member, summaries: &Summaries) -> Drive {
+    let summary = summaries.get(&node);
+    let unknown = || DriveInfo { size_bytes: capacity_bytes(summaries, node), ..DriveInfo::default() };
     Drive {
-        info: Arc::new(summary.map(|it| it.drive.clone()).unwrap_or_default()),
+        info: Arc::new(summary.map_or_else(unknown, |it| it.drive.clone())),
         state: member_state(old.state),
         rejoin_epoch: old.rejoin_epoch,
         watermark: old.watermark,
@@ -190,7 +145,7 @@ fn drive(old: &old::Member, summary: Option<&Summary>) -> Drive {
     }
 }
 
-fn disk(old: &old::Disk, now: Moment) -> Disk {
+fn disk(old: &old::Disk, now: Moment, ids: &Reopened) -> Disk {
     let old::Limits { operations_per_second, bytes_per_second, burst } = *old.limits;
     Disk {
         id: old.id,
@@ -199,7 +154,7 @@ fn disk(old: &old::Disk, now: Moment) -> Disk {
         lineage: old.lineage,
         salts: boxed(old.salts.0.clone().into()),
         stripe_width: STRIPE_WIDTH,
-        top: old.top,
+        top: ids.swap(old.top),
         generation: old.generation,
         attachment: None,
         attached_in: old.generation,
@@ -208,7 +163,7 @@ fn disk(old: &old::Disk, now: Moment) -> Disk {
         unclean: true,
         probes: 0,
         probes_answered: 0,
-        // The old program knew too little of a client to derive its key. It attaches anew when it reconnects.
+        // The import adds the keys. A migration whose destination has no client yet ends.
         ownership: Ownership::default(),
         ownership_changed: now.position,
         created: old.created,
@@ -219,8 +174,12 @@ fn disk(old: &old::Disk, now: Moment) -> Disk {
         opened: old.opened,
         closed: old.closed,
         drain: None,
-        last_owner_change: OwnerChange::Ordinary,
-        history: boxed(history(&old.history, now.time)),
+        last_owner_change: match old.last_owner_change {
+            old::OwnerChange::Ordinary => OwnerChange::Ordinary,
+            old::OwnerChange::Migrated => OwnerChange::Migrated,
+            old::OwnerChange::Taken => OwnerChange::Taken,
+        },
+        history: boxed(history(&old.history, now, ids)),
         limits: boxed(Limits { operations_per_second, bytes_per_second, burst }),
         access: match old.access {
             old::Access::Anyone => Access::Anyone,
@@ -234,32 +193,59 @@ fn disk(old: &old::Disk, now: Moment) -> Disk {
     }
 }
 
-fn history(old: &old::History, time: u64) -> History {
+/// The import plans the background jobs anew. An old one has only copied blocks with their stamps, which changes no read.
+fn history(old: &old::History, now: Moment, ids: &Reopened) -> History {
     let snapshot = |old: &old::Snapshot| Snapshot {
         id: SnapshotId(old.id.0),
         name: old.name.clone(),
-        layer: old.layer,
+        layer: ids.swap(old.layer),
         size: old.size,
         sealed: old.sealed,
-        requested: Moment { position: Era::and_position(old.sealed).1, time },
+        requested: Moment { position: Era::and_position(old.sealed).1, ..now },
         has_lost_data: old.has_lost_data,
         checksum: None,
     };
     let mut history = History::default();
     history.snapshots = old.snapshots.iter().map(snapshot).collect();
     (history.sealed, history.rolled_back, history.grown_at) =
-        (old.sealed.clone(), old.rolled_back, old.grown_at);
+        (old.sealed.iter().map(|&id| ids.swap(id)).collect(), old.rolled_back, old.grown_at);
+    (history.pending, history.flattening) = (old.pending.clone(), old.flattening);
+    if old.pending.is_some() {
+        history.requested = now;
+    }
     history
 }
 
-fn layer(old: &old::Layer) -> Layer {
+/// To coalesce the top layer, the old program put it under the hidden one, and *reopened* that. Today a layer's id is above
+/// its parent's. Every read goes through both of the two, so they can swap their ids without their data.
+struct Reopened(BTreeMap<LayerId, LayerId>);
+
+impl Reopened {
+    fn of(old: &old::State) -> Self {
+        let under = |(&id, layer): (&LayerId, &old::Layer)| {
+            let parent = layer.parent.filter(|&parent| parent > id)?;
+            (old.layer(parent)?.lineage == layer.lineage).then_some([(id, parent), (parent, id)])
+        };
+        Self(old.layers.by_id.iter().filter_map(under).flatten().collect())
+    }
+
+    fn swap(&self, id: LayerId) -> LayerId {
+        *self.0.get(&id).unwrap_or(&id)
+    }
+}
+
+fn layer(state: &old::State, id: LayerId, ids: &Reopened) -> Layer {
+    let pair = [id, ids.swap(id)];
+    let [old, other] = pair.map(|id| &state.layers.by_id[&id]);
+    // The import makes the two one top layer, and the disk's consistency check then compares the replicas.
+    let is_top = state.disk_of_layer(id).is_some_and(|disk| pair.contains(&disk.top));
     Layer {
         lineage: old.lineage,
-        parent: old.parent,
+        parent: old.parent.map(|parent| ids.swap(parent)),
         writable_since: old.writable_since,
-        unreconciled_since: old.unreconciled_since,
+        unreconciled_since: state.unreconciled_since(pair).filter(|_| !is_top),
         coalesced_at: Position(0),
-        writers: match old.writers {
+        writers: match old.writers.union(other.writers) {
             old::Writers::None => Writers::None,
             old::Writers::One(host) => Writers::One(host),
             old::Writers::Several => Writers::Several,

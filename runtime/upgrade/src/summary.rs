@@ -1,14 +1,15 @@
 //! What each node tells all others before any of them switches.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::{fs, io};
 
 use paddock_membership::DriveInfo;
-use paddock_types::{DriveProof, Watermark};
+use paddock_types::{DriveProof, Losses, Position, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::old::log::Log;
-use crate::{Error, record, state};
+use crate::{Error, record};
 
 const EXTENSION: &str = "summary";
 
@@ -19,9 +20,12 @@ pub struct Summary {
     pub(crate) drive: DriveInfo,
     pub(crate) watermark: Watermark,
     pub(crate) proof: DriveProof,
+    pub(crate) losses: Losses,
     /// When the log was last written, in seconds since 1970.
     pub(crate) stopped_at: u64,
     pub(crate) log: Vec<u8>,
+    /// See [`Options::without`](crate::Options::without).
+    pub(crate) without: BTreeSet<String>,
 }
 
 impl Summary {
@@ -29,9 +33,9 @@ impl Summary {
         &self.name
     }
 
-    /// Refuses early what the [`Plan`](crate::Plan) would refuse, as far as this node's log shows it.
-    pub fn check_alone(&self) -> Result<(), Error> {
-        state::check(&self.parse_log()?.replay())
+    /// The nodes that any of these does without.
+    pub fn left_out(all: &[Self]) -> BTreeSet<String> {
+        all.iter().flat_map(|summary| summary.without.clone()).collect()
     }
 
     /// Call this only once the node is prepared, since it lets the others switch.
@@ -44,7 +48,7 @@ impl Summary {
     }
 
     /// There are none in a folder that does not exist.
-    pub fn all_in(folder: &Path) -> Result<Vec<Self>, Error> {
+    fn all_in(folder: &Path) -> Result<Vec<Self>, Error> {
         let entries = match fs::read_dir(folder) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             entries => entries.and_then(Iterator::collect).map_err(Error::io(folder))?,
@@ -59,20 +63,26 @@ impl Summary {
             .collect()
     }
 
-    /// This summary and the others in the folder. Fails if the node has run since it saved one there, because
-    /// other nodes may have copies of that.
-    pub fn with_others_in(&self, folder: &Path) -> Result<Vec<Self>, Error> {
+    /// These summaries, and those of other nodes in the folder. One from before the cluster last ran is passed over, as
+    /// far as the logs in `own` show that.
+    pub fn gather(own: &[Self], folder: &Path) -> Result<Vec<Self>, Error> {
+        let state = own.iter().filter_map(Self::parse_log).max_by_key(Log::end).map(Log::replay);
+        let has_run_since = |saved: &Self| {
+            let member = state.as_ref().and_then(|state| state.member_named(&saved.name));
+            member.is_some_and(|(_, member)| member.watermark.boot > saved.watermark.boot)
+        };
         let mut all = Self::all_in(folder)?;
-        match all.iter().find(|saved| saved.name == self.name) {
-            Some(saved) if saved != self => return Err(Error::StaleSummary(self.name.clone())),
-            Some(_) => {}
-            None => all.push(self.clone()),
-        }
+        all.retain(|saved| own.iter().all(|it| it.name != saved.name) && !has_run_since(saved));
+        all.extend_from_slice(own);
         Ok(all)
     }
 
-    pub(crate) fn parse_log(&self) -> Result<Log, Error> {
+    /// `None` if the log is damaged.
+    pub(crate) fn parse_log(&self) -> Option<Log> {
         Log::parse(&self.log)
-            .ok_or_else(|| Error::NotAtRest(format!("the event log of {} is damaged", self.name)))
+    }
+
+    pub(crate) fn log_end(&self) -> Option<(u64, Position)> {
+        self.parse_log().map(|log| log.end())
     }
 }

@@ -78,8 +78,9 @@ impl Change<'_> {
         }
         self.state.owners.step_revoked(export.name, host, Step::Forget, Some(key));
         self.change_records(export, host, |records| {
-            if !records.iter().any(|it| (it.host, it.key) == (host, key)) {
-                records.push(Attachment::new(key, host, role, now));
+            match records.iter_mut().find(|it| it.host == host && it.key.stands_for(key)) {
+                Some(record) => record.key = key,
+                None => records.push(Attachment::new(key, host, role, now)),
             }
             for it in records.iter_mut().filter(|it| it.host == host) {
                 if it.key == key {

@@ -63,7 +63,7 @@ impl<'a> ExportStatus<'a> {
     }
 
     pub fn record(&self, key: Key) -> Option<&'a Attachment> {
-        self.own_records().find(|it| it.key == key)
+        self.own_records().find(|it| it.key.stands_for(key))
     }
 
     /// The role in which the key may connect now.

@@ -31,7 +31,7 @@ pub struct Process {
     /// A hash of the boot and the namespace in which `pid` has its meaning.
     pub boot: u64,
     pub pid: u32,
-    /// In clock ticks since the boot.
+    /// In clock ticks since the boot, or zero if that is not known.
     pub started: u64,
 }
 
@@ -78,13 +78,41 @@ impl Key {
         self.is_token() || self.is_name()
     }
 
+    /// The part of this key that an upgraded cluster has on record for the clients that it had before. It gets the rest
+    /// when such a client reconnects.
+    #[must_use]
+    pub fn shortened(self) -> Self {
+        match self {
+            Self::Vm(process) | Self::Program(process, _) => Self::Vm(process.shortened()),
+            Self::Name(mut hash) => {
+                hash[4..].fill(0);
+                Self::Name(hash)
+            }
+            Self::Token(_) | Self::Shared | Self::Copy(_) => self,
+        }
+    }
+
+    /// Whether a record with this key is that of the client that shows the other.
+    pub(crate) fn stands_for(self, shown: Self) -> bool {
+        self == shown || self == shown.shortened()
+    }
+
     /// Whether revoking one key must keep the other out too. A process stays out although a gateway's list of
     /// hypervisors has changed.
     pub(crate) fn is_same_client(self, other: Self) -> bool {
         match (self, other) {
+            _ if self.stands_for(other) => true,
             (Self::Vm(process), other) | (other, Self::Vm(process)) => other.process() == Some(process),
-            _ => self == other,
+            _ => false,
         }
+    }
+}
+
+impl Process {
+    /// See [`Key::shortened`].
+    #[must_use]
+    pub fn shortened(self) -> Self {
+        Self { boot: self.boot & 0xffff, pid: self.pid, started: 0 }
     }
 }
 
@@ -121,6 +149,18 @@ impl FromStr for Token {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_shortened_key_stands_for_its_own_process_alone() {
+        let process = Process { boot: 0xaaaa_1234, pid: 7, started: 99 };
+        let recorded = Key::Vm(process).shortened();
+        for shown in [Key::Vm(process), Key::Program(process, 5)] {
+            assert!(recorded.stands_for(shown) && recorded.is_same_client(shown));
+        }
+        for other in [Process { pid: 8, ..process }, Process { boot: 0xaaaa_1235, ..process }] {
+            assert!(!recorded.is_same_client(Key::Vm(other)));
+        }
+    }
 
     #[test]
     fn a_token_has_exactly_one_spelling() {

@@ -4,7 +4,7 @@ use std::iter;
 use std::ops::Range;
 
 use bytes::Bytes;
-use paddock_store_api::{Action, Device, OpenError};
+use paddock_store_api::{Device, OpenError};
 use paddock_types::{
     BlockRange, DriveProof, Epoch, Losses, OBJECT_BLOCKS, ObjectId, SlotId, Stamp, Tag, Version, Watermark,
 };
@@ -22,71 +22,82 @@ use crate::index::map::Map;
 use crate::index::sweep::Sweep;
 use crate::index::{Index, Object, Status, leaf};
 
-/// A store that is being built. It writes only to pages that it was not told to spare, and at the very end to the
-/// first [`HEAD_PAGES`](crate::format::HEAD_PAGES). It writes nothing to the ring.
-pub struct Import {
+/// A store that is being built. It writes only its map and its journal, only to pages that it was not told to spare, and
+/// at the very end to the first [`HEAD_PAGES`](crate::format::HEAD_PAGES).
+pub struct Import<'a> {
     state: State,
     settings: Settings,
+    is_spared: &'a dyn Fn(Page) -> bool,
     /// The groups of the last object's slot, which no leaf has yet.
     groups: Vec<(Key, Group)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ImportedBlock {
     Unwritten,
     Zero(Stamp),
     /// It becomes a mark with no tag, which any good copy of that stamp outranks.
     Damaged(Stamp),
-    /// `page` is a spared page that has these bytes, and stays their place. Without one they are written anew.
+    /// `page` has the bytes, and is spared. It stays their place if the store may have data there.
     Data {
         stamp: Stamp,
-        bytes: Bytes,
+        tag: Tag,
         page: Option<Page>,
     },
 }
 
-impl Import {
-    /// `spared` lies behind the ring, and its ranges do not overlap. The store gets the settings' `fresh_id`.
+impl<'a> Import<'a> {
+    /// The store gets the settings' `fresh_id`. It takes all of a block device, and of a file only as much as it needs.
     pub fn begin(
-        device: &mut dyn Device,
+        device: &dyn Device,
         settings: Settings,
-        spared: &[Range<Page>],
+        data_bytes: u64,
+        is_spared: &'a dyn Fn(Page) -> bool,
     ) -> Result<Self, OpenError> {
         let Found { superblock, log, .. } = Found::blank(device, &settings, settings.fresh_id);
         let first = superblock.first_free_page();
         let (allocator, map) =
             (Allocator::new(Vec::new(), first..first), Map::new(Index::default(), &superblock));
-        let mut import =
-            Self { state: State::new(superblock, log, allocator, map), settings, groups: Vec::new() };
-        let end = spared.iter().map(|pages| pages.end).max().unwrap_or(0);
+        let state = State::new(superblock, log, allocator, map);
+        let mut import = Self { state, settings, is_spared, groups: Vec::new() };
         let size = device.fixed_bytes().map_or(0, |_| max_pages(device));
-        import.grow_to(device, end.max(size))?;
-        spared.iter().for_each(|pages| import.state.allocator.hold(pages.clone()));
+        import.grow_to(device, size.max(first + pages_for(data_bytes)))?;
         Ok(import)
     }
 
-    /// The size that a store with this much data needs, behind its ring.
-    pub fn bytes_for(data_bytes: u64) -> u64 {
-        pages_for(data_bytes) * PAGE
+    /// Where the store may have data, so far.
+    pub fn pages(&self) -> Range<Page> {
+        self.state.superblock.first_free_page()..self.state.allocator.pages()
+    }
+
+    pub fn free_pages(&self) -> u64 {
+        self.state.allocator.free_pages()
     }
 
     /// Takes all the blocks of an object. The objects of one slot must follow each other.
+    ///
+    /// Returns each block that cannot stay where it is, with the page to which the caller must copy it.
     pub fn add(
         &mut self,
         device: &mut dyn Device,
         id: ObjectId,
-        blocks: Vec<ImportedBlock>,
-    ) -> Result<(), OpenError> {
+        blocks: &[ImportedBlock],
+    ) -> Result<Vec<(u16, Page)>, OpenError> {
         if self.groups.first().is_some_and(|(key, _)| key.slot() != id.slot) {
             self.write_leaves(device)?;
         }
-        let copies = blocks.iter().filter(|block| matches!(block, ImportedBlock::Data { page: None, .. }));
-        self.make_room(device, copies.count() as u64)?;
-        let mut writes = Vec::new();
-        let entries = Vec::from_iter(
-            iter::zip(0.., blocks).map(|(number, block)| self.place(id, number, block, &mut writes)),
-        );
-        write(device, writes)?;
+        let mut entries = Vec::from_iter(blocks.iter().map(|&block| self.entry(block)));
+        let is_homeless = |(_, entry): &(u16, &mut Entry)| entry.stored.has_data() && entry.page.is_none();
+        let homeless = Vec::from_iter(iter::zip(0.., &mut entries).filter(is_homeless));
+        let (count, mut run, mut copies) = (homeless.len(), 0..0, Vec::new());
+        self.make_room(device, count as u64)?;
+        for (number, entry) in homeless {
+            if run.is_empty() {
+                run = self.state.allocator.take((count - copies.len()) as u64);
+            }
+            copies.push((number, run.start));
+            entry.page = run.next();
+        }
 
         let (mut edit, before) = (self.state.edit(), [Some(Entry::default()); OBJECT_BLOCKS as usize]);
         edit.set((id, Object::default()), BlockRange::OBJECT, &before, &entries);
@@ -96,53 +107,41 @@ impl Import {
                 change => self.state.map.index.apply(&change),
             }
         }
-        Ok(())
+        Ok(copies)
     }
 
-    /// Writes the journal and the head, and makes all of the store durable.
+    /// Writes the journal and the head, durably. Returns the size to which the caller must allocate a file.
     pub fn finish(
         mut self,
         device: &mut dyn Device,
         assignments: impl Iterator<Item = (SlotId, Epoch)>,
         Watermark { boot, commits, store: _ }: Watermark,
         DriveProof { complete_before, is_closed, relies_on, last: _ }: DriveProof,
-    ) -> Result<(), OpenError> {
+        losses: Losses,
+    ) -> Result<u64, OpenError> {
         self.write_leaves(device)?;
         assignments
             .for_each(|(slot, since)| self.state.map.index.apply(&Change::Assignment(slot, Some(since))));
-        let data_bytes = self.state.map.index.totals().data_pages * PAGE;
-        self.grow_to(device, self.state.superblock.first_free_page() + pages_for(data_bytes))?;
         self.make_room(device, journal_pages(&self.state) + MAX_MARGIN_PAGES)?;
 
-        let (pages, losses) = (self.state.allocator.pages(), Losses::None);
+        let pages = self.state.allocator.pages();
         let status = Status { pages, commits, boot, complete_before, is_closed, relies_on, losses };
         self.state.note(&[Change::Status(status)]);
         let entropy = self.settings.fresh_id.0;
         Checkpoints::new(Sweep::default(), &self.settings).start(&mut self.state, device, entropy)?;
         assert!(!self.state.is_starved, "the journal lacks a part of the index");
-        Ok(())
+        Ok(pages * PAGE)
     }
 
-    fn place(
-        &mut self,
-        id: ObjectId,
-        number: u16,
-        block: ImportedBlock,
-        writes: &mut Vec<(Page, Bytes)>,
-    ) -> Entry {
+    fn entry(&mut self, block: ImportedBlock) -> Entry {
         match block {
             ImportedBlock::Unwritten => Entry::default(),
             ImportedBlock::Zero(stamp) => Entry { stored: Version::zero(stamp), page: None, mark: None },
             ImportedBlock::Damaged(stamp) => Entry { mark: Some((stamp, Tag::NONE)), ..Entry::default() },
-            ImportedBlock::Data { stamp, bytes, page } => {
-                let tag = Tag::of(self.state.key(), id.index, number, stamp, &bytes);
-                let allocator = &mut self.state.allocator;
-                let page = page.inspect(|&page| allocator.keep(page..page + 1)).unwrap_or_else(|| {
-                    let page = allocator.take(1).start;
-                    writes.push((page, bytes));
-                    page
-                });
-                Entry { stored: Version { tag, ..Version::untagged(stamp) }, page: Some(page), mark: None }
+            ImportedBlock::Data { stamp, tag, page } => {
+                let page = page.filter(|page| self.pages().contains(page));
+                page.into_iter().for_each(|page| self.state.allocator.keep(page..page + 1));
+                Entry { stored: Version { tag, ..Version::untagged(stamp) }, page, mark: None }
             }
         }
     }
@@ -172,24 +171,23 @@ impl Import {
         write(device, writes)
     }
 
-    fn make_room(&mut self, device: &mut dyn Device, pages: u64) -> Result<(), OpenError> {
-        if self.state.allocator.free_pages() >= pages {
-            return Ok(());
+    fn make_room(&mut self, device: &dyn Device, pages: u64) -> Result<(), OpenError> {
+        while let Some(lacking @ 1..) = pages.checked_sub(self.free_pages()) {
+            self.grow_to(device, self.pages().end + lacking + self.settings.growth_bytes / PAGE)?;
         }
-        self.grow_to(device, self.state.allocator.pages() + pages + self.settings.growth_bytes / PAGE)
+        Ok(())
     }
 
-    fn grow_to(&mut self, device: &mut dyn Device, pages: u64) -> Result<(), OpenError> {
-        let (before, most) = (self.state.allocator.pages(), max_pages(device));
+    fn grow_to(&mut self, device: &dyn Device, pages: u64) -> Result<(), OpenError> {
+        let (before, most) = (self.pages().end, max_pages(device));
         if pages > most {
             return Err(OpenError::TooSmall { found: most * PAGE, needed: pages * PAGE });
         }
-        if pages > before {
-            if device.fixed_bytes().is_none() {
-                let from = if before == self.state.superblock.first_free_page() { 0 } else { before };
-                device.perform(&Action::Grow { offset: from * PAGE, length: (pages - from) * PAGE })?;
-            }
-            self.state.allocator.grow(pages);
+        self.state.allocator.grow(pages);
+        let mut new = before..pages;
+        while let Some(start) = new.find(|&page| (self.is_spared)(page)) {
+            let end = new.find(|&page| !(self.is_spared)(page)).unwrap_or(pages);
+            self.state.allocator.hold(start..end);
         }
         Ok(())
     }

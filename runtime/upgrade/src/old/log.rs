@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::membership::{Entry, State, VoterBoot};
 use super::types::{ClusterId, NodeId, Position};
 
+pub(crate) const FILE: &str = "events";
 pub(crate) const VERSION: u8 = 7;
 const PREAMBLE_BYTES: usize = 17;
 const HEADER_BYTES: usize = PREAMBLE_BYTES + 16;
@@ -69,7 +70,7 @@ impl Log {
 
     /// The state after all entries, committed or not.
     pub(crate) fn replay(mut self) -> State {
-        self.entries.iter().for_each(|entry| _ = self.snapshot.apply(entry));
+        self.entries.iter().for_each(|entry| self.snapshot.apply(entry));
         self.snapshot
     }
 }

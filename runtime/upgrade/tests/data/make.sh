@@ -1,49 +1,148 @@
 #!/bin/bash
-# Has the program of commit d397aac3 write the cluster that the tests upgrade.
-# Usage: make.sh OLD_PADDOCK EMPTY_FOLDER ARCHIVE
+# Has the program of commit d397aac3 write the three clusters that the tests upgrade. It needs root, for a loop device.
+# Usage: make.sh OLD_PADDOCK EMPTY_FOLDER
 set -euo pipefail
-paddock=$1 dir=$2 archive=$3
-export PADDOCK_CONFIG=$dir/admin.toml
-trap '"$paddock" dev down --dir "$dir"' EXIT
+paddock=$1 parent=$2 archives=$(realpath "$(dirname "$0")")
+RANDOM=1
 
-# Every block of the image differs from all others, and compresses well.
-image() { seq -f "$1 %-4091g" "$2" | cut -c -4095 > "$dir/image"; }
-io() {
-    local disk=$1 commands=(); shift
-    for command; do commands+=(-c "$command"); done
-    qemu-io -f raw "${commands[@]}" "nbd+unix:///$disk?socket=$dir/g1/nbd.sock" > /dev/null
+dev() { "$paddock" dev "$1" --dir "$dir" "${@:2}"; }
+uri() { echo "nbd+unix:///$1?socket=$dir/${2:-g1}/nbd.sock"; }
+# Runs the commands that follow the export, or else those of the standard input.
+io() { if (($# > 1)); then printf '%s\n' "${@:2}"; else cat; fi | qemu-io -f raw "$(uri "$1")" > "$dir/log"; ! grep failed "$dir/log"; }
+# Every block of the disk differs from all others, and compresses well.
+import() { seq -f "$1 %-4091g" "$2" | cut -c -4095 > "$dir/image" && "$paddock" disk import "$dir/image" "$1"; }
+# Writes about one in $3 of the disk's first $2 blocks.
+scatter() { for ((n = 0; n < $2; n++)); do ((RANDOM % $3)) || echo "write -P $((RANDOM % 256)) $((n * 4))k 4k"; done | io "$1"; }
+# A guest that writes, and then stays connected until the cluster has stopped.
+guest() {
+    stdbuf -oL qemu-io -f raw -c "write -P $3 0 4k" -c 'sleep 600000' "$(uri "$1" "$2")" > "$dir/log" &
+    until grep -qs wrote "$dir/log"; do sleep 0.1; done
+    rm "$dir/log"
+}
+checksums() {
+    for export; do
+        rm -f "$dir/image" && "$paddock" disk export "$export" "$dir/image" > /dev/null
+        echo "$export $(sha256sum < "$dir/image" | cut -d ' ' -f 1)"
+    done >> "$dir/checksums"
 }
 
-"$paddock" dev up --dir "$dir" --nodes 4 --zones 4 --gateways 2 --detach
-"$paddock" node weight n2 250
-image base 2560 && "$paddock" disk import "$dir/image" base
-"$paddock" disk snapshot base first
-io base 'write -P 1 4k 12k' 'write -z 1M 64k' 'discard 4M 4M'
-"$paddock" disk snapshot base removed
-io base 'write -P 2 8k 4k' 'write -P 3 9M 512k'
-"$paddock" disk snapshot base second
-"$paddock" disk remove base@removed --yes
-"$paddock" disk clone base@first clone
-"$paddock" disk create wide 80M
-"$paddock" disk limit wide --operations 5000
-"$paddock" credential revoke gateway g2 --yes
-"$paddock" wait
-io clone 'write -P 4 0 4k' 'write -P 5 5M 8k'
-io wide 'write -P 6 36M 4k' 'write -P 7 70M 16k' 'write -P 8 0 4M'
-"$paddock" disk export base@second "$dir/second.diff" --since first
-"$paddock" wait
+# One of everything that a user can store.
+varied() {
+    dev up --nodes 4 --zones 4 --gateways 2 --grace 17m --hold 9m --detach
+    "$paddock" node weight n2 250
+    import base 2560
+    "$paddock" disk snapshot base first
+    io base 'write -P 1 4k 12k' 'write -z 1M 64k' 'discard 4M 4M'
+    "$paddock" disk snapshot base removed
+    io base 'write -P 2 8k 4k' 'write -P 3 9M 512k'
+    "$paddock" disk snapshot base second
+    "$paddock" disk remove base@removed --yes
+    "$paddock" disk clone base@first clone
+    "$paddock" disk create wide 40M
+    "$paddock" disk grow wide 80M
+    "$paddock" disk limit wide --operations 5000
+    "$paddock" disk attach wide --to g1
+    "$paddock" recovery cap 300M
+    "$paddock" credential revoke gateway g2 --yes
 
-# A node that is killed has data in its log and in a shadow. It also misses the last write.
-io wide 'write -P 9 0 1M' 'write -P 10 36M 4k'
-"$paddock" dev kill n2 --dir "$dir"
-io base 'write -P 11 0 8k'
-for export in base base@first base@second clone wide; do
-    rm -f "$dir/image" && "$paddock" disk export "$export" "$dir/image" > /dev/null
-    echo "$export $(sha256sum < "$dir/image" | cut -d ' ' -f 1)"
-done > "$dir/checksums"
-"$paddock" dev down --dir "$dir"
-trap - EXIT
+    # The first guest loses the disk to the second, and its host is let back in.
+    "$paddock" disk create vm 4M
+    guest vm/displaced n1 20
+    "$paddock" disk take-over vm --yes
+    "$paddock" gateway readmit n1
+    guest vm/running g1 21
+    "$paddock" wait
+    io clone 'write -P 4 0 4k' 'write -P 5 5M 8k'
+    io wide 'write -P 6 36M 4k' 'write -P 7 70M 16k' 'write -P 8 0 4M'
+    "$paddock" disk export base@second "$dir/second.diff" --since first
+    "$paddock" wait
 
-sed --in-place "s|$dir|@DIR@|g; s|$paddock|paddock|" "$dir"/{cluster.json,admin.toml,*/*.toml}
-tar --create --xz --sparse --file "$archive" --directory "$dir" --owner 0 --group 0 \
-    --exclude image --exclude '*log' --exclude '*.sock' --exclude '*notes-*' .
+    # A node that is killed has data in its log and in a shadow. It also misses the last write.
+    io wide 'write -P 9 0 1M' 'write -P 10 36M 4k'
+    dev kill n2
+    io base 'write -P 11 0 8k'
+    checksums base base@first base@second clone wide
+}
+
+# Stores that are 80% full, with holes all over. The first is on a block device, of which the archive has an image.
+full() {
+    dev up --nodes 3 --capacity 128M --detach
+    dev stop n1
+    rm "$dir"/n1/data/store*
+    truncate -s 480M "$dir/n1/device.img"
+    device=$(losetup --find --show "$dir/n1/device.img")
+    exec 3< "$device" && losetup --detach "$device"
+    ln -s "$device" "$dir/n1/device"
+    sed -i "s/^capacity = .*/capacity = $((1 << 30))/; /^data = /a device = \"$dir/n1/device\"" "$dir/n1/node.toml"
+    dev start n1
+    "$paddock" wait
+    import disk 16384
+    "$paddock" disk snapshot disk first
+    scatter disk 16384 2
+    "$paddock" disk snapshot disk second
+    scatter disk 16384 10
+    io disk 'discard 8M 1M' 'write -z 20M 64k'
+    "$paddock" wait
+    # Overwrites are still in the log when the nodes are killed.
+    scatter disk 1024 1
+    scatter disk 1024 3
+    checksums disk disk@first disk@second
+    "$paddock" node list
+    dev kill n1 n2 n3
+    rm "$dir/n1/device"
+}
+
+# Jobs cannot end, because a node has been dead for a while, and the others are full.
+stuck() {
+    dev up --nodes 3 --capacity 28M --detach
+    for disk in coalescing unclean; do import $disk 2560; done
+    "$paddock" disk snapshot coalescing first
+    "$paddock" disk snapshot unclean first
+    "$paddock" disk clone unclean@first flattening
+    "$paddock" wait
+    # A write reaches n3 alone, and its gateway dies.
+    stdbuf -oL qemu-io -f raw -c 'write -P 1 0 4k' -c 'sleep 1000' -c 'write -P 2 0 4k' "$(uri unclean)" > "$dir/log" &
+    until grep -qs wrote "$dir/log"; do sleep 0.1; done
+    dev pause n1 n2
+    sleep 1.5
+    dev kill g1 n1 n2 n3
+    kill $! 2> /dev/null || true
+    dev start n1 n2 g1
+    sleep 20
+    io unclean 'read -P 1 0 4k' 'sleep 5000'
+    io coalescing 'write -P 3 4k 1M' 'discard 4M 4M'
+    "$paddock" disk snapshot coalescing second
+    io coalescing 'write -P 4 8k 5M'
+    "$paddock" disk create left-out 4M
+    io left-out 'write -P 6 0 64k'
+    "$paddock" disk snapshot left-out first
+    io flattening 'write -P 5 0 8k'
+    checksums coalescing coalescing@first unclean unclean@first flattening left-out@first
+    timeout 3 "$paddock" disk snapshot unclean pending || true
+    timeout 3 "$paddock" disk flatten flattening || true
+    "$paddock" node list
+    "$paddock" disk remove coalescing@second --yes
+}
+
+for cluster in ${3:-varied full stuck}; do
+    dir=$parent/$cluster
+    export PADDOCK_CONFIG=$dir/admin.toml
+    trap 'dev down' EXIT
+    $cluster
+    dev down
+    trap - EXIT
+    jobs -p | xargs -r kill 2> /dev/null || true
+
+    # Only the dates of the certificates change, so that the tests pass in any year.
+    for file in "$dir"/{admin,*/*}.pem; do
+        serial=$(openssl x509 -in "$file" -noout -serial | cut -d = -f 2)
+        sed '/BEGIN CERTIFICATE/,$d' "$file" > "$dir/image"
+        openssl x509 -in "$file" -x509toreq -key "$file" -copy_extensions copy | faketime 1970-01-02 \
+            openssl x509 -req -copy_extensions copy -CA "$dir/authority.pem" -set_serial "0x$serial" -days 365000 >> "$dir/image"
+        openssl x509 -in "$dir/authority.pem" >> "$dir/image"
+        cat "$dir/image" > "$file"
+    done
+    sed --in-place "s|$dir|@DIR@|g; s|$paddock|paddock|" "$dir"/{cluster.json,admin.toml,*/*.toml}
+    tar --create --xz --sparse --file "$archives/$cluster.tar.xz" --directory "$dir" --owner 0 --group 0 \
+        --exclude image --exclude '*log' --exclude '*.sock' --exclude '*notes-*' .
+done

@@ -4,7 +4,7 @@
 //! hosts has the disk at the moment is a separate matter, its [`Ownership`](crate::old::membership::Ownership).
 
 use crate::old::types::{GatewayId, Peer};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{Claim, Disk, State};
 
@@ -12,7 +12,7 @@ use crate::old::membership::{Claim, Disk, State};
 // hypervisor cannot read other hosts' disks, and a second VM is refused before it starts. Attach disks wherever a
 // control plane places the VMs. The gain was not measured. See journal/attaching.md.
 /// The operator's setting for one disk, made with `paddock disk attach` and `detach`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 pub(crate) enum Access {
     /// Any host may open the disk while no other host owns it.
     #[default]

@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use crate::old::types::{DiskId, Generation, LayerId, Lineage, NodeId, ObjectIndex};
+use crate::old::types::{DiskId, Generation, LayerId, Lineage};
 
 use crate::old::membership::{Disk, Snapshot, State, Transfer, TransferSource, Writers};
 
@@ -52,18 +52,6 @@ impl State {
     /// base. A coalesce or a flattening would then change what a snapshot of that layer shows.
     pub(crate) fn oldest_writable_generation(&self, disk: &Disk) -> Generation {
         self.layer(disk.top).expect("a disk's layers exist").writable_since
-    }
-
-    /// The node that carries out the disk's transfers, if there are any. It is safe, though wasteful, if
-    /// two nodes briefly both do.
-    ///
-    /// Of the replicas of the disk's first slot, it is the one that has been present longest. A replica that
-    /// rejoins therefore never takes the work from one that is part of the way through it.
-    pub(crate) fn transfer_node(&self, disk: &Disk) -> Option<NodeId> {
-        disk.history.transfers().next()?;
-        let replicas = self.slot(disk.slot_of(ObjectIndex(0)))?.old_replicas();
-        let present = replicas.into_iter().filter(|&node| self.is_present(node));
-        present.min_by_key(|&node| self.member(node).map(|member| member.rejoin_epoch))
     }
 
     /// The disk's transfers that may run now.

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use crate::old::types::{DiskId, GatewayId, NodeId, Position};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{Access, CopyId, Enrolment, Era, Intent, Limits};
 
 /// Who gave a command, and what they knew then (command rule).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Provenance {
     /// The state that the caller saw. The command is refused if what it acts on has changed since.
     pub(crate) seen: Position,
@@ -19,7 +19,7 @@ pub(crate) struct Provenance {
 }
 
 /// The credential under which a command was given.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Caller {
     pub(crate) subject: String,
     pub(crate) serial: u64,
@@ -28,7 +28,7 @@ pub(crate) struct Caller {
 }
 
 /// What an operator can ask of the cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) enum Command {
     CreateDisk {
         name: String,

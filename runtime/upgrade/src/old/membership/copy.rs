@@ -10,16 +10,16 @@
 //!
 //! The commands are applied in `apply/copies.rs`.
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{Claim, ClientIdentity, Disk, Refusal};
 
 /// Drawn at random for each run of a command.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub(crate) struct CopyId(pub(crate) u32);
 
 /// A copy has begun to write the disk, and has not finished. It may still be running.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) enum Unfinished {
     /// The disk has only part of an image.
     Import(CopyId),
@@ -31,22 +31,6 @@ impl Unfinished {
     pub(crate) fn copy(self) -> CopyId {
         let (Self::Import(copy) | Self::Apply(copy)) = self;
         copy
-    }
-
-    /// The command's name, for messages.
-    pub(crate) fn command(self) -> &'static str {
-        match self {
-            Self::Import(_) => "import",
-            Self::Apply(_) => "apply",
-        }
-    }
-
-    /// What to do with the disk `name` if the command has died.
-    pub(crate) fn remedy(self, name: &str) -> String {
-        match self {
-            Self::Import(_) => format!("paddock disk remove {name}"),
-            Self::Apply(_) => format!("paddock disk roll-back {name}@SNAPSHOT"),
-        }
     }
 }
 

@@ -12,13 +12,12 @@
 
 use crate::old::types::{GatewayId, NodeId, Position};
 use imbl::{OrdMap, OrdSet};
-use serde::{Deserialize, Serialize};
-use thiserror::Error;
+use serde::Deserialize;
 
 use crate::old::membership::node_revocations::NodeRevocations;
 use crate::old::membership::{Caller, Outcome, Refusal, State};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct Credentials {
     /// No token, and no credential that the log knows of, has a higher serial.
     pub(crate) highest_serial: u64,
@@ -38,7 +37,7 @@ pub(crate) struct Credentials {
     pub(crate) withdrawn: OrdMap<u64, u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct FullRevocation {
     pub(crate) position: Position,
     /// The highest serial just after it.
@@ -46,7 +45,7 @@ pub(crate) struct FullRevocation {
 }
 
 /// A request for a credential, with a token whose signature and expiry the issuing node has checked.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Enrolment {
     pub(crate) role: EnrolledAs,
     pub(crate) name: String,
@@ -58,7 +57,7 @@ pub(crate) struct Enrolment {
     pub(crate) is_invited_by_name: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) enum EnrolledAs {
     Node,
     Gateway,
@@ -66,17 +65,12 @@ pub(crate) enum EnrolledAs {
 }
 
 /// Why a token does not admit its bearer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) enum TokenRefusal {
-    #[error("the token was withdrawn")]
     Withdrawn,
-    #[error("the name is taken")]
     NameTaken,
-    #[error("the name is a node's")]
     NameOfNode,
-    #[error("the name was revoked after the token was made")]
     Revoked,
-    #[error("this token or a later one has admitted a node of that name")]
     Used,
 }
 

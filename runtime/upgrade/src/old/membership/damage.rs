@@ -4,12 +4,12 @@
 use std::collections::BTreeSet;
 
 use crate::old::types::{NodeId, ObjectId, SlotId, Stamp};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{Disk, State};
 
 /// One block of one layer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub(crate) struct BlockId {
     pub(crate) object: ObjectId,
     pub(crate) block: u16,
@@ -79,11 +79,6 @@ impl State {
 
     fn other_replicas(&self, node: NodeId, slot: SlotId) -> impl Iterator<Item = NodeId> {
         self.slots.nodes(slot).into_iter().flatten().filter(move |&other| other != node)
-    }
-
-    /// The disk of each block that a node lists. A disk comes once for each such block.
-    pub(crate) fn damaged_disks(&self) -> impl Iterator<Item = &Disk> {
-        self.listed_blocks().filter_map(|block| self.disk_of(self.layer(block.object.layer)?.lineage))
     }
 
     /// Whether a node lists a block of the disk's top layer, which is the only layer that can have an orphan

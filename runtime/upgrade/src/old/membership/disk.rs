@@ -4,22 +4,20 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use crate::old::placement::{self as placement, Salts};
-use crate::old::types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
-use serde::{Deserialize, Serialize};
+use crate::old::types::{DiskId, GatewayId, Generation, LayerId, Lineage, Position, SlotId};
+use serde::Deserialize;
 
-use crate::old::membership::{
-    Access, History, LazyBox, OwnerChange, Ownership, StaticDefault, Unfinished, WriteDrain,
-};
+use crate::old::membership::{Access, History, OwnerChange, Ownership, Unfinished, WriteDrain};
 
 /// A VM's virtual disk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Disk {
     pub(crate) id: DiskId,
     pub(crate) name: String,
     pub(crate) size: u64,
     pub(crate) lineage: Lineage,
     /// These keep the disk out of the slots that were stalled when it was created, or grew.
-    pub(crate) salts: LazyBox<Salts>,
+    pub(crate) salts: Box<Salts>,
     /// The layer that takes writes.
     pub(crate) top: LayerId,
     /// The latest generation, attached or not. Replicas refuse every earlier one.
@@ -47,18 +45,15 @@ pub(crate) struct Disk {
     /// Set only during a migration.
     pub(crate) drain: Option<Box<WriteDrain>>,
     pub(crate) last_owner_change: OwnerChange,
-    pub(crate) history: LazyBox<History>,
-    pub(crate) limits: LazyBox<Limits>,
+    pub(crate) history: Box<History>,
+    pub(crate) limits: Box<Limits>,
     pub(crate) access: Access,
     /// Set while an import or a diff has been written only in part.
     pub(crate) unfinished: Option<Unfinished>,
 }
 
-// Off by default, because the scheduler already shields a quiet disk, and a limit holds a disk back even on an idle
-// cluster. It gains a fixed ceiling. Set one for a disk that must not take more than its share. The gain was not
-// measured. See journal/fairness.md.
 /// How fast a disk's gateway lets its requests start. By default there is no limit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct Limits {
     pub(crate) operations_per_second: Option<NonZeroU64>,
     pub(crate) bytes_per_second: Option<NonZeroU64>,
@@ -67,26 +62,10 @@ pub(crate) struct Limits {
     pub(crate) burst: Duration,
 }
 
-impl StaticDefault for Limits {
-    fn static_default() -> &'static Self {
-        &Self { operations_per_second: None, bytes_per_second: None, burst: Duration::ZERO }
-    }
-}
-
-impl StaticDefault for Salts {
-    fn static_default() -> &'static Self {
-        Self::NONE
-    }
-}
-
 impl Disk {
     /// Bounds the slots that one event can bring into use, and so the time that it takes to apply.
     pub(crate) const MAX_BYTES: u64 = 64 << 40;
     pub(crate) const SECTOR_BYTES: u64 = 512;
-
-    pub(crate) fn slot_of(&self, index: ObjectIndex) -> SlotId {
-        placement::slot_of(self.lineage, &self.salts, index)
-    }
 
     /// In order, each once.
     pub(crate) fn slots(&self) -> Vec<SlotId> {
@@ -95,7 +74,7 @@ impl Disk {
 }
 
 /// What was written to a disk between two snapshots.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct Layer {
     pub(crate) lineage: Lineage,
     /// The sealed layer that shows through where this one is unwritten. A clone's is of another lineage.
@@ -113,7 +92,7 @@ pub(crate) struct Layer {
 }
 
 /// The standalone gateways that have had the right to write a layer. Nodes are trusted, and do not count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 pub(crate) enum Writers {
     #[default]
     None,
@@ -146,7 +125,7 @@ impl Layer {
 }
 
 /// One gateway process: its host, and which start of the program on that host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct Attachment {
     pub(crate) gateway: GatewayId,
     pub(crate) session: Session,
@@ -154,11 +133,11 @@ pub(crate) struct Attachment {
 
 /// Identifies one run of a process. It is drawn at random at each start, so that a process never mistakes an
 /// event of its predecessor for its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub(crate) struct Session(pub(crate) u64);
 
 /// A gateway, as the cluster knows it. Its coming and going makes no epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct GatewayMember {
     pub(crate) name: String,
     /// Whether the gateway is thought to be running. When it stops being live, the holds on its disks begin,

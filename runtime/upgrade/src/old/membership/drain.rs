@@ -8,13 +8,13 @@
 //! source's guest may come back.
 
 use crate::old::types::Position;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{Attachment, Disk};
 
 /// The destination's latest request that the source drain its writes. The source goes on taking new ones,
 /// which overlap the waiting reads in time and so may come before or after them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct WriteDrain {
     pub(crate) by: Attachment,
     /// The destination's requests up to this number came before it asked.

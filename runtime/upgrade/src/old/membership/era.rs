@@ -6,7 +6,7 @@
 //! else can be ordered. Generations and ids carry their era in their high bits, and so outrank all that were lost.
 
 use crate::old::types::{Epoch, Generation, HistoryMark, NodeId, Position, SlotId};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::State;
 
@@ -16,7 +16,7 @@ const TERM_BITS: u32 = 44;
 const NUMBER_BITS: u32 = 40;
 
 /// Grows with each forced quorum. A cluster begins in era 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub(crate) struct Era(u64);
 
 impl Era {
@@ -32,7 +32,7 @@ impl Era {
 }
 
 /// The first entry of an era.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct EraStart {
     /// A forced voter skips a random number of terms, so this tells two uses of one era apart.
     pub(crate) term: u64,

@@ -5,14 +5,14 @@ use std::time::Duration;
 use crate::old::types::{
     DiskId, Epoch, GatewayId, Generation, Losses, NodeId, Position, SlotId, Stamp, Watermark,
 };
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{
     Attachment, BlockId, ClientIdentity, ClientList, Command, Format, Outsider, Provenance, Session, Transfer,
 };
 
 /// One entry of the log: a batch of events that are applied together, and make at most one epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Entry {
     pub(crate) position: Position,
     /// The Raft term in which the entry was appended. The state depends only on its [`Era`](crate::old::membership::Era).
@@ -20,14 +20,14 @@ pub(crate) struct Entry {
     pub(crate) proposals: Vec<Proposal>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Proposal {
     pub(crate) id: ProposalId,
     pub(crate) event: Event,
 }
 
 /// Lets a proposer recognise its own event in the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub(crate) struct ProposalId(pub(crate) u128);
 
 /// A change to the cluster's state.
@@ -35,7 +35,7 @@ pub(crate) struct ProposalId(pub(crate) u128);
 /// A proposer repeats an event until it sees it in the log, so an event may be committed late or twice. Each
 /// therefore names the state that it was meant for, such as a `rejoin_epoch` or a `generation`, and is
 /// refused as stale if that state has passed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) enum Event {
     /// A node that has rejoined has resynced every slot that is not stalled (catch-up rule).
     CaughtUp {
@@ -234,7 +234,7 @@ pub(crate) enum Event {
 
 /// Names one request of a migration's destination for the disk. An event that is logged late or twice therefore
 /// neither brings back a request that is over, nor withdraws a later one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct SwitchOverRequest {
     pub(crate) disk: DiskId,
     pub(crate) by: Attachment,
@@ -246,7 +246,7 @@ pub(crate) struct SwitchOverRequest {
 
 /// What a node says when it joins or rejoins. The node knows that it is in once its member record has this
 /// `session`, and a rejoin epoch later than `previous_rejoin`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Arrival {
     pub(crate) name: String,
     /// Counts only at the join, like `weight`: after that the operator sets both. Empty means a zone of its
@@ -270,7 +270,7 @@ pub(crate) struct Arrival {
 }
 
 /// How a node left.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) enum Departure {
     /// A majority of voters have not heard it for longer than its lease.
     Gone,
@@ -280,7 +280,7 @@ pub(crate) enum Departure {
 
 /// How long a node's absence or maintenance reservation has lasted, by the leader's clock. `since` says when
 /// that began, so that a late reading does not count against a later absence or reservation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct Elapsed<Since> {
     pub(crate) node: NodeId,
     pub(crate) since: Since,
@@ -288,7 +288,7 @@ pub(crate) struct Elapsed<Since> {
 }
 
 /// How long the holds that began at `since` have lasted, by the leader's clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct HoldElapsed {
     pub(crate) since: Position,
     pub(crate) elapsed: Duration,
@@ -296,7 +296,7 @@ pub(crate) struct HoldElapsed {
 
 /// A batch of the balancer's steps. They are applied in the order of the fields, so a slot can be handed over
 /// and move again in one epoch.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct Rebalance {
     /// Moves, each named by its slot and epoch.
     pub(crate) hand_over: Vec<(SlotId, Epoch)>,
@@ -305,7 +305,7 @@ pub(crate) struct Rebalance {
 }
 
 /// A move to open.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct PlannedMove {
     pub(crate) slot: SlotId,
     pub(crate) outgoing_replica: NodeId,

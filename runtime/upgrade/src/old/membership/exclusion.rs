@@ -13,12 +13,12 @@
 use std::ops::Range;
 
 use crate::old::types::{Epoch, Generation, LayerId, NodeId, Position, SlotId};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{Disk, MemberState, State};
 
 /// What a consistency check has found that had to do without some nodes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Exclusion {
     /// The nodes that were absent throughout the check, in order.
     pub(crate) nodes: Vec<NodeId>,
@@ -33,7 +33,7 @@ pub(crate) struct Exclusion {
 }
 
 /// What an exclusion means for one slot.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct ExcludedCopy {
     pub(crate) node: NodeId,
     /// The generations of which the copy may have orphan writes that must not show.

@@ -6,7 +6,7 @@
 
 use crate::old::types::{GatewayId, Position};
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{Claim, ClientIdentity, Disk, Obstacle, SnapshotId, State};
 
@@ -14,7 +14,7 @@ use crate::old::membership::{Claim, ClientIdentity, Disk, Obstacle, SnapshotId, 
 const MAX_SNAPSHOTS_OPEN: usize = 4096;
 
 /// All that a gateway needs to decide whether to admit a client to an export.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub(crate) struct ExportStatus<'a> {
     pub(crate) disk: &'a Disk,
     pub(crate) snapshot: Option<SnapshotId>,
@@ -26,14 +26,14 @@ pub(crate) struct ExportStatus<'a> {
 }
 
 /// One host's claims on snapshots. They need no hold.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct SnapshotClaims {
     pub(crate) claims: OrdMap<SnapshotId, SnapshotClaim>,
     /// The version of every snapshot that the host has no claim on.
     pub(crate) last_release: Position,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct SnapshotClaim {
     /// `DISK@SNAPSHOT`.
     pub(crate) export: String,

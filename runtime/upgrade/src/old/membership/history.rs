@@ -1,14 +1,13 @@
 //! A disk's past: its layers, the snapshots that name them, and the background jobs that they need.
 
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
 
 use crate::old::types::{Epoch, Generation, LayerId, Position};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
-use crate::old::membership::{Exclusion, LeftOut, StaticDefault};
+use crate::old::membership::{Exclusion, LeftOut};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct History {
     /// Oldest first.
     pub(crate) snapshots: Vec<Snapshot>,
@@ -44,7 +43,7 @@ pub(crate) struct History {
     pub(crate) grown_at: Position,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Snapshot {
     pub(crate) id: SnapshotId,
     pub(crate) name: String,
@@ -59,14 +58,14 @@ pub(crate) struct Snapshot {
     pub(crate) has_lost_data: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub(crate) struct SnapshotId(pub(crate) u64);
 
 /// A background job in which a node copies blocks, with their stamps, into a layer: a coalesce, a flattening,
 /// a reconciliation or an inspection.
 ///
 /// A read takes the highest stamp in a chain, so no reader can tell how far a transfer has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct Transfer {
     pub(crate) from: TransferSource,
     pub(crate) into: LayerId,
@@ -75,7 +74,7 @@ pub(crate) struct Transfer {
 }
 
 /// What a transfer copies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) enum TransferSource {
     /// A coalesce: one layer of the same lineage, by itself.
     Layer(LayerId),
@@ -93,13 +92,6 @@ impl TransferSource {
     /// Whether the transfer compares a layer's replicas, and so changes no chain.
     pub(crate) fn is_comparison(self) -> bool {
         matches!(self, Self::Replicas(_) | Self::LeftOut(_))
-    }
-}
-
-impl StaticDefault for History {
-    fn static_default() -> &'static Self {
-        static NONE: LazyLock<History> = LazyLock::new(History::default);
-        &NONE
     }
 }
 

@@ -15,14 +15,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::old::types::{Epoch, Generation, LayerId, NodeId, Position, SlotId};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{
     AssignedReplica, BlockId, Continuity, Disk, State, Transfer, TransferSource, Writers,
 };
 
 /// The replicas that are left out of one layer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct LeftOut {
     /// The generations of the stamps that those replicas have on a gateway's word.
     pub(crate) generations: Range<Generation>,
@@ -42,7 +42,7 @@ pub(crate) struct LeftOut {
 ///
 /// A node becomes present, and loses trust, only by rejoining. So if two states give equal values, the replica was
 /// absent all the time between them, or untrusted all the time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct Outsider {
     pub(crate) slot: SlotId,
     pub(crate) node: NodeId,

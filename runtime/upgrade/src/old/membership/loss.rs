@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use std::iter;
 
 use crate::old::types::{DiskId, Epoch, LayerId, Lineage, NodeId, SlotId};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::old::membership::{
@@ -26,7 +26,7 @@ use crate::old::membership::{
 };
 
 /// When a loss was last accepted in a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct AcceptedLoss {
     pub(crate) at: Epoch,
     /// The same, of the losses in which its data counted as lost.
@@ -34,7 +34,7 @@ pub(crate) struct AcceptedLoss {
 }
 
 /// All that accepting a loss would do. It is shown to the operator, and carried out only if it still holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct LossPlan {
     /// The nodes that the operator has named. Those that are absent are removed.
     pub(crate) named: Vec<NodeId>,

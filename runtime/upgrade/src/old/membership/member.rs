@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use crate::old::types::{Epoch, Position, Watermark};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{Continuity, Session};
 
 /// Names the processes of a node that share one note, and so remember each other's votes (voter-recovery rule).
 /// A process that finds no note begins a later boot, and the voters then ignore all earlier ones.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub(crate) struct VoterBoot {
     /// The serial of the host's credential. A new host outranks every boot of the one that it replaces.
     pub(crate) serial: u64,
@@ -18,7 +18,7 @@ pub(crate) struct VoterBoot {
 }
 
 /// A storage node, as the cluster knows it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Member {
     pub(crate) name: String,
     pub(crate) zone: String,
@@ -102,7 +102,7 @@ pub(crate) fn host_of(address: &str) -> Option<&str> {
 }
 
 /// What the operator wants of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) enum Intent {
     Serve,
     /// Hand every slot over, and stay a member.
@@ -111,7 +111,7 @@ pub(crate) enum Intent {
     Remove,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct Absence {
     pub(crate) since: Epoch,
     /// How much of the grace period has passed, as far as the log has recorded. The true figure is a little
@@ -120,7 +120,7 @@ pub(crate) struct Absence {
 }
 
 /// Permission to stop a node for maintenance. While it lasts, no node of another zone gets one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct MaintenanceReservation {
     /// Where it was first made. A renewal changes only `since`.
     pub(crate) id: Position,
@@ -133,7 +133,7 @@ pub(crate) struct MaintenanceReservation {
     pub(crate) grace: Option<Duration>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub(crate) enum MemberState {
     Up,
     /// It has rejoined, stores new writes, and is resyncing what it missed.

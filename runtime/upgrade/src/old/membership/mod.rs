@@ -10,17 +10,14 @@ mod credentials;
 mod damage;
 mod disk;
 mod drain;
-mod epoch;
 mod era;
 mod event;
 mod exclusion;
 mod export;
 mod format;
 mod history;
-mod lazy_box;
 mod left_out;
 mod loss;
-mod lost_hints;
 mod member;
 mod node_revocations;
 mod ownership;
@@ -33,7 +30,6 @@ mod slot;
 mod state;
 mod tables;
 mod verification;
-pub(crate) mod words;
 
 pub(crate) use access::Access;
 pub(crate) use apply::Outcome;
@@ -44,22 +40,19 @@ pub(crate) use credentials::{EnrolledAs, Enrolment, TokenRefusal};
 pub(crate) use damage::BlockId;
 pub(crate) use disk::{Attachment, Disk, GatewayMember, Layer, Limits, Session, Writers};
 pub(crate) use drain::WriteDrain;
-pub(crate) use epoch::EpochRecord;
 pub(crate) use era::Era;
 pub(crate) use era::EraStart;
 pub(crate) use event::{
-    Arrival, Departure, Elapsed, Entry, Event, HoldElapsed, PlannedMove, ProposalId, Rebalance,
-    SwitchOverRequest,
+    Arrival, Elapsed, Entry, Event, HoldElapsed, PlannedMove, ProposalId, Rebalance, SwitchOverRequest,
 };
 pub(crate) use exclusion::Exclusion;
 pub(crate) use format::Format;
 pub(crate) use history::{History, Snapshot, SnapshotId, Transfer, TransferSource};
-pub(crate) use lazy_box::{LazyBox, StaticDefault};
 pub(crate) use left_out::{LeftOut, Outsider};
 pub(crate) use loss::LossPlan;
 pub(crate) use member::{Absence, Intent, MaintenanceReservation, Member, MemberState, VoterBoot};
 pub(crate) use ownership::{
-    Bar, Claim, ClientIdentity, ClientList, Hold, Migration, Obstacle, OwnerChange, Ownership,
+    Bar, Claim, ClientIdentity, ClientList, Hold, Migration, Obstacle, OwnerChange, Ownership, Presence,
 };
 pub(crate) use quorum::ReplicaSet;
 pub(crate) use refusal::{Refusal, UnsafeToStop};

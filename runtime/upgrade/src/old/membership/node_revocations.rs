@@ -7,19 +7,19 @@
 use crate::old::types::{NodeId, Position};
 use imbl::{OrdMap, Vector};
 use ring::digest::{Context, SHA256};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::State;
 
 pub(crate) const NODE_PREFIX: &str = "node/";
 
 /// Stands for all revocations of nodes up to some position. The default stands for none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct RevocationDigest(Option<[u8; 16]>);
 
 /// Only the revocations are encoded. A forged snapshot could otherwise have the true digest, and spare its forger.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<NodeRevocation>", into = "Vec<NodeRevocation>")]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "Vec<NodeRevocation>")]
 pub(crate) struct NodeRevocations {
     /// Oldest first, each with the digest that ends in it.
     pub(crate) history: Vector<(NodeRevocation, RevocationDigest)>,
@@ -27,7 +27,7 @@ pub(crate) struct NodeRevocations {
     through: OrdMap<NodeId, u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct NodeRevocation {
     pub(crate) position: Position,
     pub(crate) node: NodeId,
@@ -59,12 +59,6 @@ impl From<Vec<NodeRevocation>> for NodeRevocations {
             revocations.push(revocation);
         }
         revocations
-    }
-}
-
-impl From<NodeRevocations> for Vec<NodeRevocation> {
-    fn from(revocations: NodeRevocations) -> Self {
-        revocations.history.iter().map(|&(revocation, _)| revocation).collect()
     }
 }
 

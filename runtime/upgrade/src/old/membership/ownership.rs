@@ -49,12 +49,12 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use crate::old::types::{DiskId, GatewayId, Position};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{Attachment, CopyId, Disk, Refusal, Session, SnapshotId, State};
 
 /// How a gateway recognises a client that reconnects.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub(crate) enum ClientIdentity {
     /// A process on the gateway's host.
     Process { boot: MachineBoot, pid: u32 },
@@ -74,7 +74,7 @@ pub(crate) enum ClientIdentity {
 ///
 /// Only the boot id's half is compared. A machine can get a new id while it runs, and a barred process must not become
 /// a new client by that.
-#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Eq, Deserialize)]
 #[serde(transparent)]
 pub(crate) struct MachineBoot(pub(crate) u32);
 
@@ -97,7 +97,7 @@ impl PartialEq for MachineBoot {
 }
 
 /// Which hosts have claims on a disk.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 pub(crate) enum Ownership {
     /// No host has a client that could come back.
     #[default]
@@ -107,7 +107,7 @@ pub(crate) enum Ownership {
 }
 
 /// How the disk last changed hands, as far as a later command depends on that.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 pub(crate) enum OwnerChange {
     #[default]
     Ordinary,
@@ -119,7 +119,7 @@ pub(crate) enum OwnerChange {
 }
 
 /// One host's clients of one disk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Claim {
     /// The host, and its gateway process that last listed the clients.
     pub(crate) by: Attachment,
@@ -142,7 +142,7 @@ pub(crate) struct Claim {
 }
 
 /// What a gateway knew of a claim's clients when it listed them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) enum Presence {
     /// One is connected.
     Connected,
@@ -153,7 +153,7 @@ pub(crate) enum Presence {
 }
 
 /// Whether a claim still protects its disk while the host's gateway is absent, or has no client connected.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) enum Hold {
     /// A running gateway has a client connected.
     Unneeded,
@@ -170,7 +170,7 @@ pub(crate) enum Hold {
 ///
 /// The cluster cannot see when the guest moves. Hypervisors open and read the disk at the destination
 /// beforehand, so only the destination's first write, or the operator, moves the disk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Migration {
     /// The source host, if one is known. The migration then ends if any host begins a new claim as the owner, or
     /// the source gets a new writer.
@@ -194,7 +194,7 @@ pub(crate) struct Migration {
 ///
 /// Bars go by name and not by disk id, because a client reconnects by name. An old VM must not reach a new
 /// disk that was created under the name of its removed one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Bar {
     /// The clients that lost the disk. Their gateway reports when each has closed or ended, which lifts its
     /// part of the bar. So a VM can migrate back without an operator.
@@ -217,7 +217,7 @@ pub(crate) type Bars = BTreeMap<GatewayId, Bar>;
 ///
 /// Applying it is a compare-and-swap on the export's version. A list that is committed late or twice
 /// therefore cannot bring back a claim that has since been released or taken.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct ClientList {
     pub(crate) disk: DiskId,
     /// The clients read this snapshot, and not the disk itself.
@@ -242,7 +242,7 @@ pub(crate) struct ClientList {
 }
 
 /// What keeps a host from opening a disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Obstacle<'a> {
     /// An operator attached the disk to another host, or to none.
     NotAttached,

@@ -15,17 +15,10 @@ use crate::old::types::NodeId;
 const MAJORITY: usize = ReplicaSet::COPIES / 2 + 1;
 
 /// The nodes that store one slot in one epoch, and which subsets of them are enough for what.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct ReplicaSet {
     /// The replicas that have the slot's data. In a move they include the outgoing replica.
     current: [NodeId; Self::COPIES],
-    replacement: Option<Replacement>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Replacement {
-    outgoing: NodeId,
-    incoming: NodeId,
 }
 
 impl ReplicaSet {
@@ -34,7 +27,7 @@ impl ReplicaSet {
 
     /// The replicas of a slot that is not moving, or whose move does not matter to the question.
     pub(crate) fn new(current: [NodeId; Self::COPIES]) -> Self {
-        Self { current, replacement: None }
+        Self { current }
     }
 
     /// Whether the copies on these nodes hold every acknowledged write between them, so that the slot is

@@ -8,12 +8,12 @@
 use std::cmp::Ordering;
 
 use crate::old::types::{Epoch, Losses, NodeId, SlotId, Watermark};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{Arrival, State};
 
 /// The drive that a node had, verified in every slot, when it rejoined with another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct ReplacedDrive {
     /// The highest watermark that the drive is known to have had.
     pub(crate) watermark: Watermark,

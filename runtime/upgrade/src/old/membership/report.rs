@@ -4,10 +4,10 @@
 //! balancer's proposals and `paddock status`.
 
 use crate::old::types::Time;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 /// Tells a heartbeat from the one that takes its place after its host was reverted with its memory (rejoin rule).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct HeartbeatId {
     pub(crate) number: u64,
     /// By the sender's clock.

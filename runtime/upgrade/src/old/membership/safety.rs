@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::old::types::{Epoch, NodeId, SlotId};
-use rustc_hash::FxHashMap;
 
 use crate::old::membership::member::host_of;
 use crate::old::membership::{Intent, Member, MemberState, PlannedMove, ReplicaSet, State, UnsafeToStop};
@@ -160,7 +159,7 @@ impl State {
             let next = numbers.len();
             *numbers.entry(zone).or_insert(next)
         };
-        let zones: FxHashMap<_, _> =
+        let zones: BTreeMap<_, _> =
             self.members().map(|(node, member)| (node, number(&member.zone))).collect();
         let zone_conflicts =
             self.slots().filter(|(_, replicas)| has_duplicate(replicas.map(|node| zones.get(&node))));

@@ -1,10 +1,10 @@
 //! One slot's replicas, and the move that replaces one of them.
 
 use crate::old::types::{Epoch, NodeId};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 /// The nodes that store a slot in one epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Slot {
     /// The *old replicas*: the three that have the slot's data, a move's outgoing replica among them. Only
     /// they decide a read or serve as the source of a resync.
@@ -16,7 +16,7 @@ pub(crate) struct Slot {
 }
 
 /// A replica of a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct AssignedReplica {
     pub(crate) node: NodeId,
     /// The epoch since which the node has stored the slot without a break. A node that is given the same slot
@@ -25,7 +25,7 @@ pub(crate) struct AssignedReplica {
 }
 
 /// One replica being replaced by another (joint-quorum rule).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct Move {
     /// Names the move, and is the incoming replica's assignment.
     pub(crate) epoch: Epoch,

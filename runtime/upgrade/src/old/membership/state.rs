@@ -9,25 +9,25 @@ use crate::old::types::{
     ClusterId, DiskId, Epoch, GatewayId, HistoryMark, LayerId, NodeId, Position, SlotId, Stamp,
 };
 use imbl::{OrdMap, OrdSet};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer};
 
 use crate::old::membership::credentials::Credentials;
 use crate::old::membership::era::EraStart;
 use crate::old::membership::export::SnapshotClaims;
 use crate::old::membership::loss::AcceptedLoss;
-use crate::old::membership::lost_hints::LostHints;
 use crate::old::membership::ownership::Bars;
 use crate::old::membership::tables::{Claims, Disks, Layers, Members, Outcomes, Slots, Verifiers};
 use crate::old::membership::{
-    BlockId, Disk, EpochRecord, Format, GatewayMember, Layer, Member, Move, Outcome, Refusal, Slot,
+    BlockId, Disk, Format, GatewayMember, Layer, Member, Move, Outcome, Refusal, Slot,
 };
 
 /// Everything that the events up to one position imply. Cloning it is cheap, and shares memory.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(remote = "Self")] // The trait implementations below wrap the derived code.
 pub(crate) struct State {
     pub(crate) position: Position,
-    pub(crate) record: Arc<EpochRecord>,
+    pub(crate) epoch: Epoch,
+    _cause_and_digest: (String, u64),
     /// Where each era but the first began, oldest first.
     pub(crate) eras: Vec<EraStart>,
     /// The outgoing replica of each slot that was moving when a quorum was forced. Its handover may have been given up.
@@ -70,13 +70,7 @@ pub(crate) struct State {
     pub(crate) damage: OrdMap<NodeId, Vec<BlockId>>,
     /// The stamp of each of those blocks, in the same order.
     pub(crate) damaged_stamps: OrdMap<NodeId, Vec<Stamp>>,
-    pub(crate) lost_hints: LostHints,
-}
-
-impl Serialize for State {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Self::serialize(self, serializer)
-    }
+    _lost_hints: (Vec<(Position, DiskId, GatewayId)>, Position),
 }
 
 /// Rebuilds the index that the encoding leaves out.
@@ -89,7 +83,7 @@ impl<'de> Deserialize<'de> for State {
 }
 
 /// The settings of the whole cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Settings {
     /// Never changes. It is here so that every snapshot of the state names its cluster.
     pub(crate) cluster: ClusterId,
@@ -111,34 +105,17 @@ impl Settings {
     }
 }
 
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            cluster: ClusterId::default(),
-            lease: Duration::from_secs(5),
-            grace: Duration::from_secs(600),
-            hold: Duration::from_secs(120),
-            recovery: Recovery::default(),
-            format: Format::NEWEST,
-        }
-    }
-}
-
 /// The operator's limits on moves. Catch-up is never held back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct Recovery {
-    // Off by default, because lost copies are not made up for meanwhile. It leaves the drives and links to the guests.
-    // Turn it on only for a short while, if moves hurt them. The gain was not measured. No journal entry covers it.
     pub(crate) paused: bool,
-    // Off by default, because data then has fewer copies for longer. It bounds what recovery takes from the guests.
-    // Set it if recovery fills a link that they need. The gain was not measured. No journal entry covers the cap.
     /// For each receiving node.
     pub(crate) cap_bytes_per_second: Option<u64>,
 }
 
 impl State {
     pub(crate) fn epoch(&self) -> Epoch {
-        self.record.epoch
+        self.epoch
     }
 
     pub(crate) fn member(&self, node: NodeId) -> Option<&Member> {

@@ -12,13 +12,13 @@
 //! (no-silent-loss rule).
 
 use crate::old::types::{Epoch, NodeId, SlotId, Watermark};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::tables::Role;
 use crate::old::membership::{HeartbeatId, ReplacedDrive, Session, State};
 
 /// When a node last left, when it last rejoined without some of its data, and what else its drive is judged by.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct Continuity {
     /// The node's unverified copies have everything that it acknowledged before this epoch.
     pub(crate) complete_before: Epoch,
@@ -35,7 +35,7 @@ pub(crate) struct Continuity {
 }
 
 /// The last drive with which the node came back, after it had been trusted with a later one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct SupersededDrive {
     /// The last rejoin that the drive had recorded.
     pub(crate) boot: Epoch,

@@ -9,4 +9,4 @@ mod rendezvous;
 mod stripe;
 
 pub(crate) use rendezvous::{Candidate, Placement};
-pub(crate) use stripe::{SLOT_COUNT, Salts, slot_of, slots_of};
+pub(crate) use stripe::{Salts, slots_of};

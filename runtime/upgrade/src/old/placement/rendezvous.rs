@@ -17,13 +17,13 @@ const SHORTLIST: u32 = 12;
 const LANES: usize = 32;
 
 /// The nodes that may hold slots, laid out for ranking.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Placement {
     classes: Vec<Class>,
     zones: usize,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub(crate) struct Candidate<'a> {
     pub(crate) node: NodeId,
     pub(crate) zone: &'a str,
@@ -32,7 +32,7 @@ pub(crate) struct Candidate<'a> {
 }
 
 /// Nodes of one weight, whose draws compare without a logarithm.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 struct Class {
     weight: u32,
     batches: Vec<Batch>,
@@ -41,7 +41,7 @@ struct Class {
 
 /// The keys of [`LANES`] consecutive nodes, laid out for vector code. The last batch is padded with unused
 /// keys.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 struct Batch {
     first_keys: [u32; LANES],
     second_keys: [u32; LANES],

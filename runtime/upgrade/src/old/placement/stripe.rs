@@ -10,11 +10,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::old::types::{Lineage, OBJECT_BYTES, ObjectIndex, SlotId};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::placement::draw::{SLOT_BITS, mix};
 
-pub(crate) const SLOT_COUNT: u32 = 1 << SLOT_BITS;
 pub(crate) const STRIPE_WIDTH: u32 = 16;
 const STRIPE_OBJECTS: u32 = 16_384;
 /// How many slots a new column may choose from. This bounds the work of creating or growing a disk.
@@ -23,13 +22,10 @@ const SALTS_TRIED: u8 = 16;
 /// The salts of one disk's columns, by column. Nearly all are zero, and those are not listed.
 ///
 /// A salt is chosen when its column becomes part of the disk, and never changes: the column's blocks would be lost.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct Salts(pub(crate) BTreeMap<u32, u8>);
 
 impl Salts {
-    /// Every salt is zero.
-    pub(crate) const NONE: &Self = &Self(BTreeMap::new());
-
     /// Chooses the salts of the columns that a disk gains by growing from the start of `sizes` to its end. Each
     /// gets a slot that `is_usable`, if one of those that it tries is.
     pub(crate) fn choose(&mut self, lineage: Lineage, sizes: Range<u64>, is_usable: impl Fn(SlotId) -> bool) {

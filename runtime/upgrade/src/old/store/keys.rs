@@ -3,43 +3,36 @@
 //! A guest chooses the data that the store writes, and a gateway chooses the stamps too. So whatever tells
 //! good bytes from stale ones is a keyed hash (HighwayHash), under a secret that never leaves the drive.
 
-use std::fmt;
 use std::num::NonZeroU32;
 
-use crate::old::types::{DigestKey, ObjectId, Stamp, StoreId};
+use crate::old::types::{ObjectId, Stamp, StoreId};
 use highway::{HighwayHash, HighwayHasher};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The secrets of a store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Keys {
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+pub(super) struct Keys {
     /// The same on all nodes of the cluster.
-    pub(crate) digests: DigestKey,
+    pub(super) digests: [u8; 16],
     /// Draw it at random for every start. A store keeps the one that it was formatted with.
-    pub(crate) checksums: Secret,
+    pub(super) checksums: Secret,
 }
 
 /// The secret of one store's checksums.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Secret(pub(crate) [u64; 4]);
-
-impl fmt::Debug for Secret {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Secret(..)")
-    }
-}
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+pub(super) struct Secret(pub(super) [u64; 4]);
 
 /// Computes the checksums of one kind of structure, and often of one position.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Key {
+#[derive(Clone, Copy)]
+pub(super) struct Key {
     secret: Option<Secret>,
     /// A hash of the store's id, the kind and the position.
     context: u64,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Kind {
+#[derive(Clone, Copy)]
+pub(super) enum Kind {
     CheckpointRecord = 1,
     CommitMarker = 2,
     Commit = 3,
@@ -49,27 +42,27 @@ pub(crate) enum Kind {
 }
 
 /// Shows that some bytes are the data of one block under one stamp.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Checksum(pub(crate) NonZeroU32);
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+pub(super) struct Checksum(pub(super) NonZeroU32);
 
 impl Key {
     /// The only key without the secret, which the superblock itself contains. It is the same in every format.
-    pub(crate) const SUPERBLOCK: Self = Self { secret: None, context: u64::from_le_bytes(*b"PDCKlabl") };
+    pub(super) const SUPERBLOCK: Self = Self { secret: None, context: u64::from_le_bytes(*b"PDCKlabl") };
 
-    pub(crate) fn new(secret: Secret, store: StoreId, kind: Kind) -> Self {
+    pub(super) fn new(secret: Secret, store: StoreId, kind: Kind) -> Self {
         Self { secret: Some(secret), context: store.0 }.and(kind as u64)
     }
 
-    pub(crate) fn and(self, number: u64) -> Self {
+    pub(super) fn and(self, number: u64) -> Self {
         Self { context: self.checksum(&number.to_le_bytes()), ..self }
     }
 
     /// Lets a search pass over most pages without computing their checksums.
-    pub(crate) fn tag(self) -> [u8; 4] {
+    pub(super) fn tag(self) -> [u8; 4] {
         low_half(self.context).to_le_bytes()
     }
 
-    pub(crate) fn checksum(self, bytes: &[u8]) -> u64 {
+    pub(super) fn checksum(self, bytes: &[u8]) -> u64 {
         match self.secret {
             Some(secret) => secret.hash(bytes, &[self.context]),
             None => xxh3_64_with_seed(bytes, self.context),
@@ -77,7 +70,7 @@ impl Key {
     }
 
     /// Covers the block's identity and stamp, so that no other block or version passes for this one.
-    pub(crate) fn of_block(self, object: ObjectId, block: u16, stamp: Stamp, data: &[u8]) -> Checksum {
+    pub(super) fn of_block(self, object: ObjectId, block: u16, stamp: Stamp, data: &[u8]) -> Checksum {
         let place = u64::from(object.slot.0) << 32 | u64::from(object.index.0);
         let label = [self.context, object.layer.0, place, block.into(), stamp.generation.0, stamp.sequence];
         let hash = self.secret.expect("blocks are keyed with the secret").hash(data, &label);
@@ -96,6 +89,6 @@ impl Secret {
     }
 }
 
-pub(crate) fn low_half(hash: u64) -> u32 {
+pub(super) fn low_half(hash: u64) -> u32 {
     u32::try_from(hash & u64::from(u32::MAX)).expect("the high half is masked")
 }

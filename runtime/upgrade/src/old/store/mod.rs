@@ -3,50 +3,54 @@
 //! That engine had a write-ahead log in front of 4 MiB extents, each of which holds one object's data, or the stamp
 //! tables of many objects, or a part of the manifest.
 
-mod checkpoint;
 mod commit;
-mod contents;
-mod deltas;
 mod frame;
 mod index;
 mod keys;
 mod layout;
-mod manifest;
-mod pages;
 mod parity;
 mod reader;
 mod recovery;
-mod shadow;
-mod stray;
 mod superblock;
 mod table;
-mod table_cache;
-mod unreadable;
-mod validate;
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+use std::iter;
 
+use bytes::Bytes;
 use paddock_store_api::{Device, OpenError};
 
-use self::contents::Pending;
-use self::layout::{EXTENT_PAGES, PAGE, Place};
+use self::keys::{Key, Kind};
+use self::layout::{PAGE, TABLE_PAGES};
 use self::recovery::Recovered;
 use self::superblock::Superblock;
 use self::table::Entry;
-use self::table_cache::PageState;
-use super::types::{BlockRange, DriveProof, Epoch, Identity, Losses, ObjectId, SlotId, Version, Watermark};
+use super::types::{
+    DigestKey, DriveProof, Epoch, Identity, Losses, OBJECT_BLOCKS, ObjectId, SlotId, Version, Watermark,
+};
+use crate::medium::read_pages;
 
 pub(crate) struct Store {
     superblock: Superblock,
     recovered: Recovered,
+    block_key: Key,
+}
+
+/// All the blocks of one object.
+pub(crate) struct Table {
+    pub(crate) blocks: Vec<Block>,
+    /// A page of the table is corrupt, stale or unreadable, and its blocks are blank.
+    pub(crate) has_lost_stamps: bool,
+    pub(crate) unreadable_page: Option<u64>,
 }
 
 pub(crate) struct Block {
-    number: u16,
+    pub(crate) number: u16,
     entry: Entry,
-    /// Where its bytes lie: in its extent, in a shadow, or still in the write-ahead log.
+    /// Where its bytes lie: in its extent, in a shadow, or still in the write-ahead log. A block that was found damaged
+    /// has its page too, since it may read well now.
     pub(crate) page: Option<u64>,
+    /// Its page of the extent, if that is another. A checkpoint that was cut short may have copied the bytes there.
+    pub(crate) home: Option<u64>,
 }
 
 impl Block {
@@ -58,103 +62,100 @@ impl Block {
 impl Store {
     pub(crate) fn open(device: &mut dyn Device) -> Result<Self, OpenError> {
         let superblock = Superblock::find(device)?;
-        Ok(Self { superblock, recovered: Recovered::read(device, &superblock)? })
+        let recovered = Recovered::read(device, &superblock)?;
+        Ok(Self { superblock, recovered, block_key: superblock.key(Kind::Block) })
     }
 
     pub(crate) fn identity(&self) -> Identity {
         self.superblock.identity
     }
 
-    pub(crate) fn digest_key(&self) -> paddock_types::DigestKey {
-        paddock_types::DigestKey(self.superblock.keys.digests.0)
+    pub(crate) fn digest_key(&self) -> DigestKey {
+        DigestKey(self.superblock.keys.digests)
     }
 
     pub(crate) fn watermark(&self) -> Watermark {
-        let Recovered { contents, end, .. } = &self.recovered;
-        Watermark { boot: contents.index.boot, commits: end.sequence, store: self.superblock.store }
+        let Recovered { index, sequence, .. } = &self.recovered;
+        Watermark { boot: index.boot, commits: *sequence, store: self.superblock.store }
     }
 
     pub(crate) fn proof(&self) -> DriveProof {
-        let index = &self.recovered.contents.index;
+        let index = &self.recovered.index;
         let (is_closed, last) = (index.is_closed, index.is_closed.then(|| self.watermark()));
         DriveProof { complete_before: index.complete_before, last, is_closed, relies_on: index.relies_on }
     }
 
-    pub(crate) fn lost(&self) -> Losses {
-        self.recovered.contents.losses()
+    /// Without what only [`Self::table`] finds.
+    pub(crate) fn known_losses(&self) -> Losses {
+        self.recovered.index.losses.clone()
     }
 
     pub(crate) fn data_bytes(&self) -> u64 {
-        self.recovered.contents.index.data_blocks * PAGE
+        self.recovered.index.objects.values().map(|record| u64::from(record.data_blocks) * PAGE).sum()
     }
 
     /// At most this much of the data is not in its extent.
     pub(crate) fn logged_bytes(&self) -> u64 {
-        self.recovered.pending_pages.len() as u64 * PAGE
+        self.recovered.elsewhere.len() as u64 * PAGE
     }
 
-    pub(crate) fn assignments(&self) -> impl Iterator<Item = (SlotId, Epoch)> {
-        self.recovered.contents.index.assignments.iter().map(|(&slot, &assignment)| (slot, assignment))
+    pub(crate) fn assignments(&self) -> impl ExactSizeIterator<Item = (SlotId, Epoch)> {
+        self.recovered.index.assignments.iter().map(|(&slot, &assignment)| (slot, assignment))
     }
 
-    /// In ascending order, each with the bytes of its data.
-    pub(crate) fn objects(&self) -> Vec<(ObjectId, u64)> {
-        let objects = self.recovered.contents.index.objects.iter();
-        objects.map(|(&object, record)| (object, u64::from(record.data_blocks) * PAGE)).collect()
+    /// In ascending order.
+    pub(crate) fn objects(&self) -> Vec<ObjectId> {
+        self.recovered.index.objects.keys().copied().collect()
     }
 
-    /// The head and the write-ahead log lie before this page.
-    pub(crate) fn first_extent_page(&self) -> u64 {
-        u64::from(self.superblock.first_extent()) * EXTENT_PAGES
+    /// Every page on which the old program relies, apart from those of [`Block::page`]. It expects nothing of the
+    /// others, such as an extent's pages for unwritten blocks, since it did not clear a block device.
+    pub(crate) fn metadata_pages(&self) -> impl Iterator<Item = u64> {
+        let tables = self.recovered.index.objects.keys().flat_map(|&object| self.table_pages(object));
+        self.recovered.needed.iter().cloned().flatten().chain(tables)
     }
 
-    /// The pages of each extent that is in use before, during or after the replay of the log, in ascending order.
-    pub(crate) fn occupied(&self) -> Vec<Range<u64>> {
-        let contents = &self.recovered.contents;
-        let in_use = contents.index.objects.values().flat_map(|record| record.places());
-        let kept = contents.strays.kept_extent(&self.superblock);
-        let others = contents.manifest.location.extents.iter().copied().chain(kept).map(Place::Extent);
-        let places = in_use.chain(others).chain(contents.freed.iter().copied());
-        let extents = BTreeSet::from_iter(places.map(|place| place.pages().start / EXTENT_PAGES));
-        extents.into_iter().map(|extent| extent * EXTENT_PAGES..(extent + 1) * EXTENT_PAGES).collect()
+    pub(crate) fn table_pages(&self, object: ObjectId) -> impl Iterator<Item = u64> {
+        let record = self.recovered.index.record(object);
+        (0..TABLE_PAGES).filter_map(move |part| record.page(part))
     }
 
-    /// All blocks of the object. A block that was found damaged has its page too, since it may read well now.
-    pub(crate) fn blocks(
-        &mut self,
-        device: &mut dyn Device,
-        object: ObjectId,
-    ) -> Result<Vec<Block>, OpenError> {
-        let Recovered { contents, pending_pages, .. } = &mut self.recovered;
-        contents.tables.trim(0);
-        if contents.load(device, object, BlockRange::OBJECT)? != PageState::Cached {
-            return Err(OpenError::Device(std::io::Error::other(
-                "some of its stamps are damaged or cannot be read\n  \
-                 next:  start the cluster with the old program, run `paddock scrub` and `paddock wait`, and stop it",
-            )));
+    pub(crate) fn table(&self, device: &mut dyn Device, object: ObjectId) -> Result<Table, OpenError> {
+        let Recovered { index, changed_tables, elsewhere, .. } = &self.recovered;
+        let (record, key) = (index.objects[&object], self.superblock.key(Kind::Table));
+        let pages = Vec::from_iter(self.table_pages(object));
+        let parts = (0..TABLE_PAGES).filter(|&part| record.page(part).is_some());
+        let mut entries = vec![record.blank(); OBJECT_BLOCKS.into()];
+        let (mut has_lost_stamps, mut unreadable_page) = (false, None);
+        for (part, (&page, bytes)) in parts.zip(iter::zip(&pages, read_pages(device, &pages)?)) {
+            let (numbers, change) = (table::blocks_in(part), changed_tables.get(&page));
+            let stored = || table::decode(table::page_key(key, object, page), bytes.as_ref()?);
+            let created = change.and_then(|it| it.created_with).map(|blank| vec![blank; numbers.len()]);
+            let found = created.or_else(stored).map(|older| {
+                let newest = |(number, older)| change.and_then(|it| it.entries.get(&number)).unwrap_or(older);
+                Vec::from_iter(numbers.clone().zip(&older).map(newest).copied())
+            });
+            match found.filter(|found| record.stands_for(self.superblock.keys.digests, object, part, found)) {
+                Some(found) => entries[numbers.start.into()..numbers.end.into()].copy_from_slice(&found),
+                None => {
+                    (has_lost_stamps, unreadable_page) = (true, bytes.map_or(Some(page), |_| unreadable_page))
+                }
+            }
         }
-        let record = contents.index.get(object).unwrap_or_default();
         let block = |(number, entry): (u16, Entry)| {
             let home = record.extent.filter(|_| entry.has_bytes()).map(|extent| extent.page(number));
-            let page = home.map(|page| match contents.pending(page) {
-                Some(Pending::Data(_)) => pending_pages[&page],
-                Some(Pending::Hole) | None => page,
-            });
-            Block {
-                number,
-                entry,
-                page: page.map(|page| contents.strays.page_of(object, number).unwrap_or(page)),
-            }
+            let page = home.map(|home| *elsewhere.get(&home).unwrap_or(&home));
+            Block { number, entry, page, home: home.filter(|_| home != page) }
         };
-        Ok((0..).zip(contents.entries(record, BlockRange::OBJECT)).map(block).collect())
+        Ok(Table { blocks: (0..).zip(entries).map(block).collect(), has_lost_stamps, unreadable_page })
     }
 
     /// What the page would hold after a start, if recovery has rebuilt one of its sectors from parity.
-    pub(crate) fn repaired(&self, page: u64) -> Option<bytes::Bytes> {
-        self.recovered.repairs.iter().find(|(at, _)| *at == page).map(|(_, bytes)| bytes.clone())
+    pub(crate) fn repaired(&self, page: u64) -> Option<Bytes> {
+        self.recovered.repaired.clone().filter(|(at, _)| *at == page).map(|(_, bytes)| bytes)
     }
 
     pub(crate) fn is_intact(&self, object: ObjectId, block: &Block, bytes: &[u8]) -> bool {
-        block.entry.matches(self.recovered.contents.block_key, object, block.number, bytes)
+        block.entry.matches(self.block_key, object, block.number, bytes)
     }
 }

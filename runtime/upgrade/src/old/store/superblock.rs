@@ -6,12 +6,11 @@ use std::ops::Range;
 use crate::old::types::Identity;
 use crate::old::types::StoreId;
 use paddock_store_api::{Device, OpenError};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
-use crate::old::store::keys::{Key, Keys, Kind};
-use crate::old::store::layout::{EXTENT_PAGES, HEAD_PAGES, MAX_OP_PAGES, PAGE_BYTES, SUPERBLOCKS};
-use crate::old::store::pages::read_pages;
-use crate::old::store::reader::Reader;
+use super::keys::{Key, Keys, Kind};
+use super::layout::{HEAD_PAGES, MAX_OP_PAGES, PAGE_BYTES, SUPERBLOCKS};
+use super::reader::Reader;
 
 /// The version of the layout. A store of any other version is refused, because it would be mistaken for an
 /// unrecoverable one.
@@ -19,24 +18,22 @@ const FORMAT: u32 = 2;
 
 const MIN_BACKLOG_PAGES: u32 = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Superblock {
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+pub(super) struct Superblock {
     /// Must stay the first field in every format, so that any program can read it.
     format: u32,
-    pub(crate) identity: Identity,
+    pub(super) identity: Identity,
     /// Every reply to a gateway shows it, so it is no secret.
-    pub(crate) store: StoreId,
-    pub(crate) keys: Keys,
+    pub(super) store: StoreId,
+    pub(super) keys: Keys,
     /// The most pages that one segment of the write-ahead log may accumulate.
-    pub(crate) backlog_pages: u32,
-    /// The size of the block device when it was formatted. `None` for a file.
-    pub(crate) fixed_bytes: Option<u64>,
+    pub(super) backlog_pages: u32,
 }
 
 impl Superblock {
-    pub(crate) fn find(device: &mut dyn Device) -> Result<Self, OpenError> {
+    pub(super) fn find(device: &mut dyn Device) -> Result<Self, OpenError> {
         let mut reader = Reader::new(device);
-        let head = read_pages(&mut reader, 0, HEAD_PAGES)?;
+        let head = reader.read(0..HEAD_PAGES)?;
         let pages = || (0..).zip(head.chunks(PAGE_BYTES));
         let found = pages().filter(|(page, _)| SUPERBLOCKS.contains(page)).find_map(|(_, bytes)| {
             Key::SUPERBLOCK.decode::<u32>(bytes).map(|format| (format, Key::SUPERBLOCK.decode::<Self>(bytes)))
@@ -52,24 +49,16 @@ impl Superblock {
         }
     }
 
-    pub(crate) fn key(&self, kind: Kind) -> Key {
+    pub(super) fn key(&self, kind: Kind) -> Key {
         Key::new(self.keys.checksums, self.store, kind)
     }
 
     /// The pages of a segment. Segments alternate between two areas, and each starts at the beginning of its
     /// area. So there is no ring to wrap around, and a lightly loaded store touches only the first few MiB of
     /// each area.
-    pub(crate) fn wal_area(&self, segment: u64) -> Range<u64> {
+    pub(super) fn wal_area(&self, segment: u64) -> Range<u64> {
         let pages = u64::from(self.backlog_pages) + MAX_OP_PAGES;
-        let start = HEAD_PAGES as u64 + segment % 2 * pages;
+        let start = HEAD_PAGES + segment % 2 * pages;
         start..start + pages
-    }
-
-    pub(crate) fn first_extent(&self) -> u32 {
-        self.wal_area(1)
-            .end
-            .div_ceil(EXTENT_PAGES)
-            .try_into()
-            .expect("the write-ahead log has under 2^33 pages")
     }
 }

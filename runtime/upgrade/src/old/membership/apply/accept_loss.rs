@@ -70,7 +70,7 @@ impl Change<'_> {
         });
         let loss = AcceptedLoss { at: self.epoch, data_given_up_at: self.state.data_given_up_at(slot) };
         self.state.accepted_losses.insert(slot, loss);
-        self.causes.count("slot", "taken without a verifier");
+        self.makes_epoch = true;
     }
 
     /// Replaces the replicas that are out, and lets each untrusted one rebuild from all that are not.
@@ -94,7 +94,7 @@ impl Change<'_> {
         self.state
             .accepted_losses
             .insert(slot, AcceptedLoss { at: self.epoch, data_given_up_at: Some(self.epoch) });
-        self.causes.count("slot", "accepted as lost");
+        self.makes_epoch = true;
     }
 
     /// The slot's only untrusted replica, if none is out.

@@ -33,9 +33,6 @@ impl Change<'_> {
     fn begin_generation(&mut self, id: DiskId, to: Attachment, replaces: Generation) -> Outcome {
         let generation = self.generation();
         require(self.disk(id)?.generation == replaces && replaces != generation)?;
-        if self.disk(id)?.attachment != Some(to) {
-            self.give_up_hints(id);
-        }
         let disk = self.disk_mut(id);
         disk.unclean |= disk.attachment.is_some();
         (disk.generation, disk.attachment) = (generation, Some(to));
@@ -43,11 +40,8 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn detach(&mut self, id: DiskId, generation: Generation, owes_hints: bool) -> Outcome {
+    pub(super) fn detach(&mut self, id: DiskId, generation: Generation) -> Outcome {
         self.check_attached(id, generation)?;
-        if owes_hints {
-            self.give_up_hints(id);
-        }
         self.disk_mut(id).attachment = None;
         self.review_layers(id);
         Ok(())
@@ -86,26 +80,6 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Stops relying on the attached gateway to name the writes that a replica has missed. See `lost_hints.rs`.
-    pub(super) fn give_up_hints(&mut self, id: DiskId) {
-        if let Some(attachment) = self.state.disk(id).and_then(|disk| disk.attachment) {
-            self.state.lost_hints.add(self.state.position, id, attachment.gateway);
-        }
-    }
-
-    /// The same for every disk of a host whose process has ended, or is no longer heard.
-    pub(super) fn give_up_hints_of(&mut self, host: GatewayId) {
-        let state = &*self.state;
-        let in_background =
-            state.background_jobs.iter().copied().chain(state.damaged_disks().map(|it| it.id));
-        let is_attached = |&id: &DiskId| {
-            state.disk(id).and_then(|disk| disk.attachment).is_some_and(|it| it.gateway == host)
-        };
-        for id in Vec::from_iter(state.claims.of_host(host).chain(in_background).filter(is_attached)) {
-            self.give_up_hints(id);
-        }
-    }
-
     /// Makes sure that no process of this host can write the disk any more.
     pub(super) fn fence_host(&mut self, id: DiskId, host: GatewayId) {
         if self.disk_mut(id).attachment.is_some_and(|attachment| attachment.gateway == host) {
@@ -116,7 +90,6 @@ impl Change<'_> {
     /// Starts a generation that belongs to nobody, so that the replicas refuse the last writer. That writer
     /// has not quiesced, so the disk is unclean.
     pub(super) fn fence_attachment(&mut self, id: DiskId) {
-        self.give_up_hints(id);
         let generation = self.generation();
         let disk = self.disk_mut(id);
         (disk.generation, disk.attachment, disk.unclean) = (generation, None, true);
@@ -156,10 +129,7 @@ impl Change<'_> {
 
     pub(super) fn set_live(&mut self, name: &str, session: Session) {
         let gateway = GatewayMember { name: name.into(), live: true, session, since: self.state.position };
-        let earlier = self.state.gateways.insert(GatewayId::of(name), gateway);
-        if earlier.is_some_and(|earlier| earlier.session != session) {
-            self.give_up_hints_of(GatewayId::of(name));
-        }
+        self.state.gateways.insert(GatewayId::of(name), gateway);
         self.review_holds(GatewayId::of(name));
     }
 
@@ -167,7 +137,6 @@ impl Change<'_> {
         let gateway =
             self.state.gateways.get_mut(&id).filter(|gateway| gateway.live && gateway.since == since);
         gateway.ok_or(Refusal::Stale)?.live = false;
-        self.give_up_hints_of(id);
         self.review_holds(id);
         Ok(())
     }

@@ -36,10 +36,10 @@ impl Change<'_> {
 
     pub(super) fn enrol(&mut self, enrolment: &Enrolment) -> Outcome {
         check_name(&enrolment.name)?;
-        self.state.check_enrolment(enrolment)?;
+        self.state.check_enrolment(enrolment).map_err(Refusal::Token)?;
         // A forced quorum has given up this token's making, so no withdrawal could name it.
         if !self.state.credentials.tokens.contains(&enrolment.serial) {
-            return Err(TokenRefusal::Withdrawn.into());
+            return Err(Refusal::Token(TokenRefusal::Withdrawn));
         }
         if enrolment.role == EnrolledAs::Gateway {
             self.reserve_gateway_name(&enrolment.name);

@@ -7,9 +7,7 @@ use crate::old::types::{DiskId, Epoch, Generation, LayerId, Lineage, Position, S
 
 use super::{Change, Outcome, check_name};
 use crate::old::membership::tables::Role;
-use crate::old::membership::{
-    Access, Disk, Layer, LazyBox, Limits, OwnerChange, Ownership, Refusal, ReplicaSet,
-};
+use crate::old::membership::{Access, Disk, Layer, Limits, OwnerChange, Ownership, Refusal, ReplicaSet};
 
 impl Change<'_> {
     /// Creating a disk needs no epoch. Every request for the disk names a later generation, and a replica
@@ -29,7 +27,7 @@ impl Change<'_> {
             name: name.into(),
             size: 0,
             lineage: Lineage(id),
-            salts: LazyBox::default(),
+            salts: Box::default(),
             top: LayerId(id),
             generation: Generation::default(),
             attachment: None,
@@ -44,8 +42,8 @@ impl Change<'_> {
             closed: Position(0),
             drain: None,
             last_owner_change: OwnerChange::Ordinary,
-            history: LazyBox::default(),
-            limits: LazyBox::default(),
+            history: Box::default(),
+            limits: Box::default(),
             access,
             unfinished: None,
         };
@@ -79,7 +77,7 @@ impl Change<'_> {
         added.retain(|slot| before.binary_search(slot).is_err());
         if !added.is_empty() {
             // The generation stays, so only an epoch makes a replica wait until it knows these slots.
-            self.causes.name(disk.name.clone(), "grew");
+            self.makes_epoch = true;
             self.acquire(&added, self.epoch);
         }
         *self.disk_mut(id) = grown;
@@ -88,7 +86,7 @@ impl Change<'_> {
 
     pub(super) fn limit_disk(&mut self, id: DiskId, limits: Limits) -> Outcome {
         self.disk(id)?;
-        self.disk_mut(id).limits.set(limits);
+        *self.disk_mut(id).limits = limits;
         Ok(())
     }
 
@@ -126,7 +124,7 @@ impl Change<'_> {
     fn extend(&self, disk: &mut Disk, size: u64) {
         let mut salts = (*disk.salts).clone();
         salts.choose(disk.lineage, disk.size..size, |slot| !self.state.is_stalled(slot));
-        disk.salts.set(salts);
+        *disk.salts = salts;
         disk.size = size;
     }
 

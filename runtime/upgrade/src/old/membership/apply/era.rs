@@ -28,6 +28,6 @@ impl Change<'_> {
             self.fence_attachment(id);
             self.restart_transfers(id);
         }
-        self.causes.name("a quorum".into(), "was forced");
+        self.makes_epoch = true;
     }
 }

@@ -4,7 +4,7 @@
 //! Any event that takes a layer away, or lets it change under a reader, makes an epoch. Every read under way
 //! then starts again, and finds the layers as they are now.
 
-use crate::old::types::{DiskId, GatewayId, Generation, LayerId};
+use crate::old::types::{DiskId, Generation, LayerId};
 
 use super::{Change, Outcome, check_name, require};
 use crate::old::membership::{
@@ -84,7 +84,7 @@ impl Change<'_> {
             }
             self.end_reader_claims(&full_name, self.named_snapshot(id, name)?.id);
             self.disk_mut(id).history.snapshots.retain(|snapshot| snapshot.name != name);
-            self.causes.name(full_name, "removed");
+            self.makes_epoch = true;
         }
         self.review_layers(id);
         Ok(())
@@ -103,13 +103,6 @@ impl Change<'_> {
         require(self.state.ready_transfers(disk).any(|it| it == transfer))?;
         // The replicas that have acknowledged a copy may be the ones that are lost, and the source may be all that is left.
         require(transfer.from.is_comparison() || !disk.slots().iter().any(|&slot| self.state.is_lost(slot)))?;
-        let name = disk.name.clone();
-        // The node that made the copies may stop before it has sent its hints, and no attachment would show that.
-        if !matches!(transfer.from, TransferSource::Replicas(_))
-            && let Some(node) = self.state.transfer_node(disk)
-        {
-            self.state.lost_hints.add(self.state.position, id, GatewayId::of(&self.state.name_of(node)));
-        }
         if transfer.from.is_comparison() {
             self.disk_mut(id).history.compared_at = self.epoch;
         }
@@ -117,14 +110,14 @@ impl Change<'_> {
             TransferSource::Base(_) => {
                 self.set_parent(transfer.into, None);
                 self.disk_mut(id).history.flattening = false;
-                self.causes.name(name, "flattened");
+                self.makes_epoch = true;
             }
             TransferSource::Layer(layer) => {
                 self.splice_out(id, layer);
                 if transfer.into == self.disk(id)?.top {
                     self.disk_mut(id).history.coalesced_at = self.epoch;
                 }
-                self.causes.name(name, "coalesced a layer");
+                self.makes_epoch = true;
             }
             TransferSource::Replicas(_) => self.reconciled(id, transfer, left_out)?,
             TransferSource::LeftOut(layer) => _ = self.disk_mut(id).history.left_out.remove(&layer),
@@ -244,8 +237,7 @@ impl Change<'_> {
         } else if disk.history.reopening {
             // The hidden layer takes writes again, and the old top, now sealed, is coalesced into it.
             let hidden = self.parent(old).expect("only a layer on a hidden one is reopened");
-            let name = self.disk_mut(id).name.clone();
-            self.causes.name(name, "reopened a layer");
+            self.makes_epoch = true;
             self.set_parent(old, self.parent(hidden));
             self.set_parent(hidden, Some(old));
             self.change_layer(hidden, |layer| layer.writable_since = sealed);

@@ -15,7 +15,7 @@ impl Change<'_> {
         let slots: Vec<_> = match lost {
             Losses::None => return,
             Losses::Slots(slots) => slots.iter().copied().filter(is_replica).collect(),
-            Losses::All => self.rejoiners.slots_of(node, &self.state.slots),
+            Losses::All => self.state.slots.of(node),
         };
         for slot in slots {
             if self.state.trusts(node, slot) {
@@ -49,7 +49,7 @@ impl Change<'_> {
             *before = if was_unverified { since.min(*before) } else { since };
         });
 
-        for slot in self.rejoiners.slots_of(node, &self.state.slots) {
+        for slot in self.state.slots.of(node) {
             let replicas = self.state.slots.replicas(slot).expect("the node's slots are in use");
             // A slot that came into use in this very entry has had no writes, and the node will not catch up
             // on it.
@@ -92,7 +92,7 @@ impl Change<'_> {
             self.require_same_copy(node, slot, as_of)?;
             if self.state.forget_verifiers(node, slot) {
                 self.log_boot(node);
-                self.causes.count("slot", "verified");
+                self.makes_epoch = true;
                 return Ok(());
             }
             let superseded = self.state.superseded_copies(slot).find(|&other| other != node);
@@ -108,7 +108,7 @@ impl Change<'_> {
             if ReplicaSet::new(replicas).has_enough_copies(is_intact) {
                 self.state.loss_accepted.remove(&slot);
             }
-            self.causes.count("slot", "rebuilt");
+            self.makes_epoch = true;
             Ok(())
         })
     }
@@ -144,7 +144,7 @@ impl Change<'_> {
             self.state.members.update(node, |member| member.continuity.complete_before = Epoch::default());
             self.state
                 .update_verifiers(slot, |copy, _, role| if copy == node { Role::Verifier } else { role });
-            self.causes.count("slot", "rebuilt without data");
+            self.makes_epoch = true;
             Ok(())
         })
     }

@@ -18,7 +18,7 @@ impl Change<'_> {
     ) -> Outcome {
         self.check_members(nodes)?;
         let wave = nodes.iter().copied().filter(|&node| !self.state.is_out(node)).collect();
-        self.state.check_wave(&wave, renews)?;
+        self.state.check_wave(&wave, renews).map_err(Refusal::Unsafe)?;
         for node in wave {
             // The node may be away already, and count on the grace that it was given.
             let (renewed, since) = (self.member(node)?.maintenance, self.state.position);

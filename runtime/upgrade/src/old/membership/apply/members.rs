@@ -7,8 +7,8 @@ use crate::old::types::{Epoch, GatewayId, Losses, NodeId, Stamp, Watermark};
 
 use super::{Change, Outcome, check_name, require};
 use crate::old::membership::{
-    Absence, Arrival, BlockId, Continuity, Departure, Elapsed, HeartbeatId, Intent, Member, MemberState,
-    Refusal, ReplacedDrive, Session, SupersededDrive, VoterBoot,
+    Absence, Arrival, BlockId, Continuity, Elapsed, HeartbeatId, Intent, Member, MemberState, Refusal,
+    ReplacedDrive, Session, SupersededDrive, VoterBoot,
 };
 
 impl Change<'_> {
@@ -75,7 +75,7 @@ impl Change<'_> {
             self.require_verification(node, complete_before);
         }
         self.rejoin(node, arrival, lost);
-        self.cause(node, if *lost == Losses::None { "rejoined" } else { "rejoined with data missing" });
+        self.makes_epoch = true;
         Ok(())
     }
 
@@ -160,7 +160,7 @@ impl Change<'_> {
         self.state.credentials.record(&subject_of(&member), arrival.serial);
         self.state.members.insert(node, member);
         self.set_live(&arrival.name, arrival.session);
-        self.cause(node, "joined");
+        self.makes_epoch = true;
         Ok(())
     }
 
@@ -210,7 +210,7 @@ impl Change<'_> {
     pub(super) fn change_address(&mut self, node: NodeId, rejoin_epoch: Epoch, address: &str) -> Outcome {
         require(self.current(node, rejoin_epoch)?.address != address)?;
         self.state.members.update(node, |member| address.clone_into(&mut member.address));
-        self.cause(node, "changed address");
+        self.makes_epoch = true;
         Ok(())
     }
 
@@ -218,7 +218,6 @@ impl Change<'_> {
         &mut self,
         node: NodeId,
         rejoin_epoch: Epoch,
-        cause: Departure,
         watermark: Option<Watermark>,
     ) -> Outcome {
         require(self.current(node, rejoin_epoch)?.may_have_lease())?;
@@ -239,9 +238,9 @@ impl Change<'_> {
         });
         // Removing a node that has only just died must end its grace, as removing it a lease later would.
         if self.member(node)?.intent == Intent::Remove {
-            self.mark_out(node, "left for good");
+            self.mark_out(node);
         } else {
-            self.depart(node, if cause == Departure::Goodbye { "said goodbye" } else { "fell silent" });
+            self.depart(node);
         }
         Ok(())
     }
@@ -252,7 +251,7 @@ impl Change<'_> {
             (member.state, member.rejoins_while_behind) = (MemberState::Up, 0);
             member.log_boot();
         });
-        self.cause(node, "caught up");
+        self.makes_epoch = true;
         Ok(())
     }
 
@@ -283,7 +282,7 @@ impl Change<'_> {
         let absence = Absence { since, elapsed: elapsed.max(absence.elapsed) };
         self.state.members.update(node, |member| member.absence = Some(absence));
         if expires {
-            self.mark_out(node, "ran out of grace");
+            self.mark_out(node);
         }
         Ok(())
     }
@@ -291,7 +290,7 @@ impl Change<'_> {
     pub(super) fn retire(&mut self, node: NodeId) -> Outcome {
         self.member(node)?;
         require(self.state.may_retire(node))?;
-        self.mark_out(node, "left for good");
+        self.mark_out(node);
         Ok(())
     }
 
@@ -302,10 +301,9 @@ impl Change<'_> {
         if intent == Intent::Remove && !member.state.is_present() {
             // Allowed whatever zones remain, since the node is no use to its zone anyway.
             self.state.members.update(node, |member| member.intent = intent);
-            self.mark_out(node, "left for good");
+            self.mark_out(node);
         } else {
-            let action = if intent == Intent::Serve { "went back in service" } else { "began to drain" };
-            self.reconfigure(node, action, |member| member.intent = intent)?;
+            self.reconfigure(node, |member| member.intent = intent)?;
         }
         self.state.members.update(node, |member| match intent {
             Intent::Remove => member.removed_serial = member.removed_serial.max(serial),
@@ -327,22 +325,17 @@ impl Change<'_> {
 
     pub(super) fn set_weight(&mut self, node: NodeId, weight: u32) -> Outcome {
         check_weight(weight)?;
-        self.reconfigure(node, "changed weight", |member| member.weight = weight)
+        self.reconfigure(node, |member| member.weight = weight)
     }
 
     pub(super) fn set_zone(&mut self, node: NodeId, zone: &str) -> Outcome {
         check_name(zone)?;
-        self.reconfigure(node, "changed zone", |member| zone.clone_into(&mut member.zone))?;
+        self.reconfigure(node, |member| zone.clone_into(&mut member.zone))?;
         self.state.find_zone_conflicts();
         Ok(())
     }
 
-    fn reconfigure(
-        &mut self,
-        node: NodeId,
-        action: &'static str,
-        change: impl FnOnce(&mut Member),
-    ) -> Outcome {
+    fn reconfigure(&mut self, node: NodeId, change: impl FnOnce(&mut Member)) -> Outcome {
         self.member(node)?;
         let mut members = self.state.members.clone();
         members.update(node, change);
@@ -352,12 +345,12 @@ impl Change<'_> {
         }
         if members.get(node) != self.state.member(node) {
             self.state.members = members;
-            self.cause(node, action);
+            self.makes_epoch = true;
         }
         Ok(())
     }
 
-    fn mark_out(&mut self, node: NodeId, action: &'static str) {
+    fn mark_out(&mut self, node: NodeId) {
         if !self.state.is_out(node) {
             self.withdraw_acceptances(node);
         }
@@ -367,18 +360,17 @@ impl Change<'_> {
         if self.state.expect_member(node).intent == Intent::Remove {
             self.state.list_damage(node, &[]);
         }
-        self.depart(node, action);
+        self.depart(node);
     }
 
-    fn depart(&mut self, node: NodeId, action: &'static str) {
+    fn depart(&mut self, node: NodeId) {
         let host = GatewayId::of(&self.state.name_of(node));
         if let Some(gateway) = self.state.gateways.get_mut(&host) {
             gateway.live = false;
-            self.give_up_hints_of(host);
             self.review_holds(host);
         }
         self.call_off_moves_into(node);
-        self.cause(node, action);
+        self.makes_epoch = true;
     }
 
     pub(super) fn member(&self, node: NodeId) -> Result<&Member, Refusal> {
@@ -390,10 +382,6 @@ impl Change<'_> {
         let member = self.member(node)?;
         require(member.rejoin_epoch == rejoin_epoch)?;
         Ok(member)
-    }
-
-    pub(super) fn cause(&mut self, node: NodeId, action: &'static str) {
-        self.causes.name(self.state.name_of(node), action);
     }
 }
 

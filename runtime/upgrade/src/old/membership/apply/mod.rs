@@ -20,28 +20,12 @@ mod moves;
 mod names;
 mod ownership;
 mod reconciliation;
-mod rejoiners;
-
-use std::sync::Arc;
 
 use crate::old::types::{Epoch, is_plain_name};
 
-use self::rejoiners::Rejoiners;
-use crate::old::membership::epoch::Causes;
-use crate::old::membership::{
-    Command, Entry, EpochRecord, Event, Exclusion, ProposalId, Refusal, Settings, State,
-};
+use crate::old::membership::{Command, Entry, Event, Exclusion, ProposalId, Refusal, Settings, State};
 
 pub(crate) type Outcome = Result<(), Refusal>;
-
-/// The results of applying an entry.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Applied {
-    /// One for each proposal, in order.
-    pub(crate) outcomes: Vec<(ProposalId, Outcome)>,
-    /// The epoch that the entry made, if it made one.
-    pub(crate) epoch: Option<EpochRecord>,
-}
 
 impl State {
     /// Applies the next entry of the log.
@@ -49,24 +33,16 @@ impl State {
     /// # Panics
     /// If the entry is not the next one. After a gap this process would derive another state than the others,
     /// and place objects where no other process looks for them (in-order-log rule).
-    pub(crate) fn apply(&mut self, entry: &Entry) -> Applied {
+    pub(crate) fn apply(&mut self, entry: &Entry) {
         assert_eq!(entry.position, self.position.next(), "entry applied out of order");
         self.position = entry.position;
         let epoch = self.epoch().next();
-        let mut change =
-            Change { state: self, epoch, causes: Causes::default(), rejoiners: Rejoiners::of(entry) };
+        let mut change = Change { state: self, epoch, makes_epoch: false };
         change.follow_era(entry);
-        let outcomes =
-            entry.proposals.iter().map(|each| (each.id, change.event(each.id, &each.event))).collect();
-        let record = change.causes.in_words().map(|cause| EpochRecord {
-            epoch,
-            cause,
-            digest: (self.members.digest() + self.slots.digest()).bits(),
-        });
-        if let Some(record) = &record {
-            self.record = Arc::new(record.clone());
+        entry.proposals.iter().for_each(|each| _ = change.event(each.id, &each.event));
+        if change.makes_epoch {
+            self.epoch = epoch;
         }
-        Applied { outcomes, epoch: record }
     }
 
     /// The state right after the command, before the balancer has reacted to it.
@@ -76,8 +52,7 @@ impl State {
 
     fn dry_run(&self, change: impl FnOnce(&mut Change<'_>) -> Outcome) -> Result<Self, Refusal> {
         let mut state = self.clone();
-        let (causes, rejoiners) = Default::default();
-        change(&mut Change { state: &mut state, epoch: self.epoch().next(), causes, rejoiners })?;
+        change(&mut Change { state: &mut state, epoch: self.epoch().next(), makes_epoch: false })?;
         Ok(state)
     }
 }
@@ -85,19 +60,16 @@ impl State {
 /// An entry being applied.
 struct Change<'a> {
     state: &'a mut State,
-    /// The number of the epoch that the entry makes, if `causes` is not empty in the end.
+    /// The number of the epoch that the entry makes, if it makes one.
     epoch: Epoch,
-    causes: Causes,
-    rejoiners: Rejoiners,
+    makes_epoch: bool,
 }
 
 impl Change<'_> {
     fn event(&mut self, id: ProposalId, event: &Event) -> Outcome {
         match *event {
             Event::Arrive(ref arrival) => self.arrive(arrival),
-            Event::Leave { node, rejoin_epoch, cause, watermark } => {
-                self.leave(node, rejoin_epoch, cause, watermark)
-            }
+            Event::Leave { node, rejoin_epoch, watermark, .. } => self.leave(node, rejoin_epoch, watermark),
             Event::CaughtUp { node, rejoin_epoch } => self.caught_up(node, rejoin_epoch),
             Event::Watermarks(ref watermarks) => {
                 apply_each(watermarks, |&(node, watermark)| self.watermark(node, watermark))
@@ -126,7 +98,7 @@ impl Change<'_> {
             }
             Event::GatewayGone { gateway, since } => self.gateway_gone(gateway, since),
             Event::Attach { disk, to, replaces } => self.attach(disk, to, replaces),
-            Event::Detach { disk, generation, owes_hints } => self.detach(disk, generation, owes_hints),
+            Event::Detach { disk, generation, .. } => self.detach(disk, generation),
             Event::MarkedClean { disk, generation } => self.mark_clean(disk, generation),
             Event::Excluded { disk, generation, since, ref nodes } => {
                 let logged_at = self.state.position;

@@ -43,7 +43,7 @@ impl Change<'_> {
             slot,
             Some(Move { epoch: self.epoch, outgoing_replica, incoming_replica, backfilled: false }),
         );
-        self.causes.count("move", "opened");
+        self.makes_epoch = true;
         *incoming += 1;
         Ok(())
     }
@@ -73,7 +73,7 @@ impl Change<'_> {
                 outgoing_replica,
                 AssignedReplica { node: incoming_replica, assignment: epoch },
             );
-            self.causes.count("slot", "handed over");
+            self.makes_epoch = true;
         } else {
             self.call_off(slot);
         }
@@ -102,7 +102,7 @@ impl Change<'_> {
     pub(super) fn call_off(&mut self, slot: SlotId) {
         if self.state.slots.moving(slot).is_some() {
             self.state.slots.set_move(slot, None);
-            self.causes.count("move", "called off");
+            self.makes_epoch = true;
         }
     }
 

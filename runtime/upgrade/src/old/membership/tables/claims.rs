@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use crate::old::types::{DiskId, GatewayId, Position};
 use imbl::{OrdMap, OrdSet};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{Hold, Ownership};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct Claims {
     by_host: OrdSet<(GatewayId, DiskId)>,
     /// The holds that began in one entry, such as all those of a host that died, are timed as one.

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use crate::old::types::DiskId;
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::Disk;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<Arc<Disk>>", into = "Vec<Arc<Disk>>")]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "Vec<Arc<Disk>>")]
 pub(crate) struct Disks {
     by_id: OrdMap<DiskId, Arc<Disk>>,
     by_name: OrdMap<Box<str>, DiskId>,
@@ -57,11 +57,5 @@ impl From<Vec<Arc<Disk>>> for Disks {
             disks.insert(disk);
         }
         disks
-    }
-}
-
-impl From<Disks> for Vec<Arc<Disk>> {
-    fn from(disks: Disks) -> Self {
-        disks.by_id.values().cloned().collect()
     }
 }

@@ -2,12 +2,12 @@
 
 use crate::old::types::LayerId;
 use imbl::{OrdMap, OrdSet};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::Layer;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "OrdMap<LayerId, Layer>", into = "OrdMap<LayerId, Layer>")]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "OrdMap<LayerId, Layer>")]
 pub(crate) struct Layers {
     pub(crate) by_id: OrdMap<LayerId, Layer>,
     /// Each layer whose parent is of another lineage, after that parent.
@@ -48,11 +48,5 @@ impl From<OrdMap<LayerId, Layer>> for Layers {
     fn from(by_id: OrdMap<LayerId, Layer>) -> Self {
         let clones = by_id.iter().filter_map(|(&id, &layer)| Some((base_of(&by_id, layer)?, id))).collect();
         Self { by_id, clones }
-    }
-}
-
-impl From<Layers> for OrdMap<LayerId, Layer> {
-    fn from(layers: Layers) -> Self {
-        layers.by_id
     }
 }

@@ -1,26 +1,23 @@
-//! The members, with the placement and the digest that are derived from them.
+//! The members, with the placement that is derived from them.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use crate::old::placement::{Candidate, Placement};
-use crate::old::types::{Digest, NodeId};
+use crate::old::types::NodeId;
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use serde::Deserialize;
 
-use super::share;
 use crate::old::membership::{Member, ReplicaSet};
 
 type ById = OrdMap<NodeId, Arc<Member>>;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "ById", into = "ById")]
+#[derive(Clone, Default, Deserialize)]
+#[serde(from = "ById")]
 pub(crate) struct Members {
     by_id: ById,
     /// Computed when it is first needed, and so only once for a whole storm of joins.
     placement: Arc<OnceLock<Arc<Placement>>>,
-    digest: Digest,
 }
 
 impl Members {
@@ -47,15 +44,9 @@ impl Members {
         Placement::new(candidates.map(|(node, it)| Candidate { node, zone: &it.zone, weight: it.weight }))
     }
 
-    pub(crate) fn digest(&self) -> Digest {
-        self.digest
-    }
-
     pub(crate) fn insert(&mut self, node: NodeId, member: Member) {
         let member = Arc::new(member);
         let before = self.by_id.insert(node, Arc::clone(&member));
-        self.digest += share_of(node, &member);
-        self.digest -= before.as_ref().map_or(Digest::EMPTY, |before| share_of(node, before));
         if before.is_none_or(|before| placed_by(&before) != placed_by(&member)) {
             self.placement = Arc::default();
         }
@@ -79,29 +70,8 @@ fn placement_of(members: &ById) -> Arc<Placement> {
     })))
 }
 
-fn share_of(node: NodeId, member: &Member) -> Digest {
-    let Member { state, intent, weight, rejoin_epoch, .. } = *member;
-    let zone = xxh3_64(member.zone.as_bytes());
-    share([node.0.into(), state as u64, intent as u64, zone, weight.into(), rejoin_epoch.0])
-}
-
-impl PartialEq for Members {
-    fn eq(&self, other: &Self) -> bool {
-        (&self.by_id, self.digest) == (&other.by_id, other.digest)
-    }
-}
-
-impl Eq for Members {}
-
 impl From<ById> for Members {
     fn from(by_id: ById) -> Self {
-        let digest = by_id.iter().map(|(&node, member)| share_of(node, member)).sum();
-        Self { placement: Arc::default(), digest, by_id }
-    }
-}
-
-impl From<Members> for ById {
-    fn from(members: Members) -> Self {
-        members.by_id
+        Self { placement: Arc::default(), by_id }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::old::types::{DiskId, Position};
 use imbl::{OrdMap, Vector};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::old::membership::{Command, Disk, Outcome, ProposalId};
 
@@ -12,7 +12,7 @@ use crate::old::membership::{Command, Disk, Outcome, ProposalId};
 const REMEMBERED: usize = 4096;
 
 /// How the latest commands ended, so that a repeat changes nothing and ends the same way.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct Outcomes {
     by_id: OrdMap<ProposalId, Arc<Record>>,
     oldest_first: Vector<ProposalId>,
@@ -20,7 +20,7 @@ pub(crate) struct Outcomes {
     complete_after: Position,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) struct Record {
     pub(crate) position: Position,
     pub(crate) outcome: Outcome,
@@ -30,7 +30,7 @@ pub(crate) struct Record {
 }
 
 /// What the answer to a command is about.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 pub(crate) enum Product {
     None,
     /// The disk that it made or changed.

@@ -3,13 +3,13 @@
 
 use crate::old::types::{NodeId, SlotId};
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 /// A slot and its old replicas. A row names them by their places, so an incoming replica takes over from the
 /// outgoing one as a verifier.
 pub(crate) type Replicas = (SlotId, [NodeId; 3]);
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct Verifiers {
     /// Only the slots with an unverified copy.
     rows: OrdMap<SlotId, Row>,
@@ -21,11 +21,11 @@ pub(crate) struct Verifiers {
 type Row = [Waits; 3];
 
 /// What one copy waits for: a bit for each verifier's place, and three bits higher, one for each that is lost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 struct Waits(u8);
 
 /// How a replica stands towards another's copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Role {
     None,
     Verifier,

@@ -1,13 +1,10 @@
 //! The basic types that have changed since. The others are today's.
 
-mod digest;
-
-pub(crate) use digest::{Digest, DigestKey};
 pub(crate) use paddock_types::*;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 /// One state of one block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub(crate) struct Version {
     pub(crate) stamp: Stamp,
     pub(crate) content: Content,
@@ -20,7 +17,7 @@ impl Version {
 }
 
 /// The cluster and node that a store was formatted for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(crate) struct Identity {
     pub(crate) cluster: u64,
     pub(crate) node: NodeId,

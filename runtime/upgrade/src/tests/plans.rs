@@ -1,0 +1,151 @@
+//! Derives the new state, and takes a node's files through their steps.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use paddock_membership::Standing;
+use paddock_types::{NodeId, SlotId};
+
+use super::OldCluster;
+use crate::{Error, Options, Plan, Summary, old, plan, state, weights};
+
+#[test]
+fn a_plan_needs_a_current_summary_of_every_node_in_any_order() {
+    let mut summaries = OldCluster::new("varied").summaries(&[]);
+    assert!(summaries.iter().any(|it| it.log_end() != summaries[0].log_end()), "the logs end alike");
+    let plan = Plan::new(&summaries).unwrap();
+    assert_eq!(plan.moving_slots, 0);
+    for _ in 0..summaries.len() {
+        summaries.rotate_left(1);
+        assert!(Plan::new(&summaries).unwrap().log("n1", 0) == plan.log("n1", 0));
+        let refusal = Plan::new(&summaries[1..]);
+        assert!(matches!(refusal, Err(Error::MissingNodes(names)) if names == [summaries[0].name()]));
+    }
+    summaries[0].watermark.boot.0 -= 1;
+    assert!(matches!(Plan::new(&summaries), Err(Error::StaleSummary(name)) if name == "n1"));
+}
+
+#[test]
+fn nodes_are_left_out_only_if_all_others_agree_and_the_cluster_can_do_without_them() {
+    let cluster = OldCluster::new("varied");
+    let refusal = |summaries: &[Summary]| Plan::new(summaries).err().unwrap().to_string();
+    let (all, others) = (cluster.summaries(&[]), cluster.summaries(&["n2"]));
+    let log = Plan::new(&others).unwrap().log("n1", 0);
+    assert!(Plan::new(&[&others[..], &all[1..2]].concat()).unwrap().log("n1", 0) == log);
+    assert!(refusal(&[&others[..1], &all[1..]].concat()).contains("needs the data of n3,n4"));
+    assert!(refusal(&cluster.summaries(&["n1"])).contains("n2 did not stop cleanly"));
+    assert!(refusal(&cluster.summaries(&["n1", "n2", "n3"])).contains("no majority"));
+    assert!(refusal(&cluster.summaries(&["n9"])).contains("no node named n9"));
+
+    cluster.open("n1", &["n2"]).unwrap().prepare(&Options::default()).unwrap();
+    assert!(*cluster.open("n1", &[]).unwrap().summary() == others[0], "n1 has taken its word back");
+}
+
+#[test]
+fn a_replica_with_writes_that_were_ruled_out_loses_its_seats_and_the_jobs_go_on() {
+    let summaries = OldCluster::new("stuck").summaries(&["n3"]);
+    let old = summaries[0].parse_log().unwrap().replay();
+    let history = |name| &old.disk_named(name).unwrap().history;
+    let is_stuck = [
+        history("unclean").exclusion.is_some(),
+        !history("left-out").left_out.is_empty(),
+        history("coalescing").sealed.iter().any(|&layer| old.lies_under_reopened(layer)),
+        history("flattening").flattening,
+    ];
+    assert_eq!(is_stuck, [true; 4], "the archive lacks a case");
+
+    let state = Plan::new(&summaries).unwrap().state;
+    for name in ["unclean", "left-out"] {
+        for slot in state.disk_named(name).unwrap().slots() {
+            let standing = |node| state.slot(slot).unwrap().standing_of(state::drive_of(NodeId::of(node)));
+            let expected = [Standing::Verified, Standing::Verified, Standing::Lost];
+            assert_eq!(["n1", "n2", "n3"].map(standing), expected.map(Some), "{name}");
+        }
+    }
+    assert_eq!(state.disk_named("unclean").unwrap().history.pending.as_deref(), Some("pending"));
+    assert!(state.disk_named("flattening").unwrap().history.transfer.is_some());
+}
+
+#[test]
+fn a_repeat_keeps_what_is_prepared_unless_the_store_has_changed() {
+    let cluster = OldCluster::new("varied");
+    let reads_data = || {
+        let has_read = Cell::new(false);
+        let options = Options { report: &|_, _, _| has_read.set(true), ..Options::default() };
+        cluster.open("n1", &[]).unwrap().prepare(&options).unwrap();
+        has_read.get()
+    };
+    let old_store = fs::read(cluster.file("n1/data/store")).unwrap();
+    assert_eq!([reads_data(), reads_data()], [true, false]);
+    fs::write(cluster.file("n1/data/store"), old_store).unwrap();
+    assert!(reads_data());
+}
+
+#[test]
+fn an_overflow_area_in_use_is_refused_and_so_are_damaged_logs_without_a_majority_of_whole_ones() {
+    let cluster = OldCluster::new("varied");
+    let overwrite = |path: &str, offset| {
+        fs::File::options().write(true).open(cluster.file(path))?.write_all_at(b"damage", offset)
+    };
+    overwrite("n3/data/events", 2000).unwrap();
+    assert!(Plan::new(&cluster.summaries(&[])).is_ok());
+    ["n1/data/events", "n2/data/events"].iter().for_each(|path| overwrite(path, 2000).unwrap());
+    assert!(matches!(Plan::new(&cluster.summaries(&[])), Err(Error::NeedsOldProgram { .. })));
+    overwrite("n1/data/store.overflow", 0).unwrap();
+    assert!(matches!(cluster.open("n1", &[]), Err(Error::NeedsOldProgram { .. })));
+}
+
+#[test]
+fn every_state_that_the_old_clusters_went_through_is_refused_or_converts_to_a_sound_one() {
+    for archive in ["varied", "full", "stuck"] {
+        let log = OldCluster::new(archive).open("n2", &[]).unwrap().summary().log.clone();
+        let mut outcomes = BTreeMap::new();
+        for log in (0..=log.len()).step_by(24).filter_map(|length| old::log::Log::parse(&log[..length])) {
+            outcomes.entry(log.end()).or_insert_with(|| {
+                let (old, none) = (log.replay(), BTreeMap::new());
+                let convert = |()| state::convert(&old, &none, &BTreeMap::new()).check_invariants();
+                plan::check(&old, &none, &BTreeSet::new()).map(convert).is_ok()
+            });
+        }
+        assert!(outcomes.values().filter(|&&converts| converts).count() > 30, "{archive}");
+    }
+}
+
+#[test]
+fn no_slot_changes_its_target_whatever_the_old_weights_and_sizes() {
+    // Zones, and a pattern of weights and sizes in TB that repeats over the nodes.
+    let clusters: [(_, _, &[_]); 7] = [
+        (9, 3, &[(100, 8)]),
+        (9, 3, &[(100, 4), (100, 15)]),
+        (5, 4, &[(100, 8)]),
+        (4, 4, &[(100, 8), (100, 8), (100, 8), (50, 4)]),
+        (7, 7, &[(100, 4), (250, 8), (30, 15)]),
+        (19, 5, &[(100, 4), (200, 8)]),
+        (60, 10, &[(100, 4), (100, 8), (170, 15)]),
+    ];
+    for (count, zones, pattern) in clusters {
+        let nodes = Vec::from_iter((0..count).zip(pattern.iter().cycle()).map(|(n, &(weight, size))| {
+            weights::Node {
+                id: NodeId::of(&format!("n{n}")),
+                zone: format!("z{}", n % zones),
+                weight,
+                capacity_bytes: size * 1_000_000_000_000,
+            }
+        }));
+        let candidates = nodes.iter().map(|it| old::placement::Candidate {
+            node: it.id,
+            zone: &it.zone,
+            weight: it.weight,
+        });
+        let placement = old::placement::Placement::new(candidates);
+        let slots = Vec::from_iter((0..5000).map(SlotId).map(|slot| (slot, placement.target(slot))));
+        let (found, moving) = weights::fit(&nodes, &slots);
+        println!(
+            "{count} nodes in {zones} zones: mean weight {}",
+            found.values().sum::<u32>() as usize / count
+        );
+        assert_eq!(moving, 0, "{count} nodes in {zones} zones");
+    }
+}
