@@ -85,6 +85,17 @@ impl Locks {
         }
     }
 
+    /// The first operation after `after` that wants any of these blocks.
+    pub(crate) fn next_in_line(
+        &self,
+        object: (DiskId, ObjectIndex),
+        range: BlockRange,
+        after: OperationId,
+    ) -> Option<OperationId> {
+        let mut later = self.queues.get(&object)?.iter().skip_while(|lock| lock.operation != after).skip(1);
+        later.find(|lock| lock.range.overlaps(range)).map(|lock| lock.operation)
+    }
+
     /// Whether no operation holds or awaits a lock on the disk.
     pub(crate) fn is_idle(&self, disk: DiskId) -> bool {
         self.queues.range((disk, ObjectIndex(0))..=(disk, ObjectIndex(u32::MAX))).next().is_none()

@@ -191,3 +191,24 @@ fn half_an_overwrite_of_an_object_outlasts_a_checkpoint_and_the_power_of_every_r
     }
     assert_eq!([255, 256].map(|at| cluster.read(guest, block.plus(at))), ["thursday", "wednesday"]);
 }
+
+#[test]
+fn partial_writes_that_wait_for_one_block_are_stored_together_but_pass_no_read() {
+    let (mut cluster, guest, first) = monday(Sim::new().half_blocks());
+    let (second, node) = (first.plus(1), cluster.replicas(first)[0]);
+    cluster.run_for(MOMENT);
+    let writes_before = cluster.counters(node).writes;
+
+    let requests = [
+        cluster.begin_write(guest, second, "tuesday"),
+        cluster.begin_write(guest, first, "wednesday"),
+        cluster.begin_write(guest, first, "thursday"),
+        cluster.begin_read(guest, second),
+        cluster.begin_write(guest, second, "friday"),
+    ];
+
+    assert_eq!(requests.map(|it| cluster.finish(it).unwrap()), ["", "", "", "tuesday", ""]);
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.counters(node).writes - writes_before, 3);
+    assert_eq!([first, second].map(|half| cluster.read(guest, half)), ["thursday", "friday"]);
+}
