@@ -16,5 +16,5 @@ pub mod format;
 mod index;
 pub mod log;
 
-pub use engine::{Import, ImportedBlock, InspectedBlock, Inspection, Settings, Store};
+pub use engine::{Import, ImportedBlock, InspectedBlock, Inspection, Settings, Store, write_dummy};
 pub use format::{Keys, Secret};

@@ -2,9 +2,9 @@
 //!
 //! Each word of 64 pages is filed under the length of its longest run, rounded down to a power of two.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::word_set::WordSet;
 use crate::format::Page;
 
 pub(crate) const WORD_PAGES: u64 = 64;
@@ -18,20 +18,23 @@ pub(super) struct Bitmap {
     pages: u64,
     count: u64,
     whole_words: u64,
-    /// For each class a bitmap of its words, without the parts that are zero.
-    classes: [BTreeMap<usize, u64>; CLASSES],
+    /// The words of each class.
+    classes: [WordSet; CLASSES],
 }
 
 impl Bitmap {
     /// The usable pages whose bits are clear in `taken`.
     pub(super) fn from_taken(mut taken: Vec<u64>, usable: Range<Page>) -> Self {
         taken.resize(word_of(usable.end.next_multiple_of(WORD_PAGES)), 0);
-        let first = word_of(usable.start).min(taken.len());
-        taken[..first].fill(0);
+        let all = taken.len() as u64 * WORD_PAGES;
+        for (word, bits) in words_of(0..usable.start.min(all)).chain(words_of(usable.end..all)) {
+            taken[word] |= bits;
+        }
         let mut bitmap = Self { words: taken, pages: usable.end, ..Self::default() };
-        for (word, bits) in words_of(usable) {
+        bitmap.classes.iter_mut().for_each(|class| class.grow(bitmap.words.len()));
+        for word in 0..bitmap.words.len() {
             let taken = std::mem::take(&mut bitmap.words[word]);
-            bitmap.set(word, bits & !taken);
+            bitmap.set(word, !taken);
         }
         bitmap
     }
@@ -61,6 +64,7 @@ impl Bitmap {
 
     pub(super) fn grow(&mut self, pages: u64) {
         self.words.resize(word_of(pages.next_multiple_of(WORD_PAGES)), 0);
+        self.classes.iter_mut().for_each(|class| class.grow(self.words.len()));
         let old = std::mem::replace(&mut self.pages, pages);
         self.insert(old..pages);
     }
@@ -93,25 +97,19 @@ impl Bitmap {
         let fits = wanted.min(WORD_PAGES).next_power_of_two().ilog2() as usize;
         let (class, word) = (fits..CLASSES)
             .chain((0..fits).rev())
-            .find_map(|class| Some((class, self.first_word(class)?)))
+            .find_map(|class| Some((class, self.classes[class].first()?)))
             .expect("a page is free");
         first_page(word, (0..class).fold(self.words[word], doubled))
     }
 
     pub(super) fn lowest(&self) -> Page {
-        let word = (0..CLASSES).filter_map(|class| self.first_word(class)).min().expect("a page is free");
+        let word = self.classes.iter().filter_map(WordSet::first).min().expect("a page is free");
         first_page(word, self.words[word])
     }
 
     pub(super) fn highest(&self) -> Page {
-        let last_words = self.classes.iter().filter_map(BTreeMap::last_key_value);
-        let word =
-            last_words.map(|(at, bits)| at * 64 + bits.ilog2() as usize).max().expect("a page is free");
+        let word = self.classes.iter().filter_map(WordSet::last).max().expect("a page is free");
         word as u64 * WORD_PAGES + u64::from(self.words[word].ilog2())
-    }
-
-    fn first_word(&self, class: usize) -> Option<usize> {
-        self.classes[class].first_key_value().map(|(at, bits)| at * 64 + bits.trailing_zeros() as usize)
     }
 
     fn set(&mut self, word: usize, bits: u64) {
@@ -120,11 +118,7 @@ impl Bitmap {
         self.whole_words = self.whole_words + u64::from(bits == u64::MAX) - u64::from(old == u64::MAX);
         let (from, to) = (class_of(old), class_of(bits));
         for class in [from, to].into_iter().flatten().filter(|_| from != to) {
-            let members = self.classes[class].entry(word / 64).or_default();
-            *members ^= 1 << (word % 64);
-            if *members == 0 {
-                self.classes[class].remove(&(word / 64));
-            }
+            self.classes[class].toggle(word);
         }
     }
 }

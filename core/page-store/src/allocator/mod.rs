@@ -5,6 +5,7 @@
 //! is being written or discarded, or it is in *quarantine* because a recovery or a read may still need it.
 
 mod bitmap;
+mod word_set;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -14,6 +15,9 @@ use rustc_hash::FxHashMap;
 use self::bitmap::Bitmap;
 pub(crate) use self::bitmap::{WORD_PAGES, words_of};
 use crate::format::Page;
+
+/// A request for this many pages costs little more for each than a longer one.
+const LONG_RUN_PAGES: u64 = 8;
 
 #[derive(Debug)]
 pub(crate) struct Allocator {
@@ -92,6 +96,24 @@ impl Allocator {
             self.hold(page..page + 1);
             page
         })
+    }
+
+    /// Gives up to this many pairs, each as it is asked for. Their first pages follow each other where they can, so that
+    /// few requests read them. Each second page is as far from its first as can be.
+    pub(crate) fn hold_pairs(&mut self, mut count: u64) -> impl FnMut() -> [Page; 2] {
+        let mut next = 0;
+        move || {
+            let first = if self.is_free(next..next + 1) {
+                next
+            } else {
+                self.free.best_fit(count.min(LONG_RUN_PAGES))
+            };
+            (next, count) = (first + 1, count - 1);
+            let (lowest, highest) = (self.free.lowest(), self.free.highest());
+            let pair = [first, if first - lowest > highest - first { lowest } else { highest }];
+            pair.into_iter().for_each(|page| self.hold(page..page + 1));
+            pair
+        }
     }
 
     /// Free pages become held.

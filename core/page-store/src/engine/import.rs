@@ -167,7 +167,7 @@ impl<'a> Import<'a> {
             writes.extend(copies.map(|page| (page, leaf.page.clone())));
         }
         let image = Image { from: Key::first_of(slot), to: Some(Key::end_of(slot)), items };
-        self.state.map.index.apply(&Change::Leaves(image));
+        self.state.map.index.apply(&Change::Leaves(image.into()));
         write(device, writes)
     }
 

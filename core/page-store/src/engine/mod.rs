@@ -1,6 +1,7 @@
 //! The [`Store`]. An operation goes through the [`queue`] to [`operations`], which change the [`state`] within the
 //! limits of [`space`]. The [`upkeep`] does the rest in the background.
 
+mod dummy;
 mod import;
 mod inspect;
 mod open;
@@ -29,6 +30,7 @@ use paddock_types::{
 };
 use slab::Slab;
 
+pub use self::dummy::write_dummy;
 pub use self::import::{Import, ImportedBlock};
 pub use self::inspect::{InspectedBlock, Inspection};
 use self::operations::Operations;

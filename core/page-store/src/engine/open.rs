@@ -24,6 +24,8 @@ const MIN_CAPACITY_BYTES: u64 = 16 << 20;
 /// The ring takes this share of the capacity.
 const RING_SHARE: u64 = 256;
 const MIN_RING_PAGES: u64 = 64;
+/// To look up all the leaves of a full drive in the bitmap would take as long as the rest of its start.
+const CHECKED_LEAF_PAGES: usize = 1 << 18;
 
 /// What is on a device.
 pub(super) struct Found {
@@ -77,6 +79,7 @@ impl Found {
     ) -> Result<Self, OpenError> {
         let mut replayed = Replayed::new(superblock.keys.digests, max_pages(device));
         let log = Log::recover(device, &superblock, settings, &mut replayed)?;
+        replayed.finish()?;
         Ok(Self { superblock, replayed, log })
     }
 
@@ -137,6 +140,6 @@ fn size(
 fn is_consistent(state: &State, is_new: bool) -> bool {
     let index: &Index = &state.map.index;
     let is_taken = |page| page >= HEAD_PAGES && state.allocator.is_taken(page..page + 1);
-    (is_new || index.leaf_pages().all(is_taken))
+    (is_new || index.leaf_pages().take(CHECKED_LEAF_PAGES).all(is_taken))
         && state.allocator.free_pages() >= state.log.checkpoint_pages()
 }

@@ -213,7 +213,7 @@ impl State {
         self.superblock.first_free_page() + totals.data_pages + totals.dropped_pages + 2 * index.leaf_count()
     }
 
-    fn encode(&mut self, changes: &[Change]) -> Vec<u8> {
+    pub(super) fn encode(&mut self, changes: &[Change]) -> Vec<u8> {
         let record = change::encode(changes);
         self.recorded_bytes += record.len() as u64;
         record

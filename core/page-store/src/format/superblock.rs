@@ -12,7 +12,7 @@ use super::{HEAD_PAGES, Key, Keys, Kind, PAGE, Page, Reader, SUPERBLOCKS};
 
 /// The version of the layout. A store of any other version is refused, because it would be mistaken for an
 /// unrecoverable one. Versions 1 to 3 are those of the extent engine.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Superblock {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::group::{self, Group, Key, MAX_PAGES, PARTS};
 use super::leaf::Leaf;
+use super::shards::PackedImage;
 use super::sweep::Progress;
 use super::{Object, Status};
 use crate::format::Page;
@@ -32,8 +33,8 @@ pub(crate) enum Change {
     Take(Page, u16),
     Free(Page, u16),
     Assignments(Image<SlotId, Epoch>),
-    Objects(Image<ObjectId, Object>),
-    Leaves(Image<Key, Leaf>),
+    Objects(PackedImage<ObjectId, Object>),
+    Leaves(PackedImage<Key, Leaf>),
     Deltas(Image<Key, Group>),
     /// An image of some words of the bitmap of taken pages. Zeroes at their end are left out.
     Bitmap {
@@ -41,6 +42,7 @@ pub(crate) enum Change {
         words: u16,
         bytes: Bytes,
     },
+    /// The next change is an image of the sweep, which brings it this far.
     Swept(Progress),
 }
 
@@ -56,9 +58,15 @@ pub(crate) fn encode(changes: &[Change]) -> Vec<u8> {
     postcard::to_extend(changes, Vec::with_capacity(128)).expect("changes can be encoded")
 }
 
-/// `None` unless the changes can be applied safely.
-pub(crate) fn decode(record: &[u8]) -> Option<Vec<Change>> {
-    postcard::from_bytes(record).ok().filter(|changes: &Vec<Change>| changes.iter().all(Change::is_valid))
+/// Shows each change of a record, with its bytes. It stops with `None` at one that cannot be applied safely.
+pub(crate) fn decode(record: &[u8], mut each: impl FnMut(Change, &[u8])) -> Option<()> {
+    let (count, mut rest) = postcard::take_from_bytes::<usize>(record).ok()?;
+    for _ in 0..count {
+        let (change, after) = postcard::take_from_bytes::<Change>(rest).ok()?;
+        change.is_valid().then(|| each(change, &rest[..rest.len() - after.len()]))?;
+        rest = after;
+    }
+    Some(())
 }
 
 pub(crate) fn run(first: Page, count: u16) -> Range<Page> {

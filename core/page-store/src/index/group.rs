@@ -5,12 +5,13 @@
 use std::ops::Range;
 
 use paddock_types::{
-    BlockRange, Content, Generation, LayerId, OBJECT_BLOCKS, ObjectId, ObjectIndex, SlotId, Stamp, Tag,
-    Version,
+    BlockRange, Content, LayerId, OBJECT_BLOCKS, ObjectId, ObjectIndex, SlotId, Stamp, Tag, Version,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use super::rows::Fields;
+use super::run::{self, Run, Runs};
 use crate::format::Page;
 
 /// As many as fit a leaf, whatever their entries are.
@@ -57,6 +58,20 @@ impl Key {
     pub(crate) fn blocks(self) -> BlockRange {
         let start = u16::from(self.part) * GROUP_BLOCKS;
         BlockRange::new(start, start + GROUP_BLOCKS)
+    }
+}
+
+impl Fields<3> for Key {
+    #[inline]
+    fn to_fields(self) -> [u64; 3] {
+        [self.slot.0.into(), u64::from(self.index.0) << 8 | u64::from(self.part), self.layer.0]
+    }
+
+    #[expect(clippy::cast_possible_truncation, reason = "the higher bits mean nothing")]
+    #[inline]
+    fn from_fields([slot, place, layer]: [u64; 3]) -> Self {
+        let (slot, index) = (SlotId(slot as u32), ObjectIndex((place >> 8) as u32));
+        Self { slot, index, part: place as u8, layer: LayerId(layer) }
     }
 }
 
@@ -119,53 +134,25 @@ impl Entry {
 pub(crate) type Entries = [Option<Entry>; GROUP_BLOCKS as usize];
 pub(crate) const NO_ENTRIES: Entries = [None; GROUP_BLOCKS as usize];
 
-#[derive(Serialize, Deserialize)]
-enum Run<'a> {
-    LeftOut(u8),
-    Unwritten(u8),
-    Zero(u8, Stamp),
-    /// With the first of consecutive pages, and eight bytes of tag for each.
-    Data(Stamp, Page, &'a [u8]),
-    Damaged(Stamp, Page, &'a [u8]),
-    /// Applies to the next run. It has a fixed width, so that the largest group fits a leaf.
-    Mark([[u8; 8]; 3]),
-}
-
-/// An encoded group. That of a single block needs no allocation.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A group as [`run`]s encode it. That of a single block needs no allocation.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Group(SmallVec<[u8; 24]>);
 
 impl Group {
     /// The entries begin at the group's block `first`.
     pub(crate) fn encode(first: usize, entries: &[Option<Entry>]) -> Self {
-        let mut group = Self::default();
-        let mut left_out = first;
+        let tags: SmallVec<[_; 16]> =
+            entries.iter().map(|entry| entry.map_or(0, |it| it.stored.tag.0).to_le_bytes()).collect();
         let is_one_run =
             |a: &Option<Entry>, b: &Option<Entry>| a.zip(*b).is_some_and(|(a, b)| a.is_continued_by(b));
-        for run in entries.chunk_by(is_one_run) {
-            let Some(Entry { stored, page, mark }) = run[0] else {
-                left_out += 1;
-                continue;
-            };
-            let count = |blocks: usize| u8::try_from(blocks).expect("a run lies within a group");
-            if left_out > 0 {
-                group.push(&Run::LeftOut(count(std::mem::take(&mut left_out))));
+        let (mut runs, mut at) = (SmallVec::<[_; 4]>::new(), 0);
+        for entries in entries.chunk_by(is_one_run) {
+            if let Some(entry) = entries[0] {
+                runs.push(Run::new(first + at, entry, &tags[at..][..entries.len()]));
             }
-            if let Some((stamp, tag)) = mark {
-                group.push(&Run::Mark([stamp.generation.0, stamp.sequence, tag.0].map(u64::to_le_bytes)));
-            }
-            let tags: SmallVec<[_; 8]> =
-                run.iter().flatten().map(|it| it.stored.tag.0.to_le_bytes()).collect();
-            group.push(&match (stored.content, page) {
-                (Content::Unwritten, None) => Run::Unwritten(count(run.len())),
-                (Content::Zero, None) => Run::Zero(count(run.len()), stored.stamp),
-                (Content::Data, Some(page)) => Run::Data(stored.stamp, page, tags.as_flattened()),
-                (Content::Damaged, Some(page)) => Run::Damaged(stored.stamp, page, tags.as_flattened()),
-                _ => panic!("an entry has a page if and only if it has data"),
-            });
+            at += entries.len();
         }
-        group.0.shrink_to_fit();
-        group
+        run::encode(&runs, Self::from_bytes)
     }
 
     /// As a leaf has it, which is empty if no block is written.
@@ -174,7 +161,7 @@ impl Group {
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
-        Self(bytes.into())
+        Self(SmallVec::from_slice(bytes))
     }
 
     pub(crate) fn bytes(&self) -> &[u8] {
@@ -188,77 +175,59 @@ impl Group {
     }
 
     /// This group's entries, and those of an older one where this leaves blocks out.
-    pub(crate) fn over(&self, older: &[u8]) -> Entries {
-        let mut entries = self.entries();
-        fill(older, 0, &mut entries);
-        entries
+    pub(crate) fn over(&self, older: &[u8]) -> Self {
+        run::encode(&run::overlay(&self.0, older), Self::from_bytes)
+    }
+
+    /// Like [`Self::over`], as a leaf has it.
+    pub(crate) fn written_over(&self, older: &[u8]) -> Self {
+        let mut runs = run::overlay(&self.0, older);
+        runs.retain(Run::is_written);
+        run::encode(&runs, Self::from_bytes)
     }
 
     /// Whether no block is left out.
     pub(crate) fn is_complete(&self) -> bool {
-        self.entries().iter().all(Option::is_some)
+        Runs::of(&self.0).map(|run| run.blocks().len()).sum::<usize>() == usize::from(GROUP_BLOCKS)
     }
+}
 
-    fn push(&mut self, run: &Run) {
-        self.0 = postcard::to_extend(run, std::mem::take(&mut self.0)).expect("a run can be encoded");
+impl Serialize for Group {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Group {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(Self::from_bytes)
     }
 }
 
 /// Sets those `entries` that are `None` and that a valid group has. They begin at the group's block `first`.
 pub(crate) fn fill(group: &[u8], first: usize, entries: &mut [Option<Entry>]) {
-    decode(group, first, entries, MAX_PAGES).expect("groups are checked when they are read from the device");
+    let end = first + entries.len();
+    for run in Runs::of(group).skip_to(first) {
+        let blocks = run.blocks();
+        for block in blocks.start.max(first)..blocks.end.min(end) {
+            entries[block - first].get_or_insert_with(|| run.entry(block));
+        }
+        if blocks.end >= end {
+            break;
+        }
+    }
 }
 
 /// Whether these bytes are a group, all of whose pages are below `pages`.
 pub(crate) fn is_valid(group: &[u8], pages: Page) -> bool {
-    decode(group, GROUP_BLOCKS.into(), &mut [None], pages).is_some()
-}
-
-fn decode(mut bytes: &[u8], first: usize, entries: &mut [Option<Entry>], pages: Page) -> Option<()> {
-    let (mut block, mut next_mark) = (0, None);
-    while !bytes.is_empty() && block < first + entries.len() {
-        let run;
-        (run, bytes) = postcard::take_from_bytes(bytes).ok()?;
-        let (count, content, stamp, page, tags) = match run {
-            Run::LeftOut(count) => (count.into(), None, Stamp::default(), None, &[][..]),
-            Run::Unwritten(count) => {
-                (count.into(), Some(Content::Unwritten), Stamp::default(), None, &[][..])
-            }
-            Run::Zero(count, stamp) => (count.into(), Some(Content::Zero), stamp, None, &[][..]),
-            Run::Data(stamp, page, tags) => (tags.len() / 8, Some(Content::Data), stamp, Some(page), tags),
-            Run::Damaged(stamp, page, tags) => {
-                (tags.len() / 8, Some(Content::Damaged), stamp, Some(page), tags)
-            }
-            Run::Mark(words) => {
-                let [generation, sequence, tag] = words.map(u64::from_le_bytes);
-                let stamp = Stamp { generation: Generation(generation), sequence };
-                next_mark = (stamp != Stamp::default()).then_some(Some((stamp, Tag(tag))))?;
-                continue;
-            }
-        };
-        let (mark, end) = (next_mark.take(), block + count);
-        let is_sound = end <= GROUP_BLOCKS.into()
-            && content.is_none_or(|content| (content == Content::Unwritten) == (stamp == Stamp::default()))
-            && page.is_none_or(|page| page.saturating_add(count as u64) <= pages);
-        is_sound.then_some(())?;
-        for at in (block.max(first)..end.min(first + entries.len())).filter(|_| content.is_some()) {
-            let tag =
-                tags.as_chunks().0.get(at - block).map_or(Tag::NONE, |&tag| Tag(u64::from_le_bytes(tag)));
-            let page = page.map(|page| page + (at - block) as u64);
-            entries[at - first].get_or_insert(Entry {
-                stored: Version { stamp, tag, content: content? },
-                page,
-                mark,
-            });
-        }
-        block = end;
-    }
-    Some(())
+    let mut runs = Runs::of(group);
+    runs.all(|run| run.is_valid(pages)) && runs.is_at_end()
 }
 
 #[cfg(test)]
 pub(crate) mod tests {
     use fastrand::Rng;
+    use paddock_types::Generation;
 
     use super::*;
 
@@ -299,7 +268,12 @@ pub(crate) mod tests {
             let [older, newer] = [(); 2].map(|()| random_entries(&mut random));
             let groups = [older, newer].map(|entries| Group::encode(0, &entries));
             assert!(is_valid(groups[0].bytes(), 1 << 31));
-            assert_eq!(groups[1].over(groups[0].bytes()), std::array::from_fn(|at| newer[at].or(older[at])));
+            let both = std::array::from_fn(|at| newer[at].or(older[at]));
+            assert_eq!(groups[1].over(groups[0].bytes()).entries(), both);
+            assert_eq!(
+                groups[1].written_over(groups[0].bytes()).entries(),
+                Group::encode_written(&both).entries()
+            );
 
             let first = random.usize(..64);
             let mut part = vec![None; random.usize(1..=64 - first)];
@@ -319,6 +293,7 @@ pub(crate) mod tests {
             }
             if is_valid(group.bytes(), MAX_PAGES) {
                 assert_eq!(Group::encode(0, &group.entries()).entries(), group.entries());
+                assert_eq!(group.over(group.bytes()).entries(), group.entries());
             }
         }
     }

@@ -7,33 +7,45 @@ use paddock_store_api::PAGE_BYTES;
 use paddock_types::{LayerId, ObjectIndex, SlotId};
 use serde::{Deserialize, Serialize};
 
-use super::group::{self, Group, Key, PARTS};
+use super::group::{self, Group, Key, MAX_PAGES, PARTS};
+use super::rows::Fields;
 use crate::format::Page;
 
 /// What the index keeps of a leaf, under its first key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Leaf {
-    pages: [[u8; 5]; 2],
-    checksum: [u8; 8],
-    /// The number of the last scrub that has had both copies read.
-    #[serde(skip)]
+    pages: [Page; 2],
+    checksum: u64,
+    /// The number of the last scrub that has had both copies read. A start counts from zero again.
     pub(crate) scrub: u8,
 }
 
-const _: () = assert!(size_of::<(Key, Leaf)>() == 36, "a TiB of scattered blocks has 1.5 million leaves");
-
 impl Leaf {
+    /// Where [`Fields`] has the scrub's number.
+    pub(crate) const SCRUB_FIELD: usize = 2;
+
     pub(crate) fn new(pages: [Page; 2], checksum: u64, scrub: u8) -> Self {
-        let pages = pages.map(|page| *page.to_le_bytes().first_chunk().expect("a number has eight bytes"));
-        Self { pages, checksum: checksum.to_le_bytes(), scrub }
+        Self { pages, checksum, scrub }
     }
 
     pub(crate) fn pages(self) -> [Page; 2] {
-        self.pages.map(|[a, b, c, d, e]| u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]))
+        self.pages
     }
 
     pub(crate) fn checksum(self) -> u64 {
-        u64::from_le_bytes(self.checksum)
+        self.checksum
+    }
+}
+
+impl Fields<4> for Leaf {
+    #[inline]
+    fn to_fields(self) -> [u64; 4] {
+        [self.pages[0], self.pages[1], self.scrub.into(), self.checksum]
+    }
+
+    #[inline]
+    fn from_fields([first, second, scrub, checksum]: [u64; 4]) -> Self {
+        Self { pages: [first % MAX_PAGES, second % MAX_PAGES], checksum, scrub: scrub.to_le_bytes()[0] }
     }
 }
 
@@ -129,8 +141,8 @@ mod tests {
     use fastrand::Rng;
     use paddock_types::{Content, Generation, Stamp, Tag, Version};
 
+    use super::super::group::Entry;
     use super::super::group::tests::random_entries;
-    use super::super::group::{Entry, MAX_PAGES, NO_ENTRIES};
     use super::*;
 
     #[test]
@@ -160,10 +172,13 @@ mod tests {
 
     #[test]
     fn the_largest_group_that_a_gateway_can_cause_fits_a_leaf() {
-        let stamp = Stamp { generation: Generation(u64::MAX), sequence: u64::MAX };
-        let stored = Version { stamp, tag: Tag(u64::MAX), content: Content::Data };
-        let entry = Entry { stored, page: Some(MAX_PAGES - 1), mark: Some((stamp, stored.tag)) };
+        let entries = std::array::from_fn(|block| {
+            let number = if block % 2 == 0 { u64::MAX } else { 1 };
+            let stamp = Stamp { generation: Generation(number), sequence: number };
+            let stored = Version { stamp, tag: Tag(u64::MAX), content: Content::Data };
+            Some(Entry { stored, page: Some(number % MAX_PAGES), mark: Some((stamp, stored.tag)) })
+        });
         let key = Key { layer: LayerId(u64::MAX), part: 0, ..Key::end_of(SlotId(0)) };
-        assert_eq!(pack(&[(key, Group::encode_written(&NO_ENTRIES.map(|_| Some(entry))))], false).len(), 1);
+        assert_eq!(pack(&[(key, Group::encode_written(&entries))], false).len(), 1);
     }
 }

@@ -83,8 +83,10 @@ impl Map {
 
     pub(crate) fn leaf(&mut self, first: Key, leaf: Leaf) -> Result<Bytes, Obstacle> {
         self.cache.get(first).ok_or_else(|| {
-            let scrub = &mut self.index.leaves.get_mut(first).expect("the leaf exists").scrub;
-            let is_scrubbed = std::mem::replace(scrub, self.scrub) == self.scrub;
+            let is_scrubbed = leaf.scrub == self.scrub;
+            if !is_scrubbed {
+                self.index.leaves.insert(first, Leaf::new(leaf.pages(), leaf.checksum(), self.scrub));
+            }
             self.cache.load(first, leaf, if is_scrubbed { 1 } else { 2 })
         })
     }

@@ -7,11 +7,14 @@
 
 pub(crate) mod cache;
 pub(crate) mod change;
+mod column;
 pub(crate) mod edit;
 pub(crate) mod group;
 pub(crate) mod leaf;
 pub(crate) mod map;
 pub(crate) mod replay;
+mod rows;
+mod run;
 mod shards;
 pub(crate) mod sweep;
 
@@ -19,11 +22,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range, RangeInclusive};
 
 use paddock_types::{Digest, Epoch, HistoryMark, LayerId, Losses, ObjectId, ObjectIndex, SlotId, whole_slot};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::change::{Change, Image};
 use self::group::{Group, Key, PARTS};
 use self::leaf::Leaf;
+use self::rows::Fields;
 use self::shards::Shards;
 use crate::format::Page;
 
@@ -44,7 +49,7 @@ pub(crate) struct Index {
     leaves: Shards<Key, Leaf>,
     deltas: BTreeMap<Key, Group>,
     totals: Totals,
-    slot_digests: BTreeMap<SlotId, Digest>,
+    slot_digests: FxHashMap<SlotId, Digest>,
     /// The objects that are not [`Standing::Sound`].
     untidy: BTreeSet<ObjectId>,
 }
@@ -72,8 +77,6 @@ pub(crate) struct Object {
     pub(crate) parts: u16,
     pub(crate) standing: Standing,
 }
-
-const _: () = assert!(size_of::<(ObjectId, Object)>() == 40, "a TiB with snapshots has a million objects");
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Standing {
@@ -107,6 +110,39 @@ impl Object {
 
     pub(crate) fn live_digest(self) -> Digest {
         if self.is_live() { self.digest } else { Digest::EMPTY }
+    }
+}
+
+#[expect(clippy::cast_possible_truncation, reason = "the higher bits mean nothing")]
+impl Fields<3> for ObjectId {
+    #[inline]
+    fn to_fields(self) -> [u64; 3] {
+        [self.slot.0.into(), self.layer.0, self.index.0.into()]
+    }
+
+    #[inline]
+    fn from_fields([slot, layer, index]: [u64; 3]) -> Self {
+        Self { slot: SlotId(slot as u32), layer: LayerId(layer), index: ObjectIndex(index as u32) }
+    }
+}
+
+#[expect(clippy::cast_possible_truncation, reason = "the higher bits mean nothing, or are another field's")]
+impl Fields<4> for Object {
+    #[inline]
+    fn to_fields(self) -> [u64; 4] {
+        let (digest, counts) = (self.digest.bits(), (self.standing as u64) << 16 | u64::from(self.pages));
+        [counts, self.parts.into(), digest as u64, (digest >> 64) as u64]
+    }
+
+    #[inline]
+    fn from_fields([counts, parts, low, high]: [u64; 4]) -> Self {
+        let standings = [Standing::Sound, Standing::Doubtful, Standing::Unreadable, Standing::Dropped];
+        Self {
+            digest: Digest::from_bits(u128::from(high) << 64 | u128::from(low)),
+            pages: counts as u16,
+            parts: parts as u16,
+            standing: standings[(counts >> 16) as usize % standings.len()],
+        }
     }
 }
 
@@ -215,20 +251,31 @@ impl Index {
                 }
             }
             Change::Delta(key, ref newer) => {
-                let merged = self.deltas.get(&key).map(|older| Group::encode(0, &newer.over(older.bytes())));
-                self.set_delta(key, merged.unwrap_or_else(|| newer.clone()));
+                let delta = self.deltas.entry(key).and_modify(|older| {
+                    self.totals.delta_bytes -= delta_bytes(older);
+                    *older = newer.over(older.bytes());
+                });
+                self.totals.delta_bytes += delta_bytes(delta.or_insert_with(|| newer.clone()));
             }
             Change::Assignments(ref image) => {
                 self.assignments.extract_if(image.bounds(), |_, _| true).for_each(drop);
                 self.assignments.extend(image.items.iter().copied());
             }
-            Change::Objects(Image { from, to, ref items }) => {
-                for (id, old) in self.objects.replace(from, to, items) {
-                    self.subtract(id, old);
-                }
-                items.iter().for_each(|&(id, object)| self.add(id, object));
+            Change::Objects(ref image) => {
+                self.objects.replace(image).into_iter().for_each(|(id, old)| self.subtract(id, old));
+                // One sum for each slot spares a start millions of lookups.
+                let mut sum = (image.from.slot, Digest::EMPTY);
+                image.items().for_each(|(id, object)| {
+                    if id.slot != sum.0 {
+                        self.add_digest(sum.0, sum.1);
+                        sum = (id.slot, Digest::EMPTY);
+                    }
+                    sum.1 += object.live_digest();
+                    self.count(id, object);
+                });
+                self.add_digest(sum.0, sum.1);
             }
-            Change::Leaves(Image { from, to, ref items }) => _ = self.leaves.replace(from, to, items),
+            Change::Leaves(ref image) => _ = self.leaves.replace(image),
             Change::Deltas(ref image) => {
                 let old = self.deltas.extract_if(image.bounds(), |_, _| true);
                 self.totals.delta_bytes -= old.map(|(_, delta)| delta_bytes(&delta)).sum::<u64>();
@@ -264,9 +311,14 @@ impl Index {
     }
 
     fn add(&mut self, id: ObjectId, object: Object) {
+        self.add_digest(id.slot, object.live_digest());
+        self.count(id, object);
+    }
+
+    #[inline]
+    fn count(&mut self, id: ObjectId, object: Object) {
         *self.pages_like(object) += u64::from(object.pages);
         self.totals.dropped_objects += u64::from(!object.is_live());
-        self.add_digest(id.slot, object.live_digest());
         if object.standing != Standing::Sound {
             self.untidy.insert(id);
         }
@@ -276,7 +328,9 @@ impl Index {
         *self.pages_like(object) -= u64::from(object.pages);
         self.totals.dropped_objects -= u64::from(!object.is_live());
         self.add_digest(id.slot, Digest::EMPTY - object.live_digest());
-        self.untidy.remove(&id);
+        if object.standing != Standing::Sound {
+            self.untidy.remove(&id);
+        }
     }
 
     fn pages_like(&mut self, object: Object) -> &mut u64 {

@@ -1,28 +1,87 @@
-//! A sorted map that takes hardly more memory than its items: a list of short, flat arrays.
+//! A sorted map that takes less memory than its items would: a tree of short, flat [`Rows`].
 
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::iter;
+use std::marker::PhantomData;
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::ops::{Range, RangeBounds};
 
-const MAX_SHARD_ITEMS: usize = 256;
-/// A shard grows by this many items at a time.
-const SPARE_ITEMS: usize = 8;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::change::Image;
+use super::rows::{Fields, Row, RowKey, Rows, from_row, to_key, to_row};
+
+const MAX_SHARD_ROWS: usize = 256;
+/// A shard with fewer joins a neighbour.
+const MIN_SHARD_ROWS: usize = 64;
 
 #[derive(Debug)]
 pub(crate) struct Shards<K, V> {
-    /// None is empty.
-    shards: Vec<Vec<(K, V)>>,
+    /// Each under its first key, so none is empty.
+    shards: BTreeMap<RowKey, Rows>,
     len: usize,
+    items: PhantomData<(K, V)>,
 }
 
-/// A shard, and an offset in it that may be its length.
-type Place = (usize, usize);
+/// An [`Image`] whose items stay packed, so that they go from memory to the journal and back as they are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PackedImage<K, V> {
+    pub(crate) from: K,
+    pub(crate) to: Option<K>,
+    pieces: Vec<Rows>,
+    items: PhantomData<V>,
+}
 
-impl<K, V> Default for Shards<K, V> {
-    fn default() -> Self {
-        Self { shards: Vec::new(), len: 0 }
+impl<K: Fields<3>, V: Fields<4>> From<Image<K, V>> for PackedImage<K, V> {
+    fn from(Image { from, to, items }: Image<K, V>) -> Self {
+        Self {
+            from,
+            to,
+            pieces: pack_evenly(&Vec::from_iter(items.iter().map(to_row))).collect(),
+            items: PhantomData,
+        }
     }
 }
 
-impl<K: Copy + Ord, V: Copy> Shards<K, V> {
+impl<K: Fields<3>, V: Fields<4>> PackedImage<K, V> {
+    pub(crate) fn items(&self) -> impl Iterator<Item = (K, V)> {
+        self.rows().map(from_row)
+    }
+
+    /// Whether its range has any keys, and its items ascend within it and pass the check.
+    pub(crate) fn is_valid(&self, is_item: impl Fn(K, V) -> bool) -> bool {
+        let (keys, mut last) = ((Included(to_key(self.from)), self.end()), None);
+        let is_sound = |row: Row| {
+            let ((key, value), stored) = (from_row(row), (row[0], row[1], row[2]));
+            last.replace(stored) < Some(stored) && stored == to_key(key) && is_item(key, value)
+        };
+        let is_inside = |rows: &Rows| [0, rows.len() - 1].iter().all(|&at| keys.contains(&rows.key(at)));
+        keys.contains(&to_key(self.from))
+            && self.pieces.iter().all(|rows| rows.len() > 0 && is_inside(rows))
+            && self.rows().all(is_sound)
+    }
+
+    pub(crate) fn clear_field(&mut self, field: usize) {
+        self.pieces.iter_mut().for_each(|rows| rows.clear_field(field));
+    }
+
+    fn end(&self) -> Bound<RowKey> {
+        self.to.map_or(Unbounded, |to| Excluded(to_key(to)))
+    }
+
+    fn rows(&self) -> impl Iterator<Item = Row> {
+        self.pieces.iter().flat_map(|rows| rows.range(0..rows.len()))
+    }
+}
+
+impl<K, V> Default for Shards<K, V> {
+    fn default() -> Self {
+        Self { shards: BTreeMap::new(), len: 0, items: PhantomData }
+    }
+}
+
+impl<K: Fields<3> + Eq, V: Fields<4>> Shards<K, V> {
     pub(crate) fn len(&self) -> usize {
         self.len
     }
@@ -31,84 +90,122 @@ impl<K: Copy + Ord, V: Copy> Shards<K, V> {
         self.floor(key).filter(|&(found, _)| found == key).map(|(_, value)| value)
     }
 
-    pub(crate) fn get_mut(&mut self, key: K) -> Option<&mut V> {
-        let (shard, at) = self.place(|it| it <= key);
-        let (found, value) = self.shards.get_mut(shard)?.get_mut(at.checked_sub(1)?)?;
-        (*found == key).then_some(value)
-    }
-
     /// The last item whose key is at most this one.
     pub(crate) fn floor(&self, key: K) -> Option<(K, V)> {
-        self.item_before(self.place(|it| it <= key))
+        self.last(..=to_key(key))
     }
 
     /// The last item whose key is below this one.
     pub(crate) fn before(&self, key: K) -> Option<(K, V)> {
-        self.item_before(self.place(|it| it < key))
+        self.last(..to_key(key))
     }
 
     /// The items from this key on.
-    pub(crate) fn from(&self, key: K) -> impl Iterator<Item = (K, V)> + '_ {
-        let (shard, at) = self.place(|it| it < key);
-        let (first, rest) = self.shards[shard..].split_first().map_or((&[][..], &[][..]), |(a, b)| (a, b));
-        first[at..].iter().chain(rest.iter().flatten()).copied()
+    pub(crate) fn from(&self, key: K) -> impl Iterator<Item = (K, V)> {
+        self.places_from(to_key(key)).flat_map(|(rows, places)| rows.range(places)).map(from_row)
     }
 
     pub(crate) fn insert(&mut self, key: K, value: V) -> Option<V> {
-        if let Some(old) = self.get_mut(key) {
-            return Some(std::mem::replace(old, value));
-        }
-        let place @ (shard, at) = self.place(|it| it < key);
-        match self.shards.get_mut(shard).filter(|items| items.len() < MAX_SHARD_ITEMS) {
-            Some(items) => {
-                items.reserve_exact(if items.len() == items.capacity() { SPARE_ITEMS } else { 0 });
-                items.insert(at, (key, value));
-                self.len += 1;
-            }
-            None => _ = self.splice(place..place, &[(key, value)]),
-        }
-        None
+        self.splice(to_key(key), Included(to_key(key)), &[to_row(&(key, value))]).pop().map(|it| it.1)
     }
 
     pub(crate) fn remove(&mut self, key: K) -> Option<V> {
-        let (shard, end) = self.place(|it| it <= key);
-        let value = self.get(key)?;
-        let items = &mut self.shards[shard];
-        items.remove(end - 1);
-        self.len -= 1;
-        if items.is_empty() {
-            self.shards.remove(shard);
-        } else if items.capacity() > items.len() + 2 * SPARE_ITEMS {
-            items.shrink_to_fit();
+        self.splice(to_key(key), Included(to_key(key)), &[]).pop().map(|it| it.1)
+    }
+
+    /// An image of up to this many items, and at least one.
+    pub(crate) fn image(&self, from: K, mut count: usize) -> PackedImage<K, V> {
+        let mut image = PackedImage { from, to: None, pieces: Vec::new(), items: PhantomData };
+        for (rows, places) in self.places_from(to_key(from)).filter(|(_, places)| !places.is_empty()) {
+            let end = places.end.min(places.start + count);
+            image.pieces.extend((count > 0).then(|| rows.slice(places.start..end)));
+            count -= end - places.start;
+            if end < places.end {
+                image.to = Some(K::from_fields(rows.key(end).into()));
+                break;
+            }
         }
-        Some(value)
+        image
     }
 
-    /// Puts sorted items in the place of those from `from` up to `to`, or to the end, and returns the latter.
-    pub(crate) fn replace(&mut self, from: K, to: Option<K>, items: &[(K, V)]) -> Vec<(K, V)> {
-        self.splice(self.place(|it| it < from)..self.place(|it| to.is_none_or(|to| it < to)), items)
+    /// Puts the image's items in the place of those in its range, and returns the latter.
+    pub(crate) fn replace(&mut self, image: &PackedImage<K, V>) -> SmallVec<[(K, V); 1]> {
+        let (start, count) = (to_key(image.from), image.pieces.iter().map(Rows::len).sum::<usize>());
+        let is_apart = || {
+            let before = self.shards.range((Unbounded, image.end())).next_back();
+            before.is_none_or(|(_, rows)| rows.key(rows.len() - 1) < start)
+        };
+        // During a start, nearly every image comes to an empty range.
+        if count >= MIN_SHARD_ROWS * image.pieces.len() && is_apart() {
+            self.shards.extend(image.pieces.iter().map(|rows| (rows.key(0), rows.clone())));
+            self.len += count;
+            return SmallVec::new();
+        }
+        self.splice(start, image.end(), &SmallVec::<[_; 2]>::from_iter(image.rows()))
     }
 
-    fn splice(&mut self, Range { start, end }: Range<Place>, new: &[(K, V)]) -> Vec<(K, V)> {
-        let shards = start.0..self.shards.len().min(end.0 + 1);
-        let tail = self.shards.get(end.0).map_or(0, |last| last.len() - end.1);
-        let mut items = self.shards[shards.clone()].concat();
-        let old = Vec::from_iter(items.splice(start.1..items.len() - tail, new.iter().copied()));
-        let even = items.len().div_ceil(items.len().div_ceil(MAX_SHARD_ITEMS).max(1)).max(1);
-        self.shards.splice(shards, items.chunks(even).map(<[_]>::to_vec));
+    /// The rows from this key on, shard by shard.
+    fn places_from(&self, key: RowKey) -> impl Iterator<Item = (&Rows, Range<usize>)> {
+        let first = self.shards.range(..=key).next_back();
+        let first = first.map(|(_, rows)| (rows, rows.partition_point(|it| it < key)..rows.len()));
+        let rest = iter::once(key).flat_map(|key| self.shards.range((Excluded(key), Unbounded)));
+        first.into_iter().chain(rest.map(|(_, rows)| (rows, 0..rows.len())))
+    }
+
+    fn last(&self, keys: impl RangeBounds<RowKey> + Copy) -> Option<(K, V)> {
+        let (_, rows) = self.shards.range(keys).next_back()?;
+        Some(from_row(rows.row(rows.partition_point(|key| keys.contains(&key)) - 1)))
+    }
+
+    fn splice(&mut self, start: RowKey, end: Bound<RowKey>, new: &[Row]) -> SmallVec<[(K, V); 1]> {
+        let among = |rows: &Rows| {
+            let first = rows.partition_point(|key| key < start);
+            first
+                ..(first..rows.len())
+                    .find(|&at| !(Unbounded, end).contains(&rows.key(at)))
+                    .unwrap_or(rows.len())
+        };
+        let mut old = SmallVec::new();
+        if let Some((&first, rows)) = self.shards.range_mut((Unbounded, end)).next_back()
+            && first <= start
+        {
+            // Most changes stay within one shard, its columns and its first key.
+            let places = among(rows);
+            let len = rows.len() + new.len() - places.len();
+            if (first < start || new.first().is_some_and(|row| (row[0], row[1], row[2]) == first))
+                && (MIN_SHARD_ROWS.min(rows.len())..=MAX_SHARD_ROWS).contains(&len)
+                && new.iter().all(|row| rows.fits(row))
+            {
+                old.extend(rows.range(places.clone()).map(from_row));
+                rows.splice(places, new);
+                self.len = self.len + new.len() - old.len();
+                return old;
+            }
+        }
+        let first = self.shards.range(..=start).next_back().map_or(start, |(&first, _)| first);
+        let (mut before, mut after) = (Vec::new(), Vec::new());
+        for (_, rows) in self.shards.extract_if((Included(first), end), |_, _| true) {
+            let places = among(&rows);
+            before.extend(rows.range(0..places.start));
+            after.extend(rows.range(places.end..rows.len()));
+            old.extend(rows.range(places).map(from_row));
+        }
+        let mut rows = [&before, new, &after].concat();
+        if (1..MIN_SHARD_ROWS).contains(&rows.len())
+            && let Some((&key, _)) = self.shards.range(first..).next().or(self.shards.last_key_value())
+        {
+            let neighbour = self.shards.remove(&key).expect("it has just been found");
+            rows.extend(neighbour.range(0..neighbour.len()));
+            rows.sort();
+        }
+        self.shards.extend(pack_evenly(&rows).map(|rows| (rows.key(0), rows)));
         self.len = self.len + new.len() - old.len();
         old
     }
+}
 
-    /// The place after the last item that `is_before` holds for. Its offset is zero only if there is none.
-    fn place(&self, is_before: impl Fn(K) -> bool) -> Place {
-        let shard = self.shards.partition_point(|items| is_before(items[0].0)).saturating_sub(1);
-        (shard, self.shards.get(shard).map_or(0, |items| items.partition_point(|item| is_before(item.0))))
-    }
-
-    fn item_before(&self, (shard, at): Place) -> Option<(K, V)> {
-        at.checked_sub(1).map(|at| self.shards[shard][at])
-    }
+fn pack_evenly(rows: &[Row]) -> impl Iterator<Item = Rows> {
+    rows.chunks(rows.len().div_ceil(rows.len().div_ceil(MAX_SHARD_ROWS).max(1)).max(1)).map(Rows::pack)
 }
 
 #[cfg(test)]
@@ -118,6 +215,20 @@ mod tests {
     use fastrand::Rng;
 
     use super::*;
+
+    /// Spreads the number over fields, so that columns have to widen.
+    impl<const N: usize> Fields<N> for u32 {
+        fn to_fields(self) -> [u64; N] {
+            let number = u64::from(self);
+            std::array::from_fn(|field| [number / 700, number % 700, number << 45, 7][field])
+        }
+
+        fn from_fields(fields: [u64; N]) -> Self {
+            let number = (fields[0] * 700 + fields[1]).try_into().unwrap();
+            assert_eq!(fields, Self::to_fields(number));
+            number
+        }
+    }
 
     #[test]
     fn shards_behave_as_a_sorted_map() {
@@ -129,13 +240,13 @@ mod tests {
                 let key = random.u32(..keys);
                 match random.u8(..100) {
                     0 => {
-                        let to = random.bool().then(|| random.u32(key..=keys));
+                        let to = random.bool().then(|| random.u32(key + 1..=keys));
                         let range = key..to.unwrap_or(keys);
                         let new =
                             Vec::from_iter(range.clone().filter(|_| random.bool()).map(|it| (it, value)));
                         let old = Vec::from_iter(model.extract_if(range, |_, _| true));
                         model.extend(new.iter().copied());
-                        assert_eq!(shards.replace(key, to, &new), old);
+                        assert_eq!(shards.replace(&Image { from: key, to, items: new }.into()).to_vec(), old);
                     }
                     1..40 => assert_eq!(shards.remove(key), model.remove(&key)),
                     _ => assert_eq!(shards.insert(key, value), model.insert(key, value)),
@@ -146,8 +257,19 @@ mod tests {
                 assert_eq!(shards.before(key), model.range(..key).next_back().map(copied));
                 assert!(shards.from(key).eq(model.range(key..).map(copied)));
             }
-            let memory: usize = shards.shards.iter().map(Vec::capacity).sum();
-            assert!(memory <= shards.len() + shards.shards.len() * 2 * SPARE_ITEMS);
+            let (mut copy, mut next) = (Shards::default(), Some(0));
+            while let Some(from) = next {
+                let image = postcard::to_stdvec(&shards.image(from, random.usize(1..700))).unwrap();
+                let image: PackedImage<u32, u32> = postcard::from_bytes(&image).unwrap();
+                assert!(image.is_valid(|_, _| true) && copy.replace(&image).is_empty());
+                next = image.to;
+            }
+            assert!(copy.len() == model.len() && copy.from(0).eq(model));
+            assert!(
+                shards.shards.len() <= 1 + shards.len() / MIN_SHARD_ROWS,
+                "{} shards",
+                shards.shards.len()
+            );
         }
     }
 }

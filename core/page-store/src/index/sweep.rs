@@ -21,7 +21,7 @@ pub(crate) struct Progress {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Cursor {
+pub(super) enum Cursor {
     #[default]
     Status,
     Assignments(SlotId),
@@ -34,6 +34,25 @@ enum Cursor {
 impl Progress {
     pub(crate) fn a_lap_later(self) -> Self {
         Self { lap: self.lap + 1, ..self }
+    }
+
+    /// The progress before the image that has led to this one, if the change is an image.
+    pub(super) fn before(self, image: &Change) -> Option<Self> {
+        let next = match *image {
+            Change::Status(_) => Cursor::Status,
+            Change::Assignments(ref image) => Cursor::Assignments(image.from),
+            Change::Objects(ref image) => Cursor::Objects(image.from),
+            Change::Leaves(ref image) => Cursor::Leaves(image.from),
+            Change::Deltas(ref image) => Cursor::Deltas(image.from),
+            Change::Bitmap { first_word, .. } => Cursor::Bitmap(first_word),
+            _ => return None,
+        };
+        Some(Self { lap: self.lap.checked_sub(u64::from(self.next == Cursor::Status))?, next })
+    }
+
+    /// Whether the sweep passes all from `first` to `last` on its way from here to `end`.
+    pub(super) fn passes(self, [first, last]: [Cursor; 2], end: Self) -> bool {
+        Self { lap: self.lap + u64::from(first < self.next), next: last } < end
     }
 
     pub(super) fn is_valid(self) -> bool {
@@ -76,12 +95,12 @@ impl Sweep {
                 (Change::Assignments(image), next)
             }
             Cursor::Objects(from) => {
-                let image = cut(from, index.objects.from(from), budget, |_| 32);
+                let image = index.objects.image(from, budget.div_ceil(32));
                 let next = image.to.map_or(Cursor::Leaves(Key::default()), Cursor::Objects);
                 (Change::Objects(image), next)
             }
             Cursor::Leaves(from) => {
-                let image = cut(from, index.leaves.from(from), budget, |_| 32);
+                let image = index.leaves.image(from, budget.div_ceil(32));
                 let next = image.to.map_or(Cursor::Deltas(Key::default()), Cursor::Leaves);
                 (Change::Leaves(image), next)
             }

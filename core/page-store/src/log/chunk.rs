@@ -3,6 +3,10 @@
 //! A chunk has one header page. Records that do not fit there go to pages of their own, and the list of [`Link`]s to
 //! those takes their place. That repeats until a list fits. Every page has two copies, and its checksum is in the
 //! link to it, so a stale or misplaced page is as bad as a rotten one.
+//!
+//! A header links to many of the chunks before it, so that a start can read headers side by side.
+
+use std::{iter, mem};
 
 use bytes::{Buf, BufMut, Bytes};
 use paddock_store_api::{OpenError, PAGE_BYTES};
@@ -12,9 +16,12 @@ use serde::{Deserialize, Serialize};
 use super::Position;
 use crate::format::{Key, Kind, MAX_PAGES, PAGE, Page, Reader, Superblock};
 
+/// How many earlier chunks a header links to, at most.
+pub(super) const MAX_EARLIER: usize = 32;
 /// What a header page has left beside its other fields.
-const INLINE_BYTES: usize = PAGE_BYTES - 96;
-const LINK_BYTES: usize = 24;
+const INLINE_BYTES: usize = PAGE_BYTES - 64 - MAX_EARLIER * 34;
+const PAGE_NUMBER_BYTES: usize = MAX_PAGES.ilog2() as usize / 8;
+const LINK_BYTES: usize = 2 * PAGE_NUMBER_BYTES + 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Link {
@@ -22,14 +29,48 @@ pub(super) struct Link {
     checksum: u64,
 }
 
+/// The position at which a chunk ends, and the link to its header.
+pub(super) type Ending = (Position, Link);
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Header {
-    pub(super) previous: Option<Link>,
+    /// The chunks before this one, the latest first.
+    pub(super) earlier: Vec<Ending>,
     /// The position of the first record.
     pub(super) start: Position,
     /// The length of the records, and of each list of links, as far as they have pages of their own.
     lengths: Vec<usize>,
     inline: Bytes,
+}
+
+/// A chunk as far as it has been read.
+pub(super) struct Chunk {
+    pub(super) header: Header,
+    /// Both copies of each page.
+    pub(super) pages: Vec<Page>,
+}
+
+impl Chunk {
+    /// The length of its records.
+    pub(super) fn bytes(&self) -> usize {
+        self.header.lengths.first().copied().unwrap_or(self.header.inline.len())
+    }
+
+    /// The links to the pages that are to be read next. There are none once the header has the records.
+    fn links(&self) -> Result<Vec<Link>, OpenError> {
+        let Header { lengths, inline, .. } = &self.header;
+        let link = |mut it: &[u8]| Link {
+            copies: [(); 2].map(|()| it.get_uint_le(PAGE_NUMBER_BYTES)),
+            checksum: it.get_u64_le(),
+        };
+        match lengths.last() {
+            None => Ok(Vec::new()),
+            Some(length) if inline.len() == length.div_ceil(PAGE_BYTES) * LINK_BYTES => {
+                Ok(inline.chunks(LINK_BYTES).map(link).collect())
+            }
+            Some(_) => Err(OpenError::Inconsistent),
+        }
+    }
 }
 
 /// How many pages a chunk with records of this length takes, in one copy.
@@ -51,20 +92,19 @@ pub(super) struct ChunkWriter<'a> {
 
 impl ChunkWriter<'_> {
     /// Returns the link to the header.
-    pub(super) fn write(&mut self, previous: Option<Link>, start: Position, records: Vec<u8>) -> Link {
+    pub(super) fn write(&mut self, earlier: Vec<Ending>, start: Position, records: Vec<u8>) -> Link {
         let (mut bytes, mut lengths) = (records, Vec::new());
         while bytes.len() > INLINE_BYTES {
             lengths.push(bytes.len());
             let (pages, mut links) = (padded(bytes), Vec::new());
             for page in pages.chunks(PAGE_BYTES) {
-                let Link { copies: [first, second], checksum } = self.place(pages.slice_ref(page));
-                for word in [first, second, checksum] {
-                    links.put_u64_le(word);
-                }
+                let Link { copies, checksum } = self.place(pages.slice_ref(page));
+                copies.into_iter().for_each(|copy| links.put_uint_le(copy, PAGE_NUMBER_BYTES));
+                links.put_u64_le(checksum);
             }
             bytes = links;
         }
-        let header = postcard::to_stdvec(&Header { previous, start, lengths, inline: bytes.into() });
+        let header = postcard::to_stdvec(&Header { earlier, start, lengths, inline: bytes.into() });
         self.place(padded(header.expect("encoding into memory cannot fail")))
     }
 
@@ -100,40 +140,39 @@ impl<'a, 'd> ChunkReader<'a, 'd> {
         Self { reader, repairs, key, first_free_page, seen: FxHashSet::default() }
     }
 
-    /// Adds the pages that it finds to `pages`, as [`Self::records`] does.
-    pub(super) fn header(&mut self, link: Link, pages: &mut Vec<Page>) -> Result<Header, OpenError> {
-        postcard::from_bytes(&self.follow(&[link], pages)?).map_err(|_| OpenError::Inconsistent)
+    pub(super) fn headers(&mut self, links: &[Link]) -> Result<Vec<Chunk>, OpenError> {
+        let chunk = |(link, page): (&Link, Bytes)| {
+            let header = postcard::from_bytes(&page).map_err(|_| OpenError::Inconsistent)?;
+            Ok(Chunk { header, pages: link.copies.into() })
+        };
+        iter::zip(links, self.follow(links)?).map(chunk).collect()
     }
 
-    pub(super) fn records(&mut self, header: &Header, pages: &mut Vec<Page>) -> Result<Vec<u8>, OpenError> {
-        let mut bytes = header.inline.to_vec();
-        for &length in header.lengths.iter().rev() {
-            if bytes.len() != length.div_ceil(PAGE_BYTES) * LINK_BYTES {
-                return Err(OpenError::Inconsistent);
+    /// Reads the rest of these chunks side by side, and returns the records of each.
+    pub(super) fn records(&mut self, chunks: &mut [Chunk]) -> Result<Vec<Bytes>, OpenError> {
+        while chunks.iter().any(|chunk| !chunk.header.lengths.is_empty()) {
+            let links: Vec<_> = chunks.iter().map(Chunk::links).collect::<Result<_, _>>()?;
+            let mut found = self.follow(&links.concat())?.into_iter();
+            for (Chunk { header, pages }, links) in iter::zip(&mut *chunks, links) {
+                let Some(length) = header.lengths.pop() else { continue };
+                let mut bytes = Vec::with_capacity(links.len() * PAGE_BYTES);
+                found.by_ref().take(links.len()).for_each(|page| bytes.extend_from_slice(&page));
+                bytes.truncate(length);
+                header.inline = bytes.into();
+                pages.extend(links.iter().flat_map(|link| link.copies));
             }
-            let link = |mut it: &[u8]| Link {
-                copies: [it.get_u64_le(), it.get_u64_le()],
-                checksum: it.get_u64_le(),
-            };
-            let links: Vec<_> = bytes.chunks(LINK_BYTES).map(link).collect();
-            bytes = self.follow(&links, pages)?;
-            bytes.truncate(length);
         }
-        Ok(bytes)
+        Ok(chunks.iter_mut().map(|chunk| mem::take(&mut chunk.header.inline)).collect())
     }
 
-    fn follow(&mut self, links: &[Link], pages: &mut Vec<Page>) -> Result<Vec<u8>, OpenError> {
+    fn follow(&mut self, links: &[Link]) -> Result<Vec<Bytes>, OpenError> {
         for page in links.iter().flat_map(|link| link.copies) {
             if !(self.first_free_page..MAX_PAGES).contains(&page) || !self.seen.insert(page) {
                 return Err(OpenError::Inconsistent);
             }
-            pages.push(page);
         }
-        let mut bytes = Vec::with_capacity(links.len() * PAGE_BYTES);
-        for (link, first) in links.iter().zip(self.reader.pages(links.iter().map(|link| link.copies[0]))?) {
-            bytes.extend_from_slice(&self.intact_copy(link, first)?);
-        }
-        Ok(bytes)
+        let first_copies = self.reader.pages(links.iter().map(|link| link.copies[0]))?;
+        iter::zip(links, first_copies).map(|(link, first)| self.intact_copy(link, first)).collect()
     }
 
     fn intact_copy(&mut self, link: &Link, first: Option<Bytes>) -> Result<Bytes, OpenError> {

@@ -1,20 +1,23 @@
 //! The journal: all records that the store still needs, in a chain of [chunks](super::chunk).
 //!
-//! Each chunk links back to the one before, and the root links to the last. No page of it is ever rewritten with other
+//! Each chunk links back to those before, and the root links to the last. No page of it is ever rewritten with other
 //! bytes, so a checkpoint that is cut short harms nothing.
 
 use std::collections::VecDeque;
+use std::iter;
 
 use bytes::Bytes;
 use paddock_store_api::OpenError;
 use serde::{Deserialize, Serialize};
 
-use super::chunk::{self, ChunkReader, ChunkWriter, Link};
+use super::chunk::{self, Chunk, ChunkReader, ChunkWriter, Ending, Link};
 use super::{Position, Replay, records};
 use crate::format::{Key, Page};
 
 /// A chunk takes no more records once it is this long. Pages are freed a chunk at a time.
 const FULL_CHUNK_BYTES: usize = 512 << 10;
+/// A start reads about this much at once.
+const BATCH_BYTES: usize = 8 << 20;
 
 /// The part of the journal that a root names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +39,7 @@ pub(super) struct Journal {
 #[derive(Debug)]
 struct Stored {
     end: Position,
+    link: Link,
     pages: Vec<Page>,
 }
 
@@ -56,27 +60,25 @@ impl Journal {
         if span.start > span.end {
             return Err(OpenError::Inconsistent);
         }
-        let (mut chunks, mut link, mut end) = (Vec::new(), span.last, span.end);
-        while end > span.start {
-            let mut stored = Stored { end, pages: Vec::new() };
-            let header = reader.header(link.ok_or(OpenError::Inconsistent)?, &mut stored.pages)?;
-            if header.start >= end {
-                return Err(OpenError::Inconsistent);
-            }
-            (link, end) = (header.previous, header.start);
-            chunks.push((header, stored));
-        }
+        let (mut chunks, mut links) = find_chunks(reader, span)?;
         let mut journal = Self { span, ..Self::default() };
-        for (header, mut stored) in chunks.into_iter().rev() {
-            let packed = reader.records(&header, &mut stored.pages)?;
-            let records = records::split(&packed)?;
-            if records.len() as u64 != stored.end - header.start {
-                return Err(OpenError::Inconsistent);
+        while !chunks.is_empty() {
+            let (mut batch, mut bytes) = (Vec::new(), 0_usize);
+            while let Some(chunk) = chunks.pop_if(|_| bytes < BATCH_BYTES) {
+                bytes = bytes.saturating_add(chunk.bytes());
+                batch.push(chunk);
             }
-            for (at, record) in (header.start..).zip(records).filter(|&(at, _)| at >= span.start) {
-                replay.apply(at, record, false)?;
+            for (packed, Chunk { header, pages }) in iter::zip(reader.records(&mut batch)?, batch) {
+                let (records, (end, link)) =
+                    (records::split(&packed)?, links.pop().expect("each has a link"));
+                if records.len() as u64 != end - header.start {
+                    return Err(OpenError::Inconsistent);
+                }
+                for (at, record) in (header.start..).zip(records).filter(|&(at, _)| at >= span.start) {
+                    replay.apply(at, record, false)?;
+                }
+                journal.stored.push_back(Stored { end, link, pages });
             }
-            journal.stored.push_back(stored);
         }
         Ok(journal)
     }
@@ -120,9 +122,12 @@ impl Journal {
         let mut writer = ChunkWriter { key, allocate, writes: Vec::new() };
         for chunk in self.pending.drain(..).filter(|chunk| chunk.end > keep_from) {
             let written = writer.writes.len();
-            self.span.last = Some(writer.write(self.span.last, chunk.start, chunk.records));
+            let needed = self.stored.iter().rev().take_while(|chunk| chunk.end > self.span.start);
+            let earlier = needed.take(chunk::MAX_EARLIER).map(|chunk| (chunk.end, chunk.link)).collect();
+            let link = writer.write(earlier, chunk.start, chunk.records);
             let pages = writer.writes[written..].iter().map(|&(page, _)| page).collect();
-            self.stored.push_back(Stored { end: chunk.end, pages });
+            self.span.last = Some(link);
+            self.stored.push_back(Stored { end: chunk.end, link, pages });
         }
         (self.span, writer.writes)
     }
@@ -132,4 +137,27 @@ impl Journal {
         let unneeded = self.stored.partition_point(|chunk| chunk.end <= self.span.start);
         self.stored.drain(..unneeded).flat_map(|chunk| chunk.pages).collect()
     }
+}
+
+/// Reads the headers of the span's chunks, the latest first. It also returns the end of each, and the link to it.
+fn find_chunks(reader: &mut ChunkReader, span: Span) -> Result<(Vec<Chunk>, Vec<Ending>), OpenError> {
+    let (mut chunks, mut links, mut start) = (Vec::new(), Vec::new(), span.end);
+    let mut next = Vec::from_iter(span.last.map(|link| (span.end, link)));
+    while start > span.start {
+        // The pages of the others may have been used again.
+        let needed = Vec::from_iter(next.drain(..).filter(|&(end, _)| end > span.start));
+        if needed.is_empty() {
+            return Err(OpenError::Inconsistent);
+        }
+        let headers = reader.headers(&Vec::from_iter(needed.iter().map(|&(_, link)| link)))?;
+        for (mut chunk, (end, link)) in iter::zip(headers, needed) {
+            if end != start || chunk.header.start >= end {
+                return Err(OpenError::Inconsistent);
+            }
+            (start, next) = (chunk.header.start, std::mem::take(&mut chunk.header.earlier));
+            chunks.push(chunk);
+            links.push((end, link));
+        }
+    }
+    Ok((chunks, links))
 }

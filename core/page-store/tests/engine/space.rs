@@ -168,7 +168,7 @@ fn zeroed_and_deleted_data_leaves_a_block_device() {
     );
 }
 
-/// Each block gets a run of its own, with the longest stamp there is, and some get a mark too.
+/// Each block gets a run of its own, with a stamp that shares no high byte with its neighbours', and some get a mark too.
 #[test]
 fn no_choice_of_stamps_makes_a_full_store_hang_or_keeps_it_from_deleting() {
     let (mut bench, mut random) =
@@ -182,8 +182,8 @@ fn no_choice_of_stamps_makes_a_full_store_hang_or_keeps_it_from_deleting() {
         let start = random.u16(..8) * 128;
         let blocks = build_at(object.index, BlockRange::new(start, start + 128), true, |block| {
             let stamp = Stamp {
-                generation: Generation(u64::MAX),
-                sequence: u64::MAX / 2 + round * 1024 + u64::from(block),
+                generation: Generation(u64::MAX >> (block % 2)),
+                sequence: (u64::MAX >> (1 + block % 2)) + round * 1024 + u64::from(block),
             };
             Version { stamp, ..version(1, content) }
         });

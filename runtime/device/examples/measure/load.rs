@@ -83,12 +83,16 @@ impl<'a> Filled<'a> {
                 break;
             }
             self.node.turn(Duration::from_secs(1), |since, done| {
-                assert!(!matches!(done, Done::Blocks(it) if it.data.len() != it.range().bytes()), "data is lost");
+                assert!(
+                    !matches!(done, Done::Blocks(it) if it.data.len() != it.range().bytes()),
+                    "data is lost"
+                );
                 (finished, oldest) = (finished + 1, oldest.min(since));
             });
         }
         let (count, after) = (finished as f64, self.device.work());
-        let [device_reads, device_writes, written_kib] = [0, 1, 2].map(|it| (after[it] - work[it]) as f64 / count);
+        let [device_reads, device_writes, written_kib] =
+            [0, 1, 2].map(|it| (after[it] - work[it]) as f64 / count);
         Figures {
             rate: count / began.elapsed().as_secs_f64(),
             cpu_micros: (cpu_time() - cpu).as_secs_f64() * 1e6 / count,

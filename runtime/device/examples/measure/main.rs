@@ -9,26 +9,38 @@ mod common;
 mod device;
 mod load;
 
-use std::env;
 use std::fmt::Display;
 use std::path::Path;
-use std::process::ExitCode;
-use std::time::Duration;
+use std::process::{Command, ExitCode};
+use std::time::{Duration, Instant};
+use std::{env, fs};
 
+use paddock_device::StoreFile;
+use paddock_page_store::write_dummy;
 use paddock_store_api::{BlockStore, Op};
 
+use self::common::{Loop, settings};
 use self::device::LoopDevice;
 use self::load::{Figures, Filled, Until, object_id};
 
 type Part = (&'static str, fn(&Path));
-const PARTS: [Part; 6] =
-    [("space", space), ("fresh", fresh), ("cold", cold), ("aged", aged), ("skewed", skewed), ("stalls", stalls)];
+const PARTS: [Part; 7] = [
+    ("space", space),
+    ("fresh", fresh),
+    ("cold", cold),
+    ("aged", aged),
+    ("skewed", skewed),
+    ("start", start),
+    ("stalls", stalls),
+];
 
 const DEVICE_BYTES: u64 = 4 << 30;
 const DEPTH: u64 = 128;
 const PHASE: Duration = Duration::from_secs(1);
 /// What a node gives each store by default.
 const MEMORY_BYTES: u64 = 160 << 20;
+const HUGE_BYTES: u64 = 15_000_000_000_000;
+const DEVICE_TO_START: &str = "MEASURE_DEVICE_TO_START";
 
 enum Target {
     AtMost(f64),
@@ -38,6 +50,10 @@ enum Target {
 
 fn main() -> ExitCode {
     let arguments: Vec<_> = env::args().skip(1).collect();
+    if let Some(device) = env::var_os(DEVICE_TO_START) {
+        time_start(device.as_ref());
+        return ExitCode::SUCCESS;
+    }
     let find = |name: &String| PARTS.into_iter().find(|part| part.0 == name);
     let parts: Option<Vec<_>> = arguments.iter().skip(1).map(find).collect();
     let Some((folder, parts)) = arguments.first().map(Path::new).filter(|it| it.is_dir()).zip(parts) else {
@@ -128,11 +144,55 @@ fn skewed(folder: &Path) {
         let store = &mut Filled::new(&device, percent);
         let count = Until::Count(store.guest.objects * 600);
         let [_, mixed] = [(); 2].map(|()| store.run(32, count, |guest, _| guest.write_skewed()));
-        let (read, written) = (reads(store, 256, 4), store.run(4, Until::Count(200), |it, _| it.write_anywhere(256)));
-        for (name, figures) in [("skewed writes", mixed), ("then 1 MiB reads", read), ("then 1 MiB writes", written)] {
+        let (read, written) =
+            (reads(store, 256, 4), store.run(4, Until::Count(200), |it, _| it.write_anywhere(256)));
+        for (name, figures) in
+            [("skewed writes", mixed), ("then 1 MiB reads", read), ("then 1 MiB writes", written)]
+        {
             row(&format!("{name} a second, {percent}% full"), figures.rate, Target::None, figures);
         }
     }
+}
+
+/// The start of a full drive that was never closed. It is a dummy: only its journal is there.
+fn start(folder: &Path) {
+    let device = LoopDevice::new(folder, HUGE_BYTES, 0);
+    device.erase();
+    write_dummy(&mut StoreFile::open(&device.path).unwrap(), &settings(u64::MAX)).unwrap();
+    // A new process has yet to get its memory from the kernel, as after a kill.
+    assert!(
+        Command::new(env::current_exe().unwrap())
+            .env(DEVICE_TO_START, &device.path)
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+fn time_start(device: &Path) {
+    let (began, settings) = (Instant::now(), settings(u64::MAX));
+    let node = Loop::open(device, settings, None);
+    let (seconds, terabytes) = (began.elapsed().as_secs_f64(), node.store.used_bytes() as f64 / 1e12);
+    row(
+        "seconds to start a full 15 TB drive",
+        seconds,
+        Target::AtMost(10.0),
+        format!("{terabytes:.1} TB of data"),
+    );
+
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let [all, peak] = ["RssAnon:", "VmHWM:"].map(|name| {
+        status.split_whitespace().skip_while(|&word| word != name).nth(1).unwrap().parse::<f64>().unwrap()
+            / 1024.0
+    });
+    let (deltas, tib) = ((settings.delta_bytes >> 20) as f64, HUGE_BYTES as f64 / 2_f64.powi(40));
+    let detail = format!("{all:.0} MiB with {deltas} of deltas, which can be set; at most {peak:.0}");
+    row(
+        "MiB of index for each TiB, with seven snapshots",
+        (all - deltas) / tib,
+        Target::AtMost(128.0),
+        detail,
+    );
 }
 
 /// Ten minutes of small and skewed writes at 85% full, while leaves are flushed all the time.

@@ -67,7 +67,8 @@ impl Checkpoints {
         self.owe(if is_new { u64::MAX } else { MIN_IMAGES * u64::from(self.image_bytes) });
         self.sweep(state);
         let keep_from = self.begin(state);
-        let covered = state.log.start(device, entropy, keep_from, &mut || state.allocator.hold_pair())?;
+        let pairs = state.log.checkpoint_pages() / 2;
+        let covered = state.log.start(device, entropy, keep_from, &mut state.allocator.hold_pairs(pairs))?;
         self.finish(state, covered);
         Ok(())
     }
@@ -75,6 +76,10 @@ impl Checkpoints {
     /// Both roots cover every record before this one.
     pub(crate) fn covered(&self) -> Position {
         self.covered
+    }
+
+    pub(crate) fn progress(&self) -> Progress {
+        self.sweep.progress()
     }
 
     pub(crate) fn request(&mut self) {
@@ -111,7 +116,8 @@ impl Checkpoints {
             || state.log.checkpoint_pages() > MAX_CHECKPOINT_PAGES.min(free / 4);
         if is_wanted && !state.log.is_checkpointing() {
             let keep_from = self.begin(state);
-            state.log.begin_checkpoint(keep_from, &mut || state.allocator.hold_pair());
+            let pairs = state.log.checkpoint_pages() / 2;
+            state.log.begin_checkpoint(keep_from, &mut state.allocator.hold_pairs(pairs));
         }
     }
 
@@ -143,7 +149,7 @@ impl Checkpoints {
             } else if state.has_pages(Need::Record) {
                 let (image, progress) =
                     self.sweep.next_image(&state.map.index, &state.allocator, self.image_bytes);
-                let record = change::encode(&[image, Change::Swept(progress)]);
+                let record = change::encode(&[Change::Swept(progress), image]);
                 self.sweep.advance(state.log.note(&record), progress);
                 // An image of free space is short, but takes its time.
                 self.owed_bytes -= record.len().max(usize::from(self.image_bytes / 8)) as i64;

@@ -248,7 +248,7 @@ impl Batch {
         let at_the_end = self.deltas.first().map(|it| &it.0) >= groups.keys().next_back();
         for (key, delta) in &self.deltas {
             let group = groups.entry(*key).or_default();
-            *group = Group::encode_written(&delta.over(group.bytes()));
+            *group = delta.written_over(group.bytes());
         }
         groups.retain(|_, group| !group.bytes().is_empty());
         Some(leaf::pack(&Vec::from_iter(groups), at_the_end))
@@ -277,7 +277,7 @@ impl Flush {
         });
         taken.iter().for_each(|&page| state.allocator.keep(page..page + 1));
         let mut changes =
-            vec![Change::Leaves(Image { from: batch.keys.start, to: Some(batch.keys.end), items })];
+            vec![Change::Leaves(Image { from: batch.keys.start, to: Some(batch.keys.end), items }.into())];
         changes.extend(runs(&taken).map(|(first, count)| Change::Take(first, count)));
         changes.extend(runs(&freed).map(|(first, count)| Change::Free(first, count)));
         let unchanged =

@@ -1,0 +1,268 @@
+//! The encoding of a group. It describes three [columns](super::column), for generations, sequences and pages, and then
+//! has runs of blocks that share a stamp and lie on consecutive pages:
+//!
+//! ```text
+//! | kind: 2 bits, blocks - 1: 6 bits | generation | sequence | first page | 8 bytes of tag for each block |
+//! ```
+//!
+//! Blocks that are left out have only the first byte, and blocks without data end after the stamp. Marks and unwritten
+//! blocks follow an [`ESCAPE`]. A group without runs has no bytes at all.
+
+use std::ops::Range;
+
+use paddock_store_api::PAGE_BYTES;
+use paddock_types::{Content, Generation, Stamp, Tag, Version};
+
+use super::column::{Column, Survey, Writer};
+use super::group::{Entry, GROUP_BLOCKS};
+use crate::format::Page;
+
+const BLOCKS: u8 = 64;
+const _: () = assert!(BLOCKS as u16 == GROUP_BLOCKS);
+
+const LEFT_OUT: u8 = 0;
+const ZERO: u8 = 1;
+const DATA: u8 = 2;
+const DAMAGED: u8 = 3;
+/// It would leave all blocks out. The next byte says which of the rare things follows, and has room for new ones.
+const ESCAPE: u8 = BLOCKS - 1;
+/// The run that follows lies beneath a mark, whose generation, sequence and tag have eight bytes each.
+const MARK: u8 = 0;
+/// Unwritten blocks, whose number less one is in the next byte.
+const UNWRITTEN: u8 = 1;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Run<'a> {
+    start: u8,
+    end: u8,
+    content: Content,
+    stamp: Stamp,
+    /// Zero and empty unless the blocks have data.
+    page: Page,
+    tags: &'a [[u8; 8]],
+    /// Its stamp is the default one if there is no mark.
+    mark: (Stamp, Tag),
+}
+
+/// The runs of a group. They end early if it is malformed.
+pub(super) struct Runs<'a> {
+    rest: &'a [u8],
+    /// `None` once the bytes have turned out to be malformed.
+    columns: Option<[Column; 3]>,
+    block: u8,
+}
+
+impl<'a> Run<'a> {
+    /// As many blocks as there are tags, of which the first has this entry.
+    pub(super) fn new(start: usize, Entry { stored, page, mark }: Entry, tags: &'a [[u8; 8]]) -> Self {
+        let [start, end] =
+            [start, start + tags.len()].map(|it| it.try_into().expect("it lies within a group"));
+        let (tags, mark) = (if page.is_some() { tags } else { &[] }, mark.unwrap_or_default());
+        let has_data = matches!(stored.content, Content::Data | Content::Damaged);
+        assert_eq!(has_data, page.is_some(), "an entry has a page if and only if it has data");
+        Self { start, end, content: stored.content, stamp: stored.stamp, page: page.unwrap_or(0), tags, mark }
+    }
+
+    pub(super) fn blocks(&self) -> Range<usize> {
+        self.start.into()..self.end.into()
+    }
+
+    pub(super) fn entry(&self, block: usize) -> Entry {
+        let nth = block - usize::from(self.start);
+        let tag = self.tags.get(nth).map(|&tag| Tag(u64::from_le_bytes(tag)));
+        Entry {
+            stored: Version { stamp: self.stamp, tag: tag.unwrap_or(Tag::NONE), content: self.content },
+            page: tag.map(|_| self.page + nth as u64),
+            mark: self.has_mark().then_some(self.mark),
+        }
+    }
+
+    pub(super) fn is_written(&self) -> bool {
+        self.content != Content::Unwritten || self.has_mark()
+    }
+
+    pub(super) fn is_valid(&self, pages: Page) -> bool {
+        (self.content == Content::Unwritten) == (self.stamp == Stamp::default())
+            && self.page.saturating_add(self.tags.len() as u64) <= pages
+    }
+
+    fn has_mark(&self) -> bool {
+        self.mark.0 != Stamp::default()
+    }
+
+    fn part(&self, start: u8, end: u8) -> Self {
+        let tags = self.tags.get((start - self.start).into()..(end - self.start).into()).unwrap_or_default();
+        let page = if tags.is_empty() { 0 } else { self.page + u64::from(start - self.start) };
+        Self { start, end, page, tags, ..*self }
+    }
+}
+
+impl<'a> Runs<'a> {
+    pub(super) fn of(mut rest: &'a [u8]) -> Self {
+        let is_empty = rest.is_empty();
+        let mut column =
+            || if is_empty { Some(Column::default()) } else { Column::take_description(&mut rest) };
+        let columns = (|| Some([column()?, column()?, column()?]))();
+        Self { rest, columns, block: 0 }
+    }
+
+    /// Passes quickly over most of the runs that end before this block. The group must be valid.
+    pub(super) fn skip_to(mut self, block: usize) -> Self {
+        let [generation, sequence, page] = self.columns.unwrap_or_default().map(Column::width);
+        while let Some(&head) = self.rest.first().filter(|&&head| head != ESCAPE) {
+            let (kind, count) = (head / BLOCKS, head % BLOCKS + 1);
+            if usize::from(self.block + count) > block {
+                break;
+            }
+            let stamp = if kind == LEFT_OUT { 0 } else { generation + sequence };
+            let data = if kind < DATA { 0 } else { page + 8 * usize::from(count) };
+            (self.rest, self.block) = (&self.rest[1 + stamp + data..], self.block + count);
+        }
+        self
+    }
+
+    /// Whether all the bytes have been read, and were well formed.
+    pub(super) fn is_at_end(&self) -> bool {
+        self.rest.is_empty() && self.columns.is_some()
+    }
+
+    #[inline]
+    fn take_run(&mut self) -> Option<Run<'a>> {
+        let [generations, sequences, pages] = self.columns?;
+        let mut mark = Default::default();
+        let (content, start) = loop {
+            let head = self.take_byte()?;
+            let (content, count) = match head / BLOCKS {
+                DATA => (Some(Content::Data), head),
+                DAMAGED => (Some(Content::Damaged), head),
+                ZERO => (Some(Content::Zero), head),
+                _ if head != ESCAPE => (None, head),
+                _ => match self.take_byte()? {
+                    UNWRITTEN => (Some(Content::Unwritten), self.take_byte()?),
+                    MARK => {
+                        mark = self.take_mark()?;
+                        continue;
+                    }
+                    _ => return None,
+                },
+            };
+            let start = self.block;
+            self.block = Some(start + count % BLOCKS + 1).filter(|&end| end <= BLOCKS)?;
+            if let Some(content) = content {
+                break (content, start);
+            }
+        };
+        let mut run =
+            Run { start, end: self.block, content, stamp: Stamp::default(), page: 0, tags: &[], mark };
+        if content != Content::Unwritten {
+            run.stamp =
+                Stamp { generation: Generation(self.take(generations)?), sequence: self.take(sequences)? };
+        }
+        if matches!(content, Content::Data | Content::Damaged) {
+            run.page = self.take(pages)?;
+            run.tags = self.rest.split_off(..8 * run.blocks().len())?.as_chunks().0;
+        }
+        Some(run)
+    }
+
+    #[cold]
+    fn take_mark(&mut self) -> Option<(Stamp, Tag)> {
+        let mut word = || self.rest.split_off(..8)?.try_into().ok().map(u64::from_le_bytes);
+        let stamp = Stamp { generation: Generation(word()?), sequence: word()? };
+        (stamp != Stamp::default()).then_some((stamp, Tag(word()?)))
+    }
+
+    fn take_byte(&mut self) -> Option<u8> {
+        self.rest.split_off_first().copied()
+    }
+
+    fn take(&mut self, column: Column) -> Option<u64> {
+        let number = column.read(self.rest);
+        self.rest.split_off(..column.width()).map(|_| number)
+    }
+}
+
+impl<'a> Iterator for Runs<'a> {
+    type Item = Run<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Run<'a>> {
+        if self.rest.is_empty() {
+            return None;
+        }
+        self.take_run().or_else(|| {
+            self.columns = None;
+            None
+        })
+    }
+}
+
+/// The runs of a group, and the parts of an older one's that it leaves out.
+pub(super) fn overlay<'a>(newer: &'a [u8], older: &'a [u8]) -> Vec<Run<'a>> {
+    let (mut runs, mut newer) = (Vec::with_capacity(BLOCKS.into()), Runs::of(newer).peekable());
+    // The blocks before this one are settled.
+    let mut settled = 0;
+    for old in Runs::of(older) {
+        while let Some(new) = newer.next_if(|new| new.start < old.end) {
+            if old.start.max(settled) < new.start {
+                runs.push(old.part(old.start.max(settled), new.start));
+            }
+            settled = new.end;
+            runs.push(new);
+        }
+        if settled <= old.start {
+            runs.push(old);
+        } else if settled < old.end {
+            runs.push(old.part(settled, old.end));
+        }
+    }
+    runs.extend(newer);
+    runs
+}
+
+/// Shows `keep` the bytes of a group with these runs, which must be in order.
+pub(super) fn encode<T>(runs: &[Run], keep: impl FnOnce(&[u8]) -> T) -> T {
+    if runs.is_empty() {
+        return keep(&[]);
+    }
+    let [mut generations, mut sequences, mut pages] = [Survey::EMPTY; 3];
+    for run in runs.iter().filter(|run| run.content != Content::Unwritten) {
+        generations.add(run.stamp.generation.0);
+        sequences.add(run.stamp.sequence);
+        if !run.tags.is_empty() {
+            pages.add(run.page);
+        }
+    }
+    let columns @ [generations, sequences, pages] = [generations, sequences, pages].map(Survey::column);
+    let (mut buffer, mut block) = ([0; PAGE_BYTES], 0);
+    let mut writer = Writer::new(&mut buffer);
+    columns.into_iter().for_each(|column| writer.describe(column));
+    for run in runs {
+        if run.start > block {
+            writer.bytes(&[LEFT_OUT * BLOCKS + (run.start - block - 1)]);
+        }
+        if run.has_mark() {
+            let (stamp, tag) = run.mark;
+            writer.bytes(&[ESCAPE, MARK]);
+            writer.bytes([stamp.generation.0, stamp.sequence, tag.0].map(u64::to_le_bytes).as_flattened());
+        }
+        block = run.end;
+        let head = |kind| kind * BLOCKS + (run.end - run.start - 1);
+        match run.content {
+            Content::Unwritten => {
+                writer.bytes(&[ESCAPE, UNWRITTEN, run.end - run.start - 1]);
+                continue;
+            }
+            Content::Zero => writer.bytes(&[head(ZERO)]),
+            Content::Data => writer.bytes(&[head(DATA)]),
+            Content::Damaged => writer.bytes(&[head(DAMAGED)]),
+        }
+        writer.number(generations, run.stamp.generation.0);
+        writer.number(sequences, run.stamp.sequence);
+        if !run.tags.is_empty() {
+            writer.number(pages, run.page);
+            run.tags.iter().for_each(|tag| writer.bytes(tag));
+        }
+    }
+    keep(writer.finish())
+}
