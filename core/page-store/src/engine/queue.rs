@@ -17,9 +17,15 @@ const LOOK_AHEAD: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Queue {
-    waiting: VecDeque<Job>,
+    waiting: VecDeque<Waiting>,
     /// The slots of the waiting jobs.
     slots: FxHashSet<SlotId>,
+}
+
+#[derive(Debug)]
+struct Waiting {
+    job: Job,
+    is_read_ahead: bool,
 }
 
 #[derive(Debug)]
@@ -63,7 +69,7 @@ impl Queue {
     }
 
     pub(super) fn push(&mut self, operations: &mut Operations, job: Job) {
-        self.admit(operations, self.waiting.len(), job);
+        self.admit(operations, self.waiting.len(), Waiting { job, is_read_ahead: false });
     }
 
     /// Tries every job again that no other is ahead of.
@@ -77,21 +83,26 @@ impl Queue {
     }
 
     pub(super) fn check_invariants(&self) {
-        for slot in self.waiting.iter().filter_map(Job::slot) {
+        for slot in self.waiting.iter().filter_map(|waiting| waiting.job.slot()) {
             assert!(self.slots.contains(&slot), "a new job could overtake one that waits in slot {slot}");
         }
     }
 
     /// `ahead` counts the earlier jobs that still wait.
-    fn admit(&mut self, operations: &mut Operations, ahead: usize, mut job: Job) {
+    fn admit(
+        &mut self,
+        operations: &mut Operations,
+        ahead: usize,
+        Waiting { mut job, mut is_read_ahead }: Waiting,
+    ) {
         let is_first = ahead == 0 || job.slot().is_some_and(|slot| !self.slots.contains(&slot));
         if is_first && operations.attempt(&mut job) == Attempt::Over {
             return;
         }
-        if !is_first && ahead < LOOK_AHEAD {
+        if !is_first && ahead < LOOK_AHEAD && !std::mem::replace(&mut is_read_ahead, true) {
             operations.read_ahead(&job);
         }
         self.slots.extend(job.slot());
-        self.waiting.push_back(job);
+        self.waiting.push_back(Waiting { job, is_read_ahead });
     }
 }

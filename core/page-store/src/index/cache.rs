@@ -19,12 +19,16 @@ use crate::format::Page;
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// A leaf counts as unreadable once it has failed this often.
 const MAX_FAILURES: u8 = 10;
+/// More leaves than this are seldom read ahead.
+const MAX_UNUSED: usize = 1024;
 
 /// Leaves are named by their first keys.
 #[derive(Debug)]
 pub(crate) struct Cache {
     /// Each with the pass in which it was last used.
     pages: LruCache<Key, (Bytes, u64), FxBuildHasher>,
+    /// The leaves that have not been used since they were read. They take no room from the others.
+    unused: LruCache<Key, Bytes, FxBuildHasher>,
     pass: u64,
     /// The leaves that are being read, or could not be.
     loads: BTreeMap<Key, Load>,
@@ -105,6 +109,7 @@ impl Default for Cache {
     fn default() -> Self {
         Self {
             pages: LruCache::unbounded_with_hasher(FxBuildHasher),
+            unused: LruCache::unbounded_with_hasher(FxBuildHasher),
             pass: 0,
             loads: BTreeMap::new(),
             load_count: 0,
@@ -122,9 +127,16 @@ impl Default for Cache {
 impl Cache {
     /// The leaf, if it is in memory. It stays there for this pass and the next.
     pub(crate) fn get(&mut self, first: Key) -> Option<Bytes> {
-        let (page, pass) = self.pages.get_mut(&first)?;
-        *pass = self.pass;
-        Some(page.clone())
+        if let Some((page, pass)) = self.pages.get_mut(&first) {
+            *pass = self.pass;
+            return Some(page.clone());
+        }
+        self.unused.pop(&first).inspect(|page| self.insert(first, page.clone()))
+    }
+
+    /// Whether the leaf is in memory. It then probably stays for a while.
+    pub(crate) fn touch(&mut self, first: Key) -> bool {
+        self.unused.get(&first).is_some() || self.get(first).is_some()
     }
 
     /// Begins to read this many copies of the leaf, unless that has begun before.
@@ -154,6 +166,7 @@ impl Cache {
     /// The leaf no longer exists.
     pub(crate) fn forget(&mut self, first: Key) {
         self.pages.pop(&first);
+        self.unused.pop(&first);
         self.loads.remove(&first);
         self.waiting.remove(&first);
         self.worn.remove(&first);
@@ -162,6 +175,7 @@ impl Cache {
 
     pub(crate) fn clear(&mut self) {
         self.pages.clear();
+        self.unused.clear();
     }
 
     /// Begins a pass, in which everything that waits for leaves asks for all of them again.
@@ -175,6 +189,9 @@ impl Cache {
             && self.pages.peek_lru().is_some_and(|(_, it)| it.1 < self.pass)
         {
             self.pages.pop_lru();
+        }
+        while self.unused.len() > MAX_UNUSED {
+            self.unused.pop_lru();
         }
     }
 
@@ -196,11 +213,11 @@ impl Cache {
         let load = self.loads.get_mut(&first).expect("the read is awaited");
         load.copies[copy] = outcome.as_ref().map_or_else(|&fault| Copy::Failed(fault), |_| Copy::Sound);
         match outcome {
-            Ok(page) => _ = self.pages.put(first, (page, self.pass)),
+            Ok(page) if !self.pages.contains(&first) => _ = self.unused.put(first, page),
             Err(_) if load.copies[1 - copy] == Copy::Unread => {
                 self.reads.push_back(load.read(first, 1 - copy))
             }
-            Err(_) => {}
+            _ => {}
         }
         if load.copies.contains(&Copy::Reading) {
             return;

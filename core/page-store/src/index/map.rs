@@ -70,14 +70,21 @@ impl Map {
         lookup
     }
 
-    /// Begins to read the leaves that these blocks may need, and keeps them in memory for this pass.
+    /// Begins to read the leaves that these blocks may need.
     pub(crate) fn read_ahead(&mut self, id: ObjectId, range: BlockRange) {
         let object = self.index.object(id);
         for overlap in overlaps(range).filter(|overlap| object.has(overlap.part)) {
             let key = Key::new(id, overlap.part);
-            if let Some((first, leaf)) = self.index.leaf_of(key).filter(|_| self.index.needs_leaf(key)) {
-                let _ = self.leaf(first, leaf);
+            if self.index.needs_leaf(key) {
+                self.read_leaf_ahead(key);
             }
+        }
+    }
+
+    /// Begins to read the leaf of this group.
+    pub(crate) fn read_leaf_ahead(&mut self, key: Key) {
+        if let Some((first, leaf)) = self.index.leaf_of(key).filter(|&(first, _)| !self.cache.touch(first)) {
+            let _ = self.leaf(first, leaf);
         }
     }
 

@@ -220,7 +220,15 @@ impl Index {
 
     /// The keys for which [`Self::leaf_of`] gives the leaf that begins with this one.
     pub(crate) fn keys_of_leaf(&self, first: Key) -> Range<Key> {
-        first..self.leaves_from(first).nth(1).map_or(Key::end_of(first.slot()), |(next, _)| next)
+        first..self.end_of_leaf(first)
+    }
+
+    /// The first key of the next leaf after this key, or the end of the slot.
+    pub(crate) fn end_of_leaf(&self, key: Key) -> Key {
+        self.leaves_from(key)
+            .map(|(first, _)| first)
+            .find(|&first| first > key)
+            .unwrap_or(Key::end_of(key.slot()))
     }
 
     /// The groups that cannot be read without this leaf. It looks at every object of the slot.

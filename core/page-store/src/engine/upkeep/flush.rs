@@ -4,7 +4,8 @@
 //! Flushes go round the keys while the deltas take too much memory. They also replace worn leaves, and clear away
 //! what dropped objects have left in a slot's leaves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -26,6 +27,9 @@ const MAX_LEAVES: usize = 16;
 const MAX_DELTA_BYTES: u64 = 64 << 10;
 /// A leaf that would have less than this is joined with a neighbour.
 const MIN_LEAF_BYTES: usize = PAGE_BYTES / 3;
+/// Where guests write all over a large drive, nearly each write needs a flush of its own. To keep up with them, this many
+/// flushes are written side by side, and the leaves of as many more are read.
+const LAP_DEPTH: usize = 64;
 
 #[derive(Debug)]
 pub(crate) struct Flusher {
@@ -39,7 +43,13 @@ pub(crate) struct Flusher {
     skipped_bytes: [u64; 2],
     /// For each slot that is to be flushed whole, where that goes on.
     requests: BTreeSet<Key>,
-    writing: Option<Flush>,
+    /// The ends of the leaves that have been read ahead of the lap.
+    read_ahead: VecDeque<Key>,
+    /// Each under the start of its keys. No two have a key in common.
+    writing: BTreeMap<Key, Flush>,
+    /// The memory of their deltas.
+    writing_bytes: u64,
+    unsent: VecDeque<(Key, Action)>,
 }
 
 /// New leaves that are being written.
@@ -47,7 +57,6 @@ pub(crate) struct Flusher {
 struct Flush {
     batch: Batch,
     leaves: Vec<(Key, Leaf, Bytes)>,
-    unsent: Vec<Action>,
     unfinished: usize,
 }
 
@@ -81,7 +90,10 @@ impl Flusher {
             cursor: Key::default(),
             skipped_bytes: [0; 2],
             requests: BTreeSet::new(),
-            writing: None,
+            read_ahead: VecDeque::new(),
+            writing: BTreeMap::new(),
+            writing_bytes: 0,
+            unsent: VecDeque::new(),
         }
     }
 
@@ -100,9 +112,14 @@ impl Flusher {
         self.requests.insert(Key::first_of(slot));
     }
 
-    /// While the store is overdrawn, a flush makes no more leaves than it replaces.
-    pub(crate) fn advance(&mut self, state: &mut State, space: &Space) {
-        while self.writing.is_none() {
+    /// `depth` limits the flushes that no write can be waiting for. While the store is overdrawn, a flush makes no more
+    /// leaves than it replaces.
+    pub(crate) fn advance(&mut self, state: &mut State, space: &Space, depth: usize) {
+        loop {
+            let is_due = self.flushable_bytes(&state.map.index) > self.budget_bytes + self.writing_bytes;
+            if self.writing.len() >= if is_due { LAP_DEPTH } else { depth } {
+                return;
+            }
             let first_delta = |keys| state.map.index.deltas().range(keys).next().map(|(&key, _)| key);
             if let Some(&worn) = state.map.cache.worn.first() {
                 let Step::Done { .. } = self.step(state, worn, space) else { return };
@@ -115,30 +132,55 @@ impl Flusher {
                 } else {
                     self.requests.remove(&from);
                 }
-            } else if self.flushable_bytes(&state.map.index) <= self.budget_bytes {
+            } else if !is_due {
                 return;
             } else if let Some(key) = first_delta(self.cursor..Key::end_of(SlotId(u32::MAX))) {
-                let Step::Done { next, skipped_bytes } = self.step(state, key, space) else { return };
+                let step = self.step(state, key, space);
+                self.read_ahead(state);
+                let Step::Done { next, skipped_bytes } = step else { return };
                 (self.cursor, self.skipped_bytes[0]) = (next, self.skipped_bytes[0] + skipped_bytes);
             } else {
                 (self.cursor, self.skipped_bytes) = (Key::default(), [0, self.skipped_bytes[0]]);
+                self.read_ahead.clear();
             }
         }
     }
 
     pub(crate) fn is_writing(&self) -> bool {
-        self.writing.is_some()
+        !self.writing.is_empty()
     }
 
-    pub(crate) fn poll(&mut self) -> Option<Action> {
-        self.writing.as_mut()?.unsent.pop()
+    /// The next write, with the name of its flush.
+    pub(crate) fn poll(&mut self) -> Option<(Key, Action)> {
+        self.unsent.pop_front()
     }
 
-    pub(crate) fn complete(&mut self, state: &mut State) {
-        self.writing.as_mut().expect("a flush is under way").unfinished -= 1;
-        if let Some(flush) = self.writing.take_if(|flush| flush.unfinished == 0) {
-            flush.install(state);
+    pub(crate) fn complete(&mut self, state: &mut State, name: Key) {
+        let Entry::Occupied(mut flush) = self.writing.entry(name) else {
+            panic!("no such flush is under way")
+        };
+        flush.get_mut().unfinished -= 1;
+        if flush.get().unfinished == 0 {
+            self.writing_bytes -= flush.get().batch.delta_bytes();
+            flush.remove().install(state);
         }
+    }
+
+    fn read_ahead(&mut self, state: &mut State) {
+        while self.read_ahead.pop_front_if(|end| *end <= self.cursor).is_some() {}
+        while self.read_ahead.len() < LAP_DEPTH
+            && let Some((&key, _)) =
+                state.map.index.deltas().range(self.read_ahead.back().unwrap_or(&self.cursor)..).next()
+        {
+            state.map.read_leaf_ahead(key);
+            self.read_ahead.push_back(state.map.index.end_of_leaf(key));
+        }
+    }
+
+    /// Whether a flush under way has some of the batch's keys.
+    fn is_in_the_way_of(&self, batch: &Batch) -> bool {
+        let last = self.writing.range(..batch.keys.end).next_back();
+        last.is_some_and(|(_, flush)| flush.batch.keys.end > batch.keys.start)
     }
 
     fn flushable_bytes(&self, index: &Index) -> u64 {
@@ -147,10 +189,9 @@ impl Flusher {
 
     fn step(&mut self, state: &mut State, key: Key, space: &Space) -> Step {
         let mut batch = Batch::around(state, key);
-        let skip = |batch: &Batch| {
-            let skipped_bytes = batch.deltas.iter().map(|(_, delta)| delta_bytes(delta)).sum();
-            Step::Done { next: batch.next, skipped_bytes }
-        };
+        if self.is_in_the_way_of(&batch) {
+            return Step::Wait;
+        }
         if batch.leaves.first().is_some_and(|&(first, _)| is_out_of_reach(state, first)) {
             return batch.skip_all(&state.map.index, key);
         }
@@ -158,10 +199,14 @@ impl Flusher {
         if let [only] = &packed[..] {
             if batch.leaves.is_empty() && (only.used_bytes as u64) < self.first_leaf_bytes && batch.is_whole()
             {
-                return skip(&batch);
+                return Step::Done { next: batch.next, skipped_bytes: batch.delta_bytes() };
             }
-            if let Some(wider) = batch.widened(state).filter(|_| only.used_bytes < MIN_LEAF_BYTES) {
-                let Some(repacked) = wider.pack(state) else { return Step::Wait };
+            if only.used_bytes < MIN_LEAF_BYTES
+                && let Some(wider) = batch.widened(state)
+            {
+                let Some(repacked) = wider.pack(state).filter(|_| !self.is_in_the_way_of(&wider)) else {
+                    return Step::Wait;
+                };
                 (batch, packed) = (wider, repacked);
             }
         }
@@ -169,13 +214,18 @@ impl Flusher {
             return batch.skip_all(&state.map.index, key);
         }
         if !state.has_pages(Need::Leaves(2 * packed.len() as u64)) {
-            let expects_pages = state.allocator.last_retired().is_some() || state.log.is_checkpointing();
+            let expects_pages =
+                state.allocator.last_retired().is_some() || state.log.is_checkpointing() || self.is_writing();
             return if expects_pages { Step::Wait } else { batch.skip_all(&state.map.index, key) };
         }
         let next = batch.next;
-        match Flush::new(state, batch, packed) {
-            flush if flush.unfinished == 0 => flush.install(state),
-            flush => self.writing = Some(flush),
+        let (flush, writes) = Flush::new(state, batch, packed);
+        if writes.is_empty() {
+            flush.install(state);
+        } else {
+            self.unsent.extend(writes.into_iter().map(|write| (flush.batch.keys.start, write)));
+            self.writing_bytes += flush.batch.delta_bytes();
+            self.writing.insert(flush.batch.keys.start, flush);
         }
         Step::Done { next, skipped_bytes: 0 }
     }
@@ -212,6 +262,10 @@ impl Batch {
             batch.deltas.push((key, delta.clone()));
         }
         batch
+    }
+
+    fn delta_bytes(&self) -> u64 {
+        self.deltas.iter().map(|(_, delta)| delta_bytes(delta)).sum()
     }
 
     fn is_whole(&self) -> bool {
@@ -256,14 +310,14 @@ impl Batch {
 }
 
 impl Flush {
-    fn new(state: &mut State, batch: Batch, packed: Vec<Packed>) -> Self {
+    fn new(state: &mut State, batch: Batch, packed: Vec<Packed>) -> (Self, Vec<Action>) {
         let mut leaves = Vec::new();
         for Packed { first, page, .. } in packed {
             leaves.push((first, state.map.describe(state.allocator.hold_pair(), &page), page));
         }
         let copies = leaves.iter().flat_map(|(_, leaf, page)| leaf.pages().map(|at| (at, page.clone())));
-        let unsent = joined_writes(copies.collect(), false);
-        Self { batch, leaves, unfinished: unsent.len(), unsent }
+        let writes = joined_writes(copies.collect(), false);
+        (Self { batch, leaves, unfinished: writes.len() }, writes)
     }
 
     /// A delta that has changed meanwhile stays. It has all that the new leaf has of it, and more.

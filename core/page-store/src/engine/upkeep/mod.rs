@@ -20,6 +20,7 @@ pub(super) use self::tidy::tidy;
 use super::Settings;
 use super::space::Space;
 use super::state::{MAX_MARGIN_PAGES, State};
+use crate::index::group::Key;
 use crate::log::Position;
 
 #[derive(Debug)]
@@ -38,7 +39,7 @@ pub(super) struct Upkeep {
 /// Names a device operation of the background work.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Chore {
-    Flush,
+    Flush(Key),
     Discard,
 }
 
@@ -80,7 +81,7 @@ impl Upkeep {
     /// Goes on with all that can go on.
     pub(super) fn advance(&mut self, state: &mut State, space: &Space) {
         self.tidier.advance(state, &mut self.flusher, self.depth);
-        self.flusher.advance(state, space);
+        self.flusher.advance(state, space, self.depth.try_into().unwrap_or(usize::MAX));
         self.leak_search.advance(state);
         self.checkpoints.advance(state);
     }
@@ -109,8 +110,8 @@ impl Upkeep {
     }
 
     pub(super) fn poll(&mut self, state: &mut State) -> Option<(Chore, Action)> {
-        if let Some(write) = self.flusher.poll() {
-            return Some((Chore::Flush, write));
+        if let Some((name, write)) = self.flusher.poll() {
+            return Some((Chore::Flush(name), write));
         }
         let spare =
             state.allocator.free_pages().saturating_sub(state.log.checkpoint_pages() + MAX_MARGIN_PAGES);
@@ -119,7 +120,7 @@ impl Upkeep {
 
     pub(super) fn complete(&mut self, state: &mut State, chore: Chore) {
         match chore {
-            Chore::Flush => self.flusher.complete(state),
+            Chore::Flush(name) => self.flusher.complete(state, name),
             Chore::Discard => {
                 self.discards.as_mut().expect("it is a block device").complete(&mut state.allocator)
             }
