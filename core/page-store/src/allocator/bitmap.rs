@@ -17,7 +17,8 @@ pub(super) struct Bitmap {
     words: Vec<u64>,
     pages: u64,
     count: u64,
-    whole_words: u64,
+    /// The pages in the words of each class.
+    counts: [u64; CLASSES],
     /// The words of each class.
     classes: [WordSet; CLASSES],
 }
@@ -59,7 +60,12 @@ impl Bitmap {
 
     /// Whether three quarters of the pages are in whole words.
     pub(super) fn is_mostly_contiguous(&self) -> bool {
-        self.whole_words * WORD_PAGES * 4 > self.count * 3
+        self.counts[WHOLE] * 4 > self.count * 3
+    }
+
+    /// The pages of the words that have a run of this length, which is a power of two.
+    pub(super) fn count_beside_runs_of(&self, length: u64) -> u64 {
+        self.counts[length.ilog2() as usize..].iter().sum()
     }
 
     pub(super) fn grow(&mut self, pages: u64) {
@@ -115,8 +121,9 @@ impl Bitmap {
     fn set(&mut self, word: usize, bits: u64) {
         let old = std::mem::replace(&mut self.words[word], bits);
         self.count = self.count + u64::from(bits.count_ones()) - u64::from(old.count_ones());
-        self.whole_words = self.whole_words + u64::from(bits == u64::MAX) - u64::from(old == u64::MAX);
         let (from, to) = (class_of(old), class_of(bits));
+        self.counts[from.unwrap_or(0)] -= u64::from(old.count_ones());
+        self.counts[to.unwrap_or(0)] += u64::from(bits.count_ones());
         for class in [from, to].into_iter().flatten().filter(|_| from != to) {
             self.classes[class].toggle(word);
         }

@@ -322,10 +322,11 @@ impl BlockStore for Store {
 
     fn poll_io(&mut self) -> Option<Io> {
         self.advance();
+        let open_commit = self.state.log.open_commit();
         let read = |page| Action::Read { offset: page * PAGE, length: PAGE_BYTES };
         let (purpose, action) = if let Some((job, write)) = self.state.log.poll_io() {
             // The commit may have closed, which makes room, and may have used up the ring.
-            self.should_retry |= !self.queue.is_empty();
+            self.should_retry |= !self.queue.is_empty() && self.state.log.open_commit() > open_commit;
             self.should_advance |= self.state.log.wants_checkpoint();
             (Purpose::Log(job), write)
         } else if let Some(leaf) = self.state.map.cache.poll_read() {
