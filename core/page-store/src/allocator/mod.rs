@@ -18,6 +18,8 @@ use crate::format::Page;
 
 /// A request for this many pages costs little more for each than a longer one.
 const LONG_RUN_PAGES: u64 = 8;
+/// Small writes leave this share of the device in long runs.
+const PLENTY_DIVISOR: u64 = 8;
 
 #[derive(Debug)]
 pub(crate) struct Allocator {
@@ -76,12 +78,18 @@ impl Allocator {
     /// Takes consecutive pages for data: at least one, and at most `wanted`. A page must be free.
     ///
     /// While most of the free space is in one piece, writes follow each other there, so that they share requests.
-    /// After that each takes the smallest hole that fits, which leaves the large holes to large writes.
+    /// After that they do so in long holes, while those are plentiful. In a fuller store each takes the smallest hole
+    /// that fits, which leaves the large holes to large writes.
     pub(crate) fn take(&mut self, wanted: u64) -> Range<Page> {
-        let start = match self.free.is_mostly_contiguous() {
-            true if self.free.run_at(self.stream, wanted) == wanted => self.stream,
-            true => self.free.best_fit(WORD_PAGES),
-            false => self.free.best_fit(wanted),
+        let shared_run = if self.free.is_mostly_contiguous() {
+            Some(WORD_PAGES)
+        } else {
+            let is_plentiful = self.free.count_beside_runs_of(LONG_RUN_PAGES) > self.pages() / PLENTY_DIVISOR;
+            is_plentiful.then_some(LONG_RUN_PAGES)
+        };
+        let start = match shared_run {
+            Some(_) if self.free.run_at(self.stream, wanted) == wanted => self.stream,
+            _ => self.free.best_fit(wanted.max(shared_run.unwrap_or(0))),
         };
         let run = start..start + self.free.run_at(start, wanted);
         self.free.remove(run.clone());
@@ -251,51 +259,19 @@ mod tests {
     }
 
     #[test]
-    fn the_copies_of_metadata_lie_apart() {
-        assert_eq!(Allocator::new(Vec::new(), 10..1000).hold_pair(), [10, 999]);
+    fn small_writes_share_long_holes_while_those_are_plentiful() {
+        // Each word has a hole of one page, and one of sixteen.
+        let mut allocator = Allocator::new(vec![!(1 | 0xFFFF << 32); 10], 64..640);
+        assert!((0..16).map(|_| allocator.take(1).start).eq(96..112));
+        (0..73).for_each(|_| _ = allocator.take(1));
+        assert_eq!([(); 4].map(|()| allocator.take(16).count()), [16; 4]);
     }
-}
 
-#[test]
-fn policies() {
-    for (percent, uniform) in [(25, true), (50, true), (70, true), (85, true), (25, false), (50, false), (70, false), (85, false)] {
-        for policy in 0..7 {
-            let pages = 1u64 << 19;
-            let mut a = Allocator::new(Vec::new(), 64..pages);
-            let n = (pages * percent / 100) as usize;
-            let mut r = fastrand::Rng::with_seed(1);
-            let take = |a: &mut Allocator, wanted: u64| {
-                if policy == 0 { return a.take(wanted); }
-                let fits = a.free.run_at(a.stream, wanted) == wanted;
-                let (len, div) = [(0,0),(8,8),(16,8),(4,8),(8,16),(8,4),(8,8)][policy];
-                let plenty = |len| a.free.count_beside_runs_of(len) > pages / div;
-                let start = if a.free.is_mostly_contiguous() || policy == 6 && plenty(64) { if fits {a.stream} else {a.free.best_fit(64)} }
-                  else if plenty(len) { if fits {a.stream} else {a.free.best_fit(wanted.max(len))} }
-                  else { a.free.best_fit(wanted) };
-                let run = start..start + a.free.run_at(start, wanted);
-                a.free.remove(run.clone()); a.stream = run.end; run
-            };
-            let mut map = Vec::new();
-            while map.len() < n + 256 { map.extend(take(&mut a, 256)); }
-            let (mut freed, mut written, mut reqs, mut ops) = (Vec::new(), 0, 0, 0);
-            while written < 8 * n {
-                let mut batch = Vec::new();
-                for _ in 0..16 {
-                    let count = if uniform {1} else { match r.u16(..1000) { 0..700 => 1, 700..900 => 4, 900..990 => 16, 990..998 => 64, _ => 256 } };
-                    let rank = (1.0 + r.f64() * ((n as f64).powf(0.1) - 1.0)).powi(10);
-                    let mut at = if uniform { r.usize(..n) } else { fastrand::Rng::with_seed(rank.floor().to_bits()).usize(..n) };
-                    let end = at + count;
-                    while at < end { for p in take(&mut a, (end - at) as u64) { freed.push(std::mem::replace(&mut map[at], p)); batch.push(p); at += 1; } }
-                    written += count;
-                }
-                batch.sort();
-                if written > 6 * n { ops += 16; reqs += batch.chunk_by(|a, b| a + 1 == *b).count(); }
-                if freed.len() > 2048 { for p in freed.drain(..) { a.free.insert(p..p + 1); } }
-            }
-            let read = map.chunk_by(|a, b| a + 1 == *b).count() * 256 / n;
-            let (mut left, mut big) = (pages / 10, 0);
-            while left > 256 { let x = take(&mut a, 256); left -= x.end - x.start; big += 1; }
-            println!("{percent}% uniform={uniform} policy {policy}: {:.2} req/write, read MiB {read}, write MiB {}", reqs as f64 / ops as f64, big * 2560 / pages);
-        }
+    #[test]
+    fn the_copies_of_metadata_lie_apart() {
+        let mut allocator = Allocator::new(vec![!1, 0], 0..128);
+        let pairs = std::iter::repeat_with(allocator.hold_pairs(2));
+        assert!(pairs.take(2).eq([[64, 0], [65, 127]]));
+        assert_eq!(Allocator::new(Vec::new(), 10..1000).hold_pair(), [10, 999]);
     }
 }
