@@ -55,3 +55,10 @@ These verdicts are model-labelled. The extent engine's own tests went with it, a
 The limit is now back at 120 s, and the system is mended. Our first guess was the wider digests, and encoding empty ones in a byte did not help, since only replies were throttled.
 Counters showed the cause: anti-entropy took nine tenths of the link while the last verifications were running. It now begins no visit during one.
 A second case lifts the throttle, and demands the end within 20 s. The other changes are as strict.
+
+## With the map in columns
+
+| Test | What it assumed | What changed |
+| --- | --- | --- |
+| `no_choice_of_stamps_makes_a_full_store_hang_or_keeps_it_from_deleting` | That the highest stamps take the most space. A group now stores their common high bytes once, so the store never became full, and the test's own check of that failed. | Neighbouring blocks get stamps that differ in their highest bytes, which is the worst case now. The assertions are the same. |
+| The fuzz target `log` | The old layout of a chunk, which it forges by hand. | It forges the new one, and reaches the same milestones. |

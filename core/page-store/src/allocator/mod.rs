@@ -263,15 +263,15 @@ mod tests {
         // Each word has a hole of one page, and one of sixteen.
         let mut allocator = Allocator::new(vec![!(1 | 0xFFFF << 32); 10], 64..640);
         assert!((0..16).map(|_| allocator.take(1).start).eq(96..112));
-        (0..73).for_each(|_| _ = allocator.take(1));
+        assert_eq!((0..54).map(|_| allocator.take(1).start).min(), Some(64));
         assert_eq!([(); 4].map(|()| allocator.take(16).count()), [16; 4]);
     }
 
     #[test]
     fn the_copies_of_metadata_lie_apart() {
-        let mut allocator = Allocator::new(vec![!1, 0], 0..128);
+        let mut allocator = Allocator::new(vec![!2, 0], 1..128);
         let pairs = std::iter::repeat_with(allocator.hold_pairs(2));
-        assert!(pairs.take(2).eq([[64, 0], [65, 127]]));
+        assert!(pairs.take(2).eq([[64, 127], [65, 1]]));
         assert_eq!(Allocator::new(Vec::new(), 10..1000).hold_pair(), [10, 999]);
     }
 }

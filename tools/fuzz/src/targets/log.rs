@@ -23,7 +23,7 @@ pub const MILESTONES: &[&str] = &[
     "a forgery is refused",
 ];
 
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 const DEVICE_PAGES: u64 = 4096;
 
 /// The two places of a page of the journal, and its checksum.
@@ -136,12 +136,15 @@ impl Forger<'_> {
         this.write(SUPERBLOCKS[0], &page);
 
         let first: u64 = this.input.mostly(0);
-        let (mut end, mut last) = (first, None);
+        let (mut end, mut earlier) = (first, Vec::new());
         for _ in 0..this.input.below(4) {
             let count = this.input.below(3) + 1;
-            last = Some(this.chunk(last, end, count));
+            let listed = earlier.len().min(1 + this.input.below(2));
+            let link = this.chunk(&earlier[..listed], end, count);
             end = end.wrapping_add(count as u64);
+            earlier.insert(0, (this.input.mostly(end), link));
         }
+        let last = earlier.first().map(|&(_, link)| link);
         let [number, commit, ring_start]: [u64; 3] = [(); 3].map(|()| this.input.mostly(5));
         let journal = (this.input.mostly(first), this.input.mostly(end), last);
         let root = superblock.key(Kind::Root).encode(&(number, 0_u64, commit, ring_start, journal));
@@ -162,17 +165,19 @@ impl Forger<'_> {
         packed
     }
 
-    fn chunk(&mut self, previous: Option<Link>, start: Position, count: usize) -> Link {
+    fn chunk(&mut self, earlier: &[(Position, Link)], start: Position, count: usize) -> Link {
         let (mut inline, mut lengths) = (self.records(count, 3 * PAGE_BYTES), Vec::new());
         while inline.len() > PAGE_BYTES / 2 || lengths.len() < 2 && self.input.one_in(16) {
             lengths.push(self.input.mostly(inline.len() as u64));
             let links = inline.chunks(PAGE_BYTES).map(|page| self.place(page));
-            inline = links
-                .flat_map(|([first, second], sum)| [first, second, sum])
-                .flat_map(u64::to_le_bytes)
-                .collect();
+            let mut encoded = Vec::new();
+            for (copies, checksum) in links {
+                copies.into_iter().for_each(|copy| encoded.put_uint_le(copy, 6));
+                encoded.put_u64_le(checksum);
+            }
+            inline = encoded;
         }
-        let header = (previous, self.input.mostly(start), lengths, Bytes::from(inline));
+        let header = (earlier, self.input.mostly(start), lengths, Bytes::from(inline));
         let header = self.encode(&header);
         self.place(&header)
     }
