@@ -6,3 +6,24 @@ One machine cannot answer these.
 2. **How long does a guest stall in a wave with a second failure, over a real network?** On loopback a dead peer's sockets close at once, and a round trip takes microseconds. A real host dies in silence.
 
 Five storage hosts in five zones, and one host for the load, are the fewest that can have stand-ins and a second failure.
+
+## The first run, at f77e60a8
+
+Each storage host was a virtual machine with 4 cores and two stores on ext4. The network went through tunnels in user space, and the hosts' processors may differ by a factor of two.
+The load was the benchmarks' mix on 16 disks. Its peak was 5,250 operations a second.
+
+**Losses of power: nothing was lost.** In 170 s at the peak, all five hosts lost power together ten times, and single hosts nine times. Every node started, and no operator was needed.
+None of 429,636 reads was wrong, among 797,986 writes, and a scrub found no damage. The longest stall was 1.8 s, of which the hosts were off for about one.
+Seven of the blackouts kept the notes in memory, so that a drive behind its note would have shown a lost write even if no read had met it.
+The cut drops what the kernel has not synced. It keeps direct writes and tears no block, so a drive's volatile cache is still only imitated.
+
+**A wave with a second failure,** at half of the peak. One host was reserved, stopped for 12 s and started. Each row ran once.
+
+| Trial | Longest stall | p99.9 |
+| --- | --- | --- |
+| calm | 46 ms | 29 ms |
+| the wave alone | 81 ms | 50 ms |
+| another host falls silent and loses power while the first is away | 71 ms | 26 ms |
+| the same, with the founder | 44 ms | 25 ms |
+| the same, a second before the first returns | **108 ms** | 34 ms |
+| another host sends 200 ms late, and its drive does 50 operations a second | 63 ms | 32 ms |
