@@ -23,7 +23,8 @@ Examples:
   paddock inspect /var/lib/paddock
   paddock inspect /tmp/demo/n*/data --disk web-1 --offset 12M    Count the copies of one block
 
-Copies of one write have the same stamp. The SHA-256 is that of the block's 4,096 bytes.")]
+Copies of one write have the same stamp. The SHA-256 is that of the block's 4,096 bytes.
+If a store cannot be read, the others are shown, and the command then fails.")]
 pub(crate) struct Args {
     /// The data folders of stopped nodes
     #[arg(required = true, value_name = "FOLDER")]
@@ -79,13 +80,24 @@ struct BlockCopy {
 
 impl Args {
     pub(crate) fn run(self, context: &Context) -> Outcome {
-        let mut nodes = Vec::new();
+        let (mut nodes, mut unreadable) = (Vec::new(), Vec::new());
         for folder in &self.folders {
             let is_found = self.devices.is_empty();
             for path in if is_found { paddock_daemon::stores_in(folder) } else { self.devices.clone() } {
-                nodes.push(StoppedNode::open(folder, path, is_found)?);
+                match StoppedNode::open(folder, path, is_found) {
+                    Err(problem) if problem.code == "bad_store" => unreadable.push(problem),
+                    node => nodes.push(node?),
+                }
             }
         }
+        // A dead drive is a common reason to look at the others.
+        let shown = if nodes.is_empty() { Ok(()) } else { self.show(context, nodes) };
+        let last = unreadable.pop();
+        unreadable.iter().for_each(|problem| eprintln!("error: {problem}"));
+        last.map_or(shown, Err)
+    }
+
+    fn show(&self, context: &Context, mut nodes: Vec<StoppedNode>) -> Outcome {
         let Some(disk) = &self.disk else {
             let summaries: Vec<Summary> = nodes.iter().map(StoppedNode::summary).collect();
             let header = ["DRIVE", "STORE", "REJOIN EPOCH", "COMMITS", "SLOTS", "OBJECTS", "DATA"];
