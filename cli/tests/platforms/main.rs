@@ -5,6 +5,7 @@ mod cinder;
 #[path = "../cluster/cleanup.rs"]
 mod cleanup;
 mod hosts;
+mod node;
 mod proxmox;
 #[path = "../cluster/pytest.rs"]
 mod pytest;

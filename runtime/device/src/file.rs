@@ -123,7 +123,7 @@ impl StoreFile {
 
     /// Opens a stopped node's file, to inspect it.
     pub fn open_read_only(path: &Path) -> Result<Self, FileError> {
-        Self::open_with(path, OpenOptions::new().read(true))
+        Self::open_with(path, crate::candidate::exclusively().write(false))
     }
 
     /// A block device that was not set aside is formatted only if all of it is blank, and that can take hours to read.
@@ -161,8 +161,13 @@ impl StoreFile {
 
     fn open_with(path: &Path, options: &OpenOptions) -> Result<Self, FileError> {
         let failed = |cause| FileError::Io { path: path.into(), cause };
-        let file = options.open(path).map_err(failed)?;
-        match file.try_lock() {
+        let file = options.open(path).map_err(|cause| match cause.kind() {
+            io::ErrorKind::ResourceBusy => FileError::InUse { path: path.into() },
+            _ => failed(cause),
+        })?;
+        // A device is opened exclusively instead. A lock on it would hold up udev, and so every `udevadm settle`.
+        let is_device = file.metadata().map_err(failed)?.file_type().is_block_device();
+        match if is_device { Ok(()) } else { file.try_lock() } {
             Ok(()) => Self::describe(file, path).map_err(failed),
             Err(TryLockError::WouldBlock) => Err(FileError::InUse { path: path.into() }),
             Err(TryLockError::Error(cause)) => Err(failed(cause)),

@@ -131,12 +131,17 @@ impl Guest {
         ));
     }
 
+    /// Installs the [`package`].
+    pub fn install(&self, package: &Path) {
+        self.write("/root/paddock.deb", fs::read(package).unwrap());
+        self.run("dpkg --install /root/paddock.deb; rm /root/paddock.deb");
+    }
+
     /// Installs the [`package`], and joins the cluster as a gateway with the guest's name, and as an admin.
     pub fn join(&self, cluster: &Cluster, package: &Path) {
         let nodes = cluster.manifest().unwrap().nodes;
         self.route(nodes.iter().map(|node| node.process.address));
-        self.write("/root/paddock.deb", fs::read(package).unwrap());
-        self.run("dpkg --install /root/paddock.deb; rm /root/paddock.deb");
+        self.install(package);
         for role in ["gateway", "admin"] {
             let mut paddock = Command::new(&nodes[0].process.command[0]);
             let token = succeed(

@@ -43,7 +43,7 @@ impl Service {
         })
     }
 
-    /// Closing a device that was written makes udev lock it for a moment, and set its owner anew. A container has no udev.
+    /// Closing a device that was written makes udev set its owner anew. A container has no udev.
     pub(super) fn await_udev() {
         _ = succeed(Command::new("udevadm").args(["settle", "--timeout=10"]));
     }
