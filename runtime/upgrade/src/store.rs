@@ -1,5 +1,7 @@
 //! Builds a page store around the data of a store of the extent engine.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use paddock_page_store::format::{PAGE, Page, joined_writes};
@@ -96,7 +98,7 @@ impl Survey {
             old,
             medium,
             losses: &self.losses,
-            first_page: import.pages().start,
+            usable: import.pages().start..medium.device_bytes().map_or(Page::MAX, |_| import.pages().end),
             gives_up: options.give_up_unreadable,
         };
         in_parallel(
@@ -169,8 +171,8 @@ struct Reading<'a> {
     old: &'a Store,
     medium: &'a dyn Medium,
     losses: &'a Losses,
-    /// The new store can have no data before this.
-    first_page: Page,
+    /// The pages in which data can stay, or from which the packing of a file moves it.
+    usable: Range<Page>,
     gives_up: bool,
 }
 
@@ -208,7 +210,7 @@ impl Reading<'_> {
             (ImportedBlock::Data { stamp, tag, page }, page.is_none().then(|| bytes.clone()))
         };
         if let Some(bytes) = found.as_ref().filter(is_intact) {
-            return Ok(data(bytes, Some(page).filter(|&page| page >= self.first_page)));
+            return Ok(data(bytes, Some(page).filter(|page| self.usable.contains(page))));
         }
         let at_home = read_pages(&mut { self.medium }, block.home.as_slice())?.pop().flatten();
         match [self.old.repaired(page), at_home].iter().flatten().find(is_intact) {
