@@ -57,8 +57,38 @@ Entries of half the work would come near 20 ms. But the leader spaces them by 0.
 
 With 30 nodes on three busy cores, in a debug build at 400 operations a second, three waves stalled guests for 89 to 234 ms. In a profile of one, both stalls lay where the cluster had all three cores full.
 That lasted 0.3 s after `begin` and 0.6 s after the restart, and was spread over all the nodes' control, liveness, main and drive threads, with no hot function. Ten nodes stalled for 40 ms, against 31 when calm.
-This does not explain the stalls on 32 idle cores, whose cause is still unknown. These guesses found nothing on three:
+This does not explain the stalls on 32 idle cores, which the next section takes up. These guesses found nothing on three:
 
 - **A long turn of a drive's thread.** No phase of one took over 6 ms of processor time.
 - **A wait in the kernel,** as for a growing table of descriptors. Outside its poll, no gateway's thread slept for over 12 ms. Drives' threads did four times, on a lock, for up to 33 ms.
 - **The benchmark's own `fork` holds up its guests.** It starts nodes without one.
+
+## Writes made the first pass break its pace
+
+A drive held each write to an object that its fill had not compared, and fetched that object's overwritten blocks at once, outside the pace. Busy guests soon write to every object.
+So six drives fetched about 430 MiB, nearly all in 0.6 to 0.9 s, and guests waited for their sources. A catch-up, by which drives returned before stand-ins, holds no write.
+
+A drive now refuses such a write in the first pass, when no quorum needs it, and the second pass fetches it. Storing it uncompared was not tried, since the fill may still lower that object.
+A drive that is low on space holds it as before, so that the gateway learns whether it fits.
+
+The figures are from `paddock-bench maintenance --failures --losses-apart 0s --loop --drive-size 2G --disk-size 64M --away 6s --rate 19000`, on 32 idle cores, three runs each in turn, with no error.
+Both rows are of the commit "Log what slow requests wait for, with two switches to compare", with its logging and without LTO. The first held run had a busier host than the other five.
+
+| Such writes are | Longest stall, ms | Longest answer, ms | p99.9, ms | Until all are `Up`, s | Copied for each byte missed |
+| --- | --- | --- | --- | --- | --- |
+| held | 308; 152; 209 | 137; 100; 68 | 259; 125; 140 | 1.4; 1.2; 1.2 | 1.01 to 1.04 |
+| refused | 116; 92; 81 | 77; 83; 64 | 77; 48; 37 | 3.1; 2.1; 2.1 | 1.01 to 1.02 |
+
+Calm runs stalled for 12 to 22 ms. A stall counts from when a request was due, so it includes the backlog of a busy disk. The change mostly removes that backlog.
+
+**A second cause remains.** In the 200 ms after the first rejoin, turns of the other drives' threads and of gateways' workers last up to 36 ms by the clock, with the machine about 70% busy. Whether they compute or wait is not known.
+Untested candidates are the burst of dials and handshakes, the first summaries of all slots, and the starts of six processes on the same machine.
+
+These guesses were wrong:
+
+- **The limit on hastened heartbeats.** At the restart only the returning drives waited long for one, and no quorum needs them. The others held a guest's request for at most 18 ms.
+  The limit does show elsewhere: in the simulator, the first requests of 32 new workers waited up to 152 ms, probably for that reason.
+- **Late epochs, or many.** There were 7 to 11, and all but one reached every process within 11 ms. That one took 24.
+- **Some other wait of the protocol,** for a record, a hedge or a stand-in's copy. In the simulator no request of such a wave took over 2 ms. Real processes at 1,500 operations a second logged no wait over 13 ms after the restart.
+
+The story of the pace at first passed without the change too, because its old copy had only one block.

@@ -6,7 +6,7 @@
 //! their latest answers, that they have ample space. Only otherwise are they asked to reserve some first,
 //! which costs a round trip.
 
-use paddock_membership::{MemberState, ReplicaSet};
+use paddock_membership::{MemberState, Pass, ReplicaSet};
 use paddock_types::{Blocks, DriveId, LayerId, ObjectIndex, ReserveAccess};
 use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKind};
 use smallvec::SmallVec;
@@ -220,8 +220,11 @@ impl QuorumWrite {
         let is_full = |drive| is_asked(drive) && call.is_full(drive);
         let may_store = |drive| !is_full(drive) && is_awaited(drive);
         // So is a home drive that has lost its seat meanwhile, unless it is back and its fill may never fit.
+        // In a first pass, a drive with ample space refuses writes too, until its fill has reached their objects.
+        let may_be_early =
+            call.slot.pass() == Some(Pass::First) && matches!(self.stage, Stage::Storing { .. });
         let is_stuck = |drive| {
-            call.has_refused(drive)
+            (call.has_refused(drive) && !may_be_early)
                 || (is_asked(drive) && call.has_answered(drive) && !tracker.has_ample_space(drive))
         };
         let may_return = |drive| call.slot.is_holder(drive) || !cx.view.is_present(drive) || !is_stuck(drive);

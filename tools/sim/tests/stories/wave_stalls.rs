@@ -1,0 +1,96 @@
+//! What a planned wave costs the guests. Processors cost nothing here, so any wait is the protocol's.
+
+use std::time::Duration;
+
+use paddock_membership::{Command, MemberState};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim};
+use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS};
+
+use crate::{MOMENT, minutes, monday};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+fn reserve(cluster: &mut Cluster, wave: &[HostId]) {
+    let nodes = wave.iter().map(|&node| cluster.id(node)).collect();
+    cluster.command(Command::BeginMaintenance { nodes, lasts: minutes(60), grace: None, renews: false });
+}
+
+/// Reads and writes each millisecond, and returns the longest wait.
+fn longest_wait(cluster: &mut Cluster, guests: &[(Guest, Block)], milliseconds: u64) -> Duration {
+    let mut longest = Duration::ZERO;
+    for (nth, &(guest, first)) in (0..milliseconds).zip(guests.iter().cycle()) {
+        let block = first.plus(nth / guests.len() as u64 % 16 * u64::from(OBJECT_BLOCKS));
+        let began = cluster.age();
+        for request in
+            [cluster.begin_read(guest, block), cluster.begin_write(guest, block.plus(1), "tuesday")]
+        {
+            cluster.finish(request).unwrap();
+        }
+        let took = cluster.age() - began;
+        longest = longest.max(took);
+        cluster.run_for(MILLISECOND.saturating_sub(took));
+    }
+    longest
+}
+
+#[test]
+fn no_request_waits_ten_milliseconds_in_a_wave_among_thirty_nodes() {
+    let mut cluster =
+        Sim::new().nodes(30).zones(5).gateways(4).gateway_workers(8).auditing_one_write_in(1000).start();
+    let guests = Vec::from_iter((0..64).map(|nth| {
+        let block = cluster.create_disk_of(&format!("vm-{nth}"), 64 << 20);
+        (cluster.open(cluster.gateway(1 + nth / 16), block), block)
+    }));
+    // The workers make their links.
+    longest_wait(&mut cluster, &guests, 1024);
+    cluster.run_for(cluster.lease());
+    let zone = cluster.member(cluster.nodes()[0]).zone.clone();
+    let wave = Vec::from_iter(cluster.nodes().into_iter().filter(|&it| cluster.member(it).zone == zone));
+
+    reserve(&mut cluster, &wave);
+    let reserved = longest_wait(&mut cluster, &guests, 1000);
+    assert!(cluster.state().stand_in_count() > 0);
+    for &node in &wave {
+        cluster.begin_goodbye(node);
+    }
+    let down = longest_wait(&mut cluster, &guests, 1000);
+    cluster.run_for(cluster.lease());
+    for &node in &wave {
+        cluster.launch(node);
+    }
+    let returning = longest_wait(&mut cluster, &guests, 1500);
+
+    assert_eq!(cluster.state().stand_in_count(), 0);
+    assert!(reserved.max(down).max(returning) < 10 * MILLISECOND, "{reserved:?}, {down:?}, {returning:?}");
+}
+
+#[test]
+fn a_write_does_not_make_a_first_pass_break_its_pace() {
+    let sim = Sim::new().nodes(5).tune(|tuning| tuning.replica.min_bytes_per_second = 1 << 20);
+    let (mut cluster, guest, block) = monday(sim);
+    // A held request waits only for the blocks that the old copy has.
+    let earlier = cluster.begin_long_write(guest, block, OBJECT_BLOCKS.into(), "monday");
+    cluster.finish(earlier).unwrap();
+    cluster.settle();
+    let [home, ..] = cluster.replicas(block);
+    reserve(&mut cluster, &[home]);
+    cluster.wait_until(|cluster| cluster.slot(block).stand_in().is_some());
+    cluster.run_for(MOMENT);
+    cluster.stop(home, Ending::Goodbye);
+    let missed = cluster.begin_long_write(guest, block, OBJECT_BLOCKS.into(), "tuesday");
+    cluster.finish(missed).unwrap();
+
+    cluster.start(home);
+    for _ in 0..10 {
+        cluster.write(guest, block, "wednesday");
+        cluster.run_for(20 * MILLISECOND);
+    }
+    let blocks = cluster.counters(home).resync_received_bytes.catch_up / BLOCK_BYTES as u64;
+    assert!(blocks < 200, "it copied {blocks} blocks");
+
+    cluster.write(guest, block, "thursday");
+    cluster.wait_until(|cluster| cluster.slot(block).stand_in().is_none());
+    assert_eq!(cluster.copy_on(home, block), Some("thursday"));
+    cluster.wait_until(|cluster| cluster.member(home).state == MemberState::Up);
+    cluster.settle();
+}
