@@ -1,6 +1,6 @@
 //! Assembles a gateway, alone or inside a node, from the client library and the configured front ends.
 //!
-//! The libraries leave process-wide decisions to this module: the limit on open files, and what a panic leads to.
+//! The libraries leave it to this module to decide what a panic leads to.
 
 mod config;
 mod environment;
@@ -15,7 +15,6 @@ use std::time::Instant;
 use paddock_client::WorkerPool;
 pub use paddock_frontend_nbd::Tls as NbdTls;
 use paddock_types::NodeId;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::config::GatewayConfig;
 use self::environment::DaemonEnvironment;
@@ -47,7 +46,6 @@ pub enum GatewayError {
 
 impl Gateways {
     pub(crate) fn start(config: &GatewayConfig, handle: &Handle) -> Result<Self, GatewayError> {
-        raise_file_limit();
         let pool = Arc::new(WorkerPool::new(Arc::new(DaemonEnvironment(handle.clone())), config.pool()));
         handle.metrics().register_collector(pool.metrics());
         let mut servers = Vec::new();
@@ -96,14 +94,6 @@ impl Gateways {
                 "stopping with disks still attached: each gets a consistency check when it is next attached"
             );
         }
-    }
-}
-
-/// Each client takes a file descriptor, and the usual soft limit is only 1,024.
-fn raise_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }
 
