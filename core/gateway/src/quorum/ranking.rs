@@ -1,7 +1,7 @@
 //! The order in which a read asks the replicas. It affects only speed and load: any read quorum gives the
 //! same answer.
 
-use paddock_membership::{MemberState, ReplicaSet};
+use paddock_membership::{Drive, MemberState, Pass, ReplicaSet, Slot};
 use paddock_types::DriveId;
 use paddock_wire::Target;
 use smallvec::SmallVec;
@@ -64,7 +64,7 @@ pub(super) fn best_first(
         // When hundreds of clones boot at once, every replica is late now and then. If reads turned to the
         // replica that is left out whenever another was late, they would undo the plan, so it must have a
         // clean record.
-        if record.state == MemberState::CatchingUp || (is_left_out && tracker.was_late_lately(cx.now, drive))
+        if resyncs_before_reads(&call.slot, drive, record) || (is_left_out && tracker.was_late_lately(cx.now, drive))
         {
             promptness = promptness.max(Promptness::Avoided);
         }
@@ -86,4 +86,14 @@ pub(super) fn best_first(
     }
     candidates.sort_unstable();
     candidates
+}
+
+/// Whether the drive may have to resync an object of the slot before it answers a read (catch-up rule). It need not once a
+/// fill has brought it the slot, although its other slots may keep it catching up for long.
+pub(super) fn resyncs_before_reads(slot: &Slot, drive: DriveId, record: &Drive) -> bool {
+    let is_filled = || {
+        slot.assignment(drive) >= Some(record.rejoin_epoch)
+            && (slot.is_holder(drive) || slot.pass() == Some(Pass::Second))
+    };
+    record.state == MemberState::CatchingUp && !is_filled()
 }

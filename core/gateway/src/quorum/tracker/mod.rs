@@ -82,6 +82,8 @@ struct TrackedReplica {
     backlog: Option<Backlog>,
     avoid_until: Time,
     recently_late_until: Time,
+    /// When a late answer last counted towards the hedge delay.
+    sampled_late_at: Time,
     /// The epoch under which the replica said that it has ample space, unless it has said otherwise since.
     ample_space_under: Option<Epoch>,
     /// Hints are not sent before this time, because the replica has been slow.
@@ -308,9 +310,14 @@ impl ReplicaTracker {
         let sent = self.take(reply.id)?;
         let replica = self.replicas.entry(drive).or_default();
         let (took, hedge) = (cx.now - sent.at, self.latency.hedge_delay(cx));
-        // The sample is capped, so that one long pause does not raise the hedge delay much, while a lasting
-        // slowdown still does.
-        self.latency.observe(took.min(hedge * 2));
+        // A lasting slowdown must raise the hedge delay, and a pause must not. So a sample is capped, and all the late
+        // requests that a replica had at one time count once.
+        if took <= hedge {
+            self.latency.observe(took);
+        } else if replica.sampled_late_at <= sent.at {
+            replica.sampled_late_at = cx.now;
+            self.latency.observe(took.min(hedge * 2));
+        }
         if took > hedge {
             let for_at_most = |limit| cx.now + (took * AVOID_FACTOR).min(limit);
             replica.avoid_until = replica.avoid_until.max(for_at_most(cx.tuning.avoid_max));
