@@ -139,6 +139,11 @@ impl Slot {
         self.moving?.pass()
     }
 
+    /// The home drive, while it makes its first pass.
+    pub fn in_first_pass(&self) -> Option<DriveId> {
+        self.incoming().filter(|_| self.pass() == Some(Pass::First))
+    }
+
     /// The move that begins to return this seat to its home drive.
     pub fn home_fill(&self, epoch: Epoch, seat: usize) -> Move {
         let Seat { drive, stand_in, .. } = self.seats[seat];

@@ -257,9 +257,9 @@ impl QuorumCall {
     }
 
     /// Leaves an acknowledged write to the tracker, so that each replica that has not stored it gets either
-    /// the write or a hint.
+    /// the write or a hint. A drive in its first pass needs neither, since its second pass fetches the write.
     pub(crate) fn hand_off_unanswered(&self, cx: &Context, tracker: &mut ReplicaTracker) {
-        for entry in &self.entries {
+        for entry in self.entries.iter().filter(|it| Some(it.drive) != self.slot.in_first_pass()) {
             match entry.state {
                 CallState::Answered => {}
                 CallState::Asked { request, .. } => {
