@@ -64,7 +64,8 @@ pub(super) fn best_first(
         // When hundreds of clones boot at once, every replica is late now and then. If reads turned to the
         // replica that is left out whenever another was late, they would undo the plan, so it must have a
         // clean record.
-        if resyncs_before_reads(&call.slot, drive, record) || (is_left_out && tracker.was_late_lately(cx.now, drive))
+        if resyncs_before_reads(&call.slot, drive, record)
+            || (is_left_out && tracker.was_late_lately(cx.now, drive))
         {
             promptness = promptness.max(Promptness::Avoided);
         }

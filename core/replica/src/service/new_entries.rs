@@ -14,9 +14,8 @@ use paddock_store_api::BlockStore;
 use paddock_types::{DriveId, GatewayId, LayerId, Peer, SlotId, Time};
 use paddock_wire::{Request, RequestBody, Target};
 
-use crate::Output;
 use crate::context::Context;
-use crate::fencing::{Blocked, check_writer};
+use crate::fencing::check_writer;
 
 #[derive(Debug, Default)]
 pub(super) struct NewEntries {
@@ -29,31 +28,30 @@ pub(super) struct NewEntries {
 struct Unconfirmed {
     view: Arc<View>,
     since: Time,
-    /// A request waits for it, and a heartbeat has been asked for.
+    /// A request waits for it.
     is_awaited: bool,
 }
 
 impl NewEntries {
-    /// Whether the request may be served. Asks for a heartbeat if it may not.
-    pub(super) fn check(
+    /// If the request may not be served yet, returns the time from which it needs a heartbeat.
+    pub(super) fn needs_heartbeat(
         &mut self,
-        cx: &mut Context<impl BlockStore>,
+        cx: &Context<impl BlockStore>,
         peer: Peer,
         request: &Request,
-    ) -> Result<(), Blocked> {
+    ) -> Option<Time> {
         let is_confirmed = |earlier: &View| {
             earlier.position() == cx.view.position()
                 || Views { earlier, now: &cx.view, me: cx.me }.agree_on(peer, &request.body)
         };
         // A request of another epoch is not served under this view anyway.
         if request.epoch != cx.view.epoch() || self.confirmed.as_deref().is_some_and(is_confirmed) {
-            return Ok(());
+            return None;
         }
         if self.next.as_ref().is_none_or(|next| !next.is_awaited) {
             self.next = Some(Unconfirmed { view: Arc::clone(&cx.view), since: cx.now, is_awaited: true });
-            cx.out.push_back(Output::HeartbeatWanted);
         }
-        Err(Blocked::AwaitsHeartbeat)
+        self.next.as_ref().map(|next| next.since)
     }
 
     pub(super) fn heartbeat_answered(&mut self, cx: &Context<impl BlockStore>, sent: Time) {

@@ -8,12 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_store_api::BlockStore;
 use paddock_types::Time;
-
-use crate::Output;
-use crate::context::Context;
-use crate::fencing::Blocked;
 
 /// The replica is not told when a link closes, so it forgets all links when it knows this many. Each open one then
 /// waits for one more heartbeat.
@@ -28,16 +23,13 @@ pub(super) struct NewLinks {
 }
 
 impl NewLinks {
-    /// Whether the link's requests may be served. Asks for a heartbeat if the link is new.
-    pub(super) fn check(&mut self, cx: &mut Context<impl BlockStore>, link: u64) -> Result<(), Blocked> {
+    /// If the link's requests may not be served yet, returns the time from which they need a heartbeat.
+    pub(super) fn needs_heartbeat(&mut self, now: Time, link: u64) -> Option<Time> {
         if self.first_requests.len() > MAX_LINKS {
             self.first_requests.clear();
         }
-        let first_request = *self.first_requests.entry(link).or_insert_with(|| {
-            cx.out.push_back(Output::HeartbeatWanted);
-            cx.now
-        });
-        if first_request <= self.answered { Ok(()) } else { Err(Blocked::AwaitsHeartbeat) }
+        let first_request = *self.first_requests.entry(link).or_insert(now);
+        if first_request <= self.answered { None } else { Some(first_request) }
     }
 
     pub(super) fn heartbeat_answered(&mut self, sent: Time) {

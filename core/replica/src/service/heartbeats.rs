@@ -1,0 +1,44 @@
+//! Asks for the heartbeats that held requests wait for.
+//!
+//! A heartbeat wakes every voter, and a node may hasten only so many. When a wave begins or returns, dozens of drives send
+//! their first query at once. So background work shares its heartbeats, and leaves the node's allowance to the guests.
+
+use std::time::Duration;
+
+use paddock_store_api::BlockStore;
+use paddock_types::Time;
+use paddock_wire::Class;
+
+use crate::Output;
+use crate::context::Context;
+
+/// The least time from one heartbeat to the next, if no guest waits for that.
+const BACKGROUND_GAP: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub(super) struct Heartbeats {
+    asked_at: Option<Time>,
+    due: Option<Time>,
+}
+
+impl Heartbeats {
+    /// Sees to it that a heartbeat is sent at or after `since`.
+    pub(super) fn want(&mut self, cx: &mut Context<impl BlockStore>, since: Time, class: Class) {
+        if self.asked_at < Some(since) {
+            let rested_at = self.asked_at.filter(|_| class == Class::Background).map(|at| at + BACKGROUND_GAP);
+            self.due = Some(rested_at.unwrap_or(cx.now));
+            self.tick(cx);
+        }
+    }
+
+    pub(super) fn tick(&mut self, cx: &mut Context<impl BlockStore>) {
+        if self.due.take_if(|at| *at <= cx.now).is_some() {
+            self.asked_at = Some(cx.now);
+            cx.out.push_back(Output::HeartbeatWanted);
+        }
+    }
+
+    pub(super) fn deadline(&self) -> Time {
+        self.due.unwrap_or(Time::NEVER)
+    }
+}
