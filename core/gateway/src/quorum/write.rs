@@ -6,7 +6,7 @@
 //! their latest answers, that they have ample space. Only otherwise are they asked to reserve some first,
 //! which costs a round trip.
 
-use paddock_membership::{MemberState, Pass, ReplicaSet};
+use paddock_membership::{MemberState, ReplicaSet};
 use paddock_types::{Blocks, DriveId, LayerId, ObjectIndex, ReserveAccess};
 use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKind};
 use smallvec::SmallVec;
@@ -171,13 +171,23 @@ impl QuorumWrite {
             .filter(|&drive| needs_other_replicas || self.had_space(drive))
             .collect();
         let kind = |drive| cause.kind(expected.contains(&drive));
-        self.call.ask_all(cx, tracker, |drive| RequestBody::Write {
-            token,
-            index,
-            blocks: blocks.clone(),
-            kind: kind(drive),
-        });
+        let undialled = self.undialled(cx, tracker);
+        for drive in self.call.slot.all_replicas() {
+            if Some(drive) == undialled {
+                tracker.dial_in_turn(cx, drive);
+            } else {
+                let ask = || RequestBody::Write { token, index, blocks: blocks.clone(), kind: kind(drive) };
+                self.call.ask(cx, tracker, drive, ask);
+            }
+        }
         None
+    }
+
+    /// A drive in its first pass that has yet to answer since its rejoin, if the write can do without it.
+    fn undialled(&self, cx: &Context, tracker: &ReplicaTracker) -> Option<DriveId> {
+        let may_store = |drive| tracker.has_ample_space(drive) && cx.view.is_present(drive);
+        let drive = self.call.slot.in_first_pass()?;
+        (!may_store(drive) && self.call.replicas().is_write_quorum(may_store)).then_some(drive)
     }
 
     /// How much of the reserve the write may ask for, once there is no ordinary space.
@@ -221,8 +231,7 @@ impl QuorumWrite {
         let may_store = |drive| !is_full(drive) && is_awaited(drive);
         // So is a home drive that has lost its seat meanwhile, unless it is back and its fill may never fit.
         // In a first pass, a drive with ample space refuses writes too, until its fill has reached their objects.
-        let may_be_early =
-            call.slot.pass() == Some(Pass::First) && matches!(self.stage, Stage::Storing { .. });
+        let may_be_early = call.slot.in_first_pass().is_some() && matches!(self.stage, Stage::Storing { .. });
         let is_stuck = |drive| {
             (call.has_refused(drive) && !may_be_early)
                 || (is_asked(drive) && call.has_answered(drive) && !tracker.has_ample_space(drive))

@@ -6,7 +6,7 @@ use paddock_health::Code;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, MemberState, Pass, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
-use paddock_types::BLOCK_BYTES;
+use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS};
 
 use crate::full_cluster::SMALL_BYTES;
 use crate::levelling::await_levelling;
@@ -426,4 +426,49 @@ fn a_stand_in_stops_short_of_filling_its_drive_and_no_write_fails() {
     let reports = wave.cluster.reports(spare);
     let store = paddock_membership::store_of(&reports, wave.cluster.drive(spare)).unwrap();
     assert!((80..=90).contains(&(store.used_bytes * 100 / store.capacity_bytes)), "{store:?}");
+}
+
+#[test]
+fn a_write_that_finds_two_holders_full_waits_for_the_first_pass_of_a_home_drive_with_space() {
+    let mut wave = Wave::among(4);
+    let Wave { guest, block, home, others: [second, _], .. } = wave;
+    let stand_in = wave.begin();
+    wave.cluster.stop(home, Ending::Goodbye);
+    wave.cluster.write(guest, block, "tuesday");
+    let fill = wave.return_up_to(Pass::First);
+    let cluster = &mut wave.cluster;
+    cluster.fill_drive(stand_in);
+    cluster.fill_drive(second);
+
+    let write = cluster.begin_long_write(guest, block, OBJECT_BLOCKS.into(), "wednesday");
+    cluster.run_for(cluster.lease() / 2);
+    assert!(!cluster.has_ended(write));
+    cluster.release(fill);
+    assert_eq!(cluster.finish(write), Ok(""));
+}
+
+#[test]
+fn a_returned_drive_answers_for_a_limping_one_at_once_in_a_slot_that_it_has_filled() {
+    let mut wave = Wave::among(4);
+    let Wave { guest, block, home, others: [limping, _], .. } = wave;
+    wave.begin();
+    wave.cluster.stop(home, Ending::Goodbye);
+    wave.return_up_to(Pass::Second);
+    let cluster = &mut wave.cluster;
+    cluster.run_for(MOMENT);
+    cluster.read(guest, block);
+
+    // Its backlog is answered late, all at once.
+    let pause = cluster.intercept(Traffic::Io, &[guest.gateway], &[limping]);
+    for nth in 1..200 {
+        cluster.write(guest, block.plus(nth), "tuesday");
+    }
+    cluster.run_for(PROMPTLY);
+    cluster.release(pause);
+    cluster.run_for(cluster.lease() / 2);
+
+    cluster.intercept(Traffic::Io, &[guest.gateway], &[limping]);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.comes_within(Duration::from_millis(8), |cluster| cluster.has_ended(read)));
+    assert_eq!(cluster.finish(read), Ok("monday"));
 }

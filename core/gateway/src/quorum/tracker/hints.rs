@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::quorum::health::Health;
 
 const HINTS_PER_REQUEST: usize = 4096;
+const DIAL_GAP: Duration = Duration::from_millis(100);
 
 impl ReplicaTracker {
     /// Takes over a write to `slot` that was acknowledged without `node`. Unless the node still stores
@@ -102,6 +103,15 @@ impl ReplicaTracker {
             replica.health != Health::Responsive
                 || (replica.unanswered_bytes == 0 && replica.hints.is_empty())
         })
+    }
+
+    /// Pings a drive that no quorum needs yet, unless it is too soon after the last such one. When a zone returns, every worker
+    /// would otherwise make a TLS handshake with each of its drives at once, while the guests wait.
+    pub(crate) fn dial_in_turn(&mut self, cx: &mut Context, drive: DriveId) {
+        if self.next_dial_at <= cx.now && self.unanswered_bytes(drive) == 0 {
+            self.next_dial_at = cx.now + DIAL_GAP;
+            self.dispatch(cx, drive, RequestBody::Ping, RequestPurpose::Ping);
+        }
     }
 
     /// Pings a replica that operations wait for, or sends a replica its hints when they are due.
