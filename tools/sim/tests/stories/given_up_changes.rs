@@ -59,6 +59,8 @@ fn remove_and_overwrite(is_top: bool, writers: usize) -> (Cluster, Block, HostId
     remove_snapshot(&mut cluster, block, "first");
     if is_top {
         cluster.wait_until(|cluster| cluster.disk(block).top == layer);
+        // A replica that has yet to hear of the removal would store the write in the former top layer.
+        cluster.run_for(MOMENT);
         cluster.begin_write(guest, block, "tuesday");
     } else {
         for &node in &cluster.replicas(block)[..writers] {
@@ -66,6 +68,9 @@ fn remove_and_overwrite(is_top: bool, writers: usize) -> (Cluster, Block, HostId
         }
     }
     cluster.run_for(MOMENT);
+    for &node in &cluster.replicas(block)[..writers] {
+        assert_eq!((cluster.copy_on(node, block), cluster.unmerged_on(node)), (Some("tuesday"), 0));
+    }
     (cluster, block, stale, [entries, writes, resyncs])
 }
 
