@@ -1,13 +1,13 @@
 //! Asks for the heartbeats that held requests wait for.
 //!
 //! A heartbeat wakes every voter, and a node may hasten only so many. When a wave begins or returns, dozens of drives send
-//! their first query at once. So background work shares its heartbeats, and leaves the node's allowance to the guests.
+//! their first query at once. So resyncs share their heartbeats, and leave the node's allowance to the guests.
 
 use std::time::Duration;
 
 use paddock_store_api::BlockStore;
 use paddock_types::Time;
-use paddock_wire::Class;
+use paddock_wire::{Class, Request, RequestBody};
 
 use crate::Output;
 use crate::context::Context;
@@ -23,9 +23,11 @@ pub(super) struct Heartbeats {
 
 impl Heartbeats {
     /// Sees to it that a heartbeat is sent at or after `since`.
-    pub(super) fn want(&mut self, cx: &mut Context<impl BlockStore>, since: Time, class: Class) {
+    pub(super) fn want(&mut self, cx: &mut Context<impl BlockStore>, since: Time, request: &Request) {
         if self.asked_at < Some(since) {
-            let rested_at = self.asked_at.filter(|_| class == Class::Background).map(|at| at + BACKGROUND_GAP);
+            let may_wait =
+                request.class == Class::Background && matches!(request.body, RequestBody::Resync(_));
+            let rested_at = self.asked_at.filter(|_| may_wait).map(|at| at + BACKGROUND_GAP);
             self.due = Some(rested_at.unwrap_or(cx.now));
             self.tick(cx);
         }
