@@ -80,6 +80,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Levelling](levelling.md) | How does a slot do without an absent drive, and give it its seat back? |
 | [Culprits](culprits.md) | How are broken links and slow drives found, if they pass heartbeats? |
 | [Stand-ins](stand-ins.md) | How does a planned wave keep three copies of new writes, and outlast one more failure? |
+| [A wave's stalls](wave-stalls.md) | Why did a wave with stand-ins stall guests longer than one without? |
 | [Attacking stand-ins and many drives](attacking-waves-and-drives.md) | What broke when both met mixed faults on real processes? |
 | [The model](model.md) | How are the replication rules checked apart from their code? |
 | [Hostile gateways](hostile-gateways.md) | What can one hypervisor's credential do to the rest of the cluster? |

@@ -81,8 +81,7 @@ Both rows are of the commit "Log what slow requests wait for, with two switches 
 
 Calm runs stalled for 12 to 22 ms. A stall counts from when a request was due, so it includes the backlog of a busy disk. The change mostly removes that backlog.
 
-**A second cause remains.** In the 200 ms after the first rejoin, turns of the other drives' threads and of gateways' workers last up to 36 ms by the clock, with the machine about 70% busy. Whether they compute or wait is not known.
-Untested candidates are the burst of dials and handshakes, the first summaries of all slots, and the starts of six processes on the same machine.
+[The other causes](wave-stalls.md) were found later.
 
 These guesses were wrong:
 
