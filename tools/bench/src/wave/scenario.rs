@@ -14,6 +14,8 @@ use crate::{Error, interrupt};
 
 /// A calm run is as long as a fault, up to this. That is ample for a p99.9.
 const MAX_CALM_TIME: Duration = Duration::from_secs(30);
+/// A flapping zone is down for this long, and then up for as long.
+const FLAP_STEP: Duration = Duration::from_secs(1);
 
 #[derive(
     Clone,
@@ -43,6 +45,8 @@ pub(crate) enum Scenario {
     Cut,
     /// A zone is paused for 90% of the time
     Limp,
+    /// A zone gets SIGKILL and is started again, every two seconds
+    Flap,
     /// A zone is stopped, and misses about one 4 KiB block of every object
     Scatter,
     /// One node is stopped and started, with no load
@@ -84,6 +88,7 @@ impl Scenario {
             Self::Pause => "a zone is paused",
             Self::Cut => "a zone is cut off",
             Self::Limp => "a zone limps",
+            Self::Flap => "a zone flaps",
             Self::Scatter => "a zone misses scattered writes",
             Self::Idle => "an idle node reboots",
             Self::LeaderKill => "the leader is killed",
@@ -147,7 +152,9 @@ impl Scenario {
         let first_zone = Role::Node { zone: "z1".into() };
         let zone = system.members()?.into_iter().filter(|member| member.role == first_zone);
         Ok(match self {
-            Self::Stop | Self::Kill | Self::Pause | Self::Cut | Self::Limp | Self::Scatter => zone.collect(),
+            Self::Stop | Self::Kill | Self::Pause | Self::Cut | Self::Limp | Self::Flap | Self::Scatter => {
+                zone.collect()
+            }
             Self::Idle => zone.take(1).collect(),
             Self::LeaderKill | Self::LeaderPause => {
                 vec![system.as_paddock().expect("only Paddock plays this scenario").leader()?]
@@ -194,6 +201,18 @@ impl Scenario {
                 let _limp = Limp::start(absent.iter().map(|node| node.pid), plan.limp_period)
                     .map_err(Error::Signal)?;
                 wait()?
+            }
+            Self::Flap => {
+                let began = Instant::now();
+                while began.elapsed() < plan.away {
+                    for action in [Action::Kill, Action::Start] {
+                        system.apply(action, absent)?;
+                        interrupt::sleep(FLAP_STEP)?;
+                    }
+                }
+                // The zone has missed only some of them, so they give no figure.
+                load.take_writes();
+                Vec::new()
             }
             Self::Gateway => {
                 let gateways: Vec<_> =
