@@ -17,6 +17,8 @@ A first attempt held repeats back for longer after a slow refusal. One run in a 
 - **A request is repeated only once its replica has answered a later one,** or the link has broken. Until then the gateway sends pings, whose answers are such proof. A link keeps its order, so no repeat queues behind its original.
 - **If an epoch finds a request that has been in transit for half the interval of resends, that replica gets a slow start.** Its queue drains, one request goes, and the window doubles with each round trip.
   So no more is in transit than the link has carried in this epoch, and the oldest requests end first. Requests that the replica holds do not count, or a stalled disk would keep the others waiting.
+- **So does a replica with over 512 KiB unanswered.** This came later. An epoch right after a burst found no old request, and the link carried the burst twice in vain.
+  Test: `an_epoch_right_after_a_burst_does_not_fill_a_slow_link_twice`. A smaller burst is still sent again at once.
 
 Every request still names its epoch, and a stale one is refused. Of the 300 writes that the story's link could carry:
 

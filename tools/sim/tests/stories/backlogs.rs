@@ -244,8 +244,7 @@ fn writes_end_although_their_queue_on_a_slow_link_is_longer_than_any_gap_between
 #[test]
 fn an_epoch_right_after_a_burst_does_not_fill_a_slow_link_twice() {
     let ended = writes_over_a_slow_link(100, true);
-    assert!(ended > 0);
-    expect_failure("writes have ended", || assert!(ended > 75, "only {ended} writes have ended"));
+    assert!(ended > 75, "only {ended} writes have ended");
 }
 
 #[test]

@@ -40,6 +40,9 @@ const MAX_LOST_REQUESTS: usize = 16_384;
 /// Otherwise a slow zone would cost a whole window of memory for each of its nodes.
 const CROWDED_WINDOWS: usize = 4;
 const CROWDED_DIVISOR: usize = 128;
+/// A queue of more than this counts as long, although it is too young to show whether its link is slow. A slow start
+/// costs a fast link only a few round trips.
+const BURST_BYTES: usize = 512 << 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct ReplicaTracker {
@@ -397,9 +400,10 @@ impl ReplicaTracker {
     /// Shuts the window of each replica with a long queue in transit, all of which a new epoch has made useless.
     /// The slow start lasts for as long as operations wait for the replica.
     fn begin_slow_starts(&mut self, cx: &Context) {
-        let slow = self.sent.iter().take_while(|(_, sent)| is_slow(cx, sent.at));
-        let queued = slow.filter(|&(id, sent)| {
-            self.may_be_in_transit(sent.drive, RequestId(id)) && !has_rejoined(cx, sent.drive, sent.epoch)
+        let queued = self.sent.iter().filter(|&(id, sent)| {
+            (is_slow(cx, sent.at) || self.unanswered_bytes(sent.drive) > BURST_BYTES)
+                && self.may_be_in_transit(sent.drive, RequestId(id))
+                && !has_rejoined(cx, sent.drive, sent.epoch)
         });
         for drive in BTreeSet::from_iter(queued.map(|(_, sent)| sent.drive)) {
             self.replicas.entry(drive).or_default().transit.begin_slow_start();
