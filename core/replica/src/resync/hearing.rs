@@ -231,7 +231,8 @@ impl Hearing {
             Audience::Enough | Audience::Everyone | Audience::Only(_) => true,
         };
         Rank {
-            is_given_up: has_failed || (is_late && goal.priority == Priority::Request),
+            is_given_up: has_failed
+                || (is_late && (goal.priority == Priority::Request || sources.is_link_fast)),
             is_unasked: !self.asked.contains(&drive),
             is_second_choice: !is_first_choice,
             is_stand_in: cx.view.stand_in_of(goal.scope.slot()) == Some(drive),

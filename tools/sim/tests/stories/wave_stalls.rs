@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Command, MemberState};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim};
+use paddock_membership::{Command, MemberState, Standing};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS};
 
 use crate::{MOMENT, minutes, monday};
@@ -93,4 +93,47 @@ fn a_write_does_not_make_a_first_pass_break_its_pace() {
     assert_eq!(cluster.copy_on(home, block), Some("thursday"));
     cluster.wait_until(|cluster| cluster.member(home).state == MemberState::Up);
     cluster.settle();
+}
+
+#[test]
+fn new_links_to_many_drives_do_not_use_up_their_node_s_heartbeats() {
+    let sim = Sim::new().nodes(3).drives(&[8, 8, 8]).gateway_workers(8);
+    let mut cluster = sim.auditing_one_write_in(1000).start();
+    let guests = Vec::from_iter((0..16).map(|nth| {
+        let block = cluster.create_disk_of(&format!("vm-{nth}"), 64 << 20);
+        (cluster.open(cluster.gateway(1), block), block)
+    }));
+    cluster.run_for(cluster.lease());
+
+    let longest = longest_wait(&mut cluster, &guests, 128);
+    assert!(longest < 10 * MILLISECOND, "{longest:?}");
+}
+
+#[test]
+fn without_a_spare_zone_a_host_that_hangs_during_a_catch_up_stalls_a_slot_only_until_its_own_fill_ends() {
+    let mut cluster =
+        Sim::new().nodes(3).tune(|it| it.replica.max_tasks = 1).auditing_one_write_in(1000).start();
+    let first = cluster.create_disk_of("vm", 64 << 20);
+    let guest = cluster.open(cluster.gateway(1), first);
+    let mut blocks = Vec::from_iter((0..8).map(|nth| first.plus(nth * u64::from(OBJECT_BLOCKS))));
+    blocks.sort_by_key(|&block| cluster.slot_id(block));
+    let [home, hung, _] = cluster.replicas(first);
+    cluster.stop(home, Ending::Goodbye);
+    cluster
+        .wait_until(|cluster| blocks.iter().all(|&it| cluster.standing(home, it) == Some(Standing::Vacant)));
+    for &block in &blocks {
+        let missed = cluster.begin_long_write(guest, block, OBJECT_BLOCKS.into(), "monday");
+        cluster.finish(missed).unwrap();
+    }
+    // Each slot's fill takes a quarter of a second.
+    cluster.limit_resyncs_to(home, 16 << 20);
+    cluster.start(home);
+    cluster.wait_until(|cluster| cluster.counters(home).resync_received_bytes.catch_up > 1 << 20);
+
+    for traffic in [Traffic::Io, Traffic::Resyncs] {
+        cluster.intercept(traffic, &cluster.everyone(), &[hung]);
+    }
+    let (began, write) = (cluster.age(), cluster.begin_write(guest, blocks[0], "tuesday"));
+    cluster.finish(write).unwrap();
+    assert!(cluster.age() - began < 800 * MILLISECOND, "{:?}", cluster.age() - began);
 }
