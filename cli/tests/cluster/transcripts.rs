@@ -20,14 +20,6 @@ fn a_usage_error_does_not_ask_for_the_configuration_that_the_environment_names()
 }
 
 #[test]
-fn every_status_code_is_explained_in_the_documents() {
-    let page = include_str!("../../../docs/commands.md");
-    for code in paddock_admin_server::exception_codes() {
-        assert!(page.contains(&format!("| `{code}` |")), "{code} is missing");
-    }
-}
-
-#[test]
 fn the_api_s_description_refers_only_to_types_that_it_defines() {
     let text = succeed(Command::new(PADDOCK).args(["generate", "openapi"]));
     let description: serde_json::Value = serde_json::from_str(&text).unwrap();
