@@ -70,7 +70,8 @@ impl Args {
         let (name, folder, others) = (own[0].name(), folder.display(), list(&names));
         let text = format!(
             "{name} is prepared, and waits for the summaries of {others}\n  \
-             next:  run `paddock upgrade{without}` there, gather all summaries in {folder} on every node, and repeat it"
+             next:  run `paddock upgrade{without}` there, gather all summaries in {folder} on every node, and repeat it\n  \
+             or:    if a node is dead, add `--without NODE` on all others"
         );
         context.show(&json!({ "prepared": name, "waiting_for": names }), text);
         Ok(())

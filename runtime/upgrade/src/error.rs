@@ -58,7 +58,7 @@ pub enum Error {
     MixedFormats(PathBuf),
     #[error("{} is damaged\n  next:  delete it, and copy it again from the node that made it", .0.display())]
     DamagedSummary(PathBuf),
-    #[error("cannot upgrade the store {}: {cause}\n  {REBUILD}", path.display())]
+    #[error("cannot upgrade the store {}: {cause}\n  next:  mend that, and repeat the upgrade\n  {REBUILD}", path.display())]
     Store { path: PathBuf, cause: OpenError },
     #[error("cannot use {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },

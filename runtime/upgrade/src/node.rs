@@ -220,8 +220,8 @@ impl Files {
                 .map_err(|it| Error::store(path)(it.into()))?;
             let allocated = path.metadata().map_err(Error::io(path))?.blocks() * 512;
             let found = rustix::fs::statvfs(path).map_err(io::Error::from).map_err(Error::io(path))?;
-            let meanwhile = space.written_bytes + Staged::batch_bytes(space.total_bytes);
-            (meanwhile.max(space.total_bytes.saturating_sub(allocated)), found.f_bavail * found.f_frsize)
+            let growth = space.written_bytes.max(space.total_bytes.saturating_sub(allocated));
+            (growth + Staged::batch_bytes(space.total_bytes), found.f_bavail * found.f_frsize)
         };
         if needed <= free { Ok(()) } else { Err(Error::NoSpace { path: path.clone(), needed, free }) }
     }

@@ -77,13 +77,13 @@ impl Staged {
     }
 
     /// Does nothing if it has been done. The new store may then have run, and have later roots.
-    pub(crate) fn switch(&mut self, mut medium: &dyn Medium, options: &Options) -> Result<(), OpenError> {
+    pub(crate) fn switch(&mut self, medium: &dyn Medium, options: &Options) -> Result<(), OpenError> {
         if !self.is_written(medium, SUPERBLOCKS[1])? {
             self.write_head(medium, |page| page == SUPERBLOCKS[0])?;
             if medium.device_bytes().is_none() {
                 self.move_data(medium, options)?;
                 medium.truncate(self.bytes)?;
-                medium.perform(&Action::Grow { offset: 0, length: self.bytes })?;
+                self.allocate(medium)?;
             }
             self.write_head(medium, |page| !SUPERBLOCKS.contains(&page))?;
         }
@@ -111,6 +111,15 @@ impl Staged {
             )?;
             medium.perform(&Action::Sync)?;
             medium.truncate(end.max(self.bytes))?;
+        }
+        Ok(())
+    }
+
+    /// This goes in steps, because XFS wants as much free space as a call covers, even where that has no hole.
+    fn allocate(&self, mut medium: &dyn Medium) -> io::Result<()> {
+        let step = Self::batch_bytes(self.bytes) / 2;
+        for offset in (0..self.bytes.div_ceil(step)).map(|nth| nth * step) {
+            medium.perform(&Action::Grow { offset, length: step.min(self.bytes - offset) })?;
         }
         Ok(())
     }

@@ -19,15 +19,15 @@ const CHANGES: [&str; 9] = [
     "unlink,unlinkat",
 ];
 
-/// A node's data folder, on an ext4 of its own whose image is `image`.
+/// A node's data folder, on a file system of its own.
 struct Mount(PathBuf);
 
 #[test]
-fn as_root_a_file_system_and_a_device_that_are_four_fifths_full_are_upgraded_and_fuller_ones_refused() {
+fn as_root_file_systems_and_a_device_that_are_four_fifths_full_are_upgraded_and_fuller_ones_refused() {
     let scratch = unpack("full");
     let dir = scratch.path().to_owned();
     let device = LoopDevice::on(&dir.join("n1/device.img"), 512);
-    let mount = Mount::new(&dir, "n2", "152M");
+    let mounts = [Mount::ext4(&dir, "n2", "152M"), Mount::xfs_with_30_mb_free(&dir, "n3")];
     shell(&dir, &format!("ln -s {} n1/device", device.path));
     let percent = shell(&dir, "df --output=pcent n2/data | tr -dc 0-9");
     assert!(percent.parse::<u8>().unwrap() >= 80, "{percent}%");
@@ -39,17 +39,21 @@ fn as_root_a_file_system_and_a_device_that_are_four_fifths_full_are_upgraded_and
     shell(&dir, "rm n2/data/other && sync -f n2/data && $PADDOCK dev upgrade --dir .");
 
     let rig = Rig::inside(scratch, &rig::options());
-    let _unmounted_first = mount;
+    let _unmounted_first = mounts;
     rig.settle();
-    rig.stop(&["n3"]).unwrap();
-    assert_unchanged(&dir);
+    for node in ["n3", "n1"] {
+        rig.stop(&[node]).unwrap();
+        assert_unchanged(&dir);
+        rig.start(&[node]).unwrap();
+        rig.settle();
+    }
     shell(&dir, &format!("qemu-io -f raw -c 'write -P 1 0 8M' -c 'read -P 1 0 8M' '{}'", rig.uri("disk")));
 }
 
 #[test]
 fn as_root_a_file_system_that_cannot_allocate_ahead_is_refused_untouched() {
     let scratch = unpack("varied");
-    let _mount = Mount::new(scratch.path(), "n1", "100M -O ^extent,^64bit");
+    let _mount = Mount::ext4(scratch.path(), "n1", "100M -O ^extent,^64bit");
     let before = shell(scratch.path(), "cksum n1/data/*");
     assert!(shell(scratch.path(), "! $PADDOCK upgrade n1/node.toml 2>&1").contains("ext4 or XFS"));
     assert_eq!(shell(scratch.path(), "cksum n1/data/*"), before);
@@ -65,7 +69,7 @@ fn as_root_the_upgrade_can_be_repeated_after_a_loss_of_power_at_any_change_of_a_
         dir,
         "for node in n1 n3 n4; do $PADDOCK upgrade $node/node.toml --summaries n2/data/summaries; done",
     );
-    let _mount = Mount::new(dir, "n2", "64M");
+    let _mount = Mount::ext4(dir, "n2", "64M");
     let upgrade = "$PADDOCK upgrade n2/node.toml";
     let outcome = || (shell(dir, &format!("{upgrade} >&2; ls n2/data; cksum n2/data/events")), blocks(dir));
     shell(dir, "cp image original");
@@ -99,8 +103,19 @@ fn blocks(dir: &Path) -> Vec<paddock_types::Version> {
 }
 
 impl Mount {
-    /// `format` begins with the size.
-    fn new(dir: &Path, node: &str, format: &str) -> Self {
+    /// The smallest XFS is much larger than the node's data, so another file fills it.
+    fn xfs_with_30_mb_free(dir: &Path, node: &str) -> Self {
+        let dir = dir.join(node);
+        shell(&dir, "truncate -s 300M image && mkfs.xfs -q image && mv data old && mkdir data");
+        shell(&dir, "mount -o loop,allocsize=4k image data");
+        let mount = Self(dir.join("data"));
+        shell(&dir, "cp old/* data && rm -r old && sync -f data");
+        shell(&dir, "fallocate -l $(($(df -k --output=avail data | tail -1) - 30000))K data/other");
+        mount
+    }
+
+    /// `format` begins with the size of its image, which is the file `image`.
+    fn ext4(dir: &Path, node: &str, format: &str) -> Self {
         let data = format!("{node}/data");
         shell(dir, &format!("mkfs.ext4 -q -b 4096 -m 0 -N 64 -J size=4 -d {data} image {format}"));
         shell(dir, &format!("mount -o loop image {data} && rmdir {data}/lost+found && sync -f {data}"));

@@ -109,7 +109,11 @@ fn as_root_a_node_waits_for_its_drive_s_mount_even_under_home() {
 fn as_root_an_upgrade_starts_no_node_that_was_stopped_and_a_reinstall_does() {
     let hosts = with_the_package(1);
     let host = &hosts.all[0];
-    host.run("paddock init --address 10.0.0.1 --capacity 1G && systemctl stop paddock-node");
+    let process_after =
+        |line: &str| host.run(&format!("{line} >&2 && systemctl show --property MainPID paddock-node"));
+    let running = process_after("paddock init --address 10.0.0.1 --capacity 1G");
+    assert_eq!(process_after("dpkg --install paddock.deb"), running);
+    host.run("systemctl stop paddock-node");
 
     host.run("dpkg --install paddock.deb && ! systemctl is-active paddock-node");
     host.run("dpkg --remove paddock && dpkg --install paddock.deb && systemctl is-active paddock-node");

@@ -42,7 +42,7 @@ struct State {
     durable_file_bytes: u64,
     changes: usize,
     cut_at: usize,
-    /// Which of the changes were no writes.
+    /// Which of the changes were syncs or truncations.
     barriers: Vec<usize>,
     /// The most pages that the file has taken at a sync.
     peak_pages: usize,
@@ -317,7 +317,7 @@ impl Medium for Drive {
                 counted?;
             }
             Action::Sync => state.count_change(true).map(|()| state.sync())?,
-            _ => state.count_change(true)?,
+            _ => state.count_change(false)?,
         }
         Ok(Outcome::Done)
     }
