@@ -10,6 +10,7 @@ while it floods. These bounds hold for each gateway, over all its connections:
 | It floods | The bound | So |
 | --- | --- | --- |
 | proposed events | Nodes' proposals, which carry every command, are ordered first. Gateways take turns after them. Each may have 1,024 waiting, and 32,768 ordered at once and then 1,000 a second. Of hellos and goodbyes it may have 64, and then 10 a second. | Revoking works, other hosts open their disks, and the log grows at a bounded rate. |
+| requests for excerpts | 25 MB of work at once, and then 25 MB a second, at each node. It gets no entries and no snapshot. | It takes about a third of the control thread. |
 | frames of any kind | In each turn of a node's thread it gets 8 frames on the control lane, 16 heartbeats, or 1,024 data requests. The rest wait. | Every other peer is served in every turn. |
 | reads and writes, or requests for an epoch that has not come | Once a node's queue is full, only peers that have less than an equal share of it are let in. | Other gateways are not refused. |
 | large reads | 2 MiB of them are at a node's drive at once, and commits go first. | Another host's request waits behind no more than that. |

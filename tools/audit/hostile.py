@@ -28,7 +28,7 @@ from trial import DISKS
 from vhost_scenarios import machines
 
 EXTREMES = [2**bits + step for bits in (7, 8, 10, 16, 22, 31, 32, 63) for step in (-1, 0)] + [2**64 - 2] + [2**64 - 1] * 8
-CONTROL_VERSION = 6  # under an earlier one, a node reads only requests without a provenance
+CONTROL_VERSION = 9  # under an earlier one, a node reads only requests without a provenance
 SECRET = b"another tenant's secret".ljust(4096, b"!")
 
 

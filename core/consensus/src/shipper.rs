@@ -1,11 +1,12 @@
-//! Log shipping: sends committed entries to any learner that asks, and pushes new entries to subscribers.
+//! Log shipping: sends committed entries to any node that asks, and pushes new entries to subscribers. A gateway
+//! subscribes here too, but its pushes are left to the [feeder](crate::feeder).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_membership::Entry;
-use paddock_types::{Peer, Position, Time};
+use paddock_types::{GatewayId, Peer, Position, Time};
 
 use paddock_learner::Outbox;
 use paddock_learner::log::Log;
@@ -28,6 +29,8 @@ pub(crate) struct LogShipper {
     next_push_at: Time,
     /// Some subscriber has not been sent all installed entries.
     has_backlog: bool,
+    /// The gateways whose push has come due.
+    pub(crate) due_gateways: Vec<GatewayId>,
 }
 
 struct Subscriber {
@@ -73,7 +76,13 @@ impl CommittedLog<'_> {
 
 impl LogShipper {
     pub(crate) fn new(batch_bytes: usize) -> Self {
-        Self { batch_bytes, subscribers: BTreeMap::new(), next_push_at: Time::ZERO, has_backlog: false }
+        Self {
+            batch_bytes,
+            subscribers: BTreeMap::new(),
+            next_push_at: Time::ZERO,
+            has_backlog: false,
+            due_gateways: Vec::new(),
+        }
     }
 
     pub(crate) fn fetch(
@@ -87,10 +96,13 @@ impl LogShipper {
     ) {
         let sent = log.send(from, after, SizeLimit::Brief(MAX_BRIEF_BYTES.min(self.batch_bytes)), outbox);
         if subscribe {
-            let eager_until = self.subscribers.get(&from).map_or(Time::ZERO, |known| known.eager_until);
-            self.subscribers
-                .insert(from, Subscriber { sent, until: now + SUBSCRIPTION_TIMEOUT, eager_until });
+            self.subscribe(now, from, sent);
         }
+    }
+
+    pub(crate) fn subscribe(&mut self, now: Time, from: Peer, sent: Position) {
+        let eager_until = self.subscribers.get(&from).map_or(Time::ZERO, |known| known.eager_until);
+        self.subscribers.insert(from, Subscriber { sent, until: now + SUBSCRIPTION_TIMEOUT, eager_until });
     }
 
     pub(crate) fn pull(&self, from: Peer, after: Position, log: CommittedLog, outbox: &mut Outbox) {
@@ -112,7 +124,15 @@ impl LogShipper {
             self.subscribers.iter_mut().filter(|(_, subscriber)| subscriber.sent < log.head)
         {
             if to_all || now < subscriber.eager_until {
-                subscriber.sent = log.send(peer, subscriber.sent, SizeLimit::Batch(self.batch_bytes), outbox);
+                subscriber.sent = match peer {
+                    Peer::Node(_) => {
+                        log.send(peer, subscriber.sent, SizeLimit::Batch(self.batch_bytes), outbox)
+                    }
+                    Peer::Gateway(gateway) => {
+                        self.due_gateways.push(gateway);
+                        log.head
+                    }
+                };
             } else {
                 self.has_backlog = true;
             }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use paddock_membership::{AuditRecord, Entry, EpochRecord, Outcome, ProposalId, Settings, State, View};
-
+use paddock_types::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::log::LogId;
@@ -33,7 +33,7 @@ pub struct Snapshot {
 /// An entry, with the outcome of each of its proposals.
 pub struct AppliedEntry {
     pub entry: Arc<Entry>,
-    pub(crate) outcomes: Vec<(ProposalId, Outcome)>,
+    pub outcomes: Vec<(ProposalId, Outcome)>,
 }
 
 impl Snapshot {
@@ -96,6 +96,12 @@ impl AppliedState {
 
     pub fn history(&self) -> impl Iterator<Item = &EpochRecord> {
         self.history.iter().map(Arc::as_ref)
+    }
+
+    /// `None` if the record no longer has that epoch, or not yet.
+    pub fn digest_of(&self, epoch: Epoch) -> Option<u64> {
+        let nth = epoch.0.checked_sub(self.history.front()?.epoch.0)?;
+        Some(self.history.get(usize::try_from(nth).ok()?)?.digest)
     }
 
     pub fn snapshot(&self) -> Snapshot {

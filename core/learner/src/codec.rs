@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// No encoded [`Message`](crate::Message) or [`LivenessMessage`](crate::LivenessMessage) is longer.
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 
-const WIRE_VERSION: u8 = 8;
+const WIRE_VERSION: u8 = 9;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {

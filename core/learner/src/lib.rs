@@ -1,12 +1,12 @@
 //! What every process needs in order to follow the cluster's log. This crate contains no Raft.
 //!
 //! A *learner* fetches committed entries, applies them in order, proposes events and keeps its process
-//! registered with the cluster. It never votes. A gateway is only a learner. A node is a learner with a voter
-//! on top, which `paddock-consensus` adds.
+//! registered with the cluster. It never votes. A node is a learner with a voter on top, which `paddock-consensus`
+//! adds. A gateway is only a learner, and fetches excerpts of the state in place of entries.
 //!
 //! A gateway runs two state machines. Neither has sockets, files, clocks or threads.
 //!
-//! - [`GatewayControl`] follows the log and proposes events.
+//! - [`GatewayControl`] keeps its excerpt up to date and proposes events.
 //! - [`Liveness`] sends heartbeats to the voters and yields the lease. The driver gives it a thread and links
 //!   of its own, so that load never looks like failure.
 //!
@@ -32,6 +32,7 @@ pub mod applied;
 pub mod codec;
 mod config;
 mod drives;
+mod excerpt;
 mod fetcher;
 mod fork;
 mod gateway;

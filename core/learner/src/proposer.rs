@@ -92,6 +92,16 @@ impl Proposer {
         was_open
     }
 
+    /// The same, when a node has reported it with the [`checksum`] of its event.
+    pub(crate) fn reported(&mut self, id: ProposalId, of_event: u128) -> bool {
+        let sent = self.sent.get(&id).filter(|(_, event)| checksum(event) == of_event);
+        sent.map(|(_, event)| Proposal { id, event: event.clone() }).is_some_and(|it| self.ordered(&it))
+    }
+
+    pub(crate) fn in_flight(&self) -> Vec<ProposalId> {
+        self.sent.keys().copied().collect()
+    }
+
     /// Takes out the commands whose outcomes a snapshot's state remembers, and returns those outcomes. If the
     /// commands were sent again they would move the log on, and enough of them would make this process need
     /// the next snapshot, for ever. Other events have no remembered outcomes, so only a few are sent until the process
@@ -211,7 +221,7 @@ fn may_be_held_back(event: &Event) -> bool {
     event.is_recovery() || event.creates_a_disk()
 }
 
-fn checksum(event: &Event) -> u128 {
+pub fn checksum(event: &Event) -> u128 {
     xxh3_128(&postcard::to_stdvec(event).expect("writing to memory cannot fail"))
 }
 

@@ -8,30 +8,23 @@
 
 #[path = "../tests/cluster/mod.rs"]
 mod cluster;
+mod fleet;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use cluster::*;
+use fleet::*;
 use paddock_gateway::Gateway;
 use paddock_membership::*;
 use paddock_types::{DiskId, GatewayId};
 
-const NODES: usize = 1000;
-const DRIVES: u16 = 12;
-const ZONES: usize = 20;
-const DISKS_PER_GATEWAY: usize = 80;
-const KEEP: u32 = 7;
-/// As many disks as one command of `paddock disk snapshot --all` names.
-const BATCH: usize = 256;
 /// So many events of each kind get an entry of their own.
 const SAMPLES: usize = 200;
 
-struct Fleet {
-    cluster: Cluster,
-    disks: Vec<DiskId>,
-    random: fastrand::Rng,
-    /// What one node runs for each view.
+/// The fleet, and what one of its nodes runs for each view.
+struct Node {
+    fleet: Fleet,
     jobs: NodeJobs,
     gateway: Gateway,
 }
@@ -53,124 +46,51 @@ fn main() {
     timed("decoding it", || postcard::from_bytes::<State>(&snapshot).unwrap());
 
     fleet.take_snapshots(KEEP + 1);
-    fleet.follow();
+    let mut node = Node::new(fleet);
+    node.follow();
     println!(
         "with {} jobs open:",
-        fleet.cluster.state.disks().filter(|it| it.history.needs_background_job()).count()
+        node.fleet.cluster.state.disks().filter(|it| it.history.needs_background_job()).count()
     );
     let on = |command: fn(DiskId) -> Command| {
         move |state: &State, disk: &Disk| Event::command(command(disk.id), state.position())
     };
-    fleet.sample("a reconciliation's end", reconciled);
-    fleet.sample("a snapshot's command", on(|disk| Command::Snapshot { disk, name: "noon".into() }));
-    fleet.sample("its seal", quiesced);
-    fleet.sample(
+    node.sample("a reconciliation's end", reconciled);
+    node.sample("a snapshot's command", on(|disk| Command::Snapshot { disk, name: "noon".into() }));
+    node.sample("its seal", quiesced);
+    node.sample(
         "a removal and its coalesce",
         on(|disk| Command::RemoveSnapshot { disk, name: "night-1".into() }),
     );
-    fleet.sample("a gateway's restart", |state, disk| {
+    node.sample("a gateway's restart", |state, disk| {
         let name = state.gateway(disk.attachment.unwrap().gateway).unwrap().name.clone();
         Event::GatewayHello { name, session: Session(disk.id.0 + 1) }
     });
-    let cluster = &mut fleet.cluster;
+    let cluster = &mut node.fleet.cluster;
     timed("  status, the first after a change of the placement", || cluster.health());
     timed("  status, calm", || cluster.health());
     let departures = (1..=NODES / ZONES + 1).map(|number| cluster.departure(&format!("n{number}"))).collect();
     timed("  a zone and one more node leave", || cluster.order_all(departures));
     println!("  {}", timed("  status then", || cluster.health()).verdict);
-    timed("  a node follows that epoch", || fleet.follow());
+    timed("  a node follows that epoch", || node.follow());
 }
 
-fn quiesced(_: &State, disk: &Disk) -> Event {
-    Event::Quiesced { disk: disk.id, generation: disk.generation }
-}
-
-fn reconciled(_: &State, disk: &Disk) -> Event {
-    Event::Transferred { disk: disk.id, transfer: disk.history.reconciliation.unwrap() }
-}
-
-impl Fleet {
-    fn new(disks: usize) -> Self {
-        let mut cluster = Cluster::new(0, ZONES);
-        for node in 0..NODES {
-            let name = format!("n{}", node + 1);
-            for drive in 1..=DRIVES {
-                cluster.store(&format!("{name}/{drive}"));
-            }
-            cluster.join(&name, &format!("z{}", node * ZONES / NODES));
-        }
-        for first in (0..disks).step_by(BATCH) {
-            let seen = cluster.state.position();
-            let create =
-                |number| Event::command(Command::create_disk(&format!("vm-{number:06}"), 50 * GIB), seen);
-            cluster.order_all((first..disks.min(first + BATCH)).map(create).collect());
-        }
-        let hosts =
-            (0..disks.div_ceil(DISKS_PER_GATEWAY)).map(|number| cluster.hello(&format!("hv-{number}"), 1));
-        let hosts = Vec::from_iter(hosts);
+impl Node {
+    fn new(fleet: Fleet) -> Self {
+        let cluster = &fleet.cluster;
         let node = format!("n{NODES}");
         let me = GatewayProcess { gateway: GatewayId::of(&node), session: cluster.member(&node).session };
         let gateway = Gateway::new(me, Arc::new(View::new(cluster.state.clone())), Default::default());
-        let disks = cluster.state.disks().map(|disk| disk.id).collect();
-        let mut fleet = Self {
-            cluster,
-            disks,
-            random: fastrand::Rng::with_seed(1),
-            jobs: NodeJobs::new(id(&node)),
-            gateway,
-        };
-        let host_of = |disk: &Disk| hosts[usize::try_from(disk.id.0).unwrap() % hosts.len()];
-        fleet.for_all(|_, disk| KeyReport::of_one(disk, host_of(disk), vm_on(host_of(disk)), Step::Connect));
-        fleet.for_all(|_, disk| Event::Attach {
-            disk: disk.id,
-            to: host_of(disk),
-            replaces: disk.generation,
-        });
-        fleet
-    }
-
-    /// Returns how long its entries took to apply, and their bytes.
-    fn night(&mut self, number: u32) -> (Duration, usize) {
-        let [asked, sealed] = self.take_snapshots(number);
-        // The command is repeated once the snapshots are taken, and then removes the oldest.
-        let costs = [asked, sealed, self.ask_for_snapshots(number), self.for_all(reconciled)];
-        (costs.iter().map(|it| it.0).sum(), costs.iter().map(|it| it.1).sum())
-    }
-
-    fn take_snapshots(&mut self, night: u32) -> [(Duration, usize); 2] {
-        [self.ask_for_snapshots(night), self.for_all(quiesced)]
-    }
-
-    fn ask_for_snapshots(&mut self, night: u32) -> (Duration, usize) {
-        self.in_batches(|state, disks| {
-            let groups = disks.iter().map(|&disk| vec![disk]).collect();
-            let (name, retention) = (format!("night-{night}"), Some(Retention { keep: KEEP, prefix: None }));
-            vec![Event::command(Command::SnapshotDisks { groups, name, retention }, state.position())]
-        })
-    }
-
-    fn for_all(&mut self, event: impl Fn(&State, &Disk) -> Event) -> (Duration, usize) {
-        self.in_batches(|state, disks| {
-            disks.iter().map(|&id| event(state, state.disk(id).unwrap())).collect()
-        })
-    }
-
-    fn in_batches(&mut self, events: impl Fn(&State, &[DiskId]) -> Vec<Event>) -> (Duration, usize) {
-        let (mut applying, mut bytes) = (Duration::ZERO, 0);
-        for disks in self.disks.clone().chunks(BATCH) {
-            applying += self.apply(events(&self.cluster.state, disks));
-            bytes += postcard::to_stdvec(&self.cluster.log[0].0).unwrap().len();
-        }
-        (applying, bytes)
+        Self { fleet, jobs: NodeJobs::new(id(&node)), gateway }
     }
 
     fn sample(&mut self, what: &str, event: impl Fn(&State, &Disk) -> Event) {
         let mut times = [(); 3].map(|()| Vec::new());
-        for id in self.disks.clone().into_iter().step_by(self.disks.len() / SAMPLES + 1) {
-            let state = &self.cluster.state;
-            times[0].push(self.apply(vec![event(state, state.disk(id).unwrap())]));
+        for id in self.fleet.disks.clone().into_iter().step_by(self.fleet.disks.len() / SAMPLES + 1) {
+            let state = &self.fleet.cluster.state;
+            times[0].push(self.fleet.apply(vec![event(state, state.disk(id).unwrap())]));
             times[1].push(time_of(|| self.follow()));
-            let Cluster { balancer, now, state, reports, .. } = &mut self.cluster;
+            let Cluster { balancer, now, state, reports, .. } = &mut self.fleet.cluster;
             times[2].push(time_of(|| _ = balancer.poll(*now, state, reports)));
         }
         let [applying, following, leading] = times.map(|mut times| {
@@ -182,20 +102,8 @@ impl Fleet {
         );
     }
 
-    fn apply(&mut self, events: Vec<Event>) -> Duration {
-        self.cluster.log.clear();
-        let _view = self.cluster.state.clone();
-        let proposals = events
-            .into_iter()
-            .map(|event| Proposal { id: ProposalId(self.random.u128(..)), event })
-            .collect();
-        time_of(|| {
-            assert!(self.cluster.commit(proposals).outcomes.iter().all(|(_, outcome)| outcome.is_ok()))
-        })
-    }
-
     fn follow(&mut self) {
-        let (now, view) = (self.cluster.now, Arc::new(View::new(self.cluster.state.clone())));
+        let (now, view) = (self.fleet.cluster.now, Arc::new(View::new(self.fleet.cluster.state.clone())));
         self.gateway.install(now, Arc::clone(&view));
         for job in self.jobs.follow(&view) {
             match job {
@@ -206,12 +114,6 @@ impl Fleet {
         }
         while self.gateway.poll(now).is_some() {}
     }
-}
-
-fn time_of(work: impl FnOnce()) -> Duration {
-    let start = Instant::now();
-    work();
-    start.elapsed()
 }
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {

@@ -7,7 +7,7 @@ use paddock_types::{DriveId, Epoch};
 use serde::{Deserialize, Serialize};
 
 /// A place for one copy of a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seat {
     /// Its *home drive*: the last holder that was no stand-in. Ask [`Self::holder`] who holds the seat now.
     pub drive: DriveId,

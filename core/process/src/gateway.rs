@@ -25,6 +25,8 @@ impl From<Output> for GatewayEffect {
             Output::Propose(event) => Self::ToControl(ControlRequest::Propose(event)),
             Output::Offer(entries) => Self::ToControl(ControlRequest::Offer(entries)),
             Output::Behind { position, hint } => Self::ToControl(ControlRequest::Behind { position, hint }),
+            Output::Hold(subject) => Self::ToControl(ControlRequest::Hold(subject)),
+            Output::Release(subject) => Self::ToControl(ControlRequest::Release(subject)),
             Output::Opened { client, result } => Self::Opened { client, result },
             Output::Done { client, tag, result } => Self::Done { client, tag, result },
             Output::Superseded { client, tag } => Self::Superseded { client, tag },

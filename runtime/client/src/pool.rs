@@ -18,7 +18,7 @@ use prometheus_client::collector::Collector;
 use crate::stats::Stats;
 use crate::threads::{Delivery, Threads};
 use crate::worker::{Command, Worker, latest_view};
-use crate::{Environment, Key, PendingClient, ReadBarrier, View, exits};
+use crate::{Environment, Key, Lookup, PendingClient, ReadBarrier, Subject, View, exits};
 
 const MAX_DEFAULT_WORKERS: usize = 8;
 
@@ -91,13 +91,17 @@ impl WorkerPool {
         self.post(name, |name| Command::Open { name, key, client });
     }
 
-    /// The cluster's state, as far as this process has followed it.
+    /// The cluster's state, as far as this process has followed it. Other hosts' disks need a [`Lookup`].
     pub fn view(&self) -> Arc<View> {
         latest_view(&*self.environment)
     }
 
     pub fn environment(&self) -> &Arc<dyn Environment> {
         &self.environment
+    }
+
+    pub fn look_up(&self, subject: Subject) -> Lookup {
+        Lookup::new(self.environment.clone(), subject)
     }
 
     pub fn read_barrier(&self) -> ReadBarrier {

@@ -108,12 +108,12 @@ fn entries_are_installed_while_a_snapshot_is_being_encoded() {
     let mut cluster = Cluster::new(1, 3, 3, Tuning { log_entries: 4, ..Tuning::default() });
     cluster.run_for(seconds(10));
     cluster.encoding_time = millis(400);
-    let gateway = cluster.add_gateway();
-    cluster.start([gateway]);
+    let learner = cluster.add_node(0);
+    cluster.start([learner]);
     for host in (0..3).cycle().take(20) {
         cluster.order(host, Event::Barrier, millis(10)).unwrap();
     }
-    assert!(cluster.process(gateway).control.view().is_none());
+    assert!(cluster.process(learner).control.view().is_none());
     cluster.settle(millis(600));
 }
 
@@ -126,12 +126,12 @@ fn a_download_ends_although_later_learners_keep_needing_newer_snapshots() {
             .unwrap()
     });
     cluster.latency = 20_000..21_000;
-    let first = cluster.add_gateway();
+    let first = cluster.add_node(0);
     cluster.start([first]);
     for _ in 0..20 {
         cluster.run_for(millis(200));
         (0..40).for_each(|_| cluster.order(0, Event::Barrier, seconds(1)).unwrap());
-        let later = cluster.add_gateway();
+        let later = cluster.add_node(0);
         cluster.start([later]);
     }
     assert!(cluster.process(first).control.view().is_some(), "the download began anew each time");

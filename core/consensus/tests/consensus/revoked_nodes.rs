@@ -10,7 +10,7 @@ use paddock_learner::liveness::KnownBoots;
 use paddock_learner::message::{
     Newcomers, RaftKind, RaftMessage, RecoveryReply, Request, SnapshotChunk, Statement,
 };
-use paddock_membership::{Command, Entry, Event, Proposal, ProposalId, Session, VoterBoot};
+use paddock_membership::{Command, Entry, Event, Proposal, ProposalId, Session, Subject, VoterBoot};
 use paddock_types::{Peer, Position};
 
 use crate::cluster::{Cluster, creation};
@@ -244,6 +244,7 @@ fn a_gateway_that_starts_gets_a_false_state_from_a_voter_that_was_misled_before_
     scene.cluster.cut_off(&[gateway]);
     scene.cluster.cuts.retain(|&(from, to)| ![from, to].contains(&scene.behind));
     scene.cluster.start([gateway]);
+    scene.cluster.tell(gateway, |process, now| process.control.hold(now, Subject::Name("forged".into())));
     scene.cluster.run_for(seconds(2));
 
     let is_misled = scene.is_misled(gateway);

@@ -26,6 +26,8 @@ use crate::{ClientId, Ending, Fate};
 #[derive(Debug)]
 pub(crate) struct Admissions {
     name: String,
+    /// The connections that wait for a view which covers the name, each with its key and the base that it has named.
+    newcomers: Vec<(ClientId, Key, Option<String>)>,
     /// In the order of their arrival.
     connections: Vec<Connection>,
     /// Every key with a connection, and those of which the state has yet to hear something.
@@ -112,22 +114,30 @@ impl Client {
 
 impl Admissions {
     pub(crate) fn new(name: String) -> Self {
-        let (connections, clients, proposals) = Default::default();
-        Self { name, connections, clients, serial: 0, reported_under: None, proposals }
+        let (newcomers, connections, clients, proposals) = Default::default();
+        Self { name, newcomers, connections, clients, serial: 0, reported_under: None, proposals }
     }
 
-    pub(crate) fn connect(&mut self, cx: &mut Context, id: ClientId, key: Key, base: Option<&str>) {
-        self.serial = cx.draw_serial();
-        self.client(cx, key);
-        self.connections.push(Connection {
-            id,
-            key,
-            serial: self.serial,
-            state: ConnectionState::Opening(Opening::new(cx.now)),
-            arrived: cx.now,
-            base: base.map(str::to_owned),
-            admitted_base: None,
-        });
+    pub(crate) fn connect(&mut self, id: ClientId, key: Key, base: Option<&str>) {
+        self.newcomers.push((id, key, base.map(str::to_owned)));
+    }
+
+    /// The view must cover the name. It says whether a key has lost a connection, and a key that wrongly seemed not to
+    /// would have its revocation ended.
+    pub(crate) fn take_in_newcomers(&mut self, cx: &mut Context) {
+        for (id, key, base) in std::mem::take(&mut self.newcomers) {
+            self.serial = cx.draw_serial();
+            self.client(cx, key);
+            self.connections.push(Connection {
+                id,
+                key,
+                serial: self.serial,
+                state: ConnectionState::Opening(Opening::new(cx.now)),
+                arrived: cx.now,
+                base,
+                admitted_base: None,
+            });
+        }
     }
 
     /// The client has closed the connection, which still has requests.
@@ -141,6 +151,7 @@ impl Admissions {
     pub(crate) fn disconnect(&mut self, id: ClientId, ending: Ending) {
         self.note_ending(id, ending);
         self.connections.retain(|connection| connection.id != id);
+        self.newcomers.retain(|&(newcomer, ..)| newcomer != id);
     }
 
     fn note_ending(&mut self, id: ClientId, ending: Ending) {
@@ -196,7 +207,12 @@ impl Admissions {
 
     /// Whether the cluster's state records all that this knows, so that it can be dropped.
     pub(crate) fn is_unused(&self) -> bool {
-        self.clients.is_empty() && self.proposals.is_empty()
+        self.newcomers.is_empty() && self.clients.is_empty() && self.proposals.is_empty()
+    }
+
+    /// Whether there is no connection, and nothing was ever reported.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.newcomers.is_empty() && self.connections.is_empty() && self.reported_under.is_none()
     }
 
     /// Whether the export's attachments or revocations have changed since the `earlier` view.
@@ -204,7 +220,8 @@ impl Admissions {
         let (name, host) = (&self.name, cx.me.gateway);
         let version =
             |view: &View| view.export_status(name, host).map(|it| (it.disk.id, it.snapshot, it.version));
-        version(earlier) != version(&cx.view)
+        !earlier.covers_export(name)
+            || version(earlier) != version(&cx.view)
             || earlier.owners().revocations(name) != cx.view.owners().revocations(name)
     }
 

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use paddock_membership::Key;
+use paddock_membership::{Key, Subject};
 use paddock_types::{Generation, Time};
 
 use super::reconnection::ReconnectGuard;
 use super::{Gateway, Output, limits_of};
 use crate::admission::{Admission, Admissions, Demand, ExportId};
 use crate::attachment::DiskAttachment;
+use crate::context::Context;
 use crate::{ClientId, Ending, Export, Fate, OpenError};
 
 #[derive(Debug)]
@@ -52,7 +53,7 @@ impl Gateway {
                 guard: None,
             },
         );
-        admissions_of(&mut self.admissions, export).connect(&mut self.cx, client, key, base);
+        admissions_of(&mut self.admissions, &mut self.cx, export).connect(client, key, base);
         self.review_admissions(export);
     }
 
@@ -103,13 +104,22 @@ impl Gateway {
     /// and when one of the [watched keys](paddock_membership::State::watched_keys) has met its fate.
     pub fn note_fates(&mut self, now: Time, export: &str, fate_of: impl Fn(Key) -> Fate) {
         self.cx.now = now;
-        admissions_of(&mut self.admissions, export).note_fates(&self.cx, fate_of);
+        admissions_of(&mut self.admissions, &mut self.cx, export).note_fates(&self.cx, fate_of);
         self.review_admissions(export);
     }
 
     /// Brings the connections to one disk, their keys and the disk's attachment into line with the view.
+    ///
+    /// That waits until the view covers the name. Before then, a key or its revocation would seem to be gone.
     pub(super) fn review_admissions(&mut self, name: &str) {
         let Some(admissions) = self.admissions.get_mut(name) else { return };
+        if !self.cx.view.covers_export(name) {
+            if admissions.is_blank() {
+                self.drop_admissions(name);
+            }
+            return;
+        }
+        admissions.take_in_newcomers(&mut self.cx);
         let fenced = admissions.observe(&self.cx);
         if !fenced.is_empty() {
             self.fence(name, &fenced);
@@ -164,7 +174,10 @@ impl Gateway {
     }
 
     pub(super) fn report_keys(&mut self, name: &str) {
-        let Some(admissions) = self.admissions.get_mut(name) else { return };
+        let Some(admissions) = self.admissions.get_mut(name).filter(|_| self.cx.view.covers_export(name))
+        else {
+            return;
+        };
         let is_quiesced = self.cx.view.disk_named(name).is_none_or(|disk| {
             let is_running = || self.operations.has_guest_write(disk.id);
             self.disks.get(&disk.id).is_none_or(|attachment| attachment.is_quiesced_for_clients(is_running))
@@ -173,8 +186,13 @@ impl Gateway {
             self.admission_timers.insert((at, name.to_owned()));
         }
         if admissions.is_unused() {
-            self.admissions.remove(name);
+            self.drop_admissions(name);
         }
+    }
+
+    fn drop_admissions(&mut self, name: &str) {
+        self.admissions.remove(name);
+        self.cx.out.extend(Subject::of_export(name).map(Output::Release));
     }
 
     fn answer_open(&mut self, client: ClientId, admission: Result<Admission, OpenError>) {
@@ -194,6 +212,13 @@ impl Gateway {
     }
 }
 
-fn admissions_of<'a>(all: &'a mut BTreeMap<String, Admissions>, export: &str) -> &'a mut Admissions {
-    all.entry(export.to_owned()).or_insert_with_key(|name| Admissions::new(name.clone()))
+fn admissions_of<'a>(
+    all: &'a mut BTreeMap<String, Admissions>,
+    cx: &mut Context,
+    export: &str,
+) -> &'a mut Admissions {
+    all.entry(export.to_owned()).or_insert_with_key(|name| {
+        cx.out.extend(Subject::of_export(name).map(Output::Hold));
+        Admissions::new(name.clone())
+    })
 }

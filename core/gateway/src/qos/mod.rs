@@ -132,11 +132,14 @@ impl<T> Scheduler<T> {
         }
     }
 
-    pub(crate) fn join(&mut self, now: Time, client: ClientId, export: &str, limits: Limits) {
+    /// Without `limits`, the disk keeps those that it had.
+    pub(crate) fn join(&mut self, now: Time, client: ClientId, export: &str, limits: Option<Limits>) {
         self.closed.retain(|_, rate_limiter| !rate_limiter.is_full(now));
         let id = *self.by_export.entry(export.to_owned()).or_insert_with_key(|export| {
             let mut rate_limiter = self.closed.remove(export).unwrap_or_default();
-            rate_limiter.set(limits);
+            if let Some(limits) = limits {
+                rate_limiter.set(limits);
+            }
             FlowId(self.flows.insert(Flow::new(export.clone(), rate_limiter)))
         });
         self.flows[id.0].clients += 1;
@@ -155,9 +158,9 @@ impl<T> Scheduler<T> {
     }
 
     /// Takes in the disks' current limits.
-    pub(crate) fn follow(&mut self, now: Time, limits_of: impl Fn(&str) -> Limits) {
+    pub(crate) fn follow(&mut self, now: Time, limits_of: impl Fn(&str) -> Option<Limits>) {
         for (key, flow) in &mut self.flows {
-            if flow.rate_limiter.set(limits_of(&flow.export)) {
+            if limits_of(&flow.export).is_some_and(|limits| flow.rate_limiter.set(limits)) {
                 self.timers.insert((now, FlowId(key)));
             }
         }

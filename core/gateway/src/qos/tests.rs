@@ -26,8 +26,7 @@ fn run(guests: &[Guest]) -> Vec<Seen> {
 
 fn run_at(travel_micros: u64, seconds: u64, guests: &[Guest]) -> Vec<Seen> {
     let mut scheduler = Scheduler::new(Fairness::default());
-    (0..guests.len() as u64)
-        .for_each(|it| scheduler.join(Time::ZERO, ClientId(it), &it.to_string(), Limits::default()));
+    (0..guests.len() as u64).for_each(|it| scheduler.join(Time::ZERO, ClientId(it), &it.to_string(), None));
     let (mut seen, mut answers, mut free_at) = (vec![Seen::default(); guests.len()], VecDeque::new(), 0);
     for micros in (0..seconds * SECOND).step_by(10) {
         let (now, counts) = (Time::from_micros(micros), micros >= (seconds - 1) * SECOND);
@@ -105,7 +104,7 @@ fn idle_disks_hold_no_busy_one_back_although_they_all_read_at_once() {
 #[test]
 fn a_huge_request_makes_a_quiet_disk_busy_at_once_and_light_use_makes_it_quiet_again() {
     let mut scheduler = Scheduler::<()>::new(Fairness::default());
-    scheduler.join(Time::ZERO, ClientId(0), "vm", Limits::default());
+    scheduler.join(Time::ZERO, ClientId(0), "vm", None);
     let class_after = |(count, weight)| {
         Vec::from_iter((0..count).map(|_| scheduler.classify(Time::ZERO, FlowId(0), weight))).pop().unwrap()
     };

@@ -6,6 +6,7 @@
 //!   apart.
 //! - `backlog`: what does not fit in their short replies is pulled from one of them.
 //! - `download`: a process that is behind the start of a node's log downloads a snapshot.
+//! - [`Fetcher::look_up`]: a gateway whose excerpt lacks a subject asks its source, and then the other voters.
 //! - [`Fetcher::search`]: a process without a lease may know of no voter that still runs, so it also asks its
 //!   contacts and a few other members.
 
@@ -32,12 +33,17 @@ const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_millis(800);
 /// How many contacts, and how many members, one round of the search asks.
 const SEARCH_WIDTH: usize = 2;
+/// How long a node is given to add a subject to a gateway's excerpt, before the next is asked.
+const LOOKUP_PATIENCE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Fetcher {
     me: Option<NodeId>,
     contacts: Vec<String>,
     subscription: Subscription,
     urgent: Option<UrgentFetch>,
+    /// How long an urgent fetch gives each node, if its answer takes a while to make.
+    pub(crate) patience: Duration,
+    lookup: Option<UrgentFetch>,
     backlog: BacklogPull,
     download: Option<Download>,
     search_at: Time,
@@ -62,6 +68,8 @@ impl Fetcher {
             contacts: config.contacts.clone(),
             subscription: Subscription::new(spread),
             urgent: None,
+            patience: Duration::ZERO,
+            lookup: None,
             backlog: BacklogPull::default(),
             download: None,
             search_at: now,
@@ -83,7 +91,8 @@ impl Fetcher {
     /// Some process has `wanted`, and I/O may be waiting for it.
     pub(crate) fn behind(&mut self, now: Time, installed: Position, wanted: Position, hint: Option<NodeId>) {
         if wanted > installed && !self.urgent.as_ref().is_some_and(|urgent| urgent.covers(now, wanted)) {
-            self.urgent = Some(UrgentFetch::new(now, wanted, hint.filter(|&hint| Some(hint) != self.me)));
+            let hint = hint.filter(|&hint| Some(hint) != self.me);
+            self.urgent = Some(UrgentFetch::new(now, wanted, hint).with_patience(self.patience));
         }
     }
 
@@ -91,7 +100,8 @@ impl Fetcher {
     /// time to.
     pub(crate) fn lags(&mut self, now: Time, installed: Position, wanted: Position, hint: NodeId) {
         if wanted > installed && self.urgent.is_none() {
-            self.urgent = Some(UrgentFetch::new(now, wanted, Some(hint)).postponed());
+            self.urgent =
+                Some(UrgentFetch::new(now, wanted, Some(hint)).with_patience(self.patience).postponed());
         }
     }
 
@@ -109,6 +119,33 @@ impl Fetcher {
             self.backlog.end(from);
         }
         if head > installed {
+            self.backlog.offered(now, from);
+            self.lags(now, installed, head, from);
+        }
+    }
+
+    /// Asks at once, and goes on asking until [`Self::end_lookup`].
+    pub(crate) fn look_up(&mut self, now: Time, state: &State) {
+        let fetch = UrgentFetch::new(now, Position(u64::MAX), self.voter(state, 0));
+        self.lookup = Some(fetch.with_patience(LOOKUP_PATIENCE));
+    }
+
+    pub(crate) fn end_lookup(&mut self) {
+        self.lookup = None;
+    }
+
+    /// A node has sent an excerpt of the position `head`. It `has_more` if asking it again would get this gateway further.
+    pub(crate) fn excerpt_received(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        head: Position,
+        has_more: bool,
+        installed: Position,
+    ) {
+        self.subscription.answered(now, from, head);
+        self.backlog.end(from);
+        if has_more {
             self.backlog.offered(now, from);
             self.lags(now, installed, head, from);
         }
@@ -180,6 +217,14 @@ impl Fetcher {
                 self.subscription.renew(now);
             }
         }
+        if self.lookup.as_ref().is_some_and(|lookup| lookup.is_over(now, state.position())) {
+            self.look_up(now, state);
+        }
+        if let Some(lookup) = &mut self.lookup
+            && lookup.poll(now, state.position(), |nth| self.subscription.voter(state, self.me, nth), outbox)
+        {
+            self.subscription.renew(now);
+        }
         if now < needs.lease_until {
             (self.search_at, self.search_interval) = (needs.lease_until, MIN_SEARCH_INTERVAL);
         } else if now >= self.search_at {
@@ -193,7 +238,8 @@ impl Fetcher {
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        let urgent = self.urgent.as_ref().map_or(Time::NEVER, UrgentFetch::deadline);
+        let urgent =
+            self.urgent.iter().chain(&self.lookup).map(UrgentFetch::deadline).fold(Time::NEVER, Time::min);
         self.download
             .as_ref()
             .map_or(urgent.min(self.search_at).min(self.subscription.deadline()), Download::deadline)

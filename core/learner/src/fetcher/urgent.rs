@@ -36,6 +36,11 @@ impl UrgentFetch {
         Self { wanted, hint, began: now, attempts: 0, timeout: MIN_TIMEOUT, due: now }
     }
 
+    /// Gives each node at least this long.
+    pub(super) fn with_patience(self, patience: Duration) -> Self {
+        Self { timeout: self.timeout.max(patience).min(MAX_TIMEOUT), ..self }
+    }
+
     pub(super) fn postponed(self) -> Self {
         Self { due: self.due + POSTPONEMENT, ..self }
     }

@@ -23,6 +23,7 @@
 //! assigns a disk's stamps is a third matter, because nodes also attach disks for background jobs.
 
 mod event;
+mod excerpt;
 mod export;
 mod index;
 mod invariants;
@@ -37,6 +38,7 @@ use paddock_types::{DiskId, GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
 pub use self::event::{KeyReport, KeyStep, OwnerEvent};
+pub(crate) use self::excerpt::{HostKeys, NameKeys};
 pub use self::export::{ExportStatus, Obstacle, WatchedKey};
 use self::index::Index;
 pub use self::key::{BadToken, Key, Process, Token};

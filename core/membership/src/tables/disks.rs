@@ -132,6 +132,11 @@ impl Disks {
         self.by_name.values().filter_map(|&disk| self.listed(disk))
     }
 
+    /// In order, and with those of removed disks.
+    pub(crate) fn names(&self) -> impl Iterator<Item = &str> {
+        self.by_name.keys().map(AsRef::as_ref)
+    }
+
     /// Every disk, also those outside a project's view.
     pub(crate) fn by_id(&self) -> impl Iterator<Item = &Disk> {
         self.by_id.values().map(Arc::as_ref)

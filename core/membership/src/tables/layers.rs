@@ -35,6 +35,14 @@ type Aliases = OrdMap<(LayerId, LayerId), LayerId>;
 /// The indexes are left out.
 type Encoded = (OrdMap<LayerId, Layer>, Aliases, u64);
 
+/// All that the table says of one layer, for an excerpt.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LayerRecord {
+    pub(crate) id: LayerId,
+    pub(crate) layer: Layer,
+    aliases: Vec<RangeInclusive<LayerId>>,
+}
+
 impl Layers {
     /// Every later batch lies above `last_id`.
     pub(crate) fn imported(layers: Vec<(LayerId, Layer)>, last_id: u64) -> Self {
@@ -76,11 +84,14 @@ impl Layers {
         let mut runs = [self.take_aliases(heir), self.take_aliases(id), vec![id..=id]].concat();
         runs.sort_by_key(|run| *run.start());
         for joined in runs.chunk_by(|run, next| run.end().0 + 1 == next.start().0) {
-            let (first, last) = (*joined[0].start(), *joined[joined.len() - 1].end());
-            self.aliases.insert((heir, first), last);
-            self.by_alias.insert(first, (last, heir));
+            self.add_aliases(heir, *joined[0].start(), *joined[joined.len() - 1].end());
         }
         self.unlist(id);
+    }
+
+    fn add_aliases(&mut self, layer: LayerId, first: LayerId, last: LayerId) {
+        self.aliases.insert((layer, first), last);
+        self.by_alias.insert(first, (last, layer));
     }
 
     fn take_aliases(&mut self, layer: LayerId) -> Vec<RangeInclusive<LayerId>> {
@@ -104,6 +115,22 @@ impl Layers {
         if let Some(base) = base_of(&self.by_id, layer) {
             self.clones.insert((base, id));
         }
+    }
+
+    pub(crate) fn record(&self, id: LayerId) -> Option<LayerRecord> {
+        Some(LayerRecord { id, layer: *self.get(id)?, aliases: self.aliases_of(id).collect() })
+    }
+
+    pub(crate) fn put(&mut self, LayerRecord { id, layer, aliases }: LayerRecord) {
+        self.insert(id, layer);
+        for (first, last) in aliases.into_iter().map(RangeInclusive::into_inner) {
+            self.add_aliases(id, first, last);
+        }
+    }
+
+    /// The layers whose [records](Self::record) differ. A layer notes when it gets an alias.
+    pub(crate) fn changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = LayerId> {
+        super::changed_keys(&earlier.by_id, &self.by_id)
     }
 
     /// `of_disks` are the layers that the disks list.

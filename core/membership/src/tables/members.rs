@@ -85,6 +85,11 @@ impl Members {
         Placement::new(self.candidates().filter(|it| runs(it) || is_needed(it)))
     }
 
+    /// True only if nothing has changed since one was cloned from the other. It looks at no record.
+    pub(crate) fn is_same_as(&self, other: &Self) -> bool {
+        self.records.nodes.ptr_eq(&other.records.nodes) && self.records.drives.ptr_eq(&other.records.drives)
+    }
+
     pub(crate) fn digest(&self) -> Digest {
         self.digest
     }
@@ -199,7 +204,8 @@ impl Members {
         (state, stock)
     }
 
-    fn index_drive(&mut self, drive: DriveId, record: Arc<Drive>) {
+    /// Unlike [`Self::insert_drive`], this leaves the record of the drive's node as it is.
+    pub(crate) fn index_drive(&mut self, drive: DriveId, record: Arc<Drive>) {
         let needs_care = (record.outage.is_some() || record.removal.is_some()) && !record.is_removed();
         include(&mut self.needing_care, drive, needs_care);
         let epochs = |it: &Drive| (it.left_at, it.rejoin_epoch);

@@ -16,10 +16,10 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 
 pub(crate) use disks::Disks;
-pub(crate) use layers::Layers;
+pub(crate) use layers::{LayerRecord, Layers};
 pub(crate) use members::Members;
 pub(crate) use outcomes::{Outcomes, Product, Record};
-pub(crate) use slots::Slots;
+pub(crate) use slots::{SlotRecord, Slots};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// One row's share of a digest. Shares are summed, so a change costs the same however many rows there are.
@@ -28,12 +28,14 @@ fn share<const N: usize>(fields: [u64; N]) -> paddock_types::Digest {
 }
 
 /// The keys that were added, changed or removed. This skips what the maps share.
-pub(crate) fn changed_keys<K: Copy + Ord, V: PartialEq>(
+pub(crate) fn changed_keys<K: Clone + Ord, V: PartialEq>(
     earlier: &OrdMap<K, V>,
     later: &OrdMap<K, V>,
 ) -> impl Iterator<Item = K> {
     earlier.diff(later).map(
-        |(DiffItem::Add(&key, _) | DiffItem::Update { new: (&key, _), .. } | DiffItem::Remove(&key, _))| key,
+        |(DiffItem::Add(key, _) | DiffItem::Update { new: (key, _), .. } | DiffItem::Remove(key, _))| {
+            key.clone()
+        },
     )
 }
 

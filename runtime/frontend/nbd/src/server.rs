@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use paddock_client::{ReadBarrier, WorkerPool};
-use paddock_event_loop::Mailbox;
+use paddock_event_loop::{Mailbox, Subscription};
 use paddock_frontend_stream::Socket;
 use rustls::ServerConfig;
 
@@ -45,6 +45,8 @@ pub struct Server {
     pool: Arc<WorkerPool>,
     barrier: ReadBarrier,
     mailbox: Arc<Mailbox<ToServer>>,
+    /// Wakes the loop while a handshake waits for a view.
+    views: Subscription,
     /// Tokens only grow, so the first is the oldest.
     negotiations: BTreeMap<Token, Negotiation>,
     last_token: Token,
@@ -87,8 +89,11 @@ impl Server {
         if let Some(tcp) = &mut tcp {
             poll.registry().register(tcp, LISTENERS, Interest::READABLE)?;
         }
+        let mailbox = Arc::new(Mailbox::new(poll.registry(), MAILBOX)?);
+        let waker = Arc::clone(&mailbox);
         Ok(Some(Self {
-            mailbox: Arc::new(Mailbox::new(poll.registry(), MAILBOX)?),
+            mailbox,
+            views: pool.environment().views().subscribe(move || waker.wake()),
             poll,
             unix,
             tcp,
@@ -122,7 +127,8 @@ impl Server {
                 }
             }
             let now = Instant::now();
-            if now >= retried + RETRY_INTERVAL {
+            let has_new_view = !self.to_retry.is_empty() && self.views.changed().is_some();
+            if has_new_view || now >= retried + RETRY_INTERVAL {
                 retried = now;
                 self.runnable.append(&mut self.to_retry);
             }
@@ -211,8 +217,10 @@ impl Server {
             Ok(Progress::Runnable) => {
                 self.runnable.insert(token);
             }
-            Ok(Progress::AwaitsBarrier) => {
-                self.to_retry.insert(token);
+            Ok(Progress::AwaitsView) => {
+                // The next view wakes this loop only if the last one was taken.
+                if self.views.changed().is_some() { &mut self.runnable } else { &mut self.to_retry }
+                    .insert(token);
             }
             Ok(Progress::Opens(name, key)) => {
                 if let Some(mut negotiation) = self.remove(token)

@@ -15,6 +15,8 @@ const READ_BYTES: usize = 4096;
 pub(crate) struct Peer {
     pub(crate) socket: Socket,
     pub(crate) role: Role,
+    /// For a Connect with a token that is not this host's.
+    pub(crate) lookup: Option<paddock_client::Lookup>,
 }
 
 pub(crate) enum Role {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
-use paddock_client::{Disconnect, Key, ReadBarrier, WorkerPool};
+use paddock_client::{Disconnect, Key, Lookup, ReadBarrier, WorkerPool};
 use paddock_event_loop::Mailbox;
 use paddock_frontend_stream::Socket;
 use paddock_nvme::{Connect, MAX_CONTROLLER_ID, Namespace, Refusal};
@@ -167,7 +167,8 @@ impl Server {
         _ = rustix::net::sockopt::set_tcp_congestion(&stream, "reno");
         let mut socket = Socket::tcp(stream)?;
         socket.register(self.poll.registry(), Token(self.last_id.into()))?;
-        self.peers.insert(self.last_id, Peer { socket, role: Role::New(Default::default(), None) });
+        self.peers
+            .insert(self.last_id, Peer { socket, role: Role::New(Default::default(), None), lookup: None });
         self.runnable.insert(self.last_id);
         Ok(())
     }
@@ -182,7 +183,7 @@ impl Server {
             self.peers.insert(id, peer);
             return Ok(());
         };
-        let found = self.find(&connect, arrived);
+        let found = self.find(&connect, arrived, &mut peer.lookup);
         peer.role = match found.and_then(|subsystem| Ok((subsystem, self.associate(&connect)?))) {
             Ok((Subsystem { token, export }, None)) => {
                 let queue = handshake.open_admin_queue(&connect, id, token.to_string(), export.unzip().1);
@@ -207,18 +208,27 @@ impl Server {
             }
         };
         let is_waiting = matches!(peer.role, Role::New(_, Some(_)));
+        peer.lookup.take_if(|_| !is_waiting);
         if is_waiting { &mut self.to_retry } else { &mut self.runnable }.insert(id);
         self.peers.insert(id, peer);
         Ok(())
     }
 
     /// A token that even a current view has not reached was never issued.
-    fn find(&mut self, connect: &Connect, arrived: Instant) -> Result<Subsystem, Refusal> {
-        match Subsystem::find(&connect.subsystem, &self.pool) {
-            Err(Refusal::Busy) if self.barrier.has_passed(arrived) => {
-                Subsystem::find(&connect.subsystem, &self.pool).map_err(|_| Refusal::Subsystem)
-            }
-            found => found,
+    fn find(
+        &mut self,
+        connect: &Connect,
+        arrived: Instant,
+        lookup: &mut Option<Lookup>,
+    ) -> Result<Subsystem, Refusal> {
+        let token = Subsystem::token_in(&connect.subsystem)?;
+        let is_ahead = || token.issued > self.pool.view().position();
+        if is_ahead() && !self.barrier.has_passed(arrived) {
+            Err(Refusal::Busy)
+        } else if is_ahead() {
+            Err(Refusal::Subsystem)
+        } else {
+            Subsystem::find(token, &self.pool, lookup)
         }
     }
 

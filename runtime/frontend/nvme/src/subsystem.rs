@@ -1,6 +1,6 @@
 //! What an NQN stands for in the cluster's state.
 
-use paddock_client::{Export, Token, WorkerPool};
+use paddock_client::{Export, Lookup, Subject, Token, WorkerPool};
 use paddock_nvme::{Namespace, Refusal, identity};
 
 pub(crate) struct Subsystem {
@@ -13,11 +13,19 @@ pub(crate) struct Subsystem {
 }
 
 impl Subsystem {
-    pub(crate) fn find(nqn: &str, pool: &WorkerPool) -> Result<Self, Refusal> {
-        let token: Token =
-            identity::token_in(nqn).and_then(|it| it.parse().ok()).ok_or(Refusal::Subsystem)?;
-        let view = pool.view();
-        if token.issued > view.position() {
+    pub(crate) fn token_in(nqn: &str) -> Result<Token, Refusal> {
+        identity::token_in(nqn).and_then(|it| it.parse().ok()).ok_or(Refusal::Subsystem)
+    }
+
+    /// The views must have reached the token. Only a `lookup` tells another host's token from one that was removed.
+    pub(crate) fn find(
+        token: Token,
+        pool: &WorkerPool,
+        lookup: &mut Option<Lookup>,
+    ) -> Result<Self, Refusal> {
+        let (view, subject) = (pool.view(), Subject::Token(token));
+        if view.owners().token(token).is_none() && !view.covers(&subject) {
+            *lookup = Some(pool.look_up(subject));
             return Err(Refusal::Busy);
         }
         let Some(issued) = view.owners().token(token) else { return Ok(Self { token, export: None }) };

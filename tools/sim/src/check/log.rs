@@ -92,6 +92,15 @@ impl LogCheck {
         totals: &mut Totals,
     ) -> Result<Option<Arc<View>>, Violation> {
         let position = view.position();
+        if view.is_excerpt() {
+            // A node installs a state before it cuts that. Only a forced quorum makes this check forget one.
+            match self.views.get(&position).filter(|whole| whole.era() == view.era()) {
+                Some(whole) => view.check_excerpt_of(whole, paddock_types::GatewayId::of(host)),
+                None if self.has_given_up_entries => {}
+                None => return Err(Violation::Disagreement { host: host.into(), position }),
+            }
+            return Ok(None);
+        }
         match self.views.entry(position) {
             Entry::Occupied(seen) if seen.get().state() != view.state() => {
                 return Err(Violation::Disagreement { host: host.into(), position });

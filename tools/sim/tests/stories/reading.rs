@@ -122,7 +122,9 @@ fn two_replicas_that_missed_a_handover_cannot_answer_a_fenced_gateway() {
         [moving.outgoing_replica, moving.remaining_replicas[0]],
         [moving.incoming_replica, moving.remaining_replicas[1]],
     );
-    cluster.intercept(Traffic::Events, &cluster.everyone(), &[behind[0], behind[1], old.gateway]);
+    cluster.intercept(Traffic::Events, &cluster.everyone(), &behind);
+    cluster.intercept(Traffic::Events, &cluster.nodes_but(&ahead), &[old.gateway]);
+    let excerpts = cluster.intercept(Traffic::Events, &ahead, &[old.gateway]);
     let refusals = cluster.intercept(Traffic::Io, &[old.gateway], &ahead);
     moving.hand_over(&mut cluster, block);
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -130,6 +132,7 @@ fn two_replicas_that_missed_a_handover_cannot_answer_a_fenced_gateway() {
 
     let read = cluster.begin_read(old, block);
     assert!(cluster.stalls(read));
+    cluster.lose(excerpts);
     cluster.release(refusals);
     assert_eq!(cluster.finish(read), Err(IoError::Fenced));
 }

@@ -1,0 +1,204 @@
+//! Feeds gateways: sends each its excerpt of the state, and the outcomes of its proposals (excerpt rule).
+//!
+//! Any node answers a gateway that asks, with or without a quorum. The [shipper](crate::shipper) says when a
+//! subscriber is due a push.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use paddock_learner::applied::{AppliedEntry, AppliedState};
+use paddock_learner::codec::{budget, size_of};
+use paddock_learner::log::Log;
+use paddock_learner::message::{Contents, Excerpt, ExcerptRequest, Ordered, Statement};
+use paddock_learner::proposer::{MAX_IN_FLIGHT, checksum};
+use paddock_learner::{MAX_MESSAGE_BYTES, Outbox};
+use paddock_membership::{Cut, Cutter, PartId, Proposal, ProposalId, Refusal};
+use paddock_types::{GatewayId, Peer, Position, Time};
+
+use crate::shipper::SUBSCRIPTION_TIMEOUT;
+
+/// A gateway chooses what it asks for, and how often. So it is charged this for each byte that is encoded or sent for
+/// it, which is some three times what that takes, and it waits once it owes more than [`MAX_DEBT`].
+const COST_PER_BYTE: Duration = Duration::from_nanos(40);
+const MAX_DEBT: Duration = Duration::from_secs(1);
+/// Looking at a proposal or at a part's id is charged as this many bytes.
+const BYTES_PER_LOOK: usize = 8;
+/// After this much work the feeder pauses, so that the driver sends what it has and hears the other voters.
+const BURST_BYTES: usize = 1 << 20;
+const PAUSE: Duration = Duration::from_micros(200);
+/// Room for what a message has beside its excerpt.
+const ENVELOPE_BYTES: usize = 1024;
+
+pub(crate) struct Feeder {
+    batch_bytes: usize,
+    /// Only while there are readers.
+    cutter: Option<Cutter>,
+    readers: BTreeMap<GatewayId, Reader>,
+    /// The readers that are owed an excerpt, each after the time from which it may have that.
+    due: BTreeSet<(Time, GatewayId)>,
+    /// The work since the last pause, and when that ends.
+    burst: (usize, Time),
+    /// When to look for readers that have stopped asking.
+    sweep_at: Time,
+    /// For each entry of the log that this process has applied, the proposals that were refused, by their places in it.
+    refusals: BTreeMap<Position, BTreeMap<usize, Refusal>>,
+}
+
+#[derive(Default)]
+struct Reader {
+    /// Its last request, as it would be now if all that was sent since has arrived.
+    request: ExcerptRequest,
+    /// The sum of that request's parts.
+    total: PartId,
+    awaited: BTreeSet<ProposalId>,
+    /// It is forgotten then, unless it asks again.
+    until: Time,
+    /// By then it has paid for the work so far.
+    paid_at: Time,
+}
+
+impl Feeder {
+    pub(crate) fn new(batch_bytes: usize) -> Self {
+        let (cutter, readers, due, burst, refusals) = Default::default();
+        Self { batch_bytes, cutter, readers, due, burst, sweep_at: Time::NEVER, refusals }
+    }
+
+    pub(crate) fn ask(&mut self, now: Time, gateway: GatewayId, mut request: ExcerptRequest) {
+        let reader = self.readers.entry(gateway).or_default();
+        request.subjects.truncate(ExcerptRequest::MAX_SUBJECTS);
+        reader.awaited = request.awaited.drain(..).take(MAX_IN_FLIGHT).collect();
+        reader.total = PartId::sum(request.parts.iter().copied());
+        (reader.request, reader.until) = (request, now + SUBSCRIPTION_TIMEOUT);
+        self.sweep_at = self.sweep_at.min(reader.until);
+        self.push_to([gateway]);
+    }
+
+    pub(crate) fn push_to(&mut self, gateways: impl IntoIterator<Item = GatewayId>) {
+        let turn_of = |gateway| {
+            let debt = self.readers.get(&gateway)?.paid_at - Time::ZERO;
+            Some((Time::ZERO + debt.saturating_sub(MAX_DEBT), gateway))
+        };
+        self.due.extend(gateways.into_iter().filter_map(turn_of));
+    }
+
+    pub(crate) fn proposed(&mut self, gateway: GatewayId, proposals: &[Proposal]) {
+        if let Some(Reader { awaited, .. }) = self.readers.get_mut(&gateway) {
+            // The gateway may have had the outcomes of all the earlier ones from another node.
+            let room = 2 * MAX_IN_FLIGHT - awaited.len();
+            awaited.extend(proposals.iter().map(|proposal| proposal.id).take(room));
+        }
+    }
+
+    pub(crate) fn installed(&mut self, entries: &[AppliedEntry]) {
+        for AppliedEntry { entry, outcomes } in entries {
+            let refused =
+                outcomes.iter().enumerate().filter_map(|(nth, (_, it))| Some((nth, it.clone().err()?)));
+            self.refusals.insert(entry.position, refused.collect());
+        }
+    }
+
+    pub(crate) fn poll(&mut self, now: Time, applied: &AppliedState, log: &Log, outbox: &mut Outbox) {
+        self.refusals.extract_if(..=log.base(), |_, _| true).for_each(drop);
+        if self.burst.0 >= BURST_BYTES {
+            self.burst = (0, now + PAUSE);
+        }
+        while let Some(&(at, gateway)) = self.due.first()
+            && at.max(self.burst.1) <= now
+            && self.burst.0 < BURST_BYTES
+        {
+            self.due.pop_first();
+            self.burst.0 += self.feed(now, gateway, applied, log, outbox);
+        }
+        if self.due.is_empty() {
+            self.burst.0 = 0;
+        }
+        if now >= self.sweep_at {
+            self.sweep(now);
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.due.first().map_or(self.sweep_at, |&(at, _)| at.max(self.burst.1).min(self.sweep_at))
+    }
+
+    /// Returns the work.
+    fn feed(
+        &mut self,
+        now: Time,
+        gateway: GatewayId,
+        applied: &AppliedState,
+        log: &Log,
+        outbox: &mut Outbox,
+    ) -> usize {
+        let Some(reader) = self.readers.get_mut(&gateway) else { return 0 };
+        let (state, ExcerptRequest { position, epoch, .. }) = (applied.state(), &reader.request);
+        let (position, mut work) = (*position, 0);
+        let mut excerpt = Excerpt {
+            id: applied.last_id(),
+            follows: Some(position).filter(|&it| it >= log.base() && it > Position(0)),
+            past_epoch: applied.digest_of(*epoch).map(|digest| (*epoch, digest)),
+            contents: Contents::None,
+            ordered: Vec::new(),
+        };
+        // A gateway that is ahead learns only that this node answers.
+        if position <= state.position() {
+            let cutter = self.cutter.get_or_insert_with(|| Cutter::new(state));
+            cutter.follow(state);
+            let cut = cutter.cut(gateway, &reader.request.subjects);
+            (excerpt.contents, work) = (reader.contents(&cut, self.batch_bytes), cut.work);
+            (reader.request.position, reader.request.epoch) = (state.position(), state.epoch());
+            for (&position, refusals) in self.refusals.range(position.next()..) {
+                let Some(entry) = log.get(position).filter(|_| !reader.awaited.is_empty()) else { break };
+                work += entry.proposals.len() * BYTES_PER_LOOK;
+                for (nth, Proposal { id, event }) in entry.proposals.iter().enumerate() {
+                    if reader.awaited.remove(id) {
+                        let outcome = refusals.get(&nth).cloned().map_or(Ok(()), Err);
+                        excerpt.ordered.push(Ordered { id: *id, event: checksum(event), position, outcome });
+                    }
+                }
+            }
+        }
+        let bytes = size_of(&excerpt);
+        work += bytes + reader.request.subjects.len() * BYTES_PER_LOOK;
+        reader.paid_at = reader.paid_at.max(now) + COST_PER_BYTE * u32::try_from(work).unwrap_or(u32::MAX);
+        if bytes + ENVELOPE_BYTES <= MAX_MESSAGE_BYTES {
+            outbox.send(Peer::Gateway(gateway), Statement::Excerpt(Box::new(excerpt)));
+        } else {
+            tracing::warn!(
+                gateway = state.host_name(gateway),
+                "a gateway has too many disks to be told of them"
+            );
+        }
+        work
+    }
+
+    fn sweep(&mut self, now: Time) {
+        for (gateway, _) in self.readers.extract_if(.., |_, it| it.until.max(it.paid_at) <= now) {
+            if let Some(cutter) = &mut self.cutter {
+                cutter.forget(gateway);
+            }
+        }
+        self.sweep_at = now + SUBSCRIPTION_TIMEOUT;
+        if self.readers.is_empty() {
+            (self.cutter, self.sweep_at) = (None, Time::NEVER);
+        }
+    }
+}
+
+impl Reader {
+    /// What takes the gateway to this excerpt, or nearer to it.
+    fn contents(&mut self, cut: &Cut, batch_bytes: usize) -> Contents {
+        if cut.total == self.total {
+            return Contents::Same(cut.total);
+        }
+        let (kept, lacking): (Vec<_>, Vec<_>) =
+            cut.parts().partition(|(id, _)| self.request.parts.contains(id));
+        // An excerpt is of use only once it is whole, and parts keep changing. So each message must carry many.
+        let mut fits = budget(4 * batch_bytes);
+        let new = Vec::from_iter(lacking.into_iter().take_while(|(_, bytes)| fits(bytes.len())));
+        self.request.parts = kept.iter().chain(&new).map(|&(&id, _)| id).collect();
+        self.total = PartId::sum(self.request.parts.iter().copied());
+        let new = new.into_iter().map(|(_, bytes)| bytes.clone()).collect();
+        Contents::Listed { all: cut.parts().map(|(&id, _)| id).collect(), new }
+    }
+}

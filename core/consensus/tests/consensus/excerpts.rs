@@ -1,0 +1,188 @@
+//! The excerpt rule: a gateway holds only what it uses, gets only what has changed, and believes no other history.
+
+use paddock_consensus::{Message, Tuning};
+use paddock_learner::log::LogId;
+use paddock_learner::message::{Contents, Excerpt, ExcerptRequest, Request, Statement};
+use paddock_membership::{Command, Cutter, Entry, Event, Proposal, ProposalId, State, Subject};
+use paddock_types::{GatewayId, Peer, Position};
+
+use crate::cluster::{Cluster, creation};
+use crate::{LEASE, millis, seconds};
+
+fn with_disks(count: usize, tuning: Tuning) -> (Cluster, usize) {
+    let mut cluster = Cluster::new(1, 3, 3, tuning);
+    cluster.tell(0, |process, now| {
+        (0..count).for_each(|disk| _ = process.control.propose(now, creation(&format!("d{disk}"))));
+    });
+    cluster.wait(seconds(9), "all are made", |cluster| cluster.newest.disks().count() == count);
+    let gateway = cluster.add_gateway();
+    cluster.start([gateway]);
+    cluster.settle(seconds(1));
+    (cluster, gateway)
+}
+
+fn name(disk: &str) -> Subject {
+    Subject::Name(disk.to_owned())
+}
+
+fn state(cluster: &Cluster, host: usize) -> &State {
+    cluster.process(host).control.view().unwrap()
+}
+
+fn hold(cluster: &mut Cluster, gateway: usize, subject: &Subject) {
+    cluster.tell(gateway, |process, now| process.control.hold(now, subject.clone()));
+    cluster.wait(millis(200), "it is covered", |cluster| state(cluster, gateway).covers(subject));
+}
+
+/// What the nodes send while this happens.
+fn bytes_sent(cluster: &mut Cluster, happen: impl FnOnce(&mut Cluster)) -> usize {
+    cluster.hosts.iter_mut().for_each(|host| host.sent_bytes = 0);
+    happen(cluster);
+    cluster.hosts[..3].iter().map(|host| host.sent_bytes).sum()
+}
+
+/// Hands the gateway a whole excerpt of what would follow the newest state, as from node 0 with its first credential.
+fn push_next(cluster: &mut Cluster, gateway: usize, event: Event, subjects: &[Subject]) {
+    let mut next = cluster.newest.state().clone();
+    let last = cluster.newest.entries_after(Position(next.position().0 - 1)).remove(0);
+    let proposals = vec![Proposal { id: ProposalId(7), event }];
+    let entry = Entry { position: last.position.next(), term: last.term, proposals };
+    next.apply(&entry);
+    let mut cutter = Cutter::new(&next);
+    let cut = cutter.cut(GatewayId::of(&cluster.hosts[gateway].name), subjects);
+    let (all, new) = cut.parts().map(|(&id, bytes)| (id, bytes.clone())).unzip();
+    let mut message = Message::from(Statement::Excerpt(Box::new(Excerpt {
+        id: LogId::of(&entry),
+        follows: Some(last.position),
+        past_epoch: None,
+        contents: Contents::Listed { all, new },
+        ordered: Vec::new(),
+    })));
+    message.link_serial = Some(1);
+    let from = Peer::Node(cluster.id(0));
+    cluster.may_fork = true;
+    cluster.tell(gateway, |process, now| process.control.receive(now, from, message));
+}
+
+#[test]
+fn a_gateway_has_a_disk_only_while_it_holds_its_name() {
+    let (mut cluster, gateway) = with_disks(100, Tuning::default());
+    assert_eq!((state(&cluster, gateway).disks().count(), state(&cluster, gateway).slots().count()), (0, 0));
+    for subject in ["d7", "d7", "unborn"].map(name) {
+        hold(&mut cluster, gateway, &subject);
+    }
+    cluster.tell(gateway, |process, _| process.control.release(&name("d7")));
+    cluster.create_disk(0, "unborn");
+    cluster.run_for(LEASE);
+    assert!(state(&cluster, gateway).disks().map(|disk| &disk.name).eq(["d7", "unborn"]));
+
+    cluster.tell(gateway, |process, _| process.control.release(&name("d7")));
+    cluster.wait(seconds(3), "it is dropped", |cluster| state(cluster, gateway).disk_named("d7").is_none());
+}
+
+#[test]
+fn a_gateway_starts_and_looks_a_disk_up_while_any_one_node_runs() {
+    for survivor in 0..3 {
+        let (mut cluster, gateway) = with_disks(3, Tuning::default());
+        cluster.pause((0..3).filter(|&node| node != survivor));
+        hold(&mut cluster, gateway, &name("d1"));
+        assert!(state(&cluster, gateway).disk_named("d1").is_some());
+
+        cluster.kill([gateway]);
+        cluster.start([gateway]);
+        cluster.wait(seconds(1), "it has a view", |cluster| cluster.position(gateway) > Position(0));
+        hold(&mut cluster, gateway, &Subject::Catalogue);
+        assert_eq!(state(&cluster, gateway).catalogue(), ["d0", "d1", "d2"]);
+    }
+}
+
+#[test]
+fn an_excerpt_of_many_messages_is_installed_whole_over_a_bad_network_while_the_state_changes() {
+    let (mut cluster, gateway) = with_disks(300, Tuning { batch_bytes: 500, ..Tuning::default() });
+    (cluster.loss, cluster.latency) = (0.05, 50..5000);
+    cluster.tell(gateway, |process, now| {
+        (0..400).for_each(|disk| process.control.hold(now, name(&format!("d{disk}"))));
+    });
+    (300..400).for_each(|disk| cluster.create_disk(0, &format!("d{disk}")));
+    // The cluster compares each excerpt that is installed with the whole state.
+    cluster.wait(LEASE, "it has all", |cluster| state(cluster, gateway).disks().count() == 400);
+}
+
+#[test]
+fn neither_a_change_nor_a_new_source_sends_the_other_disks_again() {
+    let (mut cluster, gateway) = with_disks(1000, Tuning::default());
+    let whole = bytes_sent(&mut cluster, |cluster| {
+        cluster.tell(gateway, |process, now| {
+            (0..1003).for_each(|disk| process.control.hold(now, name(&format!("d{disk}"))));
+        });
+        cluster.run_for(millis(10));
+    });
+    for node in 0..3 {
+        cluster.cuts = [(node, gateway), (gateway, node)].into();
+        let new = format!("d{}", 1000 + node);
+        let sent = bytes_sent(&mut cluster, |cluster| {
+            cluster.create_disk(0, &new);
+            cluster.wait(LEASE, "it has come", |cluster| state(cluster, gateway).disk_named(&new).is_some());
+        });
+        assert!(sent < whole / 2, "{sent} bytes were sent, and the whole excerpt has {whole}");
+    }
+}
+
+#[test]
+fn a_push_that_lacks_a_held_name_is_not_installed() {
+    let (mut cluster, gateway) = with_disks(1, Tuning::default());
+    hold(&mut cluster, gateway, &name("d0"));
+    let position = cluster.position(gateway);
+    push_next(&mut cluster, gateway, Event::Barrier, &[]);
+    assert_eq!(cluster.position(gateway), position);
+    push_next(&mut cluster, gateway, Event::Barrier, &[name("d0")]);
+    assert_eq!(cluster.position(gateway), position.next());
+}
+
+#[test]
+fn an_excerpt_that_revokes_its_sender_is_not_installed() {
+    for (revoked, is_installed) in [("node/n0", false), ("node/n1", true)] {
+        let (mut cluster, gateway) = with_disks(0, Tuning::default());
+        let (position, node) = (cluster.position(gateway), paddock_types::NodeId::of(&revoked[5..]));
+        push_next(&mut cluster, gateway, Event::Supersede { node, serial: 2 }, &[]);
+        assert_eq!(cluster.position(gateway) > position, is_installed);
+        assert_eq!(state(&cluster, gateway).is_revoked(revoked, 1), is_installed);
+    }
+}
+
+#[test]
+fn a_gateway_hears_that_another_is_revoked() {
+    let (mut cluster, gateway) = with_disks(0, Tuning::default());
+    let revoke = Command::Revoke { subject: "gateway/thief".into(), through: 1 };
+    cluster.order(0, Event::command(revoke, cluster.newest.position()), seconds(1)).unwrap();
+    cluster.wait(millis(10), "it knows", |cluster| state(cluster, gateway).is_revoked("gateway/thief", 1));
+}
+
+#[test]
+fn a_gateway_gets_no_entries_and_no_snapshot() {
+    let (mut cluster, gateway) = with_disks(3, Tuning::default());
+    let (peer, after) = (cluster.process(gateway).peer, Position(1));
+    let chunk = Request::SnapshotChunk { position: Position(0), offset: 0 };
+    for request in [Request::Fetch { after, subscribe: true }, Request::Pull { after }, chunk] {
+        cluster.tell(0, |process, now| {
+            process.control.receive(now, peer, request.into());
+            assert!(process.control.poll(now).is_none());
+        });
+    }
+}
+
+#[test]
+fn a_gateway_that_keeps_asking_for_everything_gets_a_bounded_share_and_delays_no_other() {
+    let (mut cluster, honest) = with_disks(2000, Tuning::default());
+    let subjects = Vec::from_iter((0..2000).map(|disk| name(&format!("d{disk}"))));
+    let greedy = Request::Excerpt(Box::new(ExcerptRequest { subjects, ..ExcerptRequest::default() }));
+    let thief = Peer::Gateway(GatewayId::of("thief"));
+    let flood = |cluster: &mut Cluster| {
+        for node in (0..3).cycle().take(600) {
+            cluster.tell(node, |process, now| process.control.receive(now, thief, greedy.clone().into()));
+        }
+    };
+    flood(&mut cluster);
+    assert_eq!(bytes_sent(&mut cluster, flood), 0);
+    hold(&mut cluster, honest, &name("d1"));
+}

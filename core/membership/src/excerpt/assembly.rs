@@ -1,0 +1,120 @@
+//! Puts a gateway's state together from the parts of an excerpt.
+
+use std::sync::Arc;
+
+use paddock_types::{NodeId, Position};
+
+use super::part::{Named, Part, Parts};
+use super::{Coverage, Subject};
+use crate::{Ownership, Settings, State};
+
+/// An excerpt, and the parts that it was made of.
+#[derive(Debug)]
+pub struct Assembly {
+    state: State,
+    parts: Parts,
+}
+
+impl Default for Assembly {
+    fn default() -> Self {
+        let state = State { coverage: Some(Coverage::default()), ..State::genesis(Settings::default()) };
+        Self { state, parts: Parts::new() }
+    }
+}
+
+impl Assembly {
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn parts(&self) -> &Parts {
+        &self.parts
+    }
+
+    /// The excerpt that has exactly these parts. Only those that differ are decoded, and the two states share the rest.
+    /// `None` if a part is malformed.
+    pub fn with(&self, position: Position, parts: Parts) -> Option<Self> {
+        let mut state = State { position, ..self.state.clone() };
+        // Two disks may share a slot, so every old record must be gone before a new one comes.
+        for (_, bytes) in self.parts.iter().filter(|(id, _)| !parts.contains_key(id)) {
+            state.take_out(postcard::from_bytes(bytes).ok()?);
+        }
+        for (_, bytes) in parts.iter().filter(|(id, _)| !self.parts.contains_key(id)) {
+            state.put_in(postcard::from_bytes(bytes).ok()?);
+        }
+        Some(Self { state, parts })
+    }
+}
+
+impl State {
+    fn put_in(&mut self, part: Part) {
+        let coverage = self.coverage.as_mut().expect("only an excerpt has parts");
+        match part {
+            Part::Cluster { record, eras, settings, voters, running_processes } => {
+                (self.record, self.eras, self.settings, self.voters) = (record, eras, settings, voters);
+                coverage.running_processes = running_processes;
+            }
+            Part::Revocations(credentials) => self.credentials = credentials,
+            Part::Host { keys, gateways, subjects } => {
+                keys.put_in(&mut self.owners);
+                self.gateways = gateways;
+                coverage.subjects.extend(subjects);
+            }
+            Part::Members(members) => {
+                for (member, runs) in members {
+                    let node = NodeId::of(&member.name);
+                    self.members.insert(node, member);
+                    for (numbers, drive) in runs {
+                        for number in numbers {
+                            self.members.index_drive(node.drive(number), Arc::clone(&drive));
+                        }
+                    }
+                }
+            }
+            Part::Name(Named { name, keys, disk, layers }) => {
+                coverage.subjects.insert(Subject::Name(name));
+                keys.put_in(&mut self.owners);
+                for layer in layers {
+                    self.layers.put(layer);
+                }
+                if let Some(disk) = disk {
+                    self.owners.index_mut().replace(disk.id, &Ownership::default(), &disk.ownership);
+                    self.disks.insert(disk);
+                }
+            }
+            Part::Slots(slots) => {
+                for slot in slots {
+                    self.slots.put(&slot);
+                }
+            }
+            Part::Catalogue(names) => _ = coverage.catalogue.insert(names),
+        }
+    }
+
+    fn take_out(&mut self, part: Part) {
+        let coverage = self.coverage.as_mut().expect("only an excerpt has parts");
+        match part {
+            // The next of its kind overwrites it. No member or drive is ever forgotten.
+            Part::Cluster { .. } | Part::Revocations(_) | Part::Members(_) => {}
+            Part::Host { keys, subjects, .. } => {
+                keys.take_out(&mut self.owners);
+                for subject in &subjects {
+                    coverage.subjects.remove(subject);
+                }
+            }
+            Part::Name(Named { name, keys, disk, layers }) => {
+                coverage.subjects.remove(&Subject::Name(name));
+                keys.take_out(&mut self.owners);
+                for layer in layers {
+                    self.layers.remove(layer.id);
+                }
+                if let Some(disk) = disk {
+                    self.owners.index_mut().replace(disk.id, &disk.ownership, &Ownership::default());
+                    self.disks.remove(disk.id);
+                }
+            }
+            Part::Slots(slots) => _ = self.slots.release(&Vec::from_iter(slots.iter().map(|it| it.id))),
+            Part::Catalogue(names) => _ = coverage.catalogue.remove(&names),
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Checks an excerpt by the questions that a gateway asks of it. This knows nothing of parts.
+
+use std::collections::BTreeSet;
+use std::iter;
+
+use paddock_types::{GatewayId, Peer};
+
+use super::Subject;
+use super::part::hosts_of;
+use crate::{Disk, GatewayProcess, Session, State};
+
+/// Asserts that the excerpt and the whole state give the same answer.
+macro_rules! same {
+    ($states:expr, |$state:ident| $question:expr) => {{
+        let [in_excerpt, in_whole] = $states.map(|$state| $question);
+        assert_eq!(in_excerpt, in_whole, "an excerpt is wrong about {}", stringify!($question));
+    }};
+}
+
+impl State {
+    /// Panics unless this excerpt tells the host what `whole`, which is of the same position, would tell it.
+    pub fn check_excerpt_of(&self, whole: &Self, host: GatewayId) {
+        let (both, me) = ([self, whole], GatewayProcess { gateway: host, session: Session(0) });
+        same!(both, |it| (
+            it.position,
+            &it.record,
+            &it.eras,
+            &it.settings,
+            &it.voters,
+            it.running_processes()
+        ));
+        same!(both, |it| Vec::from_iter(it.members().map(|(id, member)| (id, member.for_gateways()))));
+        same!(both, |it| Vec::from_iter(it.drives().map(|(id, drive)| (id, drive.for_gateways()))));
+        same!(both, |it| Vec::from_iter(it.revoked().map(|(who, through)| (
+            who,
+            through,
+            it.min_basis(who)
+        ))));
+        same!(both, |it| (it.last_revocation(), it.revocations_at(it.position)));
+        same!(both, |it| (it.gateway(host), it.poses_as_node(Peer::Gateway(host)), it.watched_keys(me)));
+        same!(both, |it| Vec::from_iter(it.tokens_at(host).map(|(name, key)| (name, it.owners.token(key)))));
+        same!(both, |it| Vec::from_iter(it.owners.tokens().filter(|(_, issued)| issued.host == host)));
+        same!(both, |it| Vec::from_iter(it.disks_with_keys_of(host).chain(it.disks_attached_to(host))));
+        same!(both, |it| Vec::from_iter(it.owners.readers_at(host)));
+        for subject in &self.coverage.as_ref().expect("it is an excerpt").subjects {
+            match subject {
+                Subject::Name(name) => check_name(both, name, host),
+                &Subject::Token(token) => same!(both, |it| it.owners.token(token)),
+                Subject::Catalogue => {
+                    let disks = whole.disks().filter(|disk| !disk.is_removed());
+                    assert!(disks.map(|disk| &disk.name).eq(self.catalogue()), "the catalogue is wrong");
+                }
+            }
+        }
+        for disk in self.disks() {
+            assert!(self.covers(&Subject::Name(disk.name.clone())), "{} is there only in part", disk.name);
+            check_disk(both, disk, host);
+        }
+        let used = BTreeSet::from_iter(self.disks().flat_map(Disk::slots));
+        assert!(self.slots().map(|(slot, _)| slot).eq(used), "an excerpt has other slots than its disks");
+    }
+}
+
+fn check_name(both: [&State; 2], name: &str, host: GatewayId) {
+    same!(both, |it| it.disk_named(name));
+    let snapshots = both[1].disk_named(name).into_iter().flat_map(|disk| &disk.history.snapshots);
+    let lost = both.into_iter().flat_map(|it| it.owners.names_lost_by(host));
+    let exports = iter::once(name.to_owned())
+        .chain(snapshots.map(|snapshot| format!("{name}@{}", snapshot.name)))
+        .chain(lost.filter(|export| super::disk_name_in(export) == name));
+    for export in exports {
+        same!(both, |it| (it.owners.revocations(&export), it.owners.is_barred(&export, host)));
+        same!(both, |it| Vec::from_iter(
+            it.owners.revocations(&export).iter().map(|key| it.gateway(key.host))
+        ));
+        same!(both, |it| it.export_status(&export, host).map(|it| (
+            it.version,
+            it.records,
+            it.takes_reports()
+        )));
+    }
+}
+
+fn check_disk(both: [&State; 2], disk: &Disk, host: GatewayId) {
+    same!(both, |it| Vec::from_iter(hosts_of(disk).map(|host| it.gateway(host))));
+    for &layer in disk.history.sealed.iter().chain([&disk.top]) {
+        same!(both, |it| (it.layer(layer), Vec::from_iter(it.aliases_of(layer))));
+        same!(both, |it| (it.awaits_reconciliation(layer, host), it.is_withheld(host, layer)));
+        same!(both, |it| it.base(layer).map(|base| it.disk_of_layer(base)));
+    }
+    for slot in disk.slots() {
+        same!(both, |it| (it.slot(slot), it.levelled_in(slot), it.seat_to_level(slot)));
+    }
+}

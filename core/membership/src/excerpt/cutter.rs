@@ -1,0 +1,253 @@
+//! Cuts a node's state into the excerpts of the gateways that it feeds.
+//!
+//! A voter feeds hundreds, and most entries concern few of them. So the parts are kept, and the difference between two
+//! states says which are out of date.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use bytes::Bytes;
+use paddock_types::{DiskId, GatewayId, SlotId};
+use rustc_hash::FxHashSet;
+
+use super::part::{Named, Part, PartId, Parts, hosts_of};
+use super::{Subject, disk_name_in};
+use crate::State;
+use crate::owners::HostKeys;
+use crate::tables::changed_keys;
+
+/// Looking at a name costs about as much as encoding this many bytes.
+const WORK_PER_NAME: usize = 64;
+
+/// It holds on to the last state that it was given, so drop it when it feeds nobody.
+pub struct Cutter {
+    state: State,
+    running_processes: usize,
+    members: Parts,
+    revocations: (PartId, Bytes),
+    /// The parts that every excerpt has.
+    common: Parts,
+    /// These two are made when they are first needed.
+    catalogue: Option<Parts>,
+    revoked_processes: Option<BTreeMap<GatewayId, Vec<String>>>,
+    hosts: BTreeMap<GatewayId, HostParts>,
+}
+
+/// One host's excerpt.
+pub struct Cut<'a> {
+    common: &'a Parts,
+    own: &'a Parts,
+    /// The [sum](PartId::sum) of its parts.
+    pub total: PartId,
+    /// What it took to bring the host's own parts up to date, counted in bytes that were encoded.
+    pub work: usize,
+}
+
+#[derive(Default)]
+struct HostParts {
+    /// Only those that are up to date.
+    names: BTreeMap<String, NameParts>,
+    /// Whether the other fields are up to date.
+    is_current: bool,
+    subjects: Vec<Subject>,
+    mentioned: BTreeSet<GatewayId>,
+    parts: Parts,
+    total: PartId,
+}
+
+struct NameParts {
+    named: (PartId, Bytes),
+    origins: BTreeSet<DiskId>,
+    mentioned: BTreeSet<GatewayId>,
+    slots: Vec<SlotId>,
+    /// `None` once one of the slots has changed.
+    seats: Option<(PartId, Bytes)>,
+}
+
+impl Cut<'_> {
+    pub fn parts(&self) -> impl Iterator<Item = (&PartId, &Bytes)> {
+        self.common.iter().chain(self.own)
+    }
+}
+
+impl Cutter {
+    pub fn new(state: &State) -> Self {
+        let mut cutter = Self {
+            state: state.clone(),
+            running_processes: state.running_processes(),
+            members: encode(&Part::members(state)),
+            revocations: revocations_in(state),
+            common: Parts::new(),
+            catalogue: None,
+            revoked_processes: None,
+            hosts: BTreeMap::new(),
+        };
+        cutter.gather_common();
+        cutter
+    }
+
+    /// Moves on to a later state of the same history. It costs in proportion to the change, and a little for each host.
+    pub fn follow(&mut self, state: &State) {
+        if state.position == self.state.position {
+            return;
+        }
+        let earlier = mem::replace(&mut self.state, state.clone());
+        if !state.members.is_same_as(&earlier.members) {
+            self.members = encode(&Part::members(state));
+        }
+        if !state.credentials.revokes_the_same_as(&earlier.credentials) {
+            self.revocations = revocations_in(state);
+        }
+        let mut hosts = FxHashSet::from_iter(changed_keys(&earlier.gateways, &state.gateways));
+        if !hosts.is_empty() {
+            self.running_processes = state.running_processes();
+        }
+        self.gather_common();
+
+        let lost = state.owners.exports_with_new_losses(&earlier.owners);
+        if !lost.is_empty() {
+            self.revoked_processes = None;
+        }
+        hosts.extend(lost.iter().flat_map(|export| state.owners.revocations(export)).map(|it| it.host));
+        let mut names = BTreeSet::from_iter(lost.iter().map(|export| disk_name_in(export)));
+        for (host, exports) in state.owners.readers_changed_since(&earlier.owners) {
+            hosts.insert(host);
+            names.extend(exports.into_iter().map(disk_name_in));
+        }
+        for id in state.disks_changed_since(&earlier) {
+            let [was, is] = [&earlier, state].map(|it| it.disk(id).map(|disk| disk.name.as_str()));
+            if was != is {
+                self.catalogue = None;
+            }
+            names.extend(was.into_iter().chain(is));
+            hosts.extend(state.disk(id).into_iter().flat_map(hosts_of));
+        }
+        let layers = state.layers.changed_since(&earlier.layers);
+        names.extend(layers.filter_map(|layer| Some(state.disk_of_layer(layer)?.name.as_str())));
+        let slots = state.slots.records_changed_since(&earlier.slots);
+        for own in self.hosts.values_mut() {
+            own.forget(&names, slots.as_ref(), &hosts);
+        }
+    }
+
+    /// The host's excerpt of the last state that this was given.
+    pub fn cut(&mut self, host: GatewayId, subjects: &[Subject]) -> Cut<'_> {
+        let (state, own) = (&self.state, self.hosts.entry(host).or_default());
+        let mut work = 0;
+        if !own.is_current || own.subjects != subjects {
+            subjects.clone_into(&mut own.subjects);
+            let revoked = self.revoked_processes.get_or_insert_with(|| state.owners.revoked_processes());
+            work += own.renew(state, host, revoked.get(&host).map_or(&[], Vec::as_slice));
+            if subjects.contains(&Subject::Catalogue) {
+                let catalogue = self.catalogue.get_or_insert_with(|| encode(&Part::catalogue(state)));
+                own.parts.extend(catalogue.clone());
+            }
+            own.total = PartId::sum(own.parts.keys().copied());
+        }
+        let total = PartId::sum(self.common.keys().copied().chain([own.total]));
+        Cut { common: &self.common, own: &own.parts, total, work }
+    }
+
+    pub fn forget(&mut self, host: GatewayId) {
+        self.hosts.remove(&host);
+    }
+
+    fn gather_common(&mut self) {
+        self.common.clone_from(&self.members);
+        self.common
+            .extend([Part::cluster(&self.state, self.running_processes).encode(), self.revocations.clone()]);
+    }
+}
+
+impl HostParts {
+    /// Takes in what has changed. `slots` is `None` if any may have.
+    fn forget(
+        &mut self,
+        names: &BTreeSet<&str>,
+        slots: Option<&FxHashSet<SlotId>>,
+        hosts: &FxHashSet<GatewayId>,
+    ) {
+        let count = self.names.len();
+        if names.len() < count {
+            for &name in names {
+                self.names.remove(name);
+            }
+        } else {
+            self.names.retain(|name, _| !names.contains(name.as_str()));
+        }
+        // Other subjects than names are held only for a moment, so nothing tracks their changes.
+        self.is_current &= self.names.len() == count
+            && !self.mentioned.iter().any(|host| hosts.contains(host))
+            && self.subjects.iter().all(|it| matches!(it, Subject::Name(_)));
+        if slots.is_some_and(FxHashSet::is_empty) {
+            return;
+        }
+        for parts in self.names.values_mut() {
+            if slots.is_none_or(|changed| parts.slots.iter().any(|slot| changed.contains(slot))) {
+                (parts.seats, self.is_current) = (None, false);
+            }
+        }
+    }
+
+    /// `lost` are the exports that a process of the host has lost. Returns the work.
+    fn renew(&mut self, state: &State, host: GatewayId, lost: &[String]) -> usize {
+        let asked = self
+            .subjects
+            .iter()
+            .filter_map(|it| if let Subject::Name(name) = it { Some(name) } else { None });
+        let disks = state.disks_with_keys_of(host).chain(state.disks_attached_to(host));
+        let exports = asked.chain(lost).chain(disks.map(|disk| &disk.name)).map(String::as_str);
+        let exports = exports.chain(state.owners.readers_at(host).map(|(_, export, _)| export));
+        let names = BTreeSet::from_iter(exports.map(disk_name_in));
+        let mut due = Vec::from_iter(names.into_iter().map(str::to_owned));
+
+        let (mut kept, mut all, mut work) = (mem::take(&mut self.names), Vec::new(), 0);
+        let mut encode = |part: Part| {
+            let encoded = part.encode();
+            work += encoded.1.len();
+            encoded
+        };
+        self.mentioned = [host].into();
+        while let Some(name) = due.pop() {
+            if self.names.contains_key(&name) {
+                continue;
+            }
+            let mut parts = kept.remove(&name).unwrap_or_else(|| {
+                let named = Named::of(state, &name, host);
+                let slots = named.disk.as_ref().map(|disk| disk.slots()).unwrap_or_default();
+                let (origins, mentioned) = (named.origins(state), named.hosts());
+                NameParts { named: encode(Part::Name(named)), origins, mentioned, slots, seats: None }
+            });
+            let seats = parts.seats.get_or_insert_with(|| {
+                encode(Part::Slots(parts.slots.iter().filter_map(|&slot| state.slots.record(slot)).collect()))
+            });
+            all.extend([parts.named.clone(), seats.clone()]);
+            due.extend(parts.origins.iter().filter_map(|&id| Some(state.disk(id)?.name.clone())));
+            self.mentioned.extend(&parts.mentioned);
+            self.names.insert(name, parts);
+        }
+        let subjects =
+            Vec::from_iter(self.subjects.iter().filter(|it| !matches!(it, Subject::Name(_))).cloned());
+        let asked =
+            subjects.iter().filter_map(|it| if let &Subject::Token(token) = it { Some(token) } else { None });
+        all.push(encode(Part::Host {
+            keys: HostKeys::of(&state.owners, host, asked),
+            gateways: self
+                .mentioned
+                .iter()
+                .filter_map(|&id| Some((id, state.gateway(id)?.clone())))
+                .collect(),
+            subjects,
+        }));
+        (self.parts, self.is_current) = (Parts::from_iter(all), true);
+        work + self.names.len() * WORK_PER_NAME
+    }
+}
+
+fn encode(parts: &[Part]) -> Parts {
+    parts.iter().map(Part::encode).collect()
+}
+
+fn revocations_in(state: &State) -> (PartId, Bytes) {
+    Part::Revocations(state.credentials.revocations()).encode()
+}

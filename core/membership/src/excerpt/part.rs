@@ -1,0 +1,174 @@
+//! The parts of an excerpt: what each holds, and how it is taken from the whole state.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use imbl::{OrdMap, OrdSet};
+use paddock_types::{DiskId, GatewayId, NodeId};
+use ring::digest::{SHA256, digest};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Subject;
+use crate::credentials::Credentials;
+use crate::era::EraStart;
+use crate::owners::{HostKeys, NameKeys};
+use crate::tables::{LayerRecord, SlotRecord};
+use crate::{Access, Disk, Drive, DriveInfo, EpochRecord, GatewayMember, Member, Settings, State};
+
+const MEMBERS_PER_PART: usize = 32;
+/// On average. The names themselves decide where a part ends, so a new disk changes only one.
+const NAMES_PER_PART: u64 = 512;
+const MAX_NAMES_PER_PART: usize = 4096;
+
+/// Encoded parts.
+pub type Parts = BTreeMap<PartId, Bytes>;
+
+/// A hash of a part's bytes. Tenants and other hosts choose some of those, so it must resist collisions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartId(#[serde(with = "postcard::fixint::le")] u128);
+
+impl PartId {
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(u128::from_le_bytes(*digest(&SHA256, bytes).as_ref().first_chunk().expect("16 of 32 bytes")))
+    }
+
+    /// Stands for a set of parts.
+    pub fn sum(ids: impl IntoIterator<Item = Self>) -> Self {
+        Self(ids.into_iter().fold(0, |sum, id| sum.wrapping_add(id.0)))
+    }
+}
+
+/// An excerpt has one each of the first three kinds.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Part {
+    Cluster {
+        record: Arc<EpochRecord>,
+        eras: Vec<EraStart>,
+        settings: Settings,
+        voters: OrdSet<NodeId>,
+        running_processes: usize,
+    },
+    Revocations(Credentials),
+    Host {
+        keys: HostKeys,
+        /// The host itself, and the others that its disks mention.
+        gateways: OrdMap<GatewayId, GatewayMember>,
+        /// Those that the excerpt covers, other than names.
+        subjects: Vec<Subject>,
+    },
+    Members(Vec<(Member, Vec<DriveRun>)>),
+    Name(Named),
+    /// Those of one disk.
+    Slots(Vec<SlotRecord>),
+    Catalogue(Arc<[Box<str>]>),
+}
+
+/// A node's drives with these numbers, which look the same to a gateway.
+pub(super) type DriveRun = (RangeInclusive<u16>, Arc<Drive>);
+
+/// All that goes by one disk's name.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Named {
+    pub(super) name: String,
+    pub(super) keys: NameKeys,
+    pub(super) disk: Option<Arc<Disk>>,
+    pub(super) layers: Vec<LayerRecord>,
+}
+
+impl Part {
+    pub(super) fn encode(&self) -> (PartId, Bytes) {
+        let bytes = postcard::to_stdvec(self).expect("writing to memory cannot fail");
+        (PartId::of(&bytes), bytes.into_boxed_slice().into())
+    }
+
+    pub(super) fn cluster(state: &State, running_processes: usize) -> Self {
+        Self::Cluster {
+            record: Arc::clone(&state.record),
+            eras: state.eras.clone(),
+            settings: state.settings.clone(),
+            voters: state.voters.clone(),
+            running_processes,
+        }
+    }
+
+    /// A zone's nodes come and go together, so they share their parts.
+    pub(super) fn members(state: &State) -> Vec<Self> {
+        let mut members = Vec::from_iter(state.members());
+        members.sort_by_key(|&(_, member)| &member.zone);
+        let record = |&(node, member): &(NodeId, &Member)| {
+            let drives =
+                Vec::from_iter(state.drives_of(node).map(|(id, drive)| (id.number(), drive.for_gateways())));
+            let runs = drives.chunk_by(|(a, earlier), (b, later)| a + 1 == *b && earlier == later);
+            let runs = runs.map(|run| (run[0].0..=run[run.len() - 1].0, Arc::new(run[0].1.clone())));
+            (member.for_gateways(), runs.collect())
+        };
+        members
+            .chunks(MEMBERS_PER_PART)
+            .map(|some| Self::Members(some.iter().map(record).collect()))
+            .collect()
+    }
+
+    pub(super) fn catalogue(state: &State) -> Vec<Self> {
+        let names = state.catalogue();
+        let runs = names.chunk_by(|name, _| !xxh3_64(name.as_bytes()).is_multiple_of(NAMES_PER_PART));
+        let runs = runs.flat_map(|run| run.chunks(MAX_NAMES_PER_PART));
+        runs.map(|run| Self::Catalogue(run.iter().copied().map(Box::from).collect())).collect()
+    }
+}
+
+impl Named {
+    pub(super) fn of(state: &State, name: &str, host: GatewayId) -> Self {
+        let disk = state.disk_named(name).and_then(|disk| state.disks.share(disk.id));
+        let layers = disk.iter().flat_map(|disk| disk.history.sealed.iter().copied().chain([disk.top]));
+        let layers = layers.filter_map(|layer| state.layers.record(layer)).collect();
+        Self {
+            name: name.to_owned(),
+            keys: NameKeys::of(&state.owners, name, disk.as_deref(), host),
+            disk,
+            layers,
+        }
+    }
+
+    /// The disks on whose snapshots this one's layers lie. They can change their names without changing this part.
+    pub(super) fn origins(&self, state: &State) -> BTreeSet<DiskId> {
+        let is_own = |parent| self.layers.iter().rev().any(|it| it.id == parent);
+        let bases = self.layers.iter().filter_map(|it| it.layer.parent).filter(|&parent| !is_own(parent));
+        bases.filter_map(|base| Some(state.disk_of_layer(base)?.id)).collect()
+    }
+
+    /// Every host that this mentions.
+    pub(super) fn hosts(&self) -> BTreeSet<GatewayId> {
+        self.disk.iter().flat_map(|disk| hosts_of(disk)).chain(self.keys.hosts()).collect()
+    }
+}
+
+pub(super) fn hosts_of(disk: &Disk) -> impl Iterator<Item = GatewayId> {
+    let only = if let Access::Only(host) = disk.access { Some(host) } else { None };
+    let others = [
+        only,
+        disk.attachment.map(|it| it.gateway),
+        disk.last_host,
+        disk.ownership.migration().map(|it| it.to),
+    ];
+    disk.ownership.records().iter().map(|it| it.host).chain(others.into_iter().flatten())
+}
+
+impl Member {
+    /// Without what is logged all the time, and concerns only nodes.
+    pub(super) fn for_gateways(&self) -> Self {
+        Self { heartbeat: None, ..self.clone() }
+    }
+}
+
+impl Drive {
+    /// Without what differs from drive to drive of a healthy node, so that they can share one record.
+    pub(super) fn for_gateways(&self) -> Self {
+        static NO_INFO: LazyLock<Arc<DriveInfo>> = LazyLock::new(Arc::default);
+        let info = Arc::clone(&NO_INFO);
+        let (watermark, last_report, opening, rejoins, left_at, lost_at) = Default::default();
+        Self { info, watermark, last_report, opening, rejoins, left_at, lost_at, ..self.clone() }
+    }
+}

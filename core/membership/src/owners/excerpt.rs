@@ -1,0 +1,132 @@
+//! What an [excerpt](crate::excerpt) takes from the [`Owners`].
+
+use std::collections::BTreeMap;
+
+use imbl::OrdMap;
+use paddock_types::{GatewayId, Position};
+use serde::{Deserialize, Serialize};
+
+use super::{IssuedToken, Key, Owners, Readers, Revocation, Token};
+use crate::tables::changed_keys;
+use crate::{Disk, SnapshotId};
+
+/// What goes by the name of one disk and those of its snapshots: the revoked keys of all hosts, and the rest of one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NameKeys {
+    host: GatewayId,
+    revocations: Vec<(String, Vec<Revocation>)>,
+    bars: Vec<(String, Position)>,
+    readers: Vec<(SnapshotId, Readers)>,
+    tokens: Vec<(Token, IssuedToken)>,
+}
+
+/// What goes by no name.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HostKeys {
+    host: GatewayId,
+    last_release: Position,
+    /// The other hosts' tokens that this one has asked about.
+    tokens: Vec<(Token, IssuedToken)>,
+}
+
+impl NameKeys {
+    pub(crate) fn of(owners: &Owners, name: &str, disk: Option<&Disk>, host: GatewayId) -> Self {
+        let snapshots = disk.iter().flat_map(|disk| &disk.history.snapshots);
+        let readers_of = |id| Some((id, owners.readers.get(&host)?.by_snapshot.get(&id)?.clone()));
+        let readers = Vec::from_iter(snapshots.filter_map(|snapshot| readers_of(snapshot.id)));
+        let records = disk.iter().flat_map(|disk| disk.ownership.records());
+        let records = records.chain(readers.iter().flat_map(|(_, it)| &it.attachments));
+        let tokens = records.filter_map(|record| match record.key {
+            Key::Token(token) if record.host == host => Some((token, owners.token(token)?.clone())),
+            _ => None,
+        });
+        let bars =
+            exports_of(&owners.bars, name).filter_map(|(it, all)| Some((it.clone(), *all.get(&host)?)));
+        let revocations = exports_of(&owners.revocations, name).map(|(it, all)| (it.clone(), all.clone()));
+        Self {
+            host,
+            revocations: revocations.collect(),
+            bars: bars.collect(),
+            tokens: tokens.collect(),
+            readers,
+        }
+    }
+
+    pub(crate) fn hosts(&self) -> impl Iterator<Item = GatewayId> {
+        self.revocations.iter().flat_map(|(_, all)| all).map(|it| it.host)
+    }
+
+    pub(crate) fn put_in(self, owners: &mut Owners) {
+        owners.revocations.extend(self.revocations);
+        owners.readers.entry(self.host).or_default().by_snapshot.extend(self.readers);
+        owners.tokens.extend(self.tokens);
+        for (export, since) in self.bars {
+            owners.bar(&export, self.host, since);
+        }
+    }
+
+    pub(crate) fn take_out(&self, owners: &mut Owners) {
+        remove_all(&mut owners.revocations, &self.revocations);
+        remove_all(&mut owners.readers.entry(self.host).or_default().by_snapshot, &self.readers);
+        remove_all(&mut owners.tokens, &self.tokens);
+        remove_all(&mut owners.bars, &self.bars);
+    }
+}
+
+impl HostKeys {
+    pub(crate) fn of(owners: &Owners, host: GatewayId, asked: impl Iterator<Item = Token>) -> Self {
+        let foreign = |token| Some((token, owners.token(token).filter(|it| it.host != host)?.clone()));
+        let last_release = owners.readers.get(&host).map(|it| it.last_release).unwrap_or_default();
+        Self { host, last_release, tokens: asked.filter_map(foreign).collect() }
+    }
+
+    pub(crate) fn put_in(self, owners: &mut Owners) {
+        owners.readers.entry(self.host).or_default().last_release = self.last_release;
+        owners.tokens.extend(self.tokens);
+    }
+
+    pub(crate) fn take_out(&self, owners: &mut Owners) {
+        remove_all(&mut owners.tokens, &self.tokens);
+    }
+}
+
+impl Owners {
+    /// The exports whose revocations or bars have changed.
+    pub(crate) fn exports_with_new_losses(&self, earlier: &Self) -> Vec<String> {
+        let revoked = changed_keys(&earlier.revocations, &self.revocations);
+        revoked.chain(changed_keys(&earlier.bars, &self.bars)).collect()
+    }
+
+    /// Each host whose readers of snapshots have changed, with the names of those snapshots.
+    pub(crate) fn readers_changed_since<'a>(&'a self, earlier: &'a Self) -> Vec<(GatewayId, Vec<&'a str>)> {
+        let exports = |host| {
+            let (both, none) =
+                ([earlier, self].map(|it| Some(&it.readers.get(&host)?.by_snapshot)), OrdMap::new());
+            let changed = changed_keys(both[0].unwrap_or(&none), both[1].unwrap_or(&none));
+            changed.flat_map(|id| both.map(|it| Some(it?.get(&id)?.export.as_str()))).flatten().collect()
+        };
+        changed_keys(&earlier.readers, &self.readers).map(|host| (host, exports(host))).collect()
+    }
+
+    /// For each host, the exports that one of its processes has lost. The host's gateway reports the end of those.
+    pub(crate) fn revoked_processes(&self) -> BTreeMap<GatewayId, Vec<String>> {
+        let mut by_host = BTreeMap::<_, Vec<_>>::new();
+        for (export, all) in &self.revocations {
+            for revocation in all.iter().filter(|it| it.key.process().is_some()) {
+                by_host.entry(revocation.host).or_default().push(export.clone());
+            }
+        }
+        by_host
+    }
+}
+
+fn remove_all<K: Clone + Ord, V: Clone, T>(map: &mut OrdMap<K, V>, entries: &[(K, T)]) {
+    for (key, _) in entries {
+        map.remove(key);
+    }
+}
+
+/// The entries of `DISK` and of every `DISK@SNAPSHOT`. `A` is the character after `@`.
+fn exports_of<'a, V>(map: &'a OrdMap<String, V>, disk: &str) -> impl Iterator<Item = (&'a String, &'a V)> {
+    map.get_key_value(disk).into_iter().chain(map.range(format!("{disk}@")..format!("{disk}A")))
+}
