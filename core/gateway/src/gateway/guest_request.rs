@@ -101,7 +101,7 @@ impl GuestRequest {
         let mapped = coverage.and_then(|coverage| Some((coverage, cx.view.disk(self.io_target.disk())?)));
         let (mut pieces, mut at, mut looked_at, mut slots) = (SmallVec::new(), offset, 0, BTreeSet::new());
         while at < end && (looked_at < horizon || at == offset) {
-            let (bytes, index) = (at..piece_end(io, at..end, max_blocks), ObjectIndex::containing(at));
+            let (mut bytes, index) = (at..piece_end(io, at..end, max_blocks), ObjectIndex::containing(at));
             let (mut map_use, mut is_absent) = (MapUse::default(), false);
             if let Some((coverage, disk)) = &mapped {
                 // Only a slot's replicas can tell that another gateway has taken the disk, and written there.
@@ -109,6 +109,10 @@ impl GuestRequest {
                 map_use.may_skip = !is_first || self.io_target.fencing_token().is_none();
                 map_use.scouts = is_first && io.length() > cx.tuning.unlisted_bytes;
                 is_absent = coverage.lacks(cx, index);
+                // Asking them about one block shows that, and spares them the work on a thousand.
+                if is_absent && !map_use.may_skip {
+                    bytes.end = bytes.end.min(at - at % BLOCK + BLOCK);
+                }
             }
             let (piece, wanted) = piece(io, offset, bytes.clone(), map_use);
             if is_absent && piece.purpose.map_use().may_skip {
