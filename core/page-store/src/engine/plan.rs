@@ -51,7 +51,8 @@ impl Plan {
         let written = blocks.range();
         // Only an edit of a whole group can find that nothing is left of it.
         let range = if winner == Winner::Given { whole_groups(written) } else { written };
-        let (object, old) = (state.map.index.live_object(id), state.map.live_entries(id, range));
+        let object = state.map.index.live_object(id);
+        let old = state.map.entries((id, object), range);
         match old.obstacle {
             Some(Obstacle::Unreadable) if winner == Winner::Given && written == BlockRange::OBJECT => {}
             Some(obstacle) => return Err(obstacle),

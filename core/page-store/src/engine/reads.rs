@@ -113,10 +113,11 @@ impl Request<'_> {
         let (mut resolved, mut obstacle) = (Resolved { range, wanted, winners, commit: 0 }, None);
         for id in self.objects() {
             resolved.commit = resolved.commit.max(state.last_change(id, range));
-            if state.map.index.object(id).parts == 0 {
+            let object = state.map.index.live_object(id);
+            if object.parts == 0 {
                 continue;
             }
-            let lookup = state.map.live_entries(id, range);
+            let lookup = state.map.entries((id, object), range);
             obstacle = obstacle.max(lookup.obstacle);
             for (winner, entry) in resolved.winners.iter_mut().zip(lookup.iter()) {
                 let entry = if wanted == Wanted::Beneath { Entry { mark: None, ..entry } } else { entry };

@@ -176,14 +176,12 @@ impl Group {
 
     /// This group's entries, and those of an older one where this leaves blocks out.
     pub(crate) fn over(&self, older: &[u8]) -> Self {
-        run::encode(&run::overlay(&self.0, older), Self::from_bytes)
+        run::merge(&self.0, older, |_| true, Self::from_bytes)
     }
 
     /// Like [`Self::over`], as a leaf has it.
     pub(crate) fn written_over(&self, older: &[u8]) -> Self {
-        let mut runs = run::overlay(&self.0, older);
-        runs.retain(Run::is_written);
-        run::encode(&runs, Self::from_bytes)
+        run::merge(&self.0, older, |run| run.is_written(), Self::from_bytes)
     }
 
     /// Whether no block is left out.
@@ -280,6 +278,12 @@ pub(crate) mod tests {
             fill(groups[0].bytes(), first, &mut part);
             assert_eq!(part, older[first..][..part.len()]);
             assert_eq!(Group::encode(first, &part).entries()[first..][..part.len()], part);
+
+            // A short delta takes another way. Half of them fit the older group's columns.
+            let (mut both, source) = (older, if random.bool() { &newer } else { &older });
+            let part = &source[..part.len().min(random.usize(1..5))];
+            (first..).zip(part).for_each(|(at, entry)| both[at] = entry.or(older[at]));
+            assert_eq!(Group::encode(first, part).over(groups[0].bytes()).entries(), both);
         }
     }
 

@@ -8,10 +8,12 @@
 //! Blocks that are left out have only the first byte, and blocks without data end after the stamp. Marks and unwritten
 //! blocks follow an [`ESCAPE`]. A group without runs has no bytes at all.
 
+use std::iter;
 use std::ops::Range;
 
 use paddock_store_api::PAGE_BYTES;
 use paddock_types::{Content, Generation, Stamp, Tag, Version};
+use smallvec::SmallVec;
 
 use super::column::{Column, Survey, Writer};
 use super::group::{Entry, GROUP_BLOCKS};
@@ -86,6 +88,11 @@ impl<'a> Run<'a> {
             && self.page.saturating_add(self.tags.len() as u64) <= pages
     }
 
+    fn fits(&self, [generations, sequences, pages]: [Column; 3]) -> bool {
+        let fits_stamp = generations.fits(self.stamp.generation.0) && sequences.fits(self.stamp.sequence);
+        self.content == Content::Unwritten || fits_stamp && (self.tags.is_empty() || pages.fits(self.page))
+    }
+
     fn has_mark(&self) -> bool {
         self.mark.0 != Stamp::default()
     }
@@ -109,14 +116,20 @@ impl<'a> Runs<'a> {
     /// Passes quickly over most of the runs that end before this block. The group must be valid.
     pub(super) fn skip_to(mut self, block: usize) -> Self {
         let [generation, sequence, page] = self.columns.unwrap_or_default().map(Column::width);
-        while let Some(&head) = self.rest.first().filter(|&&head| head != ESCAPE) {
-            let (kind, count) = (head / BLOCKS, head % BLOCKS + 1);
+        loop {
+            let (count, bytes) = match *self.rest {
+                [ESCAPE, UNWRITTEN, count, ..] => (count % BLOCKS + 1, 3),
+                [] | [ESCAPE, ..] => break,
+                [head, ..] => {
+                    let (kind, count) = (head / BLOCKS, head % BLOCKS + 1);
+                    let stamp = if kind == LEFT_OUT { 0 } else { generation + sequence };
+                    (count, 1 + stamp + if kind < DATA { 0 } else { page + 8 * usize::from(count) })
+                }
+            };
             if usize::from(self.block + count) > block {
                 break;
             }
-            let stamp = if kind == LEFT_OUT { 0 } else { generation + sequence };
-            let data = if kind < DATA { 0 } else { page + 8 * usize::from(count) };
-            (self.rest, self.block) = (&self.rest[1 + stamp + data..], self.block + count);
+            (self.rest, self.block) = (&self.rest[bytes..], self.block + count);
         }
         self
     }
@@ -197,12 +210,38 @@ impl<'a> Iterator for Runs<'a> {
     }
 }
 
-/// The runs of a group, and the parts of an older one's that it leaves out.
-pub(super) fn overlay<'a>(newer: &'a [u8], older: &'a [u8]) -> Vec<Run<'a>> {
-    let (mut runs, mut newer) = (Vec::with_capacity(BLOCKS.into()), Runs::of(newer).peekable());
+/// Shows `keep` a group with the `wanted` runs of one, and those parts of an older one's that it leaves out.
+pub(super) fn merge<T>(newer: &[u8], older: &[u8], wanted: fn(&Run) -> bool, keep: impl Fn(&[u8]) -> T) -> T {
+    let newer = SmallVec::<[_; 2]>::from_iter(Runs::of(newer));
+    newer.iter().all(wanted).then(|| patch(&newer, older, &keep)).flatten().unwrap_or_else(|| {
+        let mut runs = overlay(&newer, Runs::of(older));
+        runs.retain(|run| wanted(run));
+        encode(&runs, keep)
+    })
+}
+
+/// Merges by encoding only the stretch that changes, and copying the rest. That needs the new runs to fit the old
+/// columns. It is no use if no rest is left, and the columns could then be narrower.
+fn patch<T>(newer: &[Run], older: &[u8], keep: impl FnOnce(&[u8]) -> T) -> Option<T> {
+    let (mut old, end) = (Runs::of(older).skip_to(newer.first()?.start.into()), newer.last()?.end);
+    let (before, start, columns) = (&older[..older.len() - old.rest.len()], old.block, old.columns?);
+    newer.iter().all(|run| run.fits(columns)).then_some(())?;
+    let changed = overlay(newer, iter::from_fn(|| if old.block < end { old.next() } else { None }));
+    (start > 0 || !old.rest.is_empty()).then(|| {
+        let mut buffer = [0; PAGE_BYTES];
+        let mut writer = Writer::new(&mut buffer);
+        writer.bytes(before);
+        write_runs(&mut writer, columns, start, &changed);
+        writer.bytes(old.rest);
+        keep(writer.finish())
+    })
+}
+
+fn overlay<'a>(newer: &[Run<'a>], older: impl Iterator<Item = Run<'a>>) -> SmallVec<[Run<'a>; 4]> {
+    let (mut runs, mut newer) = (SmallVec::new(), newer.iter().copied().peekable());
     // The blocks before this one are settled.
     let mut settled = 0;
-    for old in Runs::of(older) {
+    for old in older {
         while let Some(new) = newer.next_if(|new| new.start < old.end) {
             if old.start.max(settled) < new.start {
                 runs.push(old.part(old.start.max(settled), new.start));
@@ -233,10 +272,21 @@ pub(super) fn encode<T>(runs: &[Run], keep: impl FnOnce(&[u8]) -> T) -> T {
             pages.add(run.page);
         }
     }
-    let columns @ [generations, sequences, pages] = [generations, sequences, pages].map(Survey::column);
-    let (mut buffer, mut block) = ([0; PAGE_BYTES], 0);
+    let columns = [generations, sequences, pages].map(Survey::column);
+    let mut buffer = [0; PAGE_BYTES];
     let mut writer = Writer::new(&mut buffer);
     columns.into_iter().for_each(|column| writer.describe(column));
+    write_runs(&mut writer, columns, 0, runs);
+    keep(writer.finish())
+}
+
+/// `block` is the end of the runs that have been written before.
+fn write_runs(
+    writer: &mut Writer,
+    [generations, sequences, pages]: [Column; 3],
+    mut block: u8,
+    runs: &[Run],
+) {
     for run in runs {
         if run.start > block {
             writer.bytes(&[LEFT_OUT * BLOCKS + (run.start - block - 1)]);
@@ -264,5 +314,4 @@ pub(super) fn encode<T>(runs: &[Run], keep: impl FnOnce(&[u8]) -> T) -> T {
             run.tags.iter().for_each(|tag| writer.bytes(tag));
         }
     }
-    keep(writer.finish())
 }
