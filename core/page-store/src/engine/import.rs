@@ -10,7 +10,7 @@ use paddock_types::{
 };
 
 use super::Settings;
-use super::open::{Found, max_pages};
+use super::open::{Found, usable_pages};
 use super::space::limits::{journal_pages, pages_for};
 use super::state::{MAX_MARGIN_PAGES, State};
 use super::upkeep::Checkpoints;
@@ -60,7 +60,7 @@ impl<'a> Import<'a> {
             (Allocator::new(Vec::new(), first..first), Map::new(Index::default(), &superblock));
         let state = State::new(superblock, log, allocator, map);
         let mut import = Self { state, settings, is_spared, groups: Vec::new() };
-        let size = device.fixed_bytes().map_or(0, |_| max_pages(device));
+        let size = device.fixed_bytes().map_or(0, |_| usable_pages(device));
         import.grow_to(device, size.max(first + pages_for(data_bytes)))?;
         Ok(import)
     }
@@ -179,7 +179,7 @@ impl<'a> Import<'a> {
     }
 
     fn grow_to(&mut self, device: &dyn Device, pages: u64) -> Result<(), OpenError> {
-        let (before, most) = (self.pages().end, max_pages(device));
+        let (before, most) = (self.pages().end, usable_pages(device));
         if pages > most {
             return Err(OpenError::TooSmall { found: most * PAGE, needed: pages * PAGE });
         }

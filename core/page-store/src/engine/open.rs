@@ -24,6 +24,11 @@ const MIN_CAPACITY_BYTES: u64 = 16 << 20;
 /// The ring takes this share of the capacity.
 const RING_SHARE: u64 = 256;
 const MIN_RING_PAGES: u64 = 64;
+/// A host looks for the signatures of RAID, LUKS and file systems within this many pages of a device's start and end,
+/// and may claim the device if it finds one. So no guest's data lies there: the ring has the start, and the end is unused.
+const PROBED_PAGES: [u64; 2] = [1024, 512];
+/// No drive is smaller. The devices of tests are, and spare less.
+const MIN_DRIVE_PAGES: u64 = (256 << 20) / PAGE;
 /// To look up all the leaves of a full drive in the bitmap would take as long as the rest of its start.
 const CHECKED_LEAF_PAGES: usize = 1 << 18;
 
@@ -37,6 +42,16 @@ pub(super) struct Found {
 /// The size of a block device, or the most that a file may grow to.
 pub(super) fn max_pages(device: &dyn Device) -> u64 {
     (device.fixed_bytes().unwrap_or(device.max_file_bytes()) / PAGE).min(MAX_PAGES)
+}
+
+/// How much of a block device a store takes, or of a file at most.
+pub(super) fn usable_pages(device: &dyn Device) -> u64 {
+    max_pages(device) - probed_pages(device)[1]
+}
+
+fn probed_pages(device: &dyn Device) -> [u64; 2] {
+    let pages = (device.fixed_bytes().unwrap_or(0) / PAGE).min(MIN_DRIVE_PAGES);
+    PROBED_PAGES.map(|probed| probed * pages / MIN_DRIVE_PAGES)
 }
 
 /// See [`BlockStore::open`](paddock_store_api::BlockStore::open).
@@ -85,8 +100,9 @@ impl Found {
 
     pub(super) fn blank(device: &dyn Device, settings: &Settings, store: StoreId) -> Self {
         let share = settings.capacity_bytes / PAGE;
-        let ring_pages =
-            (share.min(max_pages(device)) / RING_SHARE).max(MIN_RING_PAGES).min(settings.ring_bytes / PAGE);
+        let ring_pages = (share.min(max_pages(device)) / RING_SHARE)
+            .max(MIN_RING_PAGES.max(probed_pages(device)[0]))
+            .min(settings.ring_bytes / PAGE);
         let superblock = Superblock { identity: settings.identity, store, keys: settings.keys, ring_pages };
         Self {
             superblock,
@@ -116,7 +132,7 @@ fn find(device: &mut dyn Device, settings: &Settings) -> Result<Found, OpenError
     }
 }
 
-/// How many pages the store has from now on: all of a block device, and of a file as many as it had.
+/// How many pages the store has from now on: nearly all of a block device, and of a file as many as it had.
 fn size(
     device: &dyn Device,
     settings: &Settings,
@@ -129,7 +145,7 @@ fn size(
     let needed = if recorded > 0 { recorded } else { with(MIN_CAPACITY_BYTES) };
     match device.fixed_bytes() {
         _ if max < needed => Err(OpenError::TooSmall { found: max * PAGE, needed: needed * PAGE }),
-        Some(_) => Ok(max),
+        Some(_) => Ok(usable_pages(device).max(needed)),
         None if recorded > 0 => Ok(recorded),
         None if settings.is_thin => Ok(with(2 * settings.growth_bytes)),
         None => Ok(with(u64::MAX).min(max)),

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
-use paddock_store_api::{Action, SECTOR_BYTES};
+use paddock_store_api::Action;
 
 use super::frame::{Commit, Frame, PIECE_BYTES, Ring};
 use super::records;
@@ -25,6 +25,7 @@ pub(super) type FlightId = u64;
 #[derive(Debug)]
 pub(super) struct Commits {
     ring: Ring,
+    parity_mask: Box<Sector>,
     /// How many pages the run has written to the ring, and how many of those both roots have passed.
     ring_end: u64,
     ring_start: u64,
@@ -74,6 +75,7 @@ impl Commits {
         let (closed, durable, sealed) = (commit, commit, commit);
         let (ring_end, ring_start, first_flight) = (0, 0, 0);
         Self {
+            parity_mask: Box::new(ring.parity_mask()),
             ring,
             ring_end,
             ring_start,
@@ -136,7 +138,7 @@ impl Commits {
     }
 
     pub(super) fn write(&mut self, page: Page, data: Bytes) {
-        parity::add(self.open.parity.get_or_insert_with(|| Box::new([0; SECTOR_BYTES])), &data);
+        parity::add(self.open.parity.get_or_insert_with(|| self.parity_mask.clone()), &data);
         self.open.data_pages += data.len() as u64 / PAGE;
         self.open.data.push((page, data));
     }

@@ -11,6 +11,7 @@ use bytes::{Buf, BufMut, Bytes};
 use paddock_store_api::{OpenError, PAGE_BYTES, SECTOR_BYTES};
 use serde::{Deserialize, Serialize};
 
+use crate::format::parity::Sector;
 use crate::format::{Key, Kind, Page, Superblock, parity};
 
 const CHECKSUM_BYTES: usize = 8;
@@ -34,7 +35,7 @@ pub(super) struct Frame {
 pub(super) struct Commit {
     pub(super) number: u64,
     pub(super) records: Bytes,
-    /// The sum of all sectors of the commit's data. Empty if there is no data.
+    /// The sum of all sectors of the commit's data, and of [a mask](Ring::parity_mask). Empty if there is no data.
     pub(super) parity: Bytes,
 }
 
@@ -80,6 +81,16 @@ impl Ring {
     pub(super) fn new(superblock: &Superblock, run: u64) -> Self {
         let key = superblock.key(Kind::Ring).and(run);
         Self { key, first_page: superblock.ring().start, pages: superblock.ring_pages }
+    }
+
+    /// What the sum of a commit's data begins with. Without it a guest could choose a sector's worth of a frame, and put
+    /// a signature where the host looks for one.
+    pub(super) fn parity_mask(&self) -> Sector {
+        let mut mask = [0; SECTOR_BYTES];
+        for (nth, word) in (0_u8..).zip(mask.as_chunks_mut().0) {
+            *word = self.key.checksum(&[nth]).to_le_bytes();
+        }
+        mask
     }
 
     /// Where a page goes that follows `count` others.

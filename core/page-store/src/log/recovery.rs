@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use paddock_store_api::{OpenError, SECTOR_BYTES};
+use paddock_store_api::OpenError;
 
 use super::frame::{Commit, Frame, Ring};
 use super::journal::Journal;
@@ -40,11 +40,14 @@ pub(super) fn replay_ring(
     repairs: &mut Vec<(Page, Bytes)>,
     replay: &mut impl Replay,
 ) -> Result<Replayed, OpenError> {
-    let found = Found::read(reader, Ring::new(superblock, root.run), root)?;
+    let ring = Ring::new(superblock, root.run);
+    let found = Found::read(reader, ring, root)?;
     let mut last = root.commit;
     while let Some(commit) = found.commits.get(&(last + 1)) {
         let records = records::split(&commit.records)?;
-        if commit.number > found.sealed && !has_its_data(reader, &records, &commit.parity, repairs, replay)? {
+        if commit.number > found.sealed
+            && !has_its_data(reader, ring, &records, &commit.parity, repairs, replay)?
+        {
             break;
         }
         for record in records {
@@ -108,6 +111,7 @@ impl Found {
 /// be read is no sign of tearing. It costs its own block, and not the whole commit.
 fn has_its_data<R: Replay>(
     reader: &mut Reader,
+    ring: Ring,
     records: &[&[u8]],
     parity: &[u8],
     repairs: &mut Vec<(Page, Bytes)>,
@@ -117,7 +121,7 @@ fn has_its_data<R: Replay>(
     for record in records {
         data.extend(replay.data(record)?);
     }
-    let (mut error, mut bad) = ([0; SECTOR_BYTES], Vec::new());
+    let (mut error, mut bad) = (ring.parity_mask(), Vec::new());
     parity::add(&mut error, parity);
     for ((page, tag), bytes) in data.iter().zip(reader.pages(data.iter().map(|&(page, _)| page))?) {
         let Some(bytes) = bytes else { continue };

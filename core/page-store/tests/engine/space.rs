@@ -9,7 +9,7 @@ use paddock_store_conformance::bench::{Dying, MIB, version, write};
 use paddock_store_conformance::model::{build_at, object};
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{
-    BlockRange, Epoch, Generation, LayerId, ObjectId, ReserveAccess, SlotId, Stamp, Time, Version,
+    BlockRange, Blocks, Epoch, Generation, LayerId, ObjectId, ReserveAccess, SlotId, Stamp, Time, Version,
 };
 
 use crate::{Bench, checkpoint, settings};
@@ -244,4 +244,29 @@ fn many_coalesces_together_leave_space_for_a_read_s_repair() {
         bench.apply(Op::Merge { object: source(disk), into: into(disk).layer });
     }
     bench.apply(repair(2));
+}
+
+#[test]
+fn no_bytes_of_a_guest_lie_where_a_host_looks_for_signatures() {
+    let mut bench = Bench::on(MemoryDevice::fixed(1, 256 * MIB), settings(u64::MAX));
+    let signature = b"a RAID member's magic";
+    let mut block = vec![0; 4096];
+    block[100..][..signature.len()].copy_from_slice(signature);
+    let mut write = |index, sequence, count: u16| {
+        let data = block.repeat(count.into()).into();
+        let blocks = Blocks::uniform(BlockRange::new(0, count), version(sequence, Data), data);
+        let reserve_access = ReserveAccess::WholeReserve;
+        bench.attempt(Op::Write { object: object(0, 0, index), blocks, reserve_access }).is_ok()
+    };
+    let objects = (0..).find(|&index| !write(index, 1, 1024)).unwrap();
+    assert!((0..objects).all(|index| write(index, 2, 1024) && write(index, 3, 1)));
+    for offset in bench.device.pages() {
+        assert!(offset < 254 * MIB, "the page at {offset} was written");
+        let has_signature =
+            || bench.device.page(offset)[0].windows(signature.len()).any(|it| it == signature);
+        assert!(
+            offset > 4 * MIB + (64 << 10) || !has_signature(),
+            "the page at {offset} has the guest's bytes"
+        );
+    }
 }
