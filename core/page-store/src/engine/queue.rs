@@ -11,6 +11,8 @@ use rustc_hash::FxHashSet;
 
 use super::operations::Operations;
 use super::reads::Finished;
+use crate::index::cache::Demand;
+use crate::index::group::Key;
 
 /// Leaves are read ahead for this many jobs that wait behind another.
 const LOOK_AHEAD: usize = 256;
@@ -26,6 +28,8 @@ pub(super) struct Queue {
 struct Waiting {
     job: Job,
     is_read_ahead: bool,
+    /// The only leaf that it needs. It is no use to try again while that is being read.
+    leaf: Option<Key>,
 }
 
 #[derive(Debug)]
@@ -69,7 +73,7 @@ impl Queue {
     }
 
     pub(super) fn push(&mut self, operations: &mut Operations, job: Job) {
-        self.admit(operations, self.waiting.len(), Waiting { job, is_read_ahead: false });
+        self.admit(operations, self.waiting.len(), Waiting { job, is_read_ahead: false, leaf: None });
     }
 
     /// Tries every job again that no other is ahead of.
@@ -93,16 +97,23 @@ impl Queue {
         &mut self,
         operations: &mut Operations,
         ahead: usize,
-        Waiting { mut job, mut is_read_ahead }: Waiting,
+        Waiting { mut job, mut is_read_ahead, mut leaf }: Waiting,
     ) {
         let is_first = ahead == 0 || job.slot().is_some_and(|slot| !self.slots.contains(&slot));
-        if is_first && operations.attempt(&mut job) == Attempt::Over {
-            return;
+        if is_first && !leaf.is_some_and(|leaf| operations.state.map.cache.is_reading(leaf)) {
+            operations.state.map.cache.take_demand();
+            if operations.attempt(&mut job) == Attempt::Over {
+                return;
+            }
+            leaf = match operations.state.map.cache.take_demand() {
+                Demand::OnlyMissing(leaf) => Some(leaf),
+                Demand::Nothing | Demand::Other => None,
+            };
         }
         if !is_first && ahead < LOOK_AHEAD && !std::mem::replace(&mut is_read_ahead, true) {
             operations.read_ahead(&job);
         }
         self.slots.extend(job.slot());
-        self.waiting.push_back(Waiting { job, is_read_ahead });
+        self.waiting.push_back(Waiting { job, is_read_ahead, leaf });
     }
 }

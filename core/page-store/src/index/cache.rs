@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lru::LruCache;
 use paddock_types::Time;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::group::Key;
 use super::leaf::Leaf;
@@ -31,8 +31,9 @@ pub(crate) struct Cache {
     unused: LruCache<Key, Bytes, FxBuildHasher>,
     pass: u64,
     /// The leaves that are being read, or could not be.
-    loads: BTreeMap<Key, Load>,
+    loads: FxHashMap<Key, Load>,
     load_count: u64,
+    demand: Demand,
     reads: VecDeque<LeafRead>,
     /// The loads that wait for the next round.
     waiting: BTreeSet<Key>,
@@ -49,6 +50,15 @@ pub(crate) struct Cache {
 pub(crate) enum Fault {
     Corrupt,
     Unreadable,
+}
+
+/// Which leaves have been asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Demand {
+    Nothing,
+    /// One that is not in memory, and no other.
+    OnlyMissing(Key),
+    Other,
 }
 
 /// Why a leaf cannot be had now. The more pressing reason is the higher.
@@ -111,7 +121,8 @@ impl Default for Cache {
             pages: LruCache::unbounded_with_hasher(FxBuildHasher),
             unused: LruCache::unbounded_with_hasher(FxBuildHasher),
             pass: 0,
-            loads: BTreeMap::new(),
+            loads: FxHashMap::default(),
+            demand: Demand::Nothing,
             load_count: 0,
             reads: VecDeque::new(),
             waiting: BTreeSet::new(),
@@ -128,10 +139,24 @@ impl Cache {
     /// The leaf, if it is in memory. It stays there for this pass and the next.
     pub(crate) fn get(&mut self, first: Key) -> Option<Bytes> {
         if let Some((page, pass)) = self.pages.get_mut(&first) {
-            *pass = self.pass;
+            (*pass, self.demand) = (self.pass, Demand::Other);
             return Some(page.clone());
         }
-        self.unused.pop(&first).inspect(|page| self.insert(first, page.clone()))
+        let page = self.unused.pop(&first)?;
+        self.insert(first, page);
+        self.get(first)
+    }
+
+    /// What has been asked for since the last call.
+    pub(crate) fn take_demand(&mut self) -> Demand {
+        std::mem::replace(&mut self.demand, Demand::Nothing)
+    }
+
+    /// Whether the leaf is on its way from the drive, and no copy has come yet.
+    pub(crate) fn is_reading(&self, first: Key) -> bool {
+        self.loads
+            .get(&first)
+            .is_some_and(|it| it.copies.contains(&Copy::Reading) && !it.copies.contains(&Copy::Sound))
     }
 
     /// Whether the leaf is in memory. It then probably stays for a while.
@@ -141,6 +166,8 @@ impl Cache {
 
     /// Begins to read this many copies of the leaf, unless that has begun before.
     pub(crate) fn load(&mut self, first: Key, leaf: Leaf, copies: usize) -> Obstacle {
+        let is_only = [Demand::Nothing, Demand::OnlyMissing(first)].contains(&self.demand);
+        self.demand = if is_only { Demand::OnlyMissing(first) } else { Demand::Other };
         let load = self.loads.entry(first).or_insert_with(|| {
             self.load_count += 1;
             let mut load = Load { id: self.load_count, leaf, copies: [Copy::Unread; 2], failures: 0 };

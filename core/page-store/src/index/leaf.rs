@@ -83,10 +83,12 @@ pub(crate) fn find(page: &[u8], key: Key) -> Option<&[u8]> {
 
 /// Whether the page is a leaf that begins with this key, ends before `end`, and names only pages below `pages`.
 pub(crate) fn is_valid(page: &[u8], first: Key, end: Key, pages: Page) -> bool {
-    let groups = || groups(first.slot, page);
-    groups().next().is_some_and(|(key, _)| key == first)
-        && groups().is_sorted_by(|a, b| a.0 < b.0)
-        && groups().all(|(key, group)| key < end && key.part < PARTS && group::is_valid(group, pages))
+    let mut last = None;
+    let is_sound = |(key, group): (Key, &[u8])| {
+        let is_in_order = last.replace(key).map_or(key == first, |last| last < key);
+        is_in_order && key < end && key.part < PARTS && group::is_valid(group, pages)
+    };
+    groups(first.slot, page).all(is_sound) && last.is_some()
 }
 
 /// A leaf that has yet to be written.

@@ -125,7 +125,8 @@ impl Map {
                 && leaf::is_valid(page, keys.start, keys.end, self.index.status.pages)
         };
         let outcome = match outcome {
-            Outcome::Read(page) if is_sound(&page) => Ok(page),
+            // A buffer for direct I/O takes twice its length.
+            Outcome::Read(page) if is_sound(&page) => Ok(Bytes::copy_from_slice(&page)),
             Outcome::Read(_) => Err(Fault::Corrupt),
             _ => Err(Fault::Unreadable),
         };

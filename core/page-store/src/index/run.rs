@@ -83,6 +83,7 @@ impl<'a> Run<'a> {
         self.content != Content::Unwritten || self.has_mark()
     }
 
+    #[inline]
     pub(super) fn is_valid(&self, pages: Page) -> bool {
         (self.content == Content::Unwritten) == (self.stamp == Stamp::default())
             && self.page.saturating_add(self.tags.len() as u64) <= pages
@@ -139,7 +140,7 @@ impl<'a> Runs<'a> {
         self.rest.is_empty() && self.columns.is_some()
     }
 
-    #[inline]
+    #[inline(always)]
     fn take_run(&mut self) -> Option<Run<'a>> {
         let [generations, sequences, pages] = self.columns?;
         let mut mark = Default::default();
@@ -185,10 +186,12 @@ impl<'a> Runs<'a> {
         (stamp != Stamp::default()).then_some((stamp, Tag(word()?)))
     }
 
+    #[inline]
     fn take_byte(&mut self) -> Option<u8> {
         self.rest.split_off_first().copied()
     }
 
+    #[inline]
     fn take(&mut self, column: Column) -> Option<u64> {
         let number = column.read(self.rest);
         self.rest.split_off(..column.width()).map(|_| number)
@@ -198,7 +201,7 @@ impl<'a> Runs<'a> {
 impl<'a> Iterator for Runs<'a> {
     type Item = Run<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Run<'a>> {
         if self.rest.is_empty() {
             return None;
