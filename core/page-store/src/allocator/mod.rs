@@ -31,6 +31,7 @@ pub(crate) struct Allocator {
     quarantine: VecDeque<(u64, Range<Page>)>,
     /// The page after the last that data was given.
     stream: Page,
+    given_pages: u64,
 }
 
 impl Allocator {
@@ -42,6 +43,7 @@ impl Allocator {
             held_pages: 0,
             quarantine: VecDeque::new(),
             stream: 0,
+            given_pages: 0,
         }
     }
 
@@ -56,6 +58,11 @@ impl Allocator {
 
     pub(crate) fn taken_pages(&self) -> u64 {
         self.pages() - self.free_pages() - self.held_pages
+    }
+
+    /// How many pages data has been given since the start.
+    pub(crate) fn given_pages(&self) -> u64 {
+        self.given_pages
     }
 
     pub(crate) fn grow(&mut self, pages: u64) {
@@ -94,6 +101,7 @@ impl Allocator {
         let run = start..start + self.free.run_at(start, wanted);
         self.free.remove(run.clone());
         self.stream = run.end;
+        self.given_pages += run.end - run.start;
         run
     }
 

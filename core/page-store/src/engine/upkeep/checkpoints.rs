@@ -96,11 +96,9 @@ impl Checkpoints {
         self.goal.is_some()
     }
 
-    /// Takes the result of a checkpoint that has ended.
-    pub(crate) fn poll_covered(&mut self, state: &mut State) {
-        if let Some(covered) = state.log.poll_covered() {
-            self.finish(state, covered);
-        }
+    /// Takes the result of a checkpoint that has ended, and says whether one has.
+    pub(crate) fn poll_covered(&mut self, state: &mut State) -> bool {
+        state.log.poll_covered().map(|covered| self.finish(state, covered)).is_some()
     }
 
     pub(crate) fn advance(&mut self, state: &mut State) {

@@ -64,7 +64,9 @@ impl Upkeep {
     /// Does what waiting operations may need: frees the pages that no root and no read needs any more, and records
     /// the leaves that have failed.
     pub(super) fn collect(&mut self, state: &mut State, oldest_read: Option<Position>) {
-        self.checkpoints.poll_covered(state);
+        if self.checkpoints.poll_covered(state) {
+            self.discards.iter_mut().for_each(|discards| discards.review(&state.allocator));
+        }
         let unneeded = self.checkpoints.covered().min(oldest_read.unwrap_or(Position::MAX));
         while let Some(pages) = state.allocator.pop_retired(unneeded) {
             state.allocator.release(pages.clone());
@@ -99,6 +101,7 @@ impl Upkeep {
     /// Called now and then, so that even in an idle store a crash does not undo a flush, and a block device soon hears
     /// of freed space.
     pub(super) fn tick(&mut self, state: &State) {
+        self.discards.iter_mut().for_each(|discards| discards.review(&state.allocator));
         if state.has_notes || self.discards.is_some() && state.retired_pages >= Discards::MIN_PAGES {
             self.checkpoints.request();
         }
