@@ -68,15 +68,15 @@ pub struct Log {
 pub struct Settings {
     /// At least one. The beginning of a checkpoint may add another.
     pub commits_in_flight: usize,
-    /// An idle log seals its last commit within this time. A delay saves each of a series of lone commits its own seal,
-    /// which is 4 KiB of 13. It is off because one bad page can make an unsealed commit look torn, if the power fails
-    /// meanwhile. Turn it on where wear matters more than that (journal/page-store.md).
+    /// An idle log seals its last commit within this time. The delay saves each of a series of lone commits its own seal,
+    /// which is one write of three. But if the store crashes meanwhile, one bad page can make that commit look torn
+    /// (journal/page-store-speed.md).
     pub seal_after: Duration,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { commits_in_flight: 4, seal_after: Duration::ZERO }
+        Self { commits_in_flight: 4, seal_after: Duration::from_millis(20) }
     }
 }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use paddock_types::Time;
 
-/// Looks twice in each period, so it need not be told the time of every commit.
+/// It is due half a period after it first hears the time behind a commit, and asks to hear that within the other half.
+/// So it need not be told the time of every commit, and wakes no loop that is busy anyway.
 #[derive(Debug)]
 pub(super) struct SealTimer {
     period: Duration,
@@ -31,7 +32,7 @@ impl SealTimer {
     }
 
     pub(super) fn expire(&mut self, now: Time) {
-        if now >= self.deadline() {
+        if self.state == State::Busy || now >= self.deadline() {
             self.state = if self.state == State::Busy { State::Idle } else { State::Due };
             self.next_look = now + self.period / 2;
         }

@@ -1,9 +1,7 @@
 //! What the engine takes of its device, and writes to it. Run these with `--nocapture` to see the figures.
 
-use std::time::Duration;
-
 use fastrand::Rng;
-use paddock_page_store::{Settings, log};
+use paddock_page_store::Settings;
 use paddock_store_api::{Action, BlockStore, Device, Op};
 use paddock_store_conformance::bench::{MIB, read, version, write};
 use paddock_store_conformance::model::object;
@@ -51,17 +49,14 @@ fn filled(settings: Settings) -> Bench {
 
 #[test]
 fn a_block_is_written_once() {
-    let (usual, lazily) = (settings(64 << 30), Duration::from_millis(100));
-    let lazy = Settings { log: log::Settings { seal_after: lazily, ..usual.log }, ..usual };
     let jobs = [
-        ("4 KiB, one after another", usual, 1, 1, 13.0),
-        ("4 KiB, one after another, sealed late", lazy, 1, 1, 9.0),
-        ("4 KiB, 32 at a time", usual, 1, 32, 5.0),
-        ("64 KiB, 16 at a time", usual, 16, 16, 70.0),
+        ("4 KiB, one after another", 1, 1, 9.0),
+        ("4 KiB, 32 at a time", 1, 32, 5.0),
+        ("64 KiB, 16 at a time", 16, 16, 70.0),
     ];
-    for (job, settings, blocks, depth, most) in jobs {
+    for (job, blocks, depth, most) in jobs {
         let (mut bench, mut random, count) =
-            (filled(settings), Rng::with_seed(1), 40_000 / u32::from(blocks));
+            (filled(settings(64 << 30)), Rng::with_seed(1), 40_000 / u32::from(blocks));
         let ops = (0..count).map(|number| {
             let (index, start) = (random.u32(..32), random.u16(..1024 / blocks) * blocks);
             write(object(index % 8, 0, index), start..start + blocks, version(2 + u64::from(number), Data))
