@@ -19,7 +19,7 @@ use crate::format::Page;
 use crate::log::{Position, Replay};
 
 /// The most memory for the changes that wait for their slot's turn.
-const MAX_WAITING_BYTES: usize = 64 << 20;
+const MAX_WAITING_BYTES: usize = 32 << 20;
 /// Words of the bitmap change this many at a time, so that the processor fetches them side by side.
 const BATCH_WORDS: usize = 1024;
 const LAST_SLOT: SlotId = SlotId(u32::MAX);
@@ -101,12 +101,8 @@ impl Replayed {
     /// Applies the change, after those that wait and that it may concern.
     fn apply_now(&mut self, mut change: Change) {
         match change {
-            Change::Take(first, count) => {
-                self.waiting_words.extend(words_of(run(first, count)).map(|(word, bits)| (word, bits, bits)));
-            }
-            Change::Free(first, count) => {
-                self.waiting_words.extend(words_of(run(first, count)).map(|(word, bits)| (word, bits, 0)));
-            }
+            Change::Take(first, count) => self.set_pages(run(first, count), u64::MAX),
+            Change::Free(first, count) => self.set_pages(run(first, count), 0),
             Change::Bitmap { first_word, words, ref bytes } => {
                 self.settle_words();
                 let mut bytes = bytes.to_vec();
@@ -126,6 +122,14 @@ impl Replayed {
             _ => {}
         }
         self.index.apply(&change);
+    }
+
+    fn set_pages(&mut self, pages: Range<Page>, bits: u64) {
+        for (word, mask) in words_of(pages) {
+            if !self.is_covered_later([Cursor::Bitmap(word); 2]) {
+                self.waiting_words.push((word, mask, mask & bits));
+            }
+        }
         if self.waiting_words.len() >= BATCH_WORDS {
             self.settle_words();
         }

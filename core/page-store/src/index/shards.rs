@@ -1,5 +1,6 @@
 //! A sorted map that takes less memory than its items would: a tree of short, flat [`Rows`].
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::iter;
 use std::marker::PhantomData;
@@ -17,11 +18,12 @@ const MAX_SHARD_ROWS: usize = 256;
 const MIN_SHARD_ROWS: usize = 64;
 
 #[derive(Debug)]
-pub(crate) struct Shards<K, V> {
+pub(crate) struct Shards<K: Copy, V: Copy> {
     /// Each under its first key, so none is empty.
     shards: BTreeMap<RowKey, Rows>,
     len: usize,
-    items: PhantomData<(K, V)>,
+    /// The last key that was looked up, and its value. One operation asks for the same several times.
+    latest: Cell<Option<(K, Option<V>)>>,
 }
 
 /// An [`Image`] whose items stay packed, so that they go from memory to the journal and back as they are.
@@ -75,9 +77,9 @@ impl<K: Fields<3>, V: Fields<4>> PackedImage<K, V> {
     }
 }
 
-impl<K, V> Default for Shards<K, V> {
+impl<K: Copy, V: Copy> Default for Shards<K, V> {
     fn default() -> Self {
-        Self { shards: BTreeMap::new(), len: 0, items: PhantomData }
+        Self { shards: BTreeMap::new(), len: 0, latest: Cell::new(None) }
     }
 }
 
@@ -87,7 +89,12 @@ impl<K: Fields<3> + Eq, V: Fields<4>> Shards<K, V> {
     }
 
     pub(crate) fn get(&self, key: K) -> Option<V> {
-        self.floor(key).filter(|&(found, _)| found == key).map(|(_, value)| value)
+        if let Some((_, value)) = self.latest.get().filter(|&(latest, _)| latest == key) {
+            return value;
+        }
+        let value = self.floor(key).filter(|&(found, _)| found == key).map(|(_, value)| value);
+        self.latest.set(Some((key, value)));
+        value
     }
 
     /// The last item whose key is at most this one.
@@ -139,6 +146,7 @@ impl<K: Fields<3> + Eq, V: Fields<4>> Shards<K, V> {
         if count >= MIN_SHARD_ROWS * image.pieces.len() && is_apart() {
             self.shards.extend(image.pieces.iter().map(|rows| (rows.key(0), rows.clone())));
             self.len += count;
+            self.latest.set(None);
             return SmallVec::new();
         }
         self.splice(start, image.end(), &SmallVec::<[_; 2]>::from_iter(image.rows()))
@@ -165,6 +173,7 @@ impl<K: Fields<3> + Eq, V: Fields<4>> Shards<K, V> {
                     .find(|&at| !(Unbounded, end).contains(&rows.key(at)))
                     .unwrap_or(rows.len())
         };
+        self.latest.set(None);
         let mut old = SmallVec::new();
         if let Some((&first, rows)) = self.shards.range_mut((Unbounded, end)).next_back()
             && first <= start

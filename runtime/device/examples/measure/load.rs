@@ -6,9 +6,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fastrand::Rng;
 use paddock_store_api::{BlockStore, Done, Op};
-use paddock_types::{BlockRange, LayerId, OBJECT_BYTES, ObjectId, ObjectIndex, SlotId};
+use paddock_types::{
+    BlockRange, Blocks, BlocksBuilder, Generation, LayerId, OBJECT_BYTES, ObjectId, ObjectIndex,
+    ReserveAccess, SlotId, Stamp, Version,
+};
 
-use crate::common::{Loop, settings, write};
+use crate::common::{Loop, settings};
 use crate::device::LoopDevice;
 
 /// A real drive has some 1,300, each with many leaves. A small device needs fewer for its slots to have any.
@@ -27,6 +30,7 @@ pub(crate) struct Guest {
     /// The layer that it writes.
     pub(crate) layer: u64,
     random: Rng,
+    pub(crate) generation: Generation,
     sequence: u64,
     noise: Bytes,
 }
@@ -56,7 +60,14 @@ impl<'a> Filled<'a> {
         let objects = node.store.capacity_bytes() * percent / 100 / OBJECT_BYTES;
         let (mut random, mut noise) = (Rng::with_seed(1), vec![0; BlockRange::OBJECT.bytes()]);
         random.fill(&mut noise);
-        let guest = Guest { objects, layer: 0, random, sequence: 1 << 22, noise: noise.into() };
+        let guest = Guest {
+            objects,
+            layer: 0,
+            random,
+            generation: Generation(1 << 20),
+            sequence: 1 << 22,
+            noise: noise.into(),
+        };
         let mut filled = Self { node, guest, device };
         filled.run(4, Until::Count(4 * objects), |guest, nth| guest.write(guest.mebibyte(nth)));
         filled
@@ -107,7 +118,9 @@ impl<'a> Filled<'a> {
 impl Guest {
     pub(crate) fn write(&mut self, (object, range): (u64, BlockRange)) -> Op {
         self.sequence += 1;
-        write(object_id(object, self.layer), range, self.sequence, self.noise.slice(..range.bytes()))
+        let version = Version::untagged(Stamp { generation: self.generation, sequence: self.sequence });
+        let blocks = Blocks::uniform(range, version, self.noise.slice(..range.bytes()));
+        Op::Write { object: object_id(object, self.layer), blocks, reserve_access: ReserveAccess::Ordinary }
     }
 
     pub(crate) fn read(&self, (object, range): (u64, BlockRange)) -> Op {
@@ -148,6 +161,15 @@ impl Guest {
         let start = (nth % 4) as u16 * 256;
         (nth / 4 % self.objects, BlockRange::new(start, start + 256))
     }
+}
+
+/// Zeroes each block of an object under a stamp of its own, which takes as much of a leaf as a lone block of data does.
+pub(crate) fn scattered_zeroes(nth: u64) -> Op {
+    let mut blocks = BlocksBuilder::new(0);
+    for sequence in (1..=1024_u64).map(|block| block.reverse_bits() | block) {
+        blocks.push(Version::zero(Stamp { generation: Generation(sequence >> 2), sequence }), None);
+    }
+    Op::Write { object: object_id(nth, 0), blocks: blocks.finish(), reserve_access: ReserveAccess::Ordinary }
 }
 
 pub(crate) fn object_id(nth: u64, layer: u64) -> ObjectId {

@@ -5,6 +5,7 @@
 //! It needs root, `fio` and 5 GiB in the folder. Without a part it runs all but `stalls`, which takes ten minutes.
 
 #[path = "../../tests/common/mod.rs"]
+#[expect(dead_code, reason = "the tests need more of it")]
 mod common;
 mod device;
 mod load;
@@ -18,10 +19,11 @@ use std::{env, fs};
 use paddock_device::StoreFile;
 use paddock_page_store::write_dummy;
 use paddock_store_api::{BlockStore, Op};
+use paddock_types::{Generation, OBJECT_BYTES};
 
 use self::common::{Loop, settings};
 use self::device::LoopDevice;
-use self::load::{Figures, Filled, Until, object_id};
+use self::load::{Figures, Filled, Until, object_id, scattered_zeroes};
 
 type Part = (&'static str, fn(&Path));
 const PARTS: [Part; 7] = [
@@ -106,17 +108,21 @@ fn fresh(folder: &Path) {
     }
 }
 
-/// Every block is scattered, and the store has only as much memory for each as if guests used this many TiB evenly.
+/// The map is that of 75 GiB of scattered blocks, and has only as much memory as if guests used many TiB evenly.
 fn cold(folder: &Path) {
-    let device = LoopDevice::new(folder, DEVICE_BYTES, DEVICE_BYTES);
-    let store = &mut Filled::new(&device, 50);
-    age(store, 2);
+    let device = LoopDevice::new(folder, 32 * DEVICE_BYTES, DEVICE_BYTES);
+    let store = &mut Filled::new(&device, 0);
+    store.guest.objects = (75 << 30) / OBJECT_BYTES;
+    as_if_over(store, 1 << 40);
+    store.run(4, Until::Count(store.guest.objects), |_, nth| scattered_zeroes(nth));
+    store.guest.generation = Generation(u64::MAX);
     for tib in [1, 12] {
         as_if_over(store, tib << 40);
-        writes(store, 1, DEPTH);
-        let (written, read) = (median([(); 3].map(|()| writes(store, 1, DEPTH))), reads(store, 1, DEPTH));
+        // The first round reaches a steady state.
+        let [_, rounds @ ..] =
+            [(); 4].map(|()| store.run(DEPTH, Until::Count(70_000), |it, _| it.write_anywhere(1)));
+        let written = median(rounds);
         row(&format!("4 KiB writes a second, as if over {tib} TiB"), written.rate, Target::None, written);
-        row(&format!("4 KiB reads a second, as if over {tib} TiB"), read.rate, Target::None, read);
     }
 }
 
@@ -226,8 +232,7 @@ fn age(store: &mut Filled, times: u64) {
 
 /// Leaves the store the share of its default memory that its data would have among this much.
 fn as_if_over(store: &mut Filled, bytes: u64) {
-    let store = &mut store.node.store;
-    store.set_memory(MEMORY_BYTES / (bytes / store.used_bytes()));
+    store.node.store.set_memory(MEMORY_BYTES * store.guest.objects / (bytes / OBJECT_BYTES));
 }
 
 /// The space that the store takes once its journal has been written anew.
