@@ -62,3 +62,12 @@ A second case lifts the throttle, and demands the end within 20 s. The other cha
 | --- | --- | --- |
 | `no_choice_of_stamps_makes_a_full_store_hang_or_keeps_it_from_deleting` | That the highest stamps take the most space. A group now stores their common high bytes once, so the store never became full, and the test's own check of that failed. | Neighbouring blocks get stamps that differ in their highest bytes, which is the worst case now. The assertions are the same. |
 | The fuzz target `log` | The old layout of a chunk, which it forges by hand. | It forges the new one, and reaches the same milestones. |
+
+## With the delayed seal
+
+The log now [seals an idle commit after 10 ms](../page-store-speed.md#the-seal). That is a decision to weaken one case, and these tests failed because of it.
+
+| Test | What it assumed | What changed |
+| --- | --- | --- |
+| `a_corrupt_or_misplaced_page_costs_at_most_one_slot`, `a_badly_corrupted_store_starts_returns_no_wrong_data_and_works_again`, `a_store_that_cannot_be_read_is_neither_formatted_nor_cut_short`, `reads_that_fail_on_and_off_during_starts_lose_nothing_silently` | That a store with no I/O left has sealed its last commit. | The store's deadline passes before it is stopped. Seeds, faults and assertions are the same. All four also run without the delay, where that changes nothing. Within the delay, `a_crash_and_a_corrupt_page_together_lose_no_stamp_silently` and `a_flipped_bit_costs_at_most_one_block_and_never_a_stamp` hold, unchanged. |
+| `reserved_space_goes_to_no_other_write_until_it_is_released_or_expires` | That no time passes while an operation runs, so that reservations can last 9 µs. | They last 9 s. |

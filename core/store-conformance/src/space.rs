@@ -104,7 +104,8 @@ pub(crate) fn a_full_store_still_overwrites_writes_back_zeroes_and_deletes<E: En
 pub(crate) fn reserved_space_goes_to_no_other_write_until_it_is_released_or_expires<E: Engine>() {
     let mut bench = Bench::<E>::new(settings::<E>(64 * MIB));
     let fill = |index| write(object(0, 0, index), 0..1024, version(1, Data));
-    let (versions, until) = (build(BlockRange::OBJECT, false, |_| version(1, Data)), Time::from_micros(9));
+    let (versions, until) =
+        (build(BlockRange::OBJECT, false, |_| version(1, Data)), Time::from_micros(9_000_000));
     let reserve = |index| Op::Reserve {
         object: object(0, 0, index),
         versions: versions.clone(),

@@ -100,7 +100,7 @@ impl Bitmap {
 
     /// The start of the lowest run in the smallest class that is sure to fit, or else in the largest class.
     pub(super) fn best_fit(&self, wanted: u64) -> Page {
-        let fits = wanted.min(WORD_PAGES).next_power_of_two().ilog2() as usize;
+        let fits = class_for(wanted);
         let (class, word) = (fits..CLASSES)
             .chain((0..fits).rev())
             .find_map(|class| Some((class, self.classes[class].first()?)))
@@ -108,9 +108,17 @@ impl Bitmap {
         first_page(word, (0..class).fold(self.words[word], doubled))
     }
 
+    /// The start of the lowest run that is sure to fit, or else of the [best](Self::best_fit).
+    pub(super) fn first_fit(&self, wanted: u64) -> Page {
+        let fits = class_for(wanted);
+        match self.classes[fits..].iter().filter_map(WordSet::first).min() {
+            Some(word) => first_page(word, (0..fits).fold(self.words[word], doubled)),
+            None => self.best_fit(wanted),
+        }
+    }
+
     pub(super) fn lowest(&self) -> Page {
-        let word = self.classes.iter().filter_map(WordSet::first).min().expect("a page is free");
-        first_page(word, self.words[word])
+        self.first_fit(1)
     }
 
     pub(super) fn highest(&self) -> Page {
@@ -154,6 +162,11 @@ fn low_bits(count: u64) -> u64 {
 /// Turns the starts of runs of `2^step` pages into the starts of runs twice as long.
 fn doubled(starts: u64, step: usize) -> u64 {
     starts & starts >> (1 << step)
+}
+
+/// The smallest class that is sure to have room for so many pages, or else the largest.
+fn class_for(pages: u64) -> usize {
+    pages.min(WORD_PAGES).next_power_of_two().ilog2() as usize
 }
 
 fn class_of(bits: u64) -> Option<usize> {

@@ -122,7 +122,7 @@ impl Allocator {
             let first = if self.is_free(next..next + 1) {
                 next
             } else {
-                self.free.best_fit(count.min(LONG_RUN_PAGES))
+                self.free.first_fit(count.min(LONG_RUN_PAGES))
             };
             (next, count) = (first + 1, count - 1);
             let (lowest, highest) = (self.free.lowest(), self.free.highest());

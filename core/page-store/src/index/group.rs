@@ -179,7 +179,7 @@ impl Group {
         run::merge(&self.0, older, |_| true, Self::from_bytes)
     }
 
-    /// Like [`Self::over`], as a leaf has it.
+    /// Like [`Self::over`], where the older group and the result are as a leaf has them.
     pub(crate) fn written_over(&self, older: &[u8]) -> Self {
         run::merge(&self.0, older, |run| run.is_written(), Self::from_bytes)
     }
@@ -187,6 +187,12 @@ impl Group {
     /// Whether no block is left out.
     pub(crate) fn is_complete(&self) -> bool {
         Runs::of(&self.0).map(|run| run.blocks().len()).sum::<usize>() == usize::from(GROUP_BLOCKS)
+    }
+}
+
+impl AsRef<[u8]> for Group {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
     }
 }
 
@@ -269,7 +275,7 @@ pub(crate) mod tests {
             let both = std::array::from_fn(|at| newer[at].or(older[at]));
             assert_eq!(groups[1].over(groups[0].bytes()).entries(), both);
             assert_eq!(
-                groups[1].written_over(groups[0].bytes()).entries(),
+                groups[1].written_over(Group::encode_written(&older).bytes()).entries(),
                 Group::encode_written(&both).entries()
             );
 

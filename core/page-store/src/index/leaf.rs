@@ -7,7 +7,7 @@ use paddock_store_api::PAGE_BYTES;
 use paddock_types::{LayerId, ObjectIndex, SlotId};
 use serde::{Deserialize, Serialize};
 
-use super::group::{self, Group, Key, MAX_PAGES, PARTS};
+use super::group::{self, Key, MAX_PAGES, PARTS};
 use super::rows::Fields;
 use crate::format::Page;
 
@@ -101,7 +101,7 @@ pub(crate) struct Packed {
 
 /// Spreads sorted groups of one slot, none of them empty, over the fewest leaves. Each gets a share of the space that
 /// is left, unless the groups grow `at_the_end`.
-pub(crate) fn pack(groups: &[(Key, Group)], at_the_end: bool) -> Vec<Packed> {
+pub(crate) fn pack(groups: &[(Key, impl AsRef<[u8]>)], at_the_end: bool) -> Vec<Packed> {
     let full = pack_up_to(groups, PAGE_BYTES);
     if full.len() < 2 || at_the_end {
         return full;
@@ -111,12 +111,12 @@ pub(crate) fn pack(groups: &[(Key, Group)], at_the_end: bool) -> Vec<Packed> {
 }
 
 /// Each leaf takes groups until it has `enough` bytes, or the next does not fit.
-fn pack_up_to(mut groups: &[(Key, Group)], enough: usize) -> Vec<Packed> {
+fn pack_up_to(mut groups: &[(Key, impl AsRef<[u8]>)], enough: usize) -> Vec<Packed> {
     let mut leaves = Vec::new();
     while let Some(&(first, _)) = groups.first() {
         let (mut page, mut used_bytes) = (vec![0; PAGE_BYTES], 0);
         let mut last = (Key::first_of(first.slot), &[][..]);
-        while let Some((key, group)) = groups.first().map(|(key, group)| (*key, group.bytes()))
+        while let Some((key, group)) = groups.first().map(|(key, group)| (*key, group.as_ref()))
             && used_bytes < enough
         {
             let item = if (key, group) == (Key { part: last.0.part + 1, ..last.0 }, last.1) {
@@ -143,8 +143,8 @@ mod tests {
     use fastrand::Rng;
     use paddock_types::{Content, Generation, Stamp, Tag, Version};
 
-    use super::super::group::Entry;
     use super::super::group::tests::random_entries;
+    use super::super::group::{Entry, Group};
     use super::*;
 
     #[test]

@@ -223,13 +223,13 @@ pub(super) fn merge<T>(newer: &[u8], older: &[u8], wanted: fn(&Run) -> bool, kee
     })
 }
 
-/// Merges by encoding only the stretch that changes, and copying the rest. That needs the new runs to fit the old
+/// Merges by encoding only the stretch that changes, and copying the rest. That needs its runs to fit the old
 /// columns. It is no use if no rest is left, and the columns could then be narrower.
 fn patch<T>(newer: &[Run], older: &[u8], keep: impl FnOnce(&[u8]) -> T) -> Option<T> {
     let (mut old, end) = (Runs::of(older).skip_to(newer.first()?.start.into()), newer.last()?.end);
     let (before, start, columns) = (&older[..older.len() - old.rest.len()], old.block, old.columns?);
-    newer.iter().all(|run| run.fits(columns)).then_some(())?;
     let changed = overlay(newer, iter::from_fn(|| if old.block < end { old.next() } else { None }));
+    changed.iter().all(|run| run.fits(columns)).then_some(())?;
     (start > 0 || !old.rest.is_empty()).then(|| {
         let mut buffer = [0; PAGE_BYTES];
         let mut writer = Writer::new(&mut buffer);

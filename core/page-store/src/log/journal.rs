@@ -15,7 +15,7 @@ use super::{Position, Replay, records};
 use crate::format::{Key, Page};
 
 /// A chunk takes no more records once it is this long. Pages are freed a chunk at a time.
-const FULL_CHUNK_BYTES: usize = 512 << 10;
+const FULL_CHUNK_BYTES: usize = 128 << 10;
 /// A start reads about this much at once.
 const BATCH_BYTES: usize = 8 << 20;
 

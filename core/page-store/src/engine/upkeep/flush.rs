@@ -241,17 +241,24 @@ impl Batch {
     fn around(state: &State, key: Key) -> Self {
         let index = &state.map.index;
         let start = index.leaf_of(key).map_or(Key::first_of(key.slot()), |(first, _)| first);
-        let mut leaves = index.leaves_from(start);
-        let mut batch = Vec::from_iter(leaves.next());
-        let has_deltas = |first| index.deltas().range(index.keys_of_leaf(first)).next().is_some();
-        batch.extend(leaves.take(MAX_LEAVES - 1).take_while(|&(first, _)| has_deltas(first)));
-        let sound = batch.iter().take_while(|&&(first, _)| !state.map.cache.has_failed(first)).count();
-        batch.truncate(sound.max(1));
-        Self::of(index, start, batch)
+        let (mut leaves, mut batch) = (index.leaves_from(start).peekable(), Vec::new());
+        let mut end = Key::end_of(key.slot());
+        while let Some(leaf @ (first, _)) = leaves.next_if(|_| batch.len() < MAX_LEAVES) {
+            let next = leaves.peek().map_or(Key::end_of(key.slot()), |&(next, _)| next);
+            let has_failed = state.map.cache.has_failed(first);
+            if !batch.is_empty() && (has_failed || index.deltas().range(first..next).next().is_none()) {
+                break;
+            }
+            batch.push(leaf);
+            end = next;
+            if has_failed {
+                break;
+            }
+        }
+        Self::of(index, start..end, batch)
     }
 
-    fn of(index: &Index, start: Key, leaves: Vec<(Key, Leaf)>) -> Self {
-        let end = leaves.last().map_or(Key::end_of(start.slot()), |&(last, _)| index.keys_of_leaf(last).end);
+    fn of(index: &Index, Range { start, end }: Range<Key>, leaves: Vec<(Key, Leaf)>) -> Self {
         let (mut batch, mut bytes) = (Self { keys: start..end, leaves, deltas: Vec::new(), next: end }, 0);
         for (&key, delta) in index.deltas().range(start..end) {
             if bytes >= MAX_DELTA_BYTES {
@@ -282,10 +289,14 @@ impl Batch {
         let (index, is_sound) =
             (&state.map.index, |&(first, _): &(Key, Leaf)| !state.map.cache.has_failed(first));
         if let Some(next) = index.leaves_from(self.keys.end).next().filter(is_sound) {
-            return Some(Self::of(index, self.keys.start, [&self.leaves[..], &[next]].concat()));
+            return Some(Self::of(
+                index,
+                self.keys.start..index.end_of_leaf(next.0),
+                [&self.leaves[..], &[next]].concat(),
+            ));
         }
         let before = index.leaf_before(self.keys.start).filter(is_sound)?;
-        Some(Self::of(index, before.0, [&[before], &self.leaves[..]].concat()))
+        Some(Self::of(index, before.0..self.keys.end, [&[before], &self.leaves[..]].concat()))
     }
 
     /// The new leaves, once the old ones have been read. One that has failed must have no dependents.
@@ -298,14 +309,17 @@ impl Batch {
         }
         let pages: Vec<_> = pages.into_iter().collect::<Option<_>>()?;
         let old = pages.iter().flat_map(|page| leaf::groups(self.keys.start.slot(), page));
-        let mut groups: BTreeMap<_, _> = old.map(|(key, group)| (key, Group::from_bytes(group))).collect();
-        let at_the_end = self.deltas.first().map(|it| &it.0) >= groups.keys().next_back();
-        for (key, delta) in &self.deltas {
-            let group = groups.entry(*key).or_default();
-            *group = delta.written_over(group.bytes());
-        }
-        groups.retain(|_, group| !group.bytes().is_empty());
-        Some(leaf::pack(&Vec::from_iter(groups), at_the_end))
+        let mut groups = Vec::from_iter(old);
+        let at_the_end = self.deltas.first().map(|it| it.0) >= groups.last().map(|it| it.0);
+        let find = |key| groups.binary_search_by_key(&key, |it| it.0).map_or(&[][..], |at| groups[at].1);
+        let changed =
+            Vec::from_iter(self.deltas.iter().map(|(key, delta)| (*key, delta.written_over(find(*key)))));
+        // The sort keeps each changed group before its old self.
+        groups.splice(..0, changed.iter().map(|(key, group)| (*key, group.bytes())));
+        groups.sort_by_key(|&(key, _)| key);
+        groups.dedup_by_key(|&mut (key, _)| key);
+        groups.retain(|(_, group)| !group.is_empty());
+        Some(leaf::pack(&groups, at_the_end))
     }
 }
 
