@@ -62,6 +62,7 @@ A second case lifts the throttle, and demands the end within 20 s. The other cha
 | --- | --- | --- |
 | `no_choice_of_stamps_makes_a_full_store_hang_or_keeps_it_from_deleting` | That the highest stamps take the most space. A group now stores their common high bytes once, so the store never became full, and the test's own check of that failed. | Neighbouring blocks get stamps that differ in their highest bytes, which is the worst case now. The assertions are the same. |
 | The fuzz target `log` | The old layout of a chunk, which it forges by hand. | It forges the new one, and reaches the same milestones. |
+| The fuzz target `store` | That a store uses the end of its device, where the forged journal went. Every forgery was then refused. | It goes to the middle. |
 
 ## With the delayed seal
 

@@ -98,13 +98,13 @@ impl Replayed {
         self.sweep.progress().passes(places, self.promised)
     }
 
-    /// Applies the change, after those that wait and that it may concern.
+    /// An image may overtake changes that wait, since the last of those says what it does. But it must not overtake a
+    /// drop, as later changes to some of the dropped objects may have been skipped.
     fn apply_now(&mut self, mut change: Change) {
         match change {
             Change::Take(first, count) => self.set_pages(run(first, count), u64::MAX),
             Change::Free(first, count) => self.set_pages(run(first, count), 0),
             Change::Bitmap { first_word, words, ref bytes } => {
-                self.settle_words();
                 let mut bytes = bytes.to_vec();
                 bytes.resize(usize::from(words) * 8, 0);
                 for (word, &bits) in (first_word..).zip(bytes.as_chunks().0) {
@@ -113,9 +113,6 @@ impl Replayed {
             }
             Change::Drop(first, last) => self.settle(first.slot..=last.slot),
             Change::Objects(ref image) => {
-                self.settle(image.from.slot..=image.to.map_or(LAST_SLOT, |to| to.slot))
-            }
-            Change::Deltas(ref image) => {
                 self.settle(image.from.slot..=image.to.map_or(LAST_SLOT, |to| to.slot))
             }
             Change::Leaves(ref mut image) => image.clear_field(Leaf::SCRUB_FIELD),

@@ -1,8 +1,11 @@
 //! What the engine takes of its device, and writes to it. Run these with `--nocapture` to see the figures.
 
+use std::io;
+use std::ops::Range;
+
 use fastrand::Rng;
-use paddock_page_store::Settings;
-use paddock_store_api::{Action, BlockStore, Device, Op};
+use paddock_page_store::{Settings, Store, write_dummy};
+use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, Outcome};
 use paddock_store_conformance::bench::{MIB, read, version, write};
 use paddock_store_conformance::model::object;
 use paddock_types::BlockRange;
@@ -14,6 +17,7 @@ use crate::{Bench, checkpoint, settings};
 struct Traffic {
     written_bytes: usize,
     reads: usize,
+    discards: usize,
 }
 
 /// Performs the operations, `depth` at a time.
@@ -27,6 +31,7 @@ fn perform(bench: &mut Bench, depth: usize, ops: impl Iterator<Item = Op>) -> Tr
                     traffic.written_bytes += parts.iter().map(|it| it.len()).sum::<usize>()
                 }
                 Action::Read { .. } => traffic.reads += 1,
+                Action::Discard { .. } => traffic.discards += 1,
                 _ => {}
             }
             bench.store.complete(io.id, bench.device.perform(&io.action).unwrap());
@@ -109,4 +114,48 @@ fn a_cold_read_through_eight_layers_mostly_reads_one_leaf() {
     let reads = perform(&mut bench, 1, ops).reads;
     println!("{reads} device reads for 1,000 blocks");
     assert!((1900..2400).contains(&reads), "{reads}");
+}
+
+#[test]
+fn a_stream_of_overwrites_sends_few_discards() {
+    let mut bench = Bench::on(MemoryDevice::fixed(1, 1024 * MIB), settings(u64::MAX));
+    let ops = (0..160)
+        .map(|number| write(object(0, 0, number % 16), 0..1024, version(1 + u64::from(number), Data)));
+    let discards = perform(&mut bench, 1, ops).discards;
+    assert!(discards < 5, "{discards}");
+}
+
+/// Counts how often a start waits for reads, and how many it asks for.
+struct Counting {
+    device: MemoryDevice,
+    waits: usize,
+    reads: usize,
+}
+
+impl Device for Counting {
+    fn perform(&mut self, action: &Action) -> io::Result<Outcome> {
+        self.device.perform(action)
+    }
+
+    fn read_all(&mut self, ranges: &[Range<u64>]) -> io::Result<Vec<Outcome>> {
+        (self.waits, self.reads) = (self.waits + 1, self.reads + ranges.len());
+        self.device.read_all(ranges)
+    }
+
+    fn fixed_bytes(&self) -> Option<u64> {
+        self.device.fixed_bytes()
+    }
+}
+
+#[test]
+fn a_start_reads_a_long_journal_in_few_requests_and_side_by_side() {
+    let (mut device, settings) =
+        (MemoryDevice::fixed(1, 256 << 30), Settings { delta_bytes: MIB, ..settings(u64::MAX) });
+    write_dummy(&mut device, &settings).unwrap();
+    let (pages, mut device) = (device.pages().len() / 2, Counting { device, waits: 0, reads: 0 });
+    let store = Store::open(&mut device, settings).unwrap();
+    store.check_index();
+    let Counting { waits, reads, .. } = device;
+    println!("{pages} pages in {reads} reads and {waits} waits");
+    assert!(store.used_bytes() > 230 << 30 && pages > 5000 && reads < pages / 8 && waits < 30);
 }

@@ -5,6 +5,7 @@ mod costs;
 mod leaves;
 mod lies;
 mod many_objects;
+mod replays;
 mod reuse;
 mod scrubs;
 mod space;

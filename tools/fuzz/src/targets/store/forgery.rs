@@ -11,7 +11,7 @@ use crate::Reached;
 use crate::input::Input;
 use crate::targets::log::Records;
 
-/// Changes a few bytes of a record or a leaf, and writes the log anew at the device's end.
+/// Changes a few bytes of a record or a leaf, and writes the log anew in the middle of the device.
 pub(super) fn forge(
     device: &mut MemoryDevice,
     input: &mut Input<'_>,
@@ -45,7 +45,7 @@ pub(super) fn forge(
     for record in &records {
         log.note(record);
     }
-    let mut page: Page = DEVICE_BYTES / PAGE;
+    let mut page: Page = DEVICE_BYTES / PAGE / 2;
     log.start(device, input.integer(), 0, &mut || {
         page -= 2;
         [page, page + 1]
