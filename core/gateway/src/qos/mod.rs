@@ -48,6 +48,8 @@ pub(crate) struct Scheduler<T> {
     /// Until when busy flows are throttled, and the window that they then share.
     throttle_until: Time,
     window: AdaptiveWindow<DriveId>,
+    /// Until when one of the flows here counts as quiet.
+    has_quiet_flow_until: Time,
     /// The weight of all pieces that are under way.
     under_way: u64,
     /// When a limit lets a flow go on.
@@ -70,8 +72,10 @@ pub struct Fairness {
     /// A disk that asks less often than this is idle, and nobody gives way to it.
     pub idle_gap: Duration,
     pub slice_blocks: u16,
-    /// The slack of the [window](AdaptiveWindow) of the disks that are throttled.
+    /// The slack of the [window](AdaptiveWindow) of the disks that are throttled, if they share the worker with a quiet disk.
+    /// If not, most of their queue is on their own thread, where that disk does not feel it.
     pub slack: Duration,
+    pub distant_slack: Duration,
 }
 
 /// The requests of all the clients of one disk or snapshot.
@@ -111,6 +115,7 @@ impl Default for Fairness {
             idle_gap: Duration::from_millis(100),
             slice_blocks: 16,
             slack: Duration::from_micros(100),
+            distant_slack: Duration::from_micros(1500),
         }
     }
 }
@@ -127,6 +132,7 @@ impl<T> Scheduler<T> {
             waiting_jobs: 0,
             throttle_until: Time::ZERO,
             window: AdaptiveWindow::default(),
+            has_quiet_flow_until: Time::ZERO,
             under_way: 0,
             timers: BTreeSet::new(),
         }
@@ -170,7 +176,11 @@ impl<T> Scheduler<T> {
     pub(crate) fn classify(&mut self, now: Time, id: FlowId, weight: u64) -> Class {
         let flow = &mut self.flows[id.0];
         flow.usage.note(now, weight, flow.load + weight, &self.fairness);
-        flow.usage.class(now, &self.fairness)
+        let class = flow.usage.class(now, &self.fairness);
+        if class == Class::Quiet {
+            self.has_quiet_flow_until = now + THROTTLE_MEMORY;
+        }
+        class
     }
 
     /// How many blocks each piece may have, if the flow's requests are to be sliced.
@@ -287,7 +297,9 @@ impl<T> Scheduler<T> {
     /// Takes the time that a bulk request and its reply have spent on the way.
     pub(crate) fn observe(&mut self, now: Time, sample: Sample<DriveId>) {
         if now < self.throttle_until {
-            self.window.observe(sample, self.under_way, self.fairness.slack);
+            let Fairness { slack, distant_slack, .. } = self.fairness;
+            let slack = if now < self.has_quiet_flow_until { slack } else { distant_slack };
+            self.window.observe(sample, self.under_way, slack);
         }
     }
 
