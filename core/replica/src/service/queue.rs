@@ -16,6 +16,9 @@ use paddock_wire::{Class, Request, RequestBody};
 
 /// This much work in the store does not count against a window, so that small requests can still share a commit.
 const FREE_WORK: u64 = 3;
+/// A lane stops giving way while more writes than this wait, which is about 8 MiB. Their senders wait only for the other two
+/// replicas, so this one would fall ever further behind, and in the end miss writes.
+const MAX_WAITING_WRITE_WORK: u64 = 1400;
 
 #[derive(Debug)]
 pub(super) struct Queue<T> {
@@ -44,6 +47,7 @@ struct Lane<T> {
     /// Those links, by how much work each has had. A new one begins level with the one that was served last.
     turns: BTreeSet<(u64, u64)>,
     served: u64,
+    waiting_write_work: u64,
     in_store: u64,
     /// The kinds are the powers of two of a request's work, and whether the answer had data.
     window: AdaptiveWindow<(u32, bool)>,
@@ -67,7 +71,11 @@ pub(super) fn may_wait(request: &Request) -> bool {
     request.class >= Class::Bulk || matches!(request.body, RequestBody::Ping)
 }
 
-impl<T> Default for Queue<T> {
+fn write_work(request: &Request) -> u64 {
+    if matches!(request.body, RequestBody::Write { .. }) { request.body.work() } else { 0 }
+}
+
+impl<T: AsRef<Request>> Default for Queue<T> {
     fn default() -> Self {
         Self { lanes: [Lane::new(), Lane::new()] }
     }
@@ -91,6 +99,7 @@ impl<T: AsRef<Request>> Queue<T> {
         if waiting.is_empty() {
             lane.turns.insert((lane.served + work, link));
         }
+        lane.waiting_write_work += write_work(request);
         waiting.push_back((item, work));
         None
     }
@@ -141,16 +150,28 @@ impl<T: AsRef<Request>> Queue<T> {
     }
 }
 
-impl<T> Lane<T> {
+impl<T: AsRef<Request>> Lane<T> {
     fn new() -> Self {
         let (links, turns, window) = Default::default();
-        Self { gives_way_until: Time::ZERO, links, turns, served: 0, in_store: 0, window }
+        Self {
+            gives_way_until: Time::ZERO,
+            links,
+            turns,
+            served: 0,
+            waiting_write_work: 0,
+            in_store: 0,
+            window,
+        }
     }
 
     /// When the store may be given another request, unless it finishes one before.
     fn open_at(&self) -> Time {
         let has_room = self.window.has_room(self.in_store.saturating_sub(FREE_WORK));
-        if has_room { Time::ZERO } else { self.gives_way_until }
+        if has_room || self.waiting_write_work > MAX_WAITING_WRITE_WORK {
+            Time::ZERO
+        } else {
+            self.gives_way_until
+        }
     }
 
     fn pop(&mut self, now: Time) -> Option<T> {
@@ -161,6 +182,7 @@ impl<T> Lane<T> {
         self.served = turn;
         let waiting = self.links.get_mut(&link)?;
         let (item, _) = waiting.pop_front()?;
+        self.waiting_write_work -= write_work(item.as_ref());
         match waiting.front() {
             Some((_, work)) => _ = self.turns.insert((turn + work, link)),
             None => _ = self.links.remove(&link),

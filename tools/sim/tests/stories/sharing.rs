@@ -81,6 +81,40 @@ fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_on_any_host_uses_its_d
 }
 
 #[test]
+fn a_drive_keeps_bulk_writes_from_its_store_for_a_quiet_disk_but_never_falls_far_behind() {
+    for (quiet_writes, bulk_writes, kept_back) in [(1, 50, 0..=0), (20, 50, 45..=49), (20, 1000, 690..=700)] {
+        let sim = Sim::new()
+            .nodes(3)
+            .tune(|it| (it.gateway.fairness.bulk_load, it.gateway.fairness.memory) = (4, 16));
+        let (mut cluster, busy, block) = monday(sim);
+        let other = cluster.create_disk("web-2");
+        let quiet = cluster.open(cluster.gateway(2), other);
+        for write in begin_writes(&mut cluster, busy, block, 50) {
+            assert_eq!(cluster.finish(write), Ok(""));
+        }
+        for _ in 0..quiet_writes {
+            cluster.write(quiet, other, "meanwhile");
+        }
+        cluster.run_for(MOMENT / 10);
+
+        let [slow, ..] = cluster.replicas(block);
+        let before = cluster.counters(slow).writes;
+        cluster.hang_drive(slow);
+        for write in begin_writes(&mut cluster, busy, block.plus(50), bulk_writes) {
+            assert_eq!(cluster.finish(write), Ok(""));
+        }
+        cluster.run_for(Duration::from_millis(5));
+        let waiting = bulk_writes - (cluster.counters(slow).writes - before);
+        assert!(kept_back.contains(&waiting), "{waiting} of {bulk_writes} wait, beside {quiet_writes}");
+
+        cluster.resume(slow);
+        cluster.wait_until(|cluster| cluster.counters(slow).writes - before >= bulk_writes);
+        cluster.run_for(MOMENT);
+        assert_eq!(cluster.copy_on(slow, block.plus(49 + bulk_writes)), Some("tuesday"));
+    }
+}
+
+#[test]
 fn requests_that_wait_for_capacity_on_a_link_are_sent_oldest_first() {
     let (mut cluster, guest, block) = monday(Sim::new().tune(|it| it.gateway.window_bytes = 4096));
     let writes = Vec::from_iter((0..20).map(|at| cluster.begin_write(guest, block.plus(at), "tuesday")));
