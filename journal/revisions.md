@@ -11,7 +11,7 @@ The prototype gave one to every request. But a write names no layer, and a read 
 So a write names none, and a read of a disk only the last flattening or accepted loss. A resync's query needs none either: its sender installs the answer's position first, and then sees for itself whether the disk was revised.
 A growth needs no revision at all, since a replica already holds a request beyond the end that it knows.
 
-We also considered a revision for each layer, which would spare an export of the newest snapshot one restart when the oldest is removed. Resyncs need one for the disk anyway.
+We also considered a revision for each layer, which would spare an export of the newest snapshot one restart when the oldest is removed. Resyncs need one for the disk anyway. Reads [have since got one](bugs/removals-starve-a-clone.md).
 
 Random seeds pass without the replica's check, so `revisions.rs` has a story for each half of it.
 

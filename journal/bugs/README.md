@@ -138,6 +138,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A write of a guest that had ended at a migration's source appeared between two reads at the destination](ended-source-writes-behind-the-destination.md)
 - [While epochs keep coming, a busy gateway completes no request](epochs-starve-a-busy-gateway.md)
 - [While epochs keep coming, a resync over a slow link never ends](epochs-starve-a-slow-resync.md)
+- [A quick series of removals starves the reads of a disk's snapshots and clones](removals-starve-a-clone.md)
 - [Writes were ignored after a forced quorum that gave up an earlier one](era-is-used-twice.md)
 - [A read returned older data, because an excluded orphan write hid a block's good copy](excluded-orphan-hides-a-good-copy.md)
 - [An exclusion ruled out the last copy of an acknowledged write](exclusion-rules-out-the-last-copy.md)

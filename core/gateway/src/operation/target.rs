@@ -1,5 +1,7 @@
 //! What an operation reads or writes, and by what right.
 
+use std::iter;
+
 use paddock_membership::{SnapshotId, State};
 use paddock_types::{DiskId, LayerId};
 use paddock_wire::{FencingToken, Target};
@@ -54,6 +56,17 @@ impl IoTarget {
                 Ok((Target::Sealed(layer), layer))
             }
         }
+    }
+
+    /// Whether a read asks for the same layers in both states, under the same revisions, down to the last base.
+    pub(crate) fn reads_alike(self, [earlier, later]: [&State; 2]) -> bool {
+        let terms = |state: &State| {
+            let base_of =
+                |&(_, layer): &(Target, LayerId)| state.base(layer).map(|base| (Target::Sealed(base), base));
+            let targets = iter::successors(self.resolve(state).ok(), base_of);
+            Vec::from_iter(targets.map(|(target, layer)| (layer, target.revision(state))))
+        };
+        terms(earlier) == terms(later)
     }
 
     pub(crate) fn size(self, state: &State) -> Option<u64> {

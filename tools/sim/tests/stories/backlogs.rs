@@ -273,5 +273,5 @@ fn a_clone_is_read_although_snapshots_of_its_origin_are_removed_faster_than_a_ro
     let has_ended = cluster.has_ended(read);
     cluster.release(requests);
     assert_eq!(cluster.finish(read), Ok("monday"));
-    expect_failure("starved", || assert!(has_ended, "the revisions have starved the read"));
+    assert!(has_ended, "the revisions have starved the read");
 }
