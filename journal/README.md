@@ -66,6 +66,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Fairness](fairness.md) | How does a quiet disk fare beside a busy one? |
 | [Hostile guests](hostile-guests.md) | What can one VM do to its neighbours, and to its own limits? |
 | [The slowest requests](slowest-requests.md) | What makes the tail, in a reboot wave and outside one? |
+| [Who goes first](who-goes-first.md) | How do busy disks on any host, and background work, give way at a drive? |
 | [Pacing recovery](pacing.md) | How can recovery use whatever guests leave? |
 | [The pace of catching up](catching-up.md) | How fast may a returning node copy, and what went round its pace? |
 | [Join storms](join-storms.md) | Was the wave worse than before, and what do guests feel when twenty nodes join? |

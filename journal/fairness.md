@@ -1,5 +1,7 @@
 # A quiet disk beside a busy one
 
+This is the design of d397aac3. [The drives now decide](who-goes-first.md), and only the weights, the slices and the limits are left of it.
+
 **The problem.** A disk that does one read at a time should keep its p99 within three times what it is alone, whatever
 its neighbour on the gateway does. Giving each connection an equal turn in the worker was not enough: beside 1 MiB reads
 its p99 went from 0.4 ms to 15 ms. The waiting is in the links and on the nodes, where the gateway cannot reorder
@@ -116,7 +118,7 @@ window is worse the longer the way is. At 2 ms, eight reads in flight are 4,000 
 
 We thought of steering by the quiet disk's latency. But a quiet disk gives a few samples a second, and beside a neighbour that
 never rests nobody knows what it would be alone. The busy disk gives thousands, and waits in the same queues. So its
-[window](../core/gateway/src/qos/window.rs) widens until its own work takes some percentage of what it takes at the narrowest.
+window widens until its own work takes some percentage of what it takes at the narrowest.
 Delay-based congestion control has a known trap: each newcomer takes the others' queues for the length of the way. So all
 disks of a gateway narrow together, by the clock. In the scheduler's test, with a way of 2 ms, one busy disk or eight now fill over
 90% of the server, and the quiet disk waits under 3.5 ms. It has not been measured over a real network.

@@ -1,5 +1,7 @@
 # Pacing recovery without a ceiling
 
+The window described here has since given way to [the one that all parts share](who-goes-first.md). The rests remain.
+
 A fill was held to 96 MiB/s beside guests, and a catch-up to 192, whatever the hardware could do. We tried three pacers, each in a commit of its own.
 
 | Commit | Idea |
