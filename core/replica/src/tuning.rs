@@ -41,7 +41,7 @@ pub struct Tuning {
     pub store_slack: Duration,
     pub resync_slack: Duration,
     pub idle_resync_slack: Duration,
-    /// A resync beside guests rests whenever an answer takes this much longer than the source's fastest.
+    /// A resync rests whenever an answer takes this much longer than the source's fastest.
     pub slow_answer: Duration,
     /// The rate below which moves do not slow down. That of a slot which lacks a copy is twice this.
     pub min_bytes_per_second: u64,

@@ -63,7 +63,7 @@ pub struct Fairness {
     pub window: u64,
     /// The further work that the deep disks may have under way between them.
     pub shared_window: u64,
-    /// A disk's requests are bulk if it has had more work than this outstanding, on average over the latest `memory` of its work.
+    /// A disk's requests are bulk if it has had more work than this outstanding, on average over its latest `memory` requests.
     pub bulk_load: u64,
     pub memory: u64,
     /// With more than this it is busy. That is more than the 16 mixed requests of a guest that works off a hiccup, which
@@ -109,7 +109,7 @@ impl Default for Fairness {
         Self {
             window: 8,
             shared_window: 1024,
-            bulk_load: 32,
+            bulk_load: 48,
             busy_load: 96,
             memory: 1024,
             idle_gap: Duration::from_millis(100),
@@ -175,7 +175,7 @@ impl<T> Scheduler<T> {
     /// Notes that a request of this weight has arrived, and returns its class.
     pub(crate) fn classify(&mut self, now: Time, id: FlowId, weight: u64) -> Class {
         let flow = &mut self.flows[id.0];
-        flow.usage.note(now, weight, flow.load + weight, &self.fairness);
+        flow.usage.note(now, flow.load + weight, &self.fairness);
         let class = flow.usage.class(now, &self.fairness);
         if class == Class::Quiet {
             self.has_quiet_flow_until = now + THROTTLE_MEMORY;

@@ -113,3 +113,16 @@ fn a_huge_request_makes_a_quiet_disk_busy_at_once_and_light_use_makes_it_quiet_a
         [Class::Ordinary, Class::Quiet, Class::Quiet, Class::Bulk, Class::Quiet]
     );
 }
+
+#[test]
+fn a_popular_disk_with_a_few_large_requests_is_not_bulk_even_while_it_works_off_a_stall() {
+    let (mut usage, fairness) = (Usage::default(), Fairness::default());
+    let weight = |nth: u64| {
+        [(200, 172), (67, 44), (13, 12), (1, 2)].iter().find(|it| nth.is_multiple_of(it.0)).unwrap().1
+    };
+    for nth in 16..50_000 {
+        let depth = if nth % 10_000 < 600 { 16 } else { 4 };
+        usage.note(Time::ZERO, (nth + 1 - depth..=nth).map(weight).sum(), &fairness);
+        assert_ne!(usage.class(Time::ZERO, &fairness), Class::Bulk, "at request {nth}");
+    }
+}

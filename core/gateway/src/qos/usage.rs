@@ -10,8 +10,8 @@ const IDLE_BURST: u32 = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct Usage {
-    /// The work that was outstanding, averaged over the latest [`Fairness::memory`] of work, and multiplied by that.
-    /// Time plays no part, so a stall does not make a disk busy.
+    /// The work that was outstanding, averaged over the latest [`Fairness::memory`] requests, and multiplied by that.
+    /// Neither time nor size gives a request more say, so neither a stall nor a few large requests make a disk busy.
     load_sum: u64,
     /// When the latest requests would have ended, had they come [`Fairness::idle_gap`] apart.
     active_until: Time,
@@ -19,9 +19,11 @@ pub(super) struct Usage {
 
 impl Usage {
     /// Notes a request, with which the disk has `load` outstanding.
-    pub(super) fn note(&mut self, now: Time, weight: u64, load: u64, fairness: &Fairness) {
-        let weight = weight.min(fairness.memory);
-        self.load_sum = self.load_sum - self.load_sum * weight / fairness.memory + load * weight;
+    pub(super) fn note(&mut self, now: Time, load: u64, fairness: &Fairness) {
+        let most = 2 * fairness.busy_load.max(fairness.bulk_load) * fairness.memory;
+        // No hiccup explains more than the whole shared window.
+        let added = if load > fairness.shared_window.max(fairness.window) { most } else { load };
+        self.load_sum = (self.load_sum - self.load_sum / fairness.memory + added).min(most);
         // A disk on its way from idle to busy must not pass for a quiet one, and be throttled for its own sake.
         if load <= fairness.window {
             let gap = fairness.idle_gap;

@@ -26,6 +26,8 @@ const FULL_EASE: u64 = 1 << 20;
 /// rest. So the rate is at its minimum if one answer in 16 is slow, and a hundred times that at one in 1,600.
 const SLOW_PARTS: u64 = 4;
 const PROMPT_PARTS: u64 = 64;
+/// A drive without guests has this many times the minimum rate. It may share its cores with drives that have some.
+const IDLE_FACTOR: u64 = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct Pacer {
@@ -74,11 +76,11 @@ impl Pacer {
         self.pages = under_way as u64;
         let earliest = Time::ZERO + (cx.now - (Time::ZERO + BURST));
         let micros_at = |bytes_per_second: u64| cost(query) as u64 * 1_000_000 / bytes_per_second;
-        if cx.has_guests() {
-            let minimum = cx.tuning.min_bytes_per_second * if priority == Priority::Move { 1 } else { 2 };
-            let rest = Duration::from_micros(micros_at(minimum) * (FULL_EASE - self.ease) / FULL_EASE);
-            self.rested_at = self.rested_at.max(earliest) + rest;
-        }
+        let urgency = if priority == Priority::Move { 1 } else { 2 };
+        let minimum =
+            cx.tuning.min_bytes_per_second * urgency * if cx.has_guests() { 1 } else { IDLE_FACTOR };
+        let rest = Duration::from_micros(micros_at(minimum) * (FULL_EASE - self.ease) / FULL_EASE);
+        self.rested_at = self.rested_at.max(earliest) + rest;
         if let Some((cap, free_at)) = self.cap(cx, priority) {
             self.capped = Some((cap, free_at.max(earliest) + Duration::from_micros(micros_at(cap))));
         }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use paddock_gateway::Tuning;
-use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Cluster, Ending, Sim, Thread, Traffic};
 

@@ -17,7 +17,7 @@ fn limit(cluster: &mut Cluster, block: Block, operations_per_second: u64) {
 }
 
 fn begin_writes(cluster: &mut Cluster, guest: Guest, first: Block, count: u64) -> Vec<Pending> {
-    (0..count).map(|number| cluster.begin_write(guest, Block { number, ..first }, "tuesday")).collect()
+    (0..count).map(|number| cluster.begin_write(guest, first.plus(number), "tuesday")).collect()
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_on_any_host_uses_its_d
 
 #[test]
 fn a_drive_keeps_bulk_writes_from_its_store_for_a_quiet_disk_but_never_falls_far_behind() {
-    for (quiet_writes, bulk_writes, kept_back) in [(1, 50, 0..=0), (20, 50, 45..=49), (20, 1000, 690..=700)] {
+    for (quiet_writes, bulk_writes, kept_back) in [(1, 50, 0..=0), (20, 50, 45..=49), (20, 950, 690..=700)] {
         let sim = Sim::new()
             .nodes(3)
             .tune(|it| (it.gateway.fairness.bulk_load, it.gateway.fairness.memory) = (4, 16));
