@@ -518,3 +518,12 @@ Changes of weight were not paced, so a stream of them let no write end over a sl
 
 In seed 2204826 a discard began within an empty block of an unclean disk, and got `ENOSPC`. The block needed a new stamp, and the gateway stored it as 4 KiB of data. It now stores a zero, as a discard of the whole block does.
 The test is `a_full_cluster_zeroes_part_of_an_empty_block_although_that_needs_a_new_stamp`.
+
+## A window that stayed shut
+
+In seed 3005513, and in seed 311 once the store's timing had changed, a read waited beside a paused node although the third replica answered every ping at once.
+Lost requests filled that replica's window. One answer had come very late, so the gateway guessed that they were in a queue, and ignored the pings for as long as that answer had taken.
+
+We first thought of ending the guess at any later answer. But no later request is sent once the window is shut.
+Now the replica says what it knows: it refuses a ping while reads of that link wait in its store. A ping that succeeds therefore always opens the window.
+The test is `lost_requests_keep_no_window_shut_although_a_late_answer_looks_like_a_queue`.

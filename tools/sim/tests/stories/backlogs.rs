@@ -274,3 +274,26 @@ fn a_clone_is_read_although_snapshots_of_its_origin_are_removed_faster_than_a_ro
     assert_eq!(cluster.finish(read), Ok("monday"));
     assert!(has_ended, "the revisions have starved the read");
 }
+
+#[test]
+fn lost_requests_keep_no_window_shut_although_a_late_answer_looks_like_a_queue() {
+    let (mut cluster, guest, block) = monday(Sim::new().tune(|it| it.gateway.window_bytes = 8 << 10));
+    let [hung, unlucky, _] = cluster.replicas(block);
+    let delayed = cluster.intercept(Traffic::Writes, &[guest.gateway], &[unlucky]);
+    cluster.write(guest, block.plus(1), "tuesday");
+    cluster.run_for(Tuning::default().forget * 3 / 4);
+    cluster.release(delayed);
+    cluster.wait_until(|cluster| cluster.copy_on(unlucky, block.plus(1)).is_some());
+    cluster.run_for(Tuning::default().retry);
+
+    let lost = cluster.intercept(Traffic::Writes, &[guest.gateway], &[unlucky]);
+    for number in 2..5 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    cluster.lose(lost);
+    cluster.pause(hung, &[Thread::Data]);
+
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.comes_within(Tuning::default().retry * 4, |cluster| cluster.has_ended(read)));
+    assert_eq!(cluster.finish(read), Ok("monday"));
+}

@@ -3,7 +3,7 @@
 use std::mem;
 
 use paddock_types::{DriveId, Time};
-use paddock_wire::{Reply, RequestId};
+use paddock_wire::{Refusal, Reply, ReplyBody, RequestId};
 
 use super::{Lost, MAX_LOST_REQUESTS, ReplicaTracker, RequestPurpose, Sent, has_rejoined};
 use crate::context::{Context, OperationId};
@@ -72,7 +72,7 @@ impl ReplicaTracker {
         // Behind a link so slow that every ping is taken for lost, nothing else shows that the replica is up.
         if let Some(replica) = self.replicas.get_mut(&drive)
             && replica.health.is_down()
-            && reply.body.is_done()
+            && (reply.body.is_done() || matches!(reply.body, ReplyBody::Refused(Refusal::NotReady)))
         {
             (replica.health, replica.heard_at) = (Health::Overdue, cx.now);
             self.woken.extend(replica.take_waiting());
@@ -92,10 +92,7 @@ impl ReplicaTracker {
     pub(super) fn lose_before(&mut self, cx: &Context, drive: DriveId, end: RequestId) {
         let earlier = self.sent.iter().take_while(|&(id, _)| id < end.0);
         let own = earlier.filter(|(_, sent)| sent.drive == drive).map(|(id, _)| RequestId(id));
-        // A replica answers a ping ahead of its queue, so requests that seem to be in that queue are not
-        // lost.
-        let lost: Vec<_> = own.filter(|&id| self.queued_until(cx, id).is_none()).collect();
-        for id in lost {
+        for id in Vec::from_iter(own) {
             self.lose(cx, id);
         }
     }
