@@ -41,6 +41,8 @@ pub(crate) struct ObjectMaps {
     bytes: usize,
     /// A bit for each object that a request has begun to write since its disk was attached, in words of 64.
     touched: BTreeMap<(DiskId, u32), u64>,
+    /// A bit for each of a clone's last eight reads that has gone on to a base. Left out if none has.
+    base_reads: BTreeMap<DiskId, u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +78,18 @@ impl ObjectMaps {
         self.touched.extract_if((disk, 0)..=(disk, u32::MAX), |_, _| true).for_each(drop);
     }
 
+    pub(crate) fn note_read(&mut self, disk: DiskId, needs_base: bool) {
+        match self.base_reads.get(&disk).map_or(0, |bits| bits << 1) | u8::from(needs_base) {
+            0 => self.base_reads.remove(&disk),
+            bits => self.base_reads.insert(disk, bits),
+        };
+    }
+
+    /// How many of the disk's last eight reads have gone on to a base.
+    pub(crate) fn base_reads(&self, disk: DiskId) -> u32 {
+        self.base_reads.get(&disk).map_or(0, |bits| bits.count_ones())
+    }
+
     fn is_touched(&self, disk: DiskId, index: ObjectIndex) -> bool {
         self.touched
             .get(&(disk, index.0 / u64::BITS))
@@ -85,6 +99,7 @@ impl ObjectMaps {
     fn stack(&mut self, state: &State, layer: LayerId, scope: Scope) -> Stack {
         if self.epoch != state.epoch() || self.bytes > MAX_BYTES {
             self.stacks.clear();
+            self.base_reads.retain(|&disk, _| state.disk(disk).is_some());
             (self.epoch, self.bytes) = (state.epoch(), 0);
         }
         if let Some((stack, checked)) = self.stacks.get_mut(&(layer, scope))

@@ -3,9 +3,14 @@
 //!
 //! It skips a base whose [object map](crate::object_map) shows those blocks as unwritten. On its way it adds to the map of
 //! each base that is itself a clone, so later reads cost as much at any depth as in the first clone.
+//!
+//! If the clone's latest reads have gone on to a base, the next asks that base together with the clone, and so takes one
+//! round trip. A base does not change, so it does not matter which is read first.
+
+use std::ops::Range;
 
 use paddock_types::{BlockRange, Blocks, DiskId, DriveId, LayerId, ObjectIndex, Version};
-use paddock_wire::{Reply, Target};
+use paddock_wire::{Reply, RequestId, Target};
 
 use crate::context::{Context, OperationId};
 use crate::object_map::lineage::Presence;
@@ -23,6 +28,11 @@ pub(crate) struct ChainRead {
     step: Step,
     /// Set once the read has gone on to the bases.
     descent: Option<Descent>,
+    head_start: Option<Box<HeadStart>>,
+    /// The requests that the clone was sent after a head start. Once the base's call is the step, it would take their late
+    /// replies for its own.
+    clone_requests: Range<RequestId>,
+    has_begun: bool,
     caller: (OperationId, Turn),
     spec: ReadSpec,
     /// The one that the spec's target means.
@@ -44,6 +54,15 @@ struct Descent {
     above: ReadResult,
     bases: Stack,
     /// The base that the step is for.
+    depth: usize,
+}
+
+/// A read of a base that was sent before the clone's. It only collects answers until the clone's has ended.
+#[derive(Debug)]
+struct HeadStart {
+    read: QuorumRead,
+    requests: Range<RequestId>,
+    bases: Stack,
     depth: usize,
 }
 
@@ -92,7 +111,17 @@ impl ChainRead {
         layer: LayerId,
     ) -> Result<Self, Halt> {
         let step = Step::Reading(read_lineage(cx, caller, spec, layer)?);
-        Ok(Self { step, descent: None, caller, spec, layer })
+        let clone_requests = Range::default();
+        Ok(Self {
+            step,
+            descent: None,
+            head_start: None,
+            clone_requests,
+            has_begun: false,
+            caller,
+            spec,
+            layer,
+        })
     }
 
     pub(crate) fn call(&self) -> &QuorumCall {
@@ -103,7 +132,11 @@ impl ChainRead {
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
+        if let Some(head_start) = self.head_start.as_mut().filter(|it| it.requests.contains(&reply.id)) {
+            return head_start.read.accept(cx, drive, reply);
+        }
         match &mut self.step {
+            _ if self.clone_requests.contains(&reply.id) => {}
             Step::Reading(read) | Step::Mapping(read) => read.accept(cx, drive, reply),
             Step::Listing(listing) => listing.accept(cx, drive, reply),
         }
@@ -115,6 +148,9 @@ impl ChainRead {
         cx: &mut Context,
         tracker: &mut ReplicaTracker,
     ) -> Result<Option<ReadResult>, Halt> {
+        if !self.has_begun {
+            (self.has_begun, self.head_start) = (true, self.ask_base(cx, tracker));
+        }
         loop {
             let found = match &mut self.step {
                 Step::Reading(read) | Step::Mapping(read) => {
@@ -134,7 +170,14 @@ impl ChainRead {
             if let Some(result) = found.and_then(|found| self.take_in(cx, found)) {
                 return Ok(Some(result));
             }
-            match self.next_step(cx)? {
+            let Descent { bases, depth, .. } = self.descent.as_mut().expect("the clone has been read");
+            if let Some(head_start) = self.head_start.take() {
+                self.clone_requests = head_start.requests.end..tracker.next_id();
+                (self.step, *bases, *depth) =
+                    (Step::Reading(head_start.read), head_start.bases, head_start.depth);
+                continue;
+            }
+            match next_step(cx, self.caller, self.spec, bases, depth)? {
                 Some(step) => self.step = step,
                 None => return Ok(self.descent.take().map(|descent| descent.above)),
             }
@@ -161,7 +204,9 @@ impl ChainRead {
             let goes_on = !matches!(self.spec.target, Target::OwnCopy(_))
                 && self.spec.since.is_none()
                 && has_gaps(&found.blocks);
-            let Some(base) = goes_on.then(|| cx.view.base(self.layer)).flatten() else { return Some(found) };
+            let base = goes_on.then(|| cx.view.base(self.layer)).flatten();
+            cx.object_maps.note_read(self.spec.disk, base.is_some());
+            let Some(base) = base else { return Some(found) };
             self.descent =
                 Some(Descent { above: found, bases: cx.object_maps.of_bases(&cx.view, base), depth: 0 });
             return None;
@@ -174,33 +219,55 @@ impl ChainRead {
         self.descent.take_if(|descent| !has_gaps(&descent.above.blocks)).map(|descent| descent.above)
     }
 
-    /// Passes the bases that have none of the blocks, and begins to ask the next.
-    fn next_step(&mut self, cx: &Context) -> Result<Option<Step>, Halt> {
-        let Descent { bases, depth, .. } = self.descent.as_mut().expect("the clone has been read");
-        let (caller, ReadSpec { disk, index, range, .. }) = (self.caller, self.spec);
-        while let Some(map) = bases.get(*depth).map(SharedMap::get) {
-            let (layer, target) = (map.layer, Target::Sealed(map.layer));
-            let spec =
-                ReadSpec { target, read_level: ReadLevel::Quorum, may_undo_orphans: false, ..self.spec };
-            // The last base has most of the data, and a map of it would seldom save a read.
-            let is_clone = *depth + 1 < bases.len();
-            return Ok(Some(match map.presence(cx.now, index, range) {
-                Presence::Unwritten => {
-                    *depth += 1;
-                    continue;
-                }
-                Presence::Unlisted(from) if is_clone => {
-                    Step::Listing(list_lineage(cx, caller, (disk, target), (layer, index), from)?)
-                }
-                Presence::Unmapped if is_clone && range != BlockRange::OBJECT => {
-                    let whole = ReadSpec { range: BlockRange::OBJECT, wanted: Wanted::Versions, ..spec };
-                    Step::Mapping(read_lineage(cx, caller, whole, layer)?)
-                }
-                _ => Step::Reading(read_lineage(cx, caller, spec, layer)?),
-            }));
+    /// Begins the read of the first base, if it is likely to be needed.
+    fn ask_base(&self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<Box<HeadStart>> {
+        if self.spec.wanted != Wanted::Data
+            || cx.object_maps.base_reads(self.spec.disk) < cx.tuning.base_reads_for_head_start
+        {
+            return None;
         }
-        Ok(None)
+        let (bases, mut depth) = (cx.object_maps.of_bases(&cx.view, cx.view.base(self.layer)?), 0);
+        let Ok(Some(Step::Reading(mut read))) = next_step(cx, self.caller, self.spec, &bases, &mut depth)
+        else {
+            return None;
+        };
+        let first = tracker.next_id();
+        assert!(read.advance(cx, tracker, None).is_none(), "a read has ended without an answer");
+        read.call.end(tracker);
+        Some(Box::new(HeadStart { read, requests: first..tracker.next_id(), bases, depth }))
     }
+}
+
+/// Passes the bases that have none of the blocks, and begins to ask the next.
+fn next_step(
+    cx: &Context,
+    caller: (OperationId, Turn),
+    spec: ReadSpec,
+    bases: &Stack,
+    depth: &mut usize,
+) -> Result<Option<Step>, Halt> {
+    let ReadSpec { disk, index, range, .. } = spec;
+    while let Some(map) = bases.get(*depth).map(SharedMap::get) {
+        let (layer, target) = (map.layer, Target::Sealed(map.layer));
+        let spec = ReadSpec { target, read_level: ReadLevel::Quorum, may_undo_orphans: false, ..spec };
+        // The last base has most of the data, and a map of it would seldom save a read.
+        let is_clone = *depth + 1 < bases.len();
+        return Ok(Some(match map.presence(cx.now, index, range) {
+            Presence::Unwritten => {
+                *depth += 1;
+                continue;
+            }
+            Presence::Unlisted(from) if is_clone => {
+                Step::Listing(list_lineage(cx, caller, (disk, target), (layer, index), from)?)
+            }
+            Presence::Unmapped if is_clone && range != BlockRange::OBJECT => {
+                let whole = ReadSpec { range: BlockRange::OBJECT, wanted: Wanted::Versions, ..spec };
+                Step::Mapping(read_lineage(cx, caller, whole, layer)?)
+            }
+            _ => Step::Reading(read_lineage(cx, caller, spec, layer)?),
+        }));
+    }
+    Ok(None)
 }
 
 /// Whether a base may show through some of these blocks.

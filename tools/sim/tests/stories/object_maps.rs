@@ -273,6 +273,45 @@ fn a_read_in_the_last_of_many_clones_takes_as_many_requests_as_in_the_first() {
 }
 
 #[test]
+fn a_clone_that_mostly_reads_its_base_asks_both_at_once_until_that_stops() {
+    let (mut cluster, writer, image) = empty_disk(Sim::new());
+    cluster.write(writer, image, "monday");
+    let (guest, block) = open_clone(&mut cluster, image, "web-2");
+    let first_requests = |cluster: &mut Cluster, word| {
+        let held = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
+        let read = cluster.begin_read(guest, block);
+        cluster.wait_until(|cluster| cluster.has_intercepted(held));
+        let requests = cluster.intercepted(held);
+        cluster.release(held);
+        assert_eq!(cluster.finish(read), Ok(word));
+        requests
+    };
+
+    assert_eq!([(); 8].map(|()| first_requests(&mut cluster, "monday")), [2, 2, 2, 2, 2, 2, 4, 4]);
+    cluster.write(guest, block, "tuesday");
+    assert_eq!([(); 5].map(|()| first_requests(&mut cluster, "tuesday")), [4, 4, 4, 2, 2]);
+}
+
+#[test]
+fn a_late_answer_about_a_clone_is_not_taken_for_one_about_its_base() {
+    let sim = Sim::new().nodes(3).tune(|it| it.gateway.base_reads_for_head_start = 0);
+    let (mut cluster, writer, image) = empty_disk(sim);
+    cluster.write(writer, image, "monday");
+    let (guest, block) = open_clone(&mut cluster, image, "web-2");
+
+    for late in cluster.nodes() {
+        let base_data = cluster.intercept(Traffic::Data, &cluster.nodes(), &[guest.gateway]);
+        let late_answers = cluster.intercept(Traffic::Io, &[late], &[guest.gateway]);
+        let read = cluster.begin_read(guest, block);
+        for answers in [late_answers, base_data] {
+            cluster.run_for(MOMENT / 3);
+            cluster.release(answers);
+        }
+        assert_eq!(cluster.finish(read), Ok("monday"));
+    }
+}
+
+#[test]
 fn a_clone_does_not_go_by_the_map_of_a_removed_snapshot_whose_layer_its_base_has_taken() {
     let (mut cluster, _, image) = empty_disk(Sim::new());
     let (middle_guest, middle) = open_clone(&mut cluster, image, "web-2");
