@@ -15,6 +15,10 @@ const LENGTH_BYTES: usize = 4;
 const COPY_BELOW_BYTES: usize = 16 << 10;
 /// The buffer of copied frames is closed at this size, so that removing sent bytes from its front stays cheap.
 const MAX_GATHERED_BYTES: usize = 256 << 10;
+/// A frame of this size or more is received so that it ends at a page's end. Its payload of whole blocks can then go to a
+/// drive without being copied.
+const ALIGN_FROM_BYTES: usize = 16 << 10;
+const PAGE_BYTES: usize = 4096;
 
 /// Frames that wait to be encrypted.
 #[derive(Default)]
@@ -92,7 +96,9 @@ impl Outbox {
 pub(crate) struct Inbox {
     length: [u8; LENGTH_BYTES],
     length_filled: usize,
+    /// The frame so far, after `padding` unused bytes.
     frame: Vec<u8>,
+    padding: usize,
 }
 
 impl Inbox {
@@ -112,17 +118,30 @@ impl Inbox {
             if length > MAX_FRAME_BYTES {
                 return Err(LinkError::FrameTooLong { length });
             }
-            let missing = length - self.frame.len();
+            if self.frame.capacity() == 0 {
+                self.allocate(length);
+            }
+            let missing = self.padding + length - self.frame.len();
             let (part, rest) = bytes.split_at(bytes.len().min(missing));
-            self.frame.reserve_exact(missing);
             self.frame.extend_from_slice(part);
             bytes = rest;
-            if self.frame.len() == length {
+            if part.len() == missing {
                 self.length_filled = 0;
-                deliver(mem::take(&mut self.frame).into())?;
+                let mut frame = Bytes::from(mem::take(&mut self.frame));
+                frame.advance(mem::take(&mut self.padding));
+                deliver(frame)?;
             }
         }
         Ok(())
+    }
+
+    fn allocate(&mut self, length: usize) {
+        if length < ALIGN_FROM_BYTES {
+            return self.frame.reserve_exact(length);
+        }
+        self.frame.reserve_exact(length + PAGE_BYTES);
+        self.padding = (self.frame.as_ptr().addr() + length).wrapping_neg() % PAGE_BYTES;
+        self.frame.resize(self.padding, 0);
     }
 }
 
@@ -135,7 +154,8 @@ mod tests {
         let sizes = [0, 1, 3, 4096, COPY_BELOW_BYTES, 0, 300_000, 5, COPY_BELOW_BYTES - 1];
         let payloads = || (0u8..).zip(sizes.repeat(3)).map(|(fill, size)| Bytes::from(vec![fill; size]));
         for cut in [1, 3, 4, 5, 4099, usize::MAX] {
-            let (mut outbox, mut inbox, mut received) = (Outbox::default(), Inbox::default(), Vec::new());
+            let (mut outbox, mut inbox, mut received) =
+                (Outbox::default(), Inbox::default(), Vec::<Bytes>::new());
             payloads().for_each(|payload| outbox.push(|_| payload));
             while outbox.len() > 0 {
                 let count = outbox.front().len().min(cut);
@@ -146,6 +166,8 @@ mod tests {
                 inbox.push(&outbox.front()[..count], keep).unwrap();
                 outbox.advance(count);
             }
+            let mut large = received.iter().filter(|frame| frame.len() >= ALIGN_FROM_BYTES);
+            assert!(large.all(|frame| frame.as_ptr_range().end.addr().is_multiple_of(PAGE_BYTES)));
             assert!(received.into_iter().eq(payloads()), "cut every {cut} bytes");
         }
     }

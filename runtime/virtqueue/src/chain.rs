@@ -79,6 +79,16 @@ impl Buffers {
         if data.is_empty() { Ok(()) } else { Err(QueueError::ShortRequest) }
     }
 
+    /// Like [`read`](Self::read), into a new buffer that is not zeroed first.
+    pub(crate) fn to_vec(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, QueueError> {
+        let mut data = Vec::with_capacity(bytes);
+        for (address, length) in self.ranges(offset, bytes) {
+            let copied = self.memory.write_all_volatile_to(address, &mut data, length as usize);
+            copied.map_err(|_| QueueError::OutsideMemory)?;
+        }
+        if data.len() == bytes { Ok(data) } else { Err(QueueError::ShortRequest) }
+    }
+
     /// Writes the pieces one after another, from `offset` on. Returns how many bytes they have.
     pub(crate) fn write<P: AsRef<[u8]>>(&self, offset: u64, pieces: &[P]) -> Result<usize, QueueError> {
         let total_bytes = pieces.iter().map(|piece| piece.as_ref().len()).sum();

@@ -143,10 +143,12 @@ impl Request {
         if is_read {
             return Ok(Progress::Submit(Io::Read { offset, length }));
         }
-        let mut data = vec![0; length as usize];
-        if matches!(self.op, BlkOp::Write { .. }) {
-            self.chain.readable.read(HEADER_BYTES + u64::from(self.done_bytes), &mut data)?;
-        }
+        let data = match self.op {
+            BlkOp::Write { .. } => {
+                self.chain.readable.to_vec(HEADER_BYTES + u64::from(self.done_bytes), length as usize)?
+            }
+            _ => vec![0; length as usize],
+        };
         Ok(Progress::Submit(Io::Write { offset, data: data.into() }))
     }
 
