@@ -12,7 +12,7 @@ use paddock_types::{Generation, OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
 use crate::migrating::open_at_destination;
-use crate::{MOMENT, orphan_tuesday, seven_nodes};
+use crate::{MOMENT, minutes, orphan_tuesday, seven_nodes};
 
 const OBJECT: u64 = OBJECT_BLOCKS as u64;
 
@@ -294,12 +294,19 @@ fn a_clone_that_mostly_reads_its_base_asks_both_at_once_until_that_stops() {
 
 #[test]
 fn a_late_answer_about_a_clone_is_not_taken_for_one_about_its_base() {
-    let sim = Sim::new().nodes(3).tune(|it| it.gateway.base_reads_for_head_start = 0);
-    let (mut cluster, writer, image) = empty_disk(sim);
-    cluster.write(writer, image, "monday");
-    let (guest, block) = open_clone(&mut cluster, image, "web-2");
+    for (lacking, late) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let sim = Sim::new().nodes(3).tune(|it| it.gateway.base_reads_for_head_start = 0);
+        let (mut cluster, writer, image) = empty_disk(sim);
+        let [lacking, late] = [lacking, late].map(|index| cluster.nodes()[index]);
+        cluster.intercept_all(Traffic::Resyncs);
+        hold_transfers(&mut cluster);
+        cluster.write_to(&cluster.nodes_but(&[lacking]), writer, image, "monday");
+        take_snapshot(&mut cluster, image, "base");
+        let block = cluster.clone_disk(image, "base", "web-2");
+        let guest = cluster.open(writer.gateway, block);
+        // By then the gateway no longer avoids the node that has missed the write.
+        cluster.run_for(minutes(1));
 
-    for late in cluster.nodes() {
         let base_data = cluster.intercept(Traffic::Data, &cluster.nodes(), &[guest.gateway]);
         let late_answers = cluster.intercept(Traffic::Io, &[late], &[guest.gateway]);
         let read = cluster.begin_read(guest, block);
