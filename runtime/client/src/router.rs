@@ -4,6 +4,7 @@
 //! worker changes threads or carriers, its requests may overtake earlier ones. The protocol allows that, as after any
 //! new dial.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,8 @@ pub(crate) struct Router {
     threads: Arc<Threads>,
     /// If there are any, they send all the requests of this thread's workers.
     carriers: Vec<Carrier>,
+    /// The carriers get the drives in turn, and keep them, so that the requests for one drive stay in order.
+    carrier_of: BTreeMap<DriveId, usize>,
     /// One for each worker of the pool.
     senders: Vec<Sender>,
     worker_bits: u32,
@@ -51,21 +54,26 @@ impl Router {
     pub(crate) fn new(links: Links, threads: Arc<Threads>) -> Self {
         let senders = Vec::from_iter(threads.workers.iter().map(|_| Sender::default()));
         let worker_bits = senders.len().next_power_of_two().ilog2();
-        Self { links, threads, carriers: Vec::new(), senders, worker_bits }
+        Self { links, threads, carriers: Vec::new(), carrier_of: BTreeMap::new(), senders, worker_bits }
     }
 
     pub(crate) fn use_carriers(&mut self, mailboxes: impl Iterator<Item = Arc<Mailbox<Delivery>>>) {
         self.hand_to_carriers();
+        let before = self.carriers.len();
         self.carriers = mailboxes.map(|mailbox| Carrier { mailbox, requests: Vec::new() }).collect();
+        if self.carriers.len() != before {
+            self.carrier_of.clear();
+        }
     }
 
     /// Queues a request of one of this thread's workers.
     pub(crate) fn send(&mut self, now: Time, worker: usize, to: DriveId, mut request: Request) {
         request.id.0 = request.id.0 << self.worker_bits | worker as u64;
-        match (to.host().0 as usize + usize::from(to.number())).checked_rem(self.carriers.len()) {
-            Some(carrier) => self.carriers[carrier].requests.push((to, request)),
-            None => self.carry(now, to, &request),
+        if self.carriers.is_empty() {
+            return self.carry(now, to, &request);
         }
+        let next = self.carrier_of.len() % self.carriers.len();
+        self.carriers[*self.carrier_of.entry(to).or_insert(next)].requests.push((to, request));
     }
 
     /// Queues a request, whose id names its worker, on this thread's own link.
