@@ -9,7 +9,7 @@
 //!
 //! Each disk belongs to one *worker*, which has the disk's front ends and a gateway core (`paddock-gateway`). A thread's
 //! event loop runs some workers, and its own links to the storage nodes. So a request takes no lock, and crosses a thread
-//! only if its worker is saturated. One pass of that loop is called a *turn*.
+//! only if it is large and its worker saturated. One pass of that loop is called a *turn*.
 //!
 //! The library knows no guest protocol, and changes no process-wide state: it installs no signal handler,
 //! raises no limit and never ends the process. What it needs from its process is listed in [`Environment`].

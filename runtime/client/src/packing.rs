@@ -1,8 +1,8 @@
 //! Which thread runs which workers, and whose links carry their requests.
 //!
 //! One busy thread costs far less than several that keep falling asleep, and its links carry fuller batches. So workers
-//! share a thread until it is saturated, or until a deep queue would hold up a shallow one. A worker that saturates a
-//! thread by itself gets *carriers*: idle threads that encrypt, send and receive for it.
+//! share a thread until it is saturated, or until a deep queue would hold up a shallow one. A worker whose large
+//! requests saturate a thread gets *carriers*: idle threads that encrypt, send and receive for it.
 
 use std::time::Duration;
 
@@ -11,8 +11,12 @@ use paddock_types::Time;
 /// A thread reports its load in its first turn after this long.
 pub(crate) const PERIOD: Duration = Duration::from_millis(20);
 const SATURATED_PERCENT: u32 = 90;
-/// A thread is given up if the others would then be no busier than this.
-const COMFORTABLE_PERCENT: u32 = 60;
+/// Two threads become one if their loads add up to no more than this. The one then needs less, as its batches are fuller.
+const JOINT_PERCENT: u32 = 85;
+/// A carrier is given up if the other threads would then be no busier than this. A stream loads its carriers by turns.
+const CARRIER_PERCENT: u32 = 60;
+/// For requests that are smaller on average, handing them to a carrier costs more than sending them.
+const LARGE_BYTES: usize = 32 << 10;
 /// How long a thread must have been needless before it is given up.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// A worker has a deep queue if its requests hold this much memory on average, in two periods in a row.
@@ -38,6 +42,7 @@ pub(crate) struct Orders {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Demand {
     held_bytes: usize,
+    has_large_requests: bool,
     held_since: Time,
     /// The integral of `held_bytes` over the period so far.
     byte_micros: u128,
@@ -49,7 +54,10 @@ pub(crate) struct Demand {
 
 #[derive(Clone, Default)]
 struct Thread {
+    /// In the latest period.
     load_percent: u32,
+    /// Over the last few, so that a burst does not spread workers out for good.
+    mean_percent: u32,
     reported_at: Time,
     /// When the thread and its carriers were last all needed.
     needed_at: Time,
@@ -63,12 +71,13 @@ struct Placed {
 }
 
 impl Demand {
-    /// Notes how much memory the worker's requests hold from now on.
-    pub(crate) fn note(&mut self, now: Time, held_bytes: usize) {
+    /// Notes how many requests the worker has from now on, and how much memory they hold.
+    pub(crate) fn note(&mut self, now: Time, requests: usize, held_bytes: usize) {
         self.byte_micros += self.held_bytes as u128 * (now - self.held_since).as_micros();
         (self.held_bytes, self.held_since) = (held_bytes, now);
         if held_bytes > 0 {
             self.active_until = now + MEMORY;
+            self.has_large_requests = held_bytes >= requests.max(1) * LARGE_BYTES;
         }
         let length = now - self.period_began;
         if length >= PERIOD {
@@ -121,7 +130,10 @@ impl Packing {
         load_percent: u32,
         demands: &[(usize, Demand)],
     ) -> Orders {
-        (self.threads[thread].load_percent, self.threads[thread].reported_at) = (load_percent, now);
+        let mean_percent = (self.mean_load(now, thread) + load_percent).div_ceil(2);
+        let reporter = &mut self.threads[thread];
+        (reporter.load_percent, reporter.mean_percent, reporter.reported_at) =
+            (load_percent, mean_percent, now);
         for &(worker, demand) in demands {
             self.workers[worker] = Some(Placed { thread, demand });
         }
@@ -145,29 +157,35 @@ impl Packing {
         } else if active.len() > 1 && self.is_strained(now, thread) {
             (active.split_off(active.len().div_ceil(2)), self.take_thread())
         } else if let Some(other) = self.adjust(now, thread) {
-            self.threads[other].load_percent += self.load(now, thread);
             (self.workers_of(thread, |_| true), other)
         } else {
             return Vec::new();
         };
         self.threads[thread].needed_at = now;
+        let expected = (self.mean_load(now, to) + self.mean_load(now, thread)).min(100);
+        (self.threads[to].mean_percent, self.threads[to].reported_at) = (expected, now);
         leaving.into_iter().map(|worker| (worker, to)).collect()
     }
 
     /// Gives the thread as many carriers as it needs. Returns another thread if that can do all its work too.
     fn adjust(&mut self, now: Time, thread: usize) -> Option<usize> {
         let carriers = &self.threads[thread].carriers;
-        let load: u32 = carriers.iter().chain([&thread]).map(|&it| self.load(now, it)).sum();
+        let load: u32 = carriers.iter().chain([&thread]).map(|&it| self.mean_load(now, it)).sum();
         let senders = if carriers.is_empty() { &[thread][..] } else { carriers };
-        let wanted = if senders.iter().any(|&it| self.load(now, it) >= SATURATED_PERCENT) {
-            carriers.len() + 1
-        } else {
-            carriers.len().min((load / COMFORTABLE_PERCENT) as usize)
+        let wanted = match self.workers_of(thread, |it| it.is_active(now))[..] {
+            [only] if self.workers[only].is_some_and(|it| it.demand.has_large_requests) => {
+                if senders.iter().any(|&it| self.load(now, it) >= SATURATED_PERCENT) {
+                    carriers.len() + 1
+                } else {
+                    carriers.len().min((load / CARRIER_PERCENT) as usize)
+                }
+            }
+            _ => 0,
         };
         let has_room = |&other: &usize| {
             self.has_workers(other)
                 && self.threads[other].carriers.iter().all(|&carrier| self.load(now, carrier) == 0)
-                && load + self.load(now, other) <= COMFORTABLE_PERCENT
+                && load + self.mean_load(now, other) <= JOINT_PERCENT
                 && !self.would_hold_up(now, thread, other)
                 && !self.would_hold_up(now, other, thread)
         };
@@ -186,7 +204,7 @@ impl Packing {
     }
 
     fn is_strained(&self, now: Time, thread: usize) -> bool {
-        self.load(now, thread) >= SATURATED_PERCENT || !self.threads[thread].carriers.is_empty()
+        self.mean_load(now, thread) >= SATURATED_PERCENT || !self.threads[thread].carriers.is_empty()
     }
 
     /// Whether the first thread has a worker with a deep queue, and the second one with a shallow queue.
@@ -210,10 +228,17 @@ impl Packing {
         (0..self.threads.len()).find(|&thread| !self.has_workers(thread) && !is_carrier(thread))
     }
 
-    /// A thread that has not reported lately is asleep.
     fn load(&self, now: Time, thread: usize) -> u32 {
-        let Thread { load_percent, reported_at, .. } = self.threads[thread];
-        if now - reported_at <= 3 * PERIOD { load_percent } else { 0 }
+        self.awake(now, thread).map_or(0, |it| it.load_percent)
+    }
+
+    fn mean_load(&self, now: Time, thread: usize) -> u32 {
+        self.awake(now, thread).map_or(0, |it| it.mean_percent)
+    }
+
+    /// A thread that has not reported lately is asleep.
+    fn awake(&self, now: Time, thread: usize) -> Option<&Thread> {
+        Some(&self.threads[thread]).filter(|it| now - it.reported_at <= 3 * PERIOD)
     }
 
     fn has_workers(&self, thread: usize) -> bool {
@@ -240,19 +265,21 @@ mod tests {
     struct Host {
         packing: Packing,
         now: Time,
+        /// How many make up the bytes that a worker has in flight.
+        requests: usize,
     }
 
     impl Host {
         fn new() -> Self {
             let mut packing = Packing::new(4);
             assert_eq!([0, 1, 2, 3].map(|worker| packing.add(worker)), [0; 4]);
-            Self { packing, now: Time::ZERO }
+            Self { packing, now: Time::ZERO, requests: 1 }
         }
 
         /// Runs for so many periods, in which carriers take nine tenths of their threads' work. Returns each worker's
         /// thread, and how many carriers there are.
         fn run(&mut self, periods: usize, asks: [Ask; 4]) -> ([usize; 4], usize) {
-            let Self { packing, now } = self;
+            let Self { packing, now, requests } = self;
             for thread in (0..periods * 4).map(|step| step % 4) {
                 *now += PERIOD / 4;
                 let owner = packing.threads.iter().position(|it| it.carriers.contains(&thread));
@@ -266,7 +293,7 @@ mod tests {
                 let demands =
                     Vec::from_iter(packing.workers_of(thread, |_| true).into_iter().map(|worker| {
                         let mut demand = packing.workers[worker].unwrap().demand;
-                        demand.note(*now, asks[worker].1);
+                        demand.note(*now, *requests, asks[worker].1);
                         (worker, demand)
                     }));
                 assert!(owner.is_none() || demands.is_empty(), "a carrier has workers");
@@ -289,9 +316,18 @@ mod tests {
             ([LIGHT, (400, DEEP), IDLE, IDLE], ([0, 1, 0, 0], 2)),
         ] {
             let mut host = Host::new();
-            assert_eq!(host.run(6, asks), expected, "{asks:?}");
+            assert_eq!(host.run(8, asks), expected, "{asks:?}");
             assert_eq!(host.run(100, asks), expected, "{asks:?} does not stay put");
             assert_eq!(host.run(40, [LIGHT; 4]), ([0; 4], 0), "after {asks:?}");
+        }
+    }
+
+    #[test]
+    fn neither_short_bursts_nor_one_disk_s_small_requests_get_further_threads() {
+        let mut host = Host { requests: 256, ..Host::new() };
+        assert_eq!(host.run(100, [IDLE, (150, DEEP), IDLE, IDLE]), ([0; 4], 0));
+        for (periods, percent) in [(2, 10), (2, 40)].repeat(20) {
+            assert_eq!(host.run(periods, [(percent, DEEP); 4]), ([0; 4], 0));
         }
     }
 

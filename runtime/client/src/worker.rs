@@ -162,7 +162,7 @@ impl Worker {
         // Sending may have found that a client has left, which starts a detach.
         self.run_core(now, send);
         self.report(now);
-        self.demand.note(now, self.clients.held_bytes());
+        self.demand.note(now, self.clients.requests(), self.clients.held_bytes());
         let deadlines = [self.clients.deadline(now), self.report_at, self.traffic.deadline()];
         self.due_at = deadlines.into_iter().fold(self.core.deadline(), Time::min);
     }
