@@ -11,18 +11,22 @@ use paddock_types::Time;
 /// A thread reports its load in its first turn after this long.
 pub(crate) const PERIOD: Duration = Duration::from_millis(20);
 const SATURATED_PERCENT: u32 = 90;
-/// Two threads become one if their loads add up to no more than this. The one then needs less, as its batches are fuller.
-const JOINT_PERCENT: u32 = 85;
+/// A thread counts as saturated this early unless all its queues are deep. Requests that come at random would otherwise
+/// wait for each other.
+const BUSY_PERCENT: u32 = 65;
+/// Two threads become one if their loads add up to this much less. The one then needs less still, as its batches are fuller.
+const MARGIN_PERCENT: u32 = 10;
 /// A carrier is given up if the other threads would then be no busier than this. A stream loads its carriers by turns.
 const CARRIER_PERCENT: u32 = 60;
 /// For requests that are smaller on average, handing them to a carrier costs more than sending them.
 const LARGE_BYTES: usize = 32 << 10;
 /// How long a thread must have been needless before it is given up.
-const PATIENCE: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_millis(500);
 /// A worker has a deep queue if its requests hold this much memory on average, in two periods in a row.
-const DEEP_BYTES: u128 = 48 << 10;
+const DEEP_BYTES: u128 = 96 << 10;
 /// How long a worker still counts as active, or its queue as deep.
-const MEMORY: Duration = Duration::from_millis(250);
+const ACTIVE_FOR: Duration = Duration::from_millis(250);
+const DEEP_FOR: Duration = Duration::from_secs(1);
 
 pub(crate) struct Packing {
     threads: Vec<Thread>,
@@ -76,14 +80,14 @@ impl Demand {
         self.byte_micros += self.held_bytes as u128 * (now - self.held_since).as_micros();
         (self.held_bytes, self.held_since) = (held_bytes, now);
         if held_bytes > 0 {
-            self.active_until = now + MEMORY;
+            self.active_until = now + ACTIVE_FOR;
             self.has_large_requests = held_bytes >= requests.max(1) * LARGE_BYTES;
         }
         let length = now - self.period_began;
         if length >= PERIOD {
             let is_deep = self.byte_micros >= DEEP_BYTES * length.as_micros();
             if is_deep && self.was_deep {
-                self.deep_until = now + MEMORY + PERIOD;
+                self.deep_until = now + DEEP_FOR;
             }
             (self.was_deep, self.byte_micros, self.period_began) = (is_deep, 0, now);
         }
@@ -99,7 +103,11 @@ impl Demand {
 
     /// A queue that has only just filled is neither deep nor shallow.
     fn is_shallow(&self, now: Time) -> bool {
-        self.is_active(now) && !self.is_deep(now) && !self.was_deep && (self.held_bytes as u128) < DEEP_BYTES
+        self.is_active(now) && !self.is_deep(now) && !self.has_backlog()
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.was_deep || self.held_bytes as u128 >= DEEP_BYTES
     }
 }
 
@@ -185,7 +193,8 @@ impl Packing {
         let has_room = |&other: &usize| {
             self.has_workers(other)
                 && self.threads[other].carriers.iter().all(|&carrier| self.load(now, carrier) == 0)
-                && load + self.mean_load(now, other) <= JOINT_PERCENT
+                && load + self.mean_load(now, other) + MARGIN_PERCENT
+                    <= self.limit(now, thread).min(self.limit(now, other))
                 && !self.would_hold_up(now, thread, other)
                 && !self.would_hold_up(now, other, thread)
         };
@@ -204,7 +213,13 @@ impl Packing {
     }
 
     fn is_strained(&self, now: Time, thread: usize) -> bool {
-        self.mean_load(now, thread) >= SATURATED_PERCENT || !self.threads[thread].carriers.is_empty()
+        self.mean_load(now, thread) >= self.limit(now, thread) || !self.threads[thread].carriers.is_empty()
+    }
+
+    /// The load from which the thread should hand workers on.
+    fn limit(&self, now: Time, thread: usize) -> u32 {
+        let all_are_deep = self.workers_of(thread, |it| it.is_active(now) && !it.has_backlog()).is_empty();
+        if all_are_deep { SATURATED_PERCENT } else { BUSY_PERCENT }
     }
 
     /// Whether the first thread has a worker with a deep queue, and the second one with a shallow queue.
@@ -309,6 +324,7 @@ mod tests {
         for (asks, expected) in [
             ([LIGHT; 4], ([0, 0, 0, 0], 0)),
             ([(20, DEEP); 4], ([0, 0, 0, 0], 0)),
+            ([(20, 4096); 4], ([0, 0, 1, 1], 0)),
             ([(40, DEEP); 4], ([0, 0, 1, 1], 0)),
             ([(100, DEEP); 4], ([0, 3, 1, 2], 0)),
             ([LIGHT, (10, DEEP), LIGHT, (10, DEEP)], ([0, 1, 0, 1], 0)),
@@ -318,7 +334,7 @@ mod tests {
             let mut host = Host::new();
             assert_eq!(host.run(8, asks), expected, "{asks:?}");
             assert_eq!(host.run(100, asks), expected, "{asks:?} does not stay put");
-            assert_eq!(host.run(40, [LIGHT; 4]), ([0; 4], 0), "after {asks:?}");
+            assert_eq!(host.run(150, [LIGHT; 4]), ([0; 4], 0), "after {asks:?}");
         }
     }
 
@@ -336,10 +352,10 @@ mod tests {
         let (mut host, mut random) = (Host::new(), fastrand::Rng::with_seed(1));
         for _ in 0..2000 {
             let asks = [(); 4].map(|()| [IDLE, LIGHT, (random.u32(..300), DEEP)][random.usize(..3)]);
-            let periods = random.usize(..40);
+            let periods = [random.usize(..40), 80][random.usize(..2)];
             let (threads, _) = host.run(periods, asks);
             let has = |thread, bytes| (0..4).any(|it| threads[it] == thread && asks[it].1 == bytes);
-            assert!(periods < 20 || !(0..4).any(|it| has(it, DEEP) && has(it, LIGHT.1)), "{asks:?}");
+            assert!(periods < 80 || !(0..4).any(|it| has(it, DEEP) && has(it, LIGHT.1)), "{asks:?}");
         }
     }
 }
