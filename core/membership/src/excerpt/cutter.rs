@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use bytes::Bytes;
-use paddock_types::{DiskId, GatewayId, SlotId};
+use paddock_types::{DiskId, DriveId, GatewayId, SlotId};
 use rustc_hash::FxHashSet;
 
 use super::part::{Named, Part, PartId, Parts, hosts_of};
@@ -47,12 +47,13 @@ pub struct Cut<'a> {
 struct HostParts {
     /// Only those that are up to date.
     names: BTreeMap<String, NameParts>,
-    /// Whether the other fields are up to date.
-    is_current: bool,
     subjects: Vec<Subject>,
+    /// Whether `names` is complete, and the next two fields are up to date.
+    has_all_names: bool,
     mentioned: BTreeSet<GatewayId>,
-    parts: Parts,
-    total: PartId,
+    nameless: Parts,
+    /// All of the above and their sum, unless something has changed.
+    gathered: Option<(Parts, PartId)>,
 }
 
 struct NameParts {
@@ -60,8 +61,8 @@ struct NameParts {
     origins: BTreeSet<DiskId>,
     mentioned: BTreeSet<GatewayId>,
     slots: Vec<SlotId>,
-    /// `None` once one of the slots has changed.
-    seats: Option<(PartId, Bytes)>,
+    /// The part with those slots, and their home drives. `None` once one has changed.
+    seats: Option<((PartId, Bytes), Vec<DriveId>)>,
 }
 
 impl Cut<'_> {
@@ -124,9 +125,10 @@ impl Cutter {
         }
         let layers = state.layers.changed_since(&earlier.layers);
         names.extend(layers.filter_map(|layer| Some(state.disk_of_layer(layer)?.name.as_str())));
-        let slots = state.slots.records_changed_since(&earlier.slots);
+        let (slots, drives) = state.slots.records_changed_since(&earlier.slots);
         for own in self.hosts.values_mut() {
-            own.forget(&names, slots.as_ref(), &hosts);
+            own.forget_names(&names, &hosts);
+            own.forget_seats(&slots, &drives);
         }
     }
 
@@ -134,18 +136,18 @@ impl Cutter {
     pub fn cut(&mut self, host: GatewayId, subjects: &[Subject]) -> Cut<'_> {
         let (state, own) = (&self.state, self.hosts.entry(host).or_default());
         let mut work = 0;
-        if !own.is_current || own.subjects != subjects {
+        if !own.has_all_names || own.subjects != subjects {
             subjects.clone_into(&mut own.subjects);
             let revoked = self.revoked_processes.get_or_insert_with(|| state.owners.revoked_processes());
             work += own.renew(state, host, revoked.get(&host).map_or(&[], Vec::as_slice));
             if subjects.contains(&Subject::Catalogue) {
                 let catalogue = self.catalogue.get_or_insert_with(|| encode(&Part::catalogue(state)));
-                own.parts.extend(catalogue.clone());
+                own.nameless.extend(catalogue.clone());
             }
-            own.total = PartId::sum(own.parts.keys().copied());
         }
-        let total = PartId::sum(self.common.keys().copied().chain([own.total]));
-        Cut { common: &self.common, own: &own.parts, total, work }
+        let (own, own_total) = own.gather(state, &mut work);
+        let total = PartId::sum(self.common.keys().copied().chain([*own_total]));
+        Cut { common: &self.common, own, total, work }
     }
 
     pub fn forget(&mut self, host: GatewayId) {
@@ -160,13 +162,7 @@ impl Cutter {
 }
 
 impl HostParts {
-    /// Takes in what has changed. `slots` is `None` if any may have.
-    fn forget(
-        &mut self,
-        names: &BTreeSet<&str>,
-        slots: Option<&FxHashSet<SlotId>>,
-        hosts: &FxHashSet<GatewayId>,
-    ) {
+    fn forget_names(&mut self, names: &BTreeSet<&str>, hosts: &FxHashSet<GatewayId>) {
         let count = self.names.len();
         if names.len() < count {
             for &name in names {
@@ -176,17 +172,39 @@ impl HostParts {
             self.names.retain(|name, _| !names.contains(name.as_str()));
         }
         // Other subjects than names are held only for a moment, so nothing tracks their changes.
-        self.is_current &= self.names.len() == count
+        self.has_all_names &= self.names.len() == count
             && !self.mentioned.iter().any(|host| hosts.contains(host))
             && self.subjects.iter().all(|it| matches!(it, Subject::Name(_)));
-        if slots.is_some_and(FxHashSet::is_empty) {
+    }
+
+    fn forget_seats(&mut self, slots: &FxHashSet<SlotId>, drives: &FxHashSet<DriveId>) {
+        if slots.is_empty() && drives.is_empty() {
             return;
         }
         for parts in self.names.values_mut() {
-            if slots.is_none_or(|changed| parts.slots.iter().any(|slot| changed.contains(slot))) {
-                (parts.seats, self.is_current) = (None, false);
+            let mut homes = parts.seats.iter().flat_map(|(_, homes)| homes);
+            if parts.slots.iter().any(|slot| slots.contains(slot)) || homes.any(|it| drives.contains(it)) {
+                (parts.seats, self.gathered) = (None, None);
             }
         }
+    }
+
+    fn gather(&mut self, state: &State, work: &mut usize) -> &(Parts, PartId) {
+        self.gathered.get_or_insert_with(|| {
+            let mut all = Vec::from_iter(self.nameless.clone());
+            for NameParts { named, slots, seats, .. } in self.names.values_mut() {
+                let (seats, _) = seats.get_or_insert_with(|| {
+                    let part =
+                        Part::Slots(slots.iter().filter_map(|&it| state.slots.record(it)).collect()).encode();
+                    *work += part.1.len();
+                    (part, slots.iter().filter_map(|&it| state.replicas_of(it)).flatten().collect())
+                });
+                all.extend([named.clone(), seats.clone()]);
+            }
+            let parts = Parts::from_iter(all);
+            let total = PartId::sum(parts.keys().copied());
+            (parts, total)
+        })
     }
 
     /// `lost` are the exports that a process of the host has lost. Returns the work.
@@ -201,7 +219,7 @@ impl HostParts {
         let names = BTreeSet::from_iter(exports.map(disk_name_in));
         let mut due = Vec::from_iter(names.into_iter().map(str::to_owned));
 
-        let (mut kept, mut all, mut work) = (mem::take(&mut self.names), Vec::new(), 0);
+        let (mut kept, mut work) = (mem::take(&mut self.names), 0);
         let mut encode = |part: Part| {
             let encoded = part.encode();
             work += encoded.1.len();
@@ -212,16 +230,12 @@ impl HostParts {
             if self.names.contains_key(&name) {
                 continue;
             }
-            let mut parts = kept.remove(&name).unwrap_or_else(|| {
+            let parts = kept.remove(&name).unwrap_or_else(|| {
                 let named = Named::of(state, &name, host);
                 let slots = named.disk.as_ref().map(|disk| disk.slots()).unwrap_or_default();
                 let (origins, mentioned) = (named.origins(state), named.hosts());
                 NameParts { named: encode(Part::Name(named)), origins, mentioned, slots, seats: None }
             });
-            let seats = parts.seats.get_or_insert_with(|| {
-                encode(Part::Slots(parts.slots.iter().filter_map(|&slot| state.slots.record(slot)).collect()))
-            });
-            all.extend([parts.named.clone(), seats.clone()]);
             due.extend(parts.origins.iter().filter_map(|&id| Some(state.disk(id)?.name.clone())));
             self.mentioned.extend(&parts.mentioned);
             self.names.insert(name, parts);
@@ -230,7 +244,7 @@ impl HostParts {
             Vec::from_iter(self.subjects.iter().filter(|it| !matches!(it, Subject::Name(_))).cloned());
         let asked =
             subjects.iter().filter_map(|it| if let &Subject::Token(token) = it { Some(token) } else { None });
-        all.push(encode(Part::Host {
+        self.nameless = Parts::from([encode(Part::Host {
             keys: HostKeys::of(&state.owners, host, asked),
             gateways: self
                 .mentioned
@@ -238,8 +252,8 @@ impl HostParts {
                 .filter_map(|&id| Some((id, state.gateway(id)?.clone())))
                 .collect(),
             subjects,
-        }));
-        (self.parts, self.is_current) = (Parts::from_iter(all), true);
+        })]);
+        (self.gathered, self.has_all_names) = (None, true);
         work + self.names.len() * WORK_PER_NAME
     }
 }

@@ -35,6 +35,10 @@ impl Doubts {
         mark.all_before.filter(|&epoch| seat.since < epoch).max(mark.listed.get(&slot).copied())
     }
 
+    pub(super) fn changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = DriveId> {
+        super::changed_keys(&earlier.0, &self.0)
+    }
+
     pub(super) fn latest(&self, drive: DriveId) -> Option<Epoch> {
         self.0.get(&drive).map(|mark| mark.latest)
     }
