@@ -18,7 +18,7 @@ use crate::{Error, Findings, interrupt, spread};
 #[command(after_help = "Example:\n  paddock-bench backups --only clones --blocks-per-clone 2000")]
 pub(crate) struct Args {
     /// The parts to run
-    #[arg(long, value_delimiter = ',', default_value = "copies,pipes,huge,clones")]
+    #[arg(long, value_delimiter = ',', default_value = "copies,pipes,fresh,huge,clones")]
     only: Vec<Part>,
     /// The size of the disks that are filled
     #[arg(long, default_value = "1G", value_parser = parse_size)]
@@ -45,6 +45,8 @@ enum Part {
     Copies,
     /// A full backup, through pipes
     Pipes,
+    /// An export of a snapshot that has just been taken, and of an older one
+    Fresh,
     /// A huge disk with one block
     Huge,
     /// Reads in the last of many clones, and in the first
@@ -80,6 +82,7 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
             match part {
                 Part::Copies => trials.copies(),
                 Part::Pipes => trials.pipes(),
+                Part::Fresh => trials.fresh(),
                 Part::Huge => trials.huge(),
                 Part::Clones => trials.clones(),
             }

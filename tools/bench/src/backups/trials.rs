@@ -77,11 +77,31 @@ impl<'a> Trials<'a> {
         let (contents, peak) = self.fill_at_peak()?;
         self.paddock.run("disk snapshot vm monday")?;
         self.time_copy("export to a pipe", "paddock disk export vm@monday - | cat > vm.full", peak.read)?;
+        let (seconds, _) = self.cost("paddock disk export vm@monday - | cat > /dev/null")?;
+        let rate = self.args.disk_size as f64 / MIB / seconds;
+        self.results.add(
+            "the same if its reader stores nothing, % of the peak",
+            100.0 * rate / peak.read,
+            None,
+        );
         let (seconds, _) = self.cost("cat vm.full | cat > copied")?;
         self.results.add("cat to such a pipe, MiB/s", self.args.disk_size as f64 / MIB / seconds, None);
         self.paddock.shell("rm copied")?;
         self.time_copy("import from a pipe", "cat vm.full | paddock disk import - copy", peak.write)?;
         self.check_all("copy@monday", &contents)
+    }
+
+    /// Both exports are of the same blocks, and neither is the first that this gateway makes.
+    pub(super) fn fresh(&mut self) -> Result<(), Error> {
+        let (mut contents, _) = self.fill()?;
+        self.cost("paddock disk export vm - > /dev/null")?;
+        contents.write(&mut self.open("vm")?, &self.random_blocks(self.blocks() * CHANGED_PERCENT / 100))?;
+        self.paddock.run("disk snapshot vm monday")?;
+        let new = timed(|| self.paddock.shell("paddock disk export vm@monday - | cksum > new"))?;
+        let (old, _) = self.cost("paddock disk export vm@monday - | cksum > old")?;
+        self.results.add("export of a new snapshot, against an old one", new / old, Some(AtMost(1.2)));
+        self.paddock.shell("cmp new old")?;
+        self.check_all("vm@monday", &contents)
     }
 
     pub(super) fn huge(&mut self) -> Result<(), Error> {
