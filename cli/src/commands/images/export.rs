@@ -164,8 +164,7 @@ fn write_backup(
 ) -> Outcome<u64> {
     let (failed, is_full) = (file_error(output.path), matches!(header, Header::Full(_)));
     let mut backup =
-        Writer::new(BufWriter::with_capacity(BUFFER_BYTES, output.stream().map_err(failed)?), header)
-            .map_err(failed)?;
+        Writer::new(BufWriter::with_capacity(BUFFER_BYTES, &output.file), header).map_err(failed)?;
     let bytes = copy(source, ranges, checksum, |run| match run {
         Record::Zeroes { .. } if is_full => Ok(()),
         _ => backup.push(run).map_err(failed),
@@ -193,11 +192,8 @@ fn write_dense_image(
     checksum: &mut Checksum,
     output: &Output,
 ) -> Outcome<u64> {
-    let (failed, mut pipe, mut end) = (
-        file_error(output.path),
-        BufWriter::with_capacity(BUFFER_BYTES, output.stream().map_err(file_error(output.path))?),
-        0,
-    );
+    let (failed, mut pipe, mut end) =
+        (file_error(output.path), BufWriter::with_capacity(BUFFER_BYTES, &output.file), 0);
     let mut write_at = |offset: u64, data: &[u8]| {
         io::copy(&mut io::Read::take(io::repeat(0), offset - end), &mut pipe).map_err(failed)?;
         end = offset + data.len() as u64;

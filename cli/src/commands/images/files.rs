@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, IsTerminal, Seek, SeekFrom, Write};
+use std::io::{self, IsTerminal, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileTypeExt;
@@ -15,7 +15,6 @@ use tempfile::{NamedTempFile, TempPath};
 
 use super::formats::misleading_extension;
 use super::interrupt;
-use super::staging::StagedPipe;
 use crate::context::Outcome;
 
 /// A path, or `-` for standard input or output.
@@ -156,12 +155,6 @@ impl<'a> Output<'a> {
         matches!(self.naming, Naming::Pipe)
     }
 
-    /// For writing from start to end.
-    pub(super) fn stream(&self) -> io::Result<Box<dyn Write + '_>> {
-        let is_fifo = self.file.metadata()?.file_type().is_fifo();
-        Ok(if is_fifo { Box::new(StagedPipe::new(&self.file)?) } else { Box::new(&self.file) })
-    }
-
     pub(super) fn finish(self) -> io::Result<()> {
         if self.is_pipe() {
             return Ok(());
@@ -184,7 +177,7 @@ fn duplicate(stream: impl AsFd) -> io::Result<File> {
 
 /// A pipe holds 64 KiB by default, so its two ends would take turns instead of working at once. This does nothing to
 /// another kind of file, or beyond the user's limit.
-pub(super) fn widen(pipe: impl AsFd) {
+fn widen(pipe: &File) {
     _ = rustix::pipe::fcntl_setpipe_size(pipe, 1 << 20);
 }
 
