@@ -61,3 +61,26 @@ The dirty bitmap fetched the versions of all 1,024 blocks of each changed object
 And the gateway took that long request for an oversized load, so it throttled the new blocks in favour of the old ones: they took 310 ms against 110.
 
 The pipe was widened to 1 MiB after these runs. On three busy cores that gained 1 to 10%, and it has not been timed on an idle machine.
+
+## A second try at the missed goals
+
+All on 8 cores of a busy machine, with the old and the new in turn.
+
+**The discard of an empty 4 TiB, one request at a time,** went from 1.19 and 1.18 s to 0.99 twice. Two other runs of the new took 0.97 and 1.11. The new build had other changes to the data path too.
+Each request asks each of its slots once, to learn whether the disk was taken. That read the versions of a whole object, which was a fifth of all processor time, and now reads one block's.
+What is left is 2,048 round trips to 8 slots each. Asking only one slot would be faster, and would not show a take-over in the others.
+
+**An export to a pipe** is still missed. Its reader, `cat` into a file in memory, was busy for 87% of the time, much of it spinning on the pipe's lock.
+So we copied the data into a private pipe, and spliced that ("Move an export's pages into its pipe").
+
+| MiB/s | Plain | Spliced |
+| --- | --- | --- |
+| a C program that only writes, median of 15 | 966 | 1,036 |
+| the export | 747, 605, 634 | 690, 634, 660 |
+
+That was no gain, and was taken out. The guess about the reader was wrong too: with a reader that stores nothing, the export still reached only 68 to 75% of the peak.
+The next thing to try is the export's own thread, which hashes each byte twice and copies it once before the pipe does.
+
+**A base that was never exported** is still read once. Only hashing at the nodes would keep the check exact. We estimate that it would send about 2.5 times the change, while the drives still read everything. It was not built.
+
+The scattered diff sent 2.12 times its change at 127 MiB/s in the old build, and 2.31 at 98 in the new, in one run each. The cause was not looked for.

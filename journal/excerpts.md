@@ -54,6 +54,8 @@ The example `excerpts`, on a core of its own in a busy machine. It counts memory
 | a zone of 50 nodes leaves | 47 ms | 1 ms | 9,957 |
 | 8,192 levellings open | 159 to 219 ms | 0.6 to 0.8 ms | 12,973 |
 
+Since then, a change of slots no longer has the cutter gather a gateway's names again, and a drive's verification no longer has it encode every slot. What that gains has not been measured.
+
 ## Limits
 
 A request and an answer each list all parts in one message of 2 MiB. By arithmetic, that allows a host about 25,000 disks, or 8,000 open ones if all have the longest names. Beyond that, its gateway gets no excerpt, and the node logs a warning.
