@@ -64,13 +64,23 @@ fn the_command_that_status_prints_frees_the_slots_with_two_whole_copies() {
     assert!(rig.run("recovery whole-copies accept").contains("then accept-loss --whole-copies"));
 }
 
-fn go_on_without_a_replica(command: impl FnOnce(&Rig, &str) -> String) -> Rig {
-    let (rig, mut probe, [_, partner, behind]) = cluster_with_a_probe();
+/// A blackout just after one replica has stopped, from which another never returns. Also returns the name of that one.
+///
+/// `None` if the first was levelled away in the moment before the blackout, which leaves only one whole copy.
+fn black_out_beside_a_stopped_replica() -> Option<(Rig, Client, String)> {
+    let (rig, mut probe, [survivor, partner, behind]) = cluster_with_a_probe();
     rig.stop(&[&behind]).unwrap();
     probe.write(0, &NEW).unwrap();
     rig.power_off(&rig.nodes()).unwrap();
     rig.start(&rig.all_but(&[partner.clone(), "g1".into()])).unwrap();
     await_report(&rig, "DRIVES_UNVERIFIED");
+    let was_levelled = rig.run(&format!("epochs --node {survivor}")).contains("levelled");
+    (!was_levelled).then_some((rig, probe, partner))
+}
+
+fn go_on_without_a_replica(command: impl FnOnce(&Rig, &str) -> String) -> Rig {
+    let scene = (0..5).find_map(|_| black_out_beside_a_stopped_replica());
+    let (rig, mut probe, partner) = scene.expect("the levelling came before the blackout every time");
 
     assert!(rig.run(&(command(&rig, &partner) + " --yes")).contains("nothing is known to be lost"));
     // The drive was intact after all, and the guest was not cut off.
