@@ -17,7 +17,7 @@ Requests wait in a gateway's thread, in sockets, in a drive's thread and in its 
 | Quiet disks report their delays, and drives set a price | It sees every queue. But nobody knows a quiet disk's delay alone beside a neighbour that never rests, and one lying gateway could throttle the cluster. |
 | **A queue at each drive, whose replies tell the senders to keep the way clear** | Each queue is bounded by whoever can measure it, with one rule. |
 
-- **A class in each request.** Only the gateway knows how much a disk has outstanding. An average over the disk's latest requests replaced the credits, arrears and periods of the old classifier. It does not count time, so a stall makes nobody busy.
+- **A class in each request.** Only the gateway knows how much a disk has outstanding. An average over the disk's latest requests decides it.
 - **Idle is not quiet.** A disk must make ten requests a second before anybody gives way to it. We first meant to count at the drive. But a database with 48 drives then looks idle at each, while eighty idle disks look like a database.
 - **The drive's queue stands before admission,** so to the replication rules it is a slower link. Only a ping must keep its place.
 - **Each reply says how long the drive took.** The rest of the round trip is the way, and the gateway's window keeps that short.
@@ -39,6 +39,9 @@ So a lane stops giving way once about 8 MiB of writes wait in it. Three copies c
 The first average weighed each request by its work. In the usual mixed load, one request in 200 is of 1 MiB, and that alone took the average to the threshold.
 So popular disks were sliced and queued in a calm cluster: on 30 nodes, replicas stored 3.25 writes for each of a guest's, and the p99.9 rose from 6 ms to 12 to 53. No benchmark of neighbours could show that.
 Each request now counts once, and the threshold is 48 small reads instead of 32.
+
+We had deleted the old classifier's arrears too, believing that an average which ignores time cannot be moved by a stall. The stall's backlog moves it, and a disk that is then slowed below its demand never recovers.
+A run with a limping host stalled for 1.3 s, probably for that reason. So a disk again earns credit at twice its usual rate, and gives way only when that is spent.
 
 We also dropped the rests of a drive without guests, since its sources now protect themselves. But a join of 20 nodes that shared the guests' cores then stalled them for 182 ms, so the rests are back.
 

@@ -66,11 +66,12 @@ pub struct Fairness {
     /// A disk's requests are bulk if it has had more work than this outstanding, on average over its latest `memory` requests.
     pub bulk_load: u64,
     pub memory: u64,
-    /// With more than this it is busy. That is more than the 16 mixed requests of a guest that works off a hiccup, which
-    /// must not be throttled below its usual rate.
+    /// With more than this it is busy. The 16 mixed requests that a guest has outstanding over NBD weigh less.
     pub busy_load: u64,
     /// A disk that asks less often than this is idle, and nobody gives way to it.
     pub idle_gap: Duration,
+    /// How much work at its usual rate a disk may make up for before it gives way.
+    pub max_credit: Duration,
     pub slice_blocks: u16,
     /// The slack of the [window](AdaptiveWindow) of the disks that are throttled, if they share the worker with a quiet disk.
     /// If not, most of their queue is on their own thread, where that disk does not feel it.
@@ -113,6 +114,7 @@ impl Default for Fairness {
             busy_load: 96,
             memory: 1024,
             idle_gap: Duration::from_millis(100),
+            max_credit: Duration::from_secs(4),
             slice_blocks: 16,
             slack: Duration::from_micros(100),
             distant_slack: Duration::from_micros(1500),
@@ -175,7 +177,7 @@ impl<T> Scheduler<T> {
     /// Notes that a request of this weight has arrived, and returns its class.
     pub(crate) fn classify(&mut self, now: Time, id: FlowId, weight: u64) -> Class {
         let flow = &mut self.flows[id.0];
-        flow.usage.note(now, flow.load + weight, &self.fairness);
+        flow.usage.note(now, weight, flow.load + weight, &self.fairness);
         let class = flow.usage.class(now, &self.fairness);
         if class == Class::Quiet {
             self.has_quiet_flow_until = now + THROTTLE_MEMORY;

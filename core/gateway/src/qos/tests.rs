@@ -115,14 +115,34 @@ fn a_huge_request_makes_a_quiet_disk_busy_at_once_and_light_use_makes_it_quiet_a
 }
 
 #[test]
-fn a_popular_disk_with_a_few_large_requests_is_not_bulk_even_while_it_works_off_a_stall() {
+fn a_popular_disk_with_a_few_large_requests_is_not_bulk_even_in_a_hiccup() {
     let (mut usage, fairness) = (Usage::default(), Fairness::default());
     let weight = |nth: u64| {
         [(200, 172), (67, 44), (13, 12), (1, 2)].iter().find(|it| nth.is_multiple_of(it.0)).unwrap().1
     };
     for nth in 16..50_000 {
         let depth = if nth % 10_000 < 600 { 16 } else { 4 };
-        usage.note(Time::ZERO, (nth + 1 - depth..=nth).map(weight).sum(), &fairness);
+        usage.note(Time::ZERO, weight(nth), (nth + 1 - depth..=nth).map(weight).sum(), &fairness);
         assert_ne!(usage.class(Time::ZERO, &fairness), Class::Bulk, "at request {nth}");
     }
+}
+
+#[test]
+fn a_disk_gives_way_neither_while_it_works_off_a_stall_nor_below_its_usual_rate() {
+    let (mut usage, fairness, mut now) = (Usage::default(), Fairness::default(), Time::ZERO);
+    let mut is_busy_after = |requests, gap_micros, load| {
+        for _ in 0..requests {
+            now += Duration::from_micros(gap_micros);
+            usage.note(now, 2, load, &fairness);
+        }
+        usage.is_busy(&fairness)
+    };
+    assert!(!is_busy_after(10_000, 1000, 8));
+    // Nothing ends for three seconds, and the backlog then takes one more at the disk's peak.
+    assert!(!is_busy_after(1, 3 * SECOND, 8));
+    assert!(!is_busy_after(4000, 250, 500), "it is throttled before it has caught up");
+    assert!(is_busy_after(8000, 250, 500), "it wants more than the stall explains");
+    assert!(!is_busy_after(10, 1000, 500), "it is throttled so far that a backlog never shrinks");
+    assert!(!is_busy_after(360_000, 10_000, 500));
+    assert!(is_busy_after(10_000, 250, 500), "its neighbours go unprotected for as long as it was slow");
 }

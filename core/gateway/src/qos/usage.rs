@@ -1,4 +1,10 @@
 //! Gives a disk's requests their [`Class`], by how much the disk has outstanding and how often it asks.
+//!
+//! A disk that works off the backlog of a stall has much outstanding too. If it gave way for that, it could fall below its
+//! usual rate, and never catch up. So a disk gives way only once it has done clearly more than its usual rate explains.
+
+use std::mem;
+use std::time::Duration;
 
 use paddock_types::Time;
 use paddock_wire::Class;
@@ -7,23 +13,42 @@ use super::Fairness;
 
 /// An idle disk may make this many requests at once.
 const IDLE_BURST: u32 = 16;
+/// The usual rate is an average over about this long, in which one pause counts for a part at most.
+const RATE_MEMORY: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// Credit grows this much faster than the usual rate, which leaves out the largest requests and all bursts.
+const CREDIT_FACTOR: f64 = 2.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Usage {
     /// The work that was outstanding, averaged over the latest [`Fairness::memory`] requests, and multiplied by that.
-    /// Neither time nor size gives a request more say, so neither a stall nor a few large requests make a disk busy.
+    /// Neither time nor size gives a request more say, so a few large requests do not make a disk busy.
     load_sum: u64,
     /// When the latest requests would have ended, had they come [`Fairness::idle_gap`] apart.
     active_until: Time,
+    /// Work a second, while the disk has had little outstanding.
+    usual_rate: f64,
+    /// How much more work the disk may do before it gives way.
+    credit: f64,
+    noted_at: Time,
 }
 
 impl Usage {
     /// Notes a request, with which the disk has `load` outstanding.
-    pub(super) fn note(&mut self, now: Time, load: u64, fairness: &Fairness) {
+    pub(super) fn note(&mut self, now: Time, weight: u64, load: u64, fairness: &Fairness) {
         let most = 2 * fairness.busy_load.max(fairness.bulk_load) * fairness.memory;
-        // No hiccup explains more than the whole shared window.
+        // A request larger than the whole shared window needs no average.
         let added = if load > fairness.shared_window.max(fairness.window) { most } else { load };
         self.load_sum = (self.load_sum - self.load_sum / fairness.memory + added).min(most);
+
+        let (pause, work) = (now - mem::replace(&mut self.noted_at, now), weight as f64);
+        let credit = self.credit + CREDIT_FACTOR * self.usual_rate * pause.as_secs_f64();
+        self.credit = (credit.min(fairness.max_credit.as_secs_f64() * self.usual_rate) - work).max(0.0);
+        if load.max(self.load_sum / fairness.memory) <= fairness.bulk_load {
+            self.usual_rate +=
+                (work - self.usual_rate * pause.min(LONGEST_PAUSE).as_secs_f64()) / RATE_MEMORY.as_secs_f64();
+        }
+
         // A disk on its way from idle to busy must not pass for a quiet one, and be throttled for its own sake.
         if load <= fairness.window {
             let gap = fairness.idle_gap;
@@ -32,17 +57,21 @@ impl Usage {
     }
 
     pub(super) fn is_busy(&self, fairness: &Fairness) -> bool {
-        self.load_sum > fairness.busy_load * fairness.memory
+        self.exceeds(fairness.busy_load, fairness)
     }
 
     pub(super) fn class(&self, now: Time, fairness: &Fairness) -> Class {
         let is_light = self.load_sum <= fairness.window * fairness.memory;
-        if self.load_sum > fairness.bulk_load * fairness.memory {
+        if self.exceeds(fairness.bulk_load, fairness) {
             Class::Bulk
         } else if is_light && self.active_until > now + fairness.idle_gap * IDLE_BURST {
             Class::Quiet
         } else {
             Class::Ordinary
         }
+    }
+
+    fn exceeds(&self, load: u64, fairness: &Fairness) -> bool {
+        self.load_sum > load * fairness.memory && self.credit <= 0.0
     }
 }

@@ -50,9 +50,10 @@ fn a_write_that_waited_for_its_limit_never_lands_after_a_takeover() {
 
 #[test]
 fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_on_any_host_uses_its_drives() {
-    let (mut cluster, busy, block) = monday(
-        Sim::new().nodes(3).tune(|it| (it.gateway.fairness.busy_load, it.gateway.fairness.memory) = (4, 1)),
-    );
+    let (mut cluster, busy, block) = monday(Sim::new().nodes(3).tune(|it| {
+        let fairness = &mut it.gateway.fairness;
+        (fairness.busy_load, fairness.memory, fairness.max_credit) = (4, 1, Duration::ZERO);
+    }));
     let other = cluster.create_disk("web-2");
     let quiet = cluster.open(cluster.gateway(2), other);
     let [replica, others @ ..] = cluster.replicas(block);
