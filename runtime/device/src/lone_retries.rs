@@ -86,10 +86,6 @@ impl<Q: Queue> Queue for LoneRetries<Q> {
         Ok(None)
     }
 
-    fn gather(&mut self) -> bool {
-        self.queue.gather()
-    }
-
     fn signals(&self) -> Vec<RawFd> {
         self.queue.signals()
     }

@@ -12,9 +12,6 @@ pub(crate) trait Queue: Send {
     fn flush(&mut self) -> io::Result<()>;
     /// The next operation that has finished.
     fn pop(&mut self) -> io::Result<Option<(IoId, Outcome)>>;
-    fn gather(&mut self) -> bool {
-        false
-    }
     /// One of these becomes readable anew whenever an operation finishes.
     fn signals(&self) -> Vec<RawFd>;
 }

@@ -52,10 +52,6 @@ impl<Q: Queue> Queue for SerialSyncs<Q> {
         Ok(Some((id, outcome)))
     }
 
-    fn gather(&mut self) -> bool {
-        self.queue.gather()
-    }
-
     fn signals(&self) -> Vec<RawFd> {
         self.queue.signals()
     }

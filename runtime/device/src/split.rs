@@ -32,10 +32,6 @@ impl<Q: Queue, D: Queue> Queue for Split<Q, D> {
         }
     }
 
-    fn gather(&mut self) -> bool {
-        self.queue.gather()
-    }
-
     fn signals(&self) -> Vec<RawFd> {
         [self.queue.signals(), self.second.signals()].concat()
     }

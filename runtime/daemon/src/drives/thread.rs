@@ -112,11 +112,6 @@ impl DriveThread {
             let (counters, is_awaited) =
                 (self.replica.machine().counters(), self.replica.machine().is_guest_waiting());
             let poll_until = polling.until(turn_began, counters.reads + counters.writes, is_awaited);
-            let deadline = if is_awaited && deadline > Time::ZERO && self.driver.gather() {
-                Time::ZERO
-            } else {
-                deadline
-            };
             let inputs;
             (turn_began, inputs) = self.event_loop.poll_then_wait(&mut self.links, poll_until, deadline)?;
             for input in inputs {

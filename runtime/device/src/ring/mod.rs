@@ -17,13 +17,6 @@ use self::request::Request;
 use crate::queue::Queue;
 use crate::{Fault, StoreFile};
 
-macro_rules! knob {
-    ($n:literal) => {{
-        static K: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| std::env::var($n).map_or(0, |v| v.parse().unwrap()));
-        *K
-    }};
-}
 const DEPTH: u32 = 256;
 
 pub(crate) struct Ring {
@@ -33,8 +26,6 @@ pub(crate) struct Ring {
     /// Requests that the kernel has yet to be given, or to be given again.
     waiting: VecDeque<usize>,
     in_kernel: u32,
-    signal: Option<std::os::fd::OwnedFd>,
-    is_enabled: bool,
 }
 
 impl Ring {
@@ -42,34 +33,13 @@ impl Ring {
         // A completion then waits for the thread's next system call, and does not interrupt it. Linux before 5.19
         // refuses the flag.
         let ring = IoUring::builder().setup_coop_taskrun().build(DEPTH).or_else(|_| IoUring::new(DEPTH))?;
-        let (ring, signal) = if knob!("X_DEFER") > 0 {
-            let ring = IoUring::builder()
-                .setup_single_issuer()
-                .setup_defer_taskrun()
-                .setup_taskrun_flag()
-                .setup_r_disabled()
-                .build(DEPTH)?;
-            let signal = rustix::event::eventfd(0, rustix::event::EventfdFlags::CLOEXEC)?;
-            ring.submitter().register_eventfd(signal.as_raw_fd())?;
-            (ring, Some(signal))
-        } else {
-            (ring, None)
-        };
         let mut probe = Probe::new();
         ring.submitter().register_probe(&mut probe)?;
         let needed = [opcode::Read::CODE, opcode::Write::CODE, opcode::Fsync::CODE];
         if !needed.into_iter().all(|code| probe.is_supported(code)) {
             return Err(io::ErrorKind::Unsupported.into());
         }
-        Ok(Self {
-            ring,
-            file,
-            requests: Slab::new(),
-            waiting: VecDeque::new(),
-            in_kernel: 0,
-            is_enabled: signal.is_none(),
-            signal,
-        })
+        Ok(Self { ring, file, requests: Slab::new(), waiting: VecDeque::new(), in_kernel: 0 })
     }
 }
 
@@ -86,9 +56,6 @@ impl Queue for Ring {
             Some(Fault::Hang) => return Ok(()),
             Some(Fault::Slow) => std::thread::sleep(Fault::DELAY),
             _ => {}
-        }
-        if !std::mem::replace(&mut self.is_enabled, true) {
-            self.ring.submitter().register_enable_rings()?;
         }
         let fd = Fd(self.file.as_fd().as_raw_fd());
         while self.in_kernel < DEPTH
@@ -111,16 +78,6 @@ impl Queue for Ring {
     }
 
     fn pop(&mut self) -> io::Result<Option<(IoId, Outcome)>> {
-        if self.ring.completion().is_empty() && self.ring.submission().taskrun() {
-            self.ring.completion().disable_eventfd();
-            let reaped = self.ring.submit();
-            self.ring.completion().enable_eventfd();
-            std::sync::atomic::fence(std::sync::atomic::Ordering::SeqCst);
-            reaped?;
-            if self.ring.submission().taskrun() {
-                self.ring.submit()?;
-            }
-        }
         for completion in self.ring.completion() {
             self.in_kernel -= 1;
             let key = usize::try_from(completion.user_data()).expect("it was a key");
@@ -135,18 +92,8 @@ impl Queue for Ring {
         Ok(None)
     }
 
-    fn gather(&mut self) -> bool {
-        if knob!("X_GN") == 0 || self.in_kernel < knob!("X_GN") {
-            return false;
-        }
-        let timeout = io_uring::types::Timespec::new().nsec(1000 * knob!("X_GT"));
-        let args = io_uring::types::SubmitArgs::new().timespec(&timeout);
-        _ = self.ring.submitter().submit_with_args(self.in_kernel as usize, &args);
-        true
-    }
-
     fn signals(&self) -> Vec<RawFd> {
-        vec![self.signal.as_ref().map_or(self.ring.as_raw_fd(), AsRawFd::as_raw_fd)]
+        vec![self.ring.as_raw_fd()]
     }
 }
 
