@@ -41,6 +41,14 @@ fn check_model(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether the kernel sends this block device no flushes, because its finished writes are durable.
+pub(crate) fn is_write_through(device: &File) -> bool {
+    let Ok(folder) = device.metadata().map(|found| sys_folder(found.rdev())) else { return false };
+    // A partition has the queue of its whole device.
+    let setting = |queue| fs::read_to_string(folder.join(queue).join("write_cache"));
+    setting("queue").or_else(|_| setting("../queue")).is_ok_and(|mode| mode.trim() == "write through")
+}
+
 /// The size of a block device or file. The metadata of a device does not have it.
 pub(crate) fn size(mut file: &File) -> io::Result<u64> {
     file.seek(SeekFrom::End(0))

@@ -220,6 +220,11 @@ impl StoreFile {
         self.in_memory
     }
 
+    /// Never true of a file, whose file system may have to record each durable write.
+    pub(crate) fn is_write_through(&self) -> bool {
+        self.fixed_bytes.is_some() && block_device::is_write_through(&self.file)
+    }
+
     pub(crate) fn path(&self) -> &Path {
         &self.path
     }

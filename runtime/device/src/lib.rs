@@ -17,7 +17,7 @@ mod progress;
 mod queue;
 mod ring;
 mod serial;
-mod serial_syncs;
+mod shared_syncs;
 mod space_monitor;
 mod split;
 mod timings;
