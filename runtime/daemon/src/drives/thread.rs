@@ -19,7 +19,7 @@ use paddock_process::{ReplicaEffect, ReplicaTask, ToReplica, Unsent};
 use paddock_replica::{Caller, Tuning};
 use paddock_store_api::BlockStore;
 use paddock_types::{DriveId, Peer, Time};
-use paddock_wire::{Reply, Request};
+use paddock_wire::{Reply, Request, RequestBody};
 
 use super::Drives;
 use super::drive::{DriveInput, OpenDrive};
@@ -51,6 +51,7 @@ pub(super) struct DriveThread {
     replica: ReplicaTask<Store>,
     driver: Driver,
     note: StoreNote,
+    polling: Polling,
     inputs: Vec<ToReplica>,
     unsent: Unsent<Outgoing>,
     sendable: Vec<Outgoing>,
@@ -80,6 +81,8 @@ impl DriveThread {
         let thread = event_loop.handle();
         let views = handle.0.plane.views.subscribe(move || thread.mailbox.wake());
         let (inputs, unsent, sendable) = Default::default();
+        let polling =
+            Polling::new(Duration::from_micros(drives.host.config.poll_microseconds.unwrap_or(0).into()));
         Ok(Self {
             handle,
             drives,
@@ -90,6 +93,7 @@ impl DriveThread {
             replica,
             driver,
             note,
+            polling,
             inputs,
             unsent,
             sendable,
@@ -98,10 +102,6 @@ impl DriveThread {
 
     /// Returns when the device fails, or the drive is told to stop.
     pub(super) fn run(&mut self) -> Result<(), DaemonError> {
-        let mut polling = Polling::new(Duration::from_micros(
-            self.drives.host.config.poll_microseconds.unwrap_or(0).into(),
-        ));
-        let mut turn_began = self.handle.now();
         while !self.open.must_stop() {
             if self.drives.is_frozen() || self.open.is_frozen.load(Ordering::SeqCst) {
                 thread::sleep(THAW_INTERVAL);
@@ -109,16 +109,14 @@ impl DriveThread {
             }
             let is_finished = self.serve()?;
             let deadline = self.run_background()?.min(if is_finished { Time::NEVER } else { Time::ZERO });
-            let (counters, is_awaited) =
-                (self.replica.machine().counters(), self.replica.machine().is_guest_waiting());
-            let poll_until = polling.until(turn_began, counters.reads + counters.writes, is_awaited);
-            let inputs;
-            (turn_began, inputs) = self.event_loop.poll_then_wait(&mut self.links, poll_until, deadline)?;
+            let is_awaited = self.replica.machine().is_guest_waiting();
+            let poll_until = self.polling.until(self.handle.now(), is_awaited);
+            let (now, inputs) = self.event_loop.poll_then_wait(&mut self.links, poll_until, deadline)?;
             for input in inputs {
                 self.handle_input(input);
             }
             while let Some(event) = self.links.poll() {
-                self.handle_link_event(event);
+                self.handle_link_event(now, event);
             }
         }
         Ok(())
@@ -144,10 +142,13 @@ impl DriveThread {
         }
     }
 
-    fn handle_link_event(&mut self, event: LinkEvent) {
+    fn handle_link_event(&mut self, now: Time, event: LinkEvent) {
         match event {
             LinkEvent::Request { link, from, frame, .. } => match Request::decode(frame) {
                 Ok(request) => {
+                    if matches!(request.body, RequestBody::Read { .. } | RequestBody::Write { .. }) {
+                        self.polling.note_request(now, link);
+                    }
                     self.inputs.push(ToReplica::Request(Caller { link: link.0, peer: from }, request))
                 }
                 Err(error) => self.links.disconnect(from, &error),
