@@ -18,13 +18,14 @@ const BACKGROUND_GAP: Duration = Duration::from_millis(100);
 #[derive(Debug, Default)]
 pub(super) struct Heartbeats {
     asked_at: Option<Time>,
+    is_answered: bool,
     due: Option<Time>,
 }
 
 impl Heartbeats {
     /// Sees to it that a heartbeat is sent at or after `since`.
     pub(super) fn want(&mut self, cx: &mut Context<impl BlockStore>, since: Time, request: &Request) {
-        if self.asked_at < Some(since) {
+        if self.is_answered || self.asked_at < Some(since) {
             let may_wait =
                 request.class == Class::Background && matches!(request.body, RequestBody::Resync(_));
             let rested_at = self.asked_at.filter(|_| may_wait).map(|at| at + BACKGROUND_GAP);
@@ -33,9 +34,13 @@ impl Heartbeats {
         }
     }
 
+    pub(super) fn heartbeat_answered(&mut self, sent: Time) {
+        self.is_answered |= self.asked_at <= Some(sent);
+    }
+
     pub(super) fn tick(&mut self, cx: &mut Context<impl BlockStore>) {
         if self.due.take_if(|at| *at <= cx.now).is_some() {
-            self.asked_at = Some(cx.now);
+            (self.asked_at, self.is_answered) = (Some(cx.now), false);
             cx.out.push_back(Output::HeartbeatWanted);
         }
     }
