@@ -144,6 +144,11 @@ impl Slot {
         self.incoming().filter(|_| self.pass() == Some(Pass::First))
     }
 
+    /// A returning home drive whose answers no quorum can use: it makes its first pass, or nobody holds its seat.
+    pub fn unneeded_home(&self) -> Option<DriveId> {
+        self.in_first_pass().or(self.incoming().filter(|_| self.is_home_fill() && self.outgoing().is_none()))
+    }
+
     /// The move that begins to return this seat to its home drive.
     pub fn home_fill(&self, epoch: Epoch, seat: usize) -> Move {
         let Seat { drive, stand_in, .. } = self.seats[seat];

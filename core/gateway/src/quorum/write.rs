@@ -230,8 +230,8 @@ impl QuorumWrite {
         let is_full = |drive| is_asked(drive) && call.is_full(drive);
         let may_store = |drive| !is_full(drive) && is_awaited(drive);
         // So is a home drive that has lost its seat meanwhile, unless it is back and its fill may never fit.
-        // In a first pass, a drive with ample space refuses writes too, until its fill has reached their objects.
-        let may_be_early = call.slot.in_first_pass().is_some() && matches!(self.stage, Stage::Storing { .. });
+        // A drive with ample space refuses writes too, until its fill has reached their objects.
+        let may_be_early = call.slot.unneeded_home().is_some() && matches!(self.stage, Stage::Storing { .. });
         let is_stuck = |drive| {
             (call.has_refused(drive) && !may_be_early)
                 || (is_asked(drive) && call.has_answered(drive) && !tracker.has_ample_space(drive))

@@ -65,8 +65,15 @@ fn no_request_waits_ten_milliseconds_in_a_wave_among_thirty_nodes() {
 }
 
 #[test]
-fn a_write_does_not_make_a_first_pass_break_its_pace() {
-    let sim = Sim::new().nodes(5).tune(|tuning| tuning.replica.min_bytes_per_second = 1 << 20);
+fn a_write_does_not_make_a_returning_drive_break_its_pace() {
+    // With three nodes there is no stand-in.
+    for nodes in [5, 3] {
+        write_during_a_paced_return(nodes);
+    }
+}
+
+fn write_during_a_paced_return(nodes: usize) {
+    let sim = Sim::new().nodes(nodes).tune(|tuning| tuning.replica.min_bytes_per_second = 1 << 20);
     let (mut cluster, guest, block) = monday(sim);
     // A held request waits only for the blocks that the old copy has.
     let earlier = cluster.begin_long_write(guest, block, OBJECT_BLOCKS.into(), "monday");
@@ -74,9 +81,10 @@ fn a_write_does_not_make_a_first_pass_break_its_pace() {
     cluster.settle();
     let [home, ..] = cluster.replicas(block);
     reserve(&mut cluster, &[home]);
-    cluster.wait_until(|cluster| cluster.slot(block).stand_in().is_some());
+    cluster.wait_until(|cluster| nodes == 3 || cluster.slot(block).stand_in().is_some());
     cluster.run_for(MOMENT);
     cluster.stop(home, Ending::Goodbye);
+    cluster.wait_until(|cluster| cluster.standing(home, block) == Some(Standing::Vacant));
     let missed = cluster.begin_long_write(guest, block, OBJECT_BLOCKS.into(), "tuesday");
     cluster.finish(missed).unwrap();
 
@@ -89,7 +97,11 @@ fn a_write_does_not_make_a_first_pass_break_its_pace() {
     assert!(blocks < 200, "it copied {blocks} blocks");
 
     cluster.write(guest, block, "thursday");
-    cluster.wait_until(|cluster| cluster.slot(block).stand_in().is_none());
+    cluster.wait_until(|cluster| cluster.standing(home, block) == Some(Standing::Verified));
+    if nodes == 3 {
+        // Both other seats have the write, and a hint brings it.
+        cluster.run_for(cluster.lease() / 2);
+    }
     assert_eq!(cluster.copy_on(home, block), Some("thursday"));
     cluster.wait_until(|cluster| cluster.member(home).state == MemberState::Up);
     cluster.settle();
