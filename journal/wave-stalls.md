@@ -26,3 +26,23 @@ Two of these had been ruled out [before](stand-ins.md#looking-for-the-stalls-aft
 | --- | --- | --- | --- | --- |
 | only the first cure | 212; 103; 69 | 180; 53; 43 | 12.5; 5.8; 6.0 | 41; 6; 9 |
 | all of the table's, but for the workers' dials | 88; 29; 52 | 46; 15; 24 | 7.9; 6.4; 6.0 | 30; 4; 4 |
+
+The changes of the second row were not timed one by one. Each epoch that only followed reports reached all processes in 1 to 8 ms, and hardly showed among the slow operations.
+
+## Many drives, and three zones
+
+| Cause | Evidence | Cure | By itself |
+| --- | --- | --- | --- |
+| A node's drives shared one allowance of hastened heartbeats, although each has its own links. | With eight drives, single requests waited 149 to 162 ms even in calm. The gap between hastened heartbeats is 156 ms. | Each drive adds to the allowance, up to the node's share of the cluster's. | 157 ms became under 10 in a story. |
+| In three zones there is no first pass, so writes still broke the fill's pace. | A wave alone stalled guests for 262 ms among 30 nodes. | A drive whose seat nobody holds refuses them too, and gets hints. | |
+| A fill waited four seconds for a hung source that it could do without. | From reading the code, after a limp had made a return last 16 s in place of 3. | It gives a late source up if the latest page came promptly. | 4.3 s became under 0.8 in a story. |
+| Its report then waited a second for others, since the view showed no stall. | A killed host had not been reported gone after 0.9 s, and a limping one never is. | The report leaves at once if too few holders answer the drive. | 1.25 s became under 0.8 in that story. |
+
+## What was not done
+
+- **Letting a first pass store writes in objects that it has not compared.** That would spare the second pass, but is unsafe. A consistency check does not look into such an object, so an orphan write could land behind the fill and outlive the check.
+- **Sending a first pass no writes at all.** It needs no refusal, but the second pass would copy the hot blocks again. We estimated a tenth more bytes, and five hosts are already near the goal of 1.2.
+- **Letting a request outlive an epoch that leaves its slot alone.** The epochs that cost guests anything change most slots, so this would change the fencing rule for little.
+- **A lower priority for the thread of the port.** A loaded host could then fail to accept heartbeats' links.
+- **Reopening a window that earlier epochs' requests keep shut.** In one seed, a replica answered pings for half a second and was sent nothing else. Its window of 8 KiB held reads that the network had dropped, and one very late answer made them look queued.
+  But those reads were of the current epoch, so this would not have helped. That wait remains. It needs a whole window to be lost on a link that stays open.
