@@ -92,6 +92,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Attacks on keys](attacks-on-keys.md) | Do keys, tokens and the keeper hold on real processes? |
 | [Installing](installing.md) | What does a real systemd need? |
 | [The upgrade from format 1](upgrade-from-format-1.md) | How does a stopped cluster get new stores and one new state? |
+| [Second attempts at the upgrade](upgrade-second-attempts.md) | What if a node dies between the upgrade's steps, or is restored after them? |
 | [Upgrades](upgrades.md) | How do two releases run side by side? |
 | [The web page](web-page.md) | How does any node show the whole cluster? |
 | [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |

@@ -107,6 +107,8 @@ A flag in the state for the old ranking would be exact, but would keep that rank
 
 ## What is left
 
+[A second reading](upgrade-second-attempts.md) has since changed how nodes agree on a plan, and tried some of these by hand.
+
 - No test has old data after a forced quorum, an accepted loss or an unfinished import, a block that parity rebuilt, or a page that an old start could not read.
 - Nothing was timed on a real drive. The list of a file's moves takes 24 bytes of memory for each scattered block.
 - Each summary has a whole log, which is heavy among a thousand nodes. Only the voters' logs are needed.

@@ -48,15 +48,13 @@ pub(crate) struct Choices {
 impl Args {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let report = reporter(String::new());
-        self.upgrade(context, &self.choices.options(&report)).map_err(problem)
+        self.upgrade(context, &self.choices.options(self.summaries.as_deref(), &report)).map_err(problem)
     }
 
     fn upgrade(&self, context: &Context, options: &Options) -> Result<(), Error> {
         let Some(mut node) = Node::open(&self.file, options)? else { return report(context, &[], None) };
-        let folder = self.summaries.clone().unwrap_or_else(|| node.data_folder().join("summaries"));
-        let own = [node.summary().clone()];
-        let summaries = Summary::gather(&own, &folder)?;
-        let plan = match Plan::new(&summaries) {
+        let (folder, own) = (node.summaries().to_owned(), [node.summary().clone()]);
+        let plan = match Plan::find(&own, node.cluster(), &folder) {
             Err(Error::MissingNodes(names)) => Err(names),
             plan => Ok(plan?),
         };
@@ -65,7 +63,7 @@ impl Args {
             Ok(plan) => return node.switch(&plan, options).and_then(|()| report(context, &own, Some(&plan))),
             Err(names) => names,
         };
-        let without = Vec::from_iter(Summary::left_out(&summaries)).join(",");
+        let without = Vec::from_iter(Summary::left_out(&Summary::gather(&own, &folder)?)).join(",");
         let without = if without.is_empty() { without } else { format!(" --without {without}") };
         let (name, folder, others) = (own[0].name(), folder.display(), list(&names));
         let text = format!(
@@ -90,14 +88,12 @@ impl Choices {
                 .zip(&reporters)
                 .filter(|((name, _), _)| self.without.iter().all(|it| it != name));
             for ((_, file), report) in counted {
-                let options = self.options(report);
+                let options = self.options(Some(folder), report);
                 nodes.extend(Node::open(file, &options)?.map(|node| (node, options)));
             }
             let own = Vec::from_iter(nodes.iter().map(|(node, _)| node.summary().clone()));
-            if own.is_empty() {
-                return report(context, &[], None);
-            }
-            let plan = Plan::new(&Summary::gather(&own, folder)?)?;
+            let Some((first, _)) = nodes.first() else { return report(context, &[], None) };
+            let plan = Plan::find(&own, first.cluster(), folder)?;
             nodes.iter_mut().try_for_each(|(node, options)| prepare(node, options, folder))?;
             nodes.into_iter().try_for_each(|(node, options)| node.switch(&plan, &options))?;
             report(context, &own, Some(&plan))
@@ -105,9 +101,9 @@ impl Choices {
         upgrade().map_err(problem)
     }
 
-    fn options<'a>(&self, report: &'a dyn Fn(Phase, u64, u64)) -> Options<'a> {
+    fn options<'a>(&self, summaries: Option<&'a Path>, report: &'a dyn Fn(Phase, u64, u64)) -> Options<'a> {
         let without = self.without.iter().cloned().collect();
-        Options { without, give_up_unreadable: self.give_up_unreadable, report }
+        Options { without, summaries, give_up_unreadable: self.give_up_unreadable, report }
     }
 }
 

@@ -87,8 +87,15 @@ impl From<Import> for State {
                 change(SeatChange::Filled(drive, since));
                 match standing {
                     Standing::Verified => {}
+                    // The doubt may stem from the forced quorum, and no operator can then vouch for the drive.
+                    Standing::Unverified if !import.eras.is_empty() => {
+                        change(SeatChange::Taken(drive, since))
+                    }
                     Standing::Unverified => change(SeatChange::Doubted),
-                    Standing::Vacant | Standing::Lost => change(SeatChange::FellBehind),
+                    Standing::Vacant | Standing::Lost => {
+                        change(SeatChange::FellBehind);
+                        slots.note_loss(drive, None);
+                    }
                 }
             }
         }

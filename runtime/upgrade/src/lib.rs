@@ -9,6 +9,7 @@
 //!
 //! The nodes stopped at different places in the log, and the two programs apply entries differently. So a node
 //! switches only once it has the [`Summary`] of every prepared node. From those, all derive the same [`Plan`].
+//! A node that has switched passes its plan on, and the others follow that.
 
 mod clients;
 mod error;
@@ -27,6 +28,7 @@ mod tests;
 mod weights;
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 pub use error::Error;
 pub use node::Node;
@@ -36,6 +38,8 @@ pub use summary::Summary;
 pub struct Options<'a> {
     /// The names of the nodes that the others do not wait for. Such a node counts as absent.
     pub without: BTreeSet<String>,
+    /// Where the nodes' summaries and plans are gathered, if not in `summaries` in the node's data folder.
+    pub summaries: Option<&'a Path>,
     // Off by default, because the fault may pass, and the page may be the last copy of a block. It lets the upgrade end
     // on a drive with bad sectors. Turn it on if a repeat fails at the same page. See journal/upgrade-from-format-1.md.
     pub give_up_unreadable: bool,
@@ -53,6 +57,6 @@ pub enum Phase {
 
 impl Default for Options<'_> {
     fn default() -> Self {
-        Self { without: BTreeSet::new(), give_up_unreadable: false, report: &|_, _, _| {} }
+        Self { without: BTreeSet::new(), summaries: None, give_up_unreadable: false, report: &|_, _, _| {} }
     }
 }

@@ -1,6 +1,6 @@
 //! The upgrade of one node's files.
 //!
-//! The new log goes into a file of progress before the store is switched, and into its own place afterwards. So a
+//! The plan goes into a file of progress before the store is switched, and into the event log afterwards. So a
 //! repeat can finish a switch without any old data, and today's program refuses the node until all is done.
 
 use std::fs::{self, File};
@@ -8,18 +8,17 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use paddock_consensus::LogError;
+use paddock_consensus::{LogError, Note};
 use paddock_credentials::Credential;
 use paddock_daemon::{Config, DaemonError, NodeConfig, StoppedLog, store_in};
 use paddock_device::StoreFile;
 use paddock_membership::DriveInfo;
 use paddock_store_api::{Action, Device, Identity, OpenError};
-use paddock_types::NodeId;
+use paddock_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::old::log::Log;
 use crate::old::store::Store;
-use crate::plan::NewLog;
 use crate::staging::{Staged, head_checksums};
 use crate::state::drive_of;
 use crate::store::{Space, Survey};
@@ -43,6 +42,7 @@ struct Files {
     log: StoppedLog,
     store_path: PathBuf,
     store: StoreFile,
+    summaries: PathBuf,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,8 +53,8 @@ struct Prepared {
     damaged_blocks: usize,
 }
 
-/// The summary that other nodes may have, the new store, and the new event log once the switch may begin.
-type Progress = (Summary, Prepared, Option<NewLog>);
+/// The summary that other nodes may have, the new store, and the plan once the switch may begin.
+type Progress = (Summary, Prepared, Option<Plan>);
 
 impl Node {
     /// `None` if the host has no old data. A switch that was cut short is finished first.
@@ -90,16 +90,24 @@ impl Node {
             return Ok(None);
         }
         let store = StoreFile::open_existing(&store_path).map_err(Error::File)?;
-        let mut files = Files { config, credential, log, store_path, store };
+        let summaries = options.summaries.map_or_else(|| path.join("summaries"), Path::to_owned);
+        let mut files = Files { config, credential, log, store_path, store, summaries };
         let mut progress = files.load().map_err(Error::io(&path))?.filter(|_| has_old_log);
-        if let Some((_, Prepared { staged, .. }, Some(log))) = &mut progress
+        if let Some((_, Prepared { staged, .. }, Some(plan))) = &mut progress
             && staged.has_begun(&files.store).map_err(Error::io(&files.store_path))?
         {
-            return files.switch(staged, log, options).map(|()| None);
+            return files.switch(staged, plan, options).map(|()| None);
+        }
+        // This comes first, because a store looks corrupt without its pages in that area.
+        if old::overflow::is_in_use(&files.store_path).map_err(Error::io(&files.store_path))? {
+            let name = files.name();
+            let problem =
+                format!("the file system of {name} was full, and some of its data is in the overflow area");
+            return Err(Error::NeedsOldProgram { problem, cure: "free some space there".into() });
         }
         match Store::open(&mut files.store) {
             Err(OpenError::NewerFormat { .. } | OpenError::Blank) if !has_old_log => {
-                files.tidy().map(|()| None).map_err(Error::io(&path))
+                files.finish(options).map(|()| None)
             }
             Err(OpenError::NewerFormat { .. }) => Err(Error::MixedFormats(path)),
             Ok(_) if !has_old_log => Err(Error::MixedFormats(path)),
@@ -112,8 +120,13 @@ impl Node {
         &self.summary
     }
 
-    pub fn data_folder(&self) -> &Path {
-        &self.files.config.data
+    pub fn cluster(&self) -> ClusterId {
+        self.files.credential.cluster()
+    }
+
+    /// See [`Options::summaries`].
+    pub fn summaries(&self) -> &Path {
+        &self.files.summaries
     }
 
     /// Builds the new store, unless an earlier run has. Returns how many blocks are damaged.
@@ -135,9 +148,8 @@ impl Node {
         let Self { mut files, summary, stage: Stage::Prepared(mut prepared) } = self else {
             panic!("the node is not prepared");
         };
-        let log = plan.log(&summary.name, Log::parse(files.log.contents()).map_or(0, |own| own.boot));
-        files.save(&summary, &prepared, Some(&log)).map_err(Error::io(&files.config.data))?;
-        files.switch(&mut prepared.staged, &log, options)
+        files.save(&summary, &prepared, Some(plan)).map_err(Error::io(&files.config.data))?;
+        files.switch(&mut prepared.staged, plan, options)
     }
 
     fn checked(
@@ -146,18 +158,13 @@ impl Node {
         progress: Option<Progress>,
         options: &Options,
     ) -> Result<Self, Error> {
-        let (name, path) = (files.credential.identity().name.clone(), &files.store_path);
+        let (name, path) = (files.name().to_owned(), &files.store_path);
         let found = Identity { cluster: old.identity().cluster, drive: drive_of(old.identity().node) };
         if found.cluster != files.credential.cluster().0 {
             return Err(Error::store(path)(OpenError::OtherCluster { found }));
         }
         if found.drive.host() != NodeId::of(&name) {
             return Err(Error::store(path)(OpenError::OtherNode { found }));
-        }
-        if old::overflow::is_in_use(path).map_err(Error::io(path))? {
-            let problem =
-                format!("the file system of {name} was full, and some of its data is in the overflow area");
-            return Err(Error::NeedsOldProgram { problem, cure: "free some space there".into() });
         }
         let (watermark, proof) = (old.watermark(), old.proof());
         let (earlier, prepared) = progress.map(|(summary, prepared, _)| (summary, prepared)).unzip();
@@ -204,6 +211,10 @@ impl Node {
 }
 
 impl Files {
+    fn name(&self) -> &str {
+        &self.credential.identity().name
+    }
+
     fn capacity_bytes(&self) -> Result<u64, DaemonError> {
         let limits = self.config.capacity_bytes.into_iter().chain(self.store.fixed_bytes());
         limits.min().ok_or(DaemonError::MissingSection("node.capacity"))
@@ -238,20 +249,42 @@ impl Files {
     }
 
     /// The file holds the store's keys. Root may be writing it in a folder where the node's user could plant a link.
-    fn save(&self, summary: &Summary, prepared: &Prepared, log: Option<&NewLog>) -> io::Result<()> {
+    fn save(&self, summary: &Summary, prepared: &Prepared, plan: Option<&Plan>) -> io::Result<()> {
         let (path, draft) = (self.progress_path(), self.progress_path().with_added_extension("new"));
         remove(&draft)?;
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-        file.write_all(&record::encode(&(summary, prepared, log)))?;
+        file.write_all(&record::encode(&(summary, prepared, plan)))?;
         file.sync_all()?;
         fs::rename(draft, &path)?;
         paddock_durable::sync_name(&path)
     }
 
-    fn switch(&mut self, staged: &mut Staged, log: &NewLog, options: &Options) -> Result<(), Error> {
+    fn switch(&mut self, staged: &mut Staged, plan: &Plan, options: &Options) -> Result<(), Error> {
         staged.switch(&self.store, options).map_err(Error::store(&self.store_path))?;
-        let replaced = self.log.replace((&self.config, &self.credential), &log.bytes, log.note());
-        replaced.and_then(|()| self.tidy()).map_err(Error::io(&self.config.data))
+        self.install(plan, Log::parse(self.log.contents()).map_or(0, |old| old.boot), None)?;
+        self.finish(options)
+    }
+
+    fn install(&mut self, plan: &Plan, own_boot: u128, note: Option<Note>) -> Result<(), Error> {
+        plan.save_in(&self.summaries, self.name())?;
+        let log = plan.log(own_boot);
+        self.log.replace((&self.config, &self.credential), &log, note).map_err(Error::io(&self.config.data))
+    }
+
+    /// Until a node that has switched is started, the operator can still vouch for its log, and it can still follow nodes
+    /// that have done without it.
+    fn finish(&mut self, options: &Options) -> Result<(), Error> {
+        self.tidy().map_err(Error::io(&self.config.data))?;
+        let taken = Plan::taken(self.credential.cluster(), &self.summaries)?;
+        let is_installed = |plan: &Plan| plan.log(0) == self.log.contents();
+        if taken.iter().any(|(node, plan)| node == self.name() && is_installed(plan))
+            && let Some(plan) = Plan::latest(taken, &[])
+            && let note = plan.note(self.name(), &options.without)
+            && (note.is_some() || !is_installed(&plan))
+        {
+            return self.install(&plan, 0, note);
+        }
+        Ok(())
     }
 
     fn tidy(&self) -> io::Result<()> {

@@ -1,16 +1,20 @@
 //! Derives the one state with which every node goes on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use paddock_consensus::{LogId, LogWatermark, Note};
-use paddock_types::{NodeId, Position};
+use paddock_types::{ClusterId, Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::old::membership::{MemberState, State};
-use crate::{Error, Summary, clients, seats, state, weights};
+use crate::{Error, Summary, clients, record, seats, state, weights};
+
+const EXTENSION: &str = "plan";
 
 /// The new state. It depends only on the summaries of the nodes that the cluster counts on, so it is the same on
 /// every host.
+#[derive(Serialize, Deserialize)]
 pub struct Plan {
     /// By the node's name.
     pub changed_weights: BTreeMap<String, u32>,
@@ -19,15 +23,9 @@ pub struct Plan {
     pub(crate) state: paddock_membership::State,
     term: u64,
     boot: u128,
+    /// The last that any of the summaries' stores has recorded.
+    last_rejoin: Epoch,
     without: BTreeSet<String>,
-}
-
-#[derive(PartialEq, Serialize, Deserialize)]
-pub(crate) struct NewLog {
-    pub(crate) bytes: Vec<u8>,
-    /// Without some nodes, too few voters may be left to prove to each other that their logs are current. The operator
-    /// has vouched for that, so each gets a note of this term, position and boot.
-    vouched_end: Option<(u64, Position, u128)>,
 }
 
 pub(crate) type Summaries<'a> = BTreeMap<NodeId, &'a Summary>;
@@ -41,15 +39,44 @@ struct End {
 }
 
 impl Plan {
+    /// The plan by which another node has switched, or else the one that the summaries lead to.
+    ///
+    /// A node that has switched can agree to no other plan. So to follow it is safe, unless these nodes have agreed to do
+    /// without it.
+    pub fn find(own: &[Summary], cluster: ClusterId, folder: &Path) -> Result<Self, Error> {
+        let (summaries, left_out) = (Summary::gather(own, folder)?, Summary::left_out(own));
+        let mut taken = Self::taken(cluster, folder)?;
+        taken.retain(|(node, _)| !left_out.contains(node));
+        Self::latest(taken, &summaries).map_or_else(|| Self::new(&summaries), Ok)
+    }
+
+    /// Each node that has switched, with its plan.
+    pub(crate) fn taken(cluster: ClusterId, folder: &Path) -> Result<Vec<(String, Self)>, Error> {
+        let mut all = record::shared::<(String, Self)>(folder, EXTENSION)?;
+        all.retain(|(_, plan)| plan.state.settings().cluster == cluster);
+        Ok(all)
+    }
+
+    /// A plan is void if a store has rejoined in a later epoch, since the old program has then gone on.
+    pub(crate) fn latest(taken: Vec<(String, Self)>, summaries: &[Summary]) -> Option<Self> {
+        let planned = taken.iter().map(|(_, plan)| plan.last_rejoin);
+        let last_rejoin = planned.chain(summaries.iter().map(|it| it.watermark.boot)).max()?;
+        let plans = taken.into_iter().map(|(_, plan)| plan);
+        plans
+            .filter(|plan| plan.state.epoch() >= last_rejoin)
+            .max_by_key(|plan| (plan.without.len(), plan.state.position()))
+    }
+
+    /// Call this only once the node's store is switched.
+    pub(crate) fn save_in(&self, folder: &Path, node: &str) -> Result<(), Error> {
+        record::share(folder, node, EXTENSION, &(node, self))
+    }
+
     /// A summary counts only if it does without the same nodes as all others. A node never takes that back, so no two
     /// that count on each other derive different plans.
-    pub fn new(all: &[Summary]) -> Result<Self, Error> {
-        let (mut summaries, without) = (Summaries::new(), Summary::left_out(all));
-        for summary in all {
-            if summaries.insert(NodeId::of(&summary.name), summary).is_some_and(|other| other != summary) {
-                return Err(Error::StaleSummary(summary.name.clone()));
-            }
-        }
+    pub(crate) fn new(all: &[Summary]) -> Result<Self, Error> {
+        let mut summaries = Summaries::from_iter(all.iter().map(|it| (NodeId::of(&it.name), it)));
+        let without = Summary::left_out(all);
         let newest = End::of(&summaries)?.state;
         summaries.retain(|_, summary| summary.without == without && !without.contains(&summary.name));
         check(&newest, &summaries, &without)?;
@@ -76,25 +103,22 @@ impl Plan {
         });
         // A node that was left out may have switched with another plan. The terms then show that the logs differ.
         let term = term + without.len() as u64;
-        Ok(Self { changed_weights: changed.collect(), moving_slots, state, term, boot, without })
+        let last_rejoin = summaries.values().map(|it| it.watermark.boot).max().unwrap_or_default();
+        Ok(Self { changed_weights: changed.collect(), moving_slots, state, term, boot, last_rejoin, without })
     }
 
-    /// The event log for the node of this name, whose last boot had this number.
-    pub(crate) fn log(&self, name: &str, own_boot: u128) -> NewLog {
-        let (term, boot) = (self.term, self.boot.max(own_boot));
-        let is_vouched_for = !self.without.is_empty() && !self.without.contains(name);
-        NewLog {
-            bytes: paddock_consensus::imported(self.state.clone(), term, boot),
-            vouched_end: is_vouched_for.then_some((term, self.state.position(), boot)),
-        }
+    /// The event log for a node whose last boot had this number.
+    pub(crate) fn log(&self, own_boot: u128) -> Vec<u8> {
+        paddock_consensus::imported(self.state.clone(), self.term, self.boot.max(own_boot))
     }
-}
 
-impl NewLog {
-    pub(crate) fn note(&self) -> Option<Note> {
-        let (term, position, boot) = self.vouched_end?;
-        let watermark = LogWatermark { term, last: LogId { term, position } };
-        Some(Note { watermark, boot, newcomers: Default::default() })
+    /// Without the `absent` nodes, too few voters may be left to prove to each other that their logs are current. By naming
+    /// them the operator vouches for this node's log. The plan alone does not: the node may have been restored since it voted.
+    pub(crate) fn note(&self, node: &str, absent: &BTreeSet<String>) -> Option<Note> {
+        let is_vouched_for = !absent.is_empty() && !absent.contains(node) && !self.without.contains(node);
+        let last = LogId { term: self.term, position: self.state.position() };
+        let watermark = LogWatermark { term: self.term, last };
+        is_vouched_for.then(|| Note { watermark, boot: self.boot, newcomers: Default::default() })
     }
 }
 
@@ -105,7 +129,7 @@ pub(crate) fn check(state: &State, summaries: &Summaries, without: &BTreeSet<Str
     }
     let has_log = |&node: &NodeId| {
         !without.contains(&state.name_of(node))
-            && summaries.get(&node).is_none_or(|it| it.log_end().is_some())
+            && summaries.get(&node).is_none_or(|it| it.parse_log().is_some_and(|log| log.is_whole()))
     };
     let (with_log, others): (Vec<_>, Vec<_>) = state.voters().partition(has_log);
     if with_log.len() <= others.len() {

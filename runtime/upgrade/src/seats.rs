@@ -24,7 +24,7 @@ pub(crate) fn convert(old: &State) -> BTreeMap<SlotId, [Seat; 3]> {
     let seat = |slot, AssignedReplica { node, assignment }| {
         let standing = if !old.trusts(node, slot) || ruled_out.contains(&(node, slot)) {
             Standing::Lost
-        } else if old.is_verified(node, slot) {
+        } else if old.is_verified(node, slot) && old.expect_member(node).rejoin_epoch >= old.forced_at() {
             Standing::Verified
         } else {
             Standing::Unverified

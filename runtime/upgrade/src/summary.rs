@@ -1,8 +1,7 @@
 //! What each node tells all others before any of them switches.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::{fs, io};
 
 use paddock_membership::DriveInfo;
 use paddock_types::{DriveProof, Losses, Position, Watermark};
@@ -40,41 +39,22 @@ impl Summary {
 
     /// Call this only once the node is prepared, since it lets the others switch.
     pub fn save_in(&self, folder: &Path) -> Result<(), Error> {
-        let path = folder.join(&self.name).with_added_extension(EXTENSION);
-        fs::create_dir_all(folder)
-            .and_then(|()| paddock_durable::sync_name(folder))
-            .and_then(|()| paddock_durable::replace(&path, record::encode(self)))
-            .map_err(Error::io(&path))
+        record::share(folder, &self.name, EXTENSION, self)
     }
 
-    /// There are none in a folder that does not exist.
-    fn all_in(folder: &Path) -> Result<Vec<Self>, Error> {
-        let entries = match fs::read_dir(folder) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            entries => entries.and_then(Iterator::collect).map_err(Error::io(folder))?,
-        };
-        let paths = entries.iter().map(fs::DirEntry::path);
-        paths
-            .filter(|path| path.extension().is_some_and(|it| it == EXTENSION))
-            .map(|path| {
-                record::decode(&fs::read(&path).map_err(Error::io(&path))?)
-                    .ok_or_else(|| Error::DamagedSummary(path.clone()))
-            })
-            .collect()
-    }
-
-    /// These summaries, and those of other nodes in the folder. One from before the cluster last ran is passed over, as
-    /// far as the logs in `own` show that.
+    /// These summaries, and the latest in the folder of each other node that they count on. One from before the cluster
+    /// last ran is passed over, as far as the logs in `own` show that.
     pub fn gather(own: &[Self], folder: &Path) -> Result<Vec<Self>, Error> {
         let state = own.iter().filter_map(Self::parse_log).max_by_key(Log::end).map(Log::replay);
         let has_run_since = |saved: &Self| {
             let member = state.as_ref().and_then(|state| state.member_named(&saved.name));
             member.is_some_and(|(_, member)| member.watermark.boot > saved.watermark.boot)
         };
-        let mut all = Self::all_in(folder)?;
-        all.retain(|saved| own.iter().all(|it| it.name != saved.name) && !has_run_since(saved));
+        let (mut all, left_out) = (record::shared::<Self>(folder, EXTENSION)?, Self::left_out(own));
+        all.retain(|saved| !left_out.contains(&saved.name) && !has_run_since(saved));
+        all.sort_by_cached_key(|saved| (saved.watermark.boot, saved.log_end(), saved.without.len()));
         all.extend_from_slice(own);
-        Ok(all)
+        Ok(BTreeMap::from_iter(all.into_iter().map(|it| (it.name.clone(), it))).into_values().collect())
     }
 
     /// `None` if the log is damaged.

@@ -2,13 +2,14 @@
 
 use std::fs;
 
-use super::{assert_unchanged, checksum, shell, unpack};
+use super::{assert_unchanged, checksum, reserve_addresses, shell, unpack};
 use crate::rig::{self, MOVED_BYTES, Rig};
 
 const ALL_DATA: &str = "cksum n?/data/*";
 
 #[test]
 fn all_that_the_old_program_stored_opens_after_an_upgrade_and_nothing_moves() {
+    let _turn = reserve_addresses("varied");
     let scratch = unpack("varied");
     let dir = scratch.path().to_owned();
     let before = shell(&dir, ALL_DATA);
@@ -71,13 +72,20 @@ fn all_that_the_old_program_stored_opens_after_an_upgrade_and_nothing_moves() {
 #[test]
 fn no_host_switches_before_all_are_prepared_and_all_get_the_same_log() {
     let scratch = unpack("varied");
-    let upgrade = |node| shell(scratch.path(), &format!("$PADDOCK upgrade {node}/node.toml"));
+    let upgrade = |node| shell(scratch.path(), &format!("$PADDOCK upgrade {node}/node.toml 2>&1"));
     let old_heads = || shell(scratch.path(), "head -c 128K n?/data/{store,events} | cksum");
     let (before, nodes) = (old_heads(), ["n1", "n2", "n3", "n4"]);
     for node in nodes {
         assert!(upgrade(node).contains("waits for the summaries of"));
     }
     assert_eq!(old_heads(), before);
+    // Read anew by the old checksums, each store is as whole as it was.
+    let summaries = shell(scratch.path(), "rm n?/data/upgrade && cksum n?/data/summaries/*");
+    for node in nodes {
+        let output = upgrade(node);
+        assert!(output.contains("reading the data") && !output.contains("damaged"), "{output}");
+    }
+    assert_eq!(shell(scratch.path(), "cksum n?/data/summaries/*"), summaries);
     shell(
         scratch.path(),
         "cp n?/data/summaries/* . && for to in n?/data/summaries; do cp *.summary $to; done",
@@ -90,6 +98,7 @@ fn no_host_switches_before_all_are_prepared_and_all_get_the_same_log() {
 
 #[test]
 fn a_cluster_with_a_dead_node_and_stuck_jobs_is_upgraded_without_it_and_the_node_can_follow_later() {
+    let _turn = reserve_addresses("stuck");
     let scratch = unpack("stuck");
     let dir = scratch.path().to_owned();
     let before = shell(&dir, &format!("mv n3/data dead && mkdir n3/data && {ALL_DATA}"));

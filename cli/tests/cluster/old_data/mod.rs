@@ -2,10 +2,14 @@
 
 mod in_use;
 mod real_drives;
+mod second_attempts;
 
-use std::fs;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use crate::rig::{PADDOCK, succeed};
 use crate::scratch::Scratch;
@@ -22,6 +26,19 @@ fn unpack(archive: &str) -> Scratch {
     manifest.gateways.truncate(1);
     fs::write(file, serde_json::to_vec(&manifest).unwrap()).unwrap();
     scratch
+}
+
+/// An archive's addresses are in its event log, so the tests that start its nodes take turns.
+fn reserve_addresses(archive: &str) -> UnixListener {
+    let name = SocketAddr::from_abstract_name(format!("paddock-old-data-{archive}")).unwrap();
+    loop {
+        match UnixListener::bind_addr(&name) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+                thread::sleep(Duration::from_millis(100))
+            }
+            turn => return turn.unwrap(),
+        }
+    }
 }
 
 #[track_caller]

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use super::{assert_unchanged, shell, unpack};
+use super::{assert_unchanged, reserve_addresses, shell, unpack};
 use crate::rig::{self, LoopDevice, Rig};
 
 /// Every call by which the upgrade changes a file or a folder, but for the store's writes. The upgrade's own tests cut those.
@@ -24,6 +24,7 @@ struct Mount(PathBuf);
 
 #[test]
 fn as_root_file_systems_and_a_device_that_are_four_fifths_full_are_upgraded_and_fuller_ones_refused() {
+    let _turn = reserve_addresses("full");
     let scratch = unpack("full");
     let dir = scratch.path().to_owned();
     let device = LoopDevice::on(&dir.join("n1/device.img"), 512);

@@ -23,6 +23,8 @@ pub(crate) struct Log {
     snapshot: State,
     snapshot_term: u64,
     entries: Vec<Entry>,
+    /// The last entry that the node may have acknowledged, if it knows.
+    claim: Option<(u64, Position)>,
     /// The number of the node's last boot.
     pub(crate) boot: u128,
 }
@@ -30,7 +32,7 @@ pub(crate) struct Log {
 #[derive(Deserialize)]
 struct Change {
     _term_and_vote: (u64, u64),
-    _claim: Option<(u64, Position)>,
+    claim: Option<(u64, Position)>,
     boot: u128,
     _newcomers: BTreeMap<NodeId, VoterBoot>,
     entries: Vec<Entry>,
@@ -45,7 +47,7 @@ impl Log {
         let cluster = u64::from_le_bytes(*file.get(PREAMBLE_BYTES..)?.first_chunk()?);
         let mut rest = file.get(HEADER_BYTES..)?;
         let (snapshot, snapshot_term) = postcard::from_bytes(take_frame(&mut rest, cluster)?).ok()?;
-        let mut log = Self { snapshot, snapshot_term, entries: Vec::new(), boot: 0 };
+        let mut log = Self { snapshot, snapshot_term, entries: Vec::new(), claim: None, boot: 0 };
         while let Some(body) = take_frame(&mut rest, cluster) {
             let change: Change = postcard::from_bytes(body).ok()?;
             for entry in change.entries {
@@ -54,7 +56,7 @@ impl Log {
                 (kept <= log.entries.len()).then(|| log.entries.truncate(kept))?;
                 log.entries.push(entry);
             }
-            log.boot = change.boot;
+            (log.claim, log.boot) = (change.claim, change.boot);
         }
         (!rest.windows(FRAME_HEAD_BYTES).skip(1).any(begins_frame)).then_some(log)
     }
@@ -66,6 +68,11 @@ impl Log {
     /// The term and position of the last entry.
     pub(crate) fn end(&self) -> (u64, Position) {
         self.entries.last().map_or((self.snapshot_term, self.snapshot.position), |it| (it.term, it.position))
+    }
+
+    /// Whether it has all that the node has acknowledged. One that was lost, and is being fetched again, may not.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.claim.is_some_and(|claim| claim <= self.end())
     }
 
     /// The state after all entries, committed or not.

@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 
 use paddock_membership::Standing;
 use paddock_types::{NodeId, SlotId};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::OldCluster;
 use crate::{Error, Options, Plan, Summary, old, plan, state, weights};
@@ -19,7 +20,7 @@ fn a_plan_needs_a_current_summary_of_every_node_in_any_order() {
     assert_eq!(plan.moving_slots, 0);
     for _ in 0..summaries.len() {
         summaries.rotate_left(1);
-        assert!(Plan::new(&summaries).unwrap().log("n1", 0) == plan.log("n1", 0));
+        assert!(Plan::new(&summaries).unwrap().log(0) == plan.log(0));
         let refusal = Plan::new(&summaries[1..]);
         assert!(matches!(refusal, Err(Error::MissingNodes(names)) if names == [summaries[0].name()]));
     }
@@ -32,8 +33,8 @@ fn nodes_are_left_out_only_if_all_others_agree_and_the_cluster_can_do_without_th
     let cluster = OldCluster::new("varied");
     let refusal = |summaries: &[Summary]| Plan::new(summaries).err().unwrap().to_string();
     let (all, others) = (cluster.summaries(&[]), cluster.summaries(&["n2"]));
-    let log = Plan::new(&others).unwrap().log("n1", 0);
-    assert!(Plan::new(&[&others[..], &all[1..2]].concat()).unwrap().log("n1", 0) == log);
+    let log = Plan::new(&others).unwrap().log(0);
+    assert!(Plan::new(&[&others[..], &all[1..2]].concat()).unwrap().log(0) == log);
     assert!(refusal(&[&others[..1], &all[1..]].concat()).contains("needs the data of n3,n4"));
     assert!(refusal(&cluster.summaries(&["n1"])).contains("n2 did not stop cleanly"));
     assert!(refusal(&cluster.summaries(&["n1", "n2", "n3"])).contains("no majority"));
@@ -64,8 +65,23 @@ fn a_replica_with_writes_that_were_ruled_out_loses_its_seats_and_the_jobs_go_on(
             assert_eq!(["n1", "n2", "n3"].map(standing), expected.map(Some), "{name}");
         }
     }
+    assert!(state.has_lost_data_on(state::drive_of(NodeId::of("n3"))), "its seats may never be levelled");
     assert_eq!(state.disk_named("unclean").unwrap().history.pending.as_deref(), Some("pending"));
     assert!(state.disk_named("flattening").unwrap().history.transfer.is_some());
+}
+
+#[test]
+fn a_drive_that_has_not_rejoined_since_a_forced_quorum_is_unverified() {
+    let mut old = OldCluster::new("varied").summaries(&[])[0].parse_log().unwrap().replay();
+    let (position, term) = (old.position.next(), 1 << 44);
+    old.apply(&old::membership::Entry { position, term, proposals: Vec::new() });
+    let state = state::convert(&old, &BTreeMap::new(), &BTreeMap::new());
+    state.check_invariants();
+    for (slot, _) in state.slots() {
+        assert_eq!(state.slot(slot).unwrap().seats.map(|it| it.standing), [Standing::Unverified; 3]);
+    }
+    let refusal = plan::check(&old, &BTreeMap::new(), &["n2".into()].into()).unwrap_err();
+    assert!(refusal.to_string().contains("was unverified"));
 }
 
 #[test]
@@ -95,6 +111,47 @@ fn an_overflow_area_in_use_is_refused_and_so_are_damaged_logs_without_a_majority
     assert!(matches!(Plan::new(&cluster.summaries(&[])), Err(Error::NeedsOldProgram { .. })));
     overwrite("n1/data/store.overflow", 0).unwrap();
     assert!(matches!(cluster.open("n1", &[]), Err(Error::NeedsOldProgram { .. })));
+    // The pages in the overflow area may be the checkpoint records.
+    [1, 17].iter().for_each(|page| overwrite("n1/data/store", page * 4096).unwrap());
+    assert!(matches!(cluster.open("n1", &[]), Err(Error::NeedsOldProgram { .. })));
+}
+
+#[test]
+fn a_log_that_may_lack_entries_which_its_node_acknowledged_counts_towards_no_majority() {
+    let sound = OldCluster::new("stuck").summaries(&["n3"]);
+    let log = sound[0].parse_log().unwrap();
+    let (term, end) = log.end();
+    for (claim, counts) in [(Some((term, end)), true), (Some((term, end.next())), false), (None, false)] {
+        // A change with no newcomers and no entries.
+        let body = postcard::to_stdvec(&((term, 0u64), claim, log.boot, 0u8, 0u8)).unwrap();
+        let length = body.len() as u64;
+        let head = [length, xxh3_64(&length.to_le_bytes()), xxh3_64_with_seed(&body, log.cluster().0)];
+        let mut summaries = sound.clone();
+        summaries[0].log.extend(head.into_iter().flat_map(u64::to_le_bytes).chain(body));
+        assert_eq!(Plan::new(&summaries).is_ok(), counts, "{claim:?}");
+    }
+}
+
+#[test]
+fn a_node_follows_no_plan_of_a_node_that_it_does_without_nor_one_from_before_the_old_program_last_ran() {
+    let cluster = OldCluster::new("varied");
+    let (all, folder) = (cluster.summaries(&[]), cluster.file("summaries"));
+    let plan = Plan::new(&all).unwrap();
+    plan.save_in(&folder, "n2").unwrap();
+    let find = |own: &[Summary]| Plan::find(own, plan.state.settings().cluster, &folder);
+    assert!(find(&all[..1]).unwrap().log(0) == plan.log(0));
+    assert!(matches!(find(&cluster.summaries(&["n2"])[..1]), Err(Error::MissingNodes(_))));
+    let mut later = all[0].clone();
+    later.watermark.boot = plan.state.epoch().next();
+    assert!(matches!(find(&[later]), Err(Error::MissingNodes(_))));
+}
+
+#[test]
+fn only_a_command_that_names_absent_nodes_vouches_for_a_voter_s_log() {
+    let plan = Plan::new(&OldCluster::new("stuck").summaries(&["n3"])).unwrap();
+    let has_note =
+        |node, absent: &[&str]| plan.note(node, &absent.iter().map(|&it| it.into()).collect()).is_some();
+    assert_eq!([has_note("n1", &["n3"]), has_note("n1", &[]), has_note("n3", &["n2"])], [true, false, false]);
 }
 
 #[test]

@@ -1,0 +1,86 @@
+//! Upgrades in which a node dies between the operator's steps, or comes back afterwards.
+
+use std::path::Path;
+use std::{fs, iter};
+
+use super::{assert_unchanged, reserve_addresses, shell, unpack};
+use crate::rig::{self, Background, Rig};
+
+#[test]
+fn the_steps_can_be_repeated_without_a_dead_node_although_every_host_has_the_earlier_summaries() {
+    let scratch = unpack("varied");
+    let dir = scratch.path();
+    assert!(take_steps(dir, "n1 n3 n4", "").contains("waits for the summaries of n2"));
+    take_steps(dir, "n1 n3 n4", "--without n2");
+    assert_same_new_log(dir, "n1 n3 n4");
+}
+
+#[test]
+fn a_node_can_be_left_out_after_another_has_switched_and_the_rest_start_without_a_forced_quorum() {
+    let _turn = reserve_addresses("stuck");
+    let scratch = unpack("stuck");
+    let dir = scratch.path();
+    prepare_and_copy(dir, "n1 n2 n3", "");
+    assert!(shell(dir, "$PADDOCK upgrade n1/node.toml").contains("upgraded n1"));
+    take_steps(dir, "n1 n2", "--without n3");
+    assert_same_new_log(dir, "n1 n2");
+
+    // The hosts reboot before the nodes start.
+    shell(dir, r#"rm -r paddock-notes-* && sed -i 's/^capacity = .*/capacity = "1G"/' n?/node.toml"#);
+    upgrade(dir, "n1 n2", "--without n3");
+    let _running =
+        ["node run n1/node.toml", "node run n2/node.toml", "gateway run g1/gateway.toml"].map(|line| {
+            Background::spawn(std::process::Command::new(rig::PADDOCK).args(line.split(' ')).current_dir(dir))
+        });
+    rig::until("the gateway serves", || dir.join("g1/nbd.sock").exists());
+    assert_unchanged(dir);
+}
+
+#[test]
+fn a_node_that_had_switched_alone_and_one_that_is_restored_from_an_old_copy_follow_the_others() {
+    let _turn = reserve_addresses("varied");
+    let scratch = unpack("varied");
+    let dir = &scratch.path().to_owned();
+    shell(dir, "cp -r n4/data copy");
+    upgrade(dir, "n1 n3 n4", "--summaries n2/data/summaries");
+    assert!(upgrade(dir, "n2", "").contains("upgraded n2"));
+    take_steps(dir, "n1 n3 n4", "--without n2");
+
+    shell(
+        dir,
+        "rm -r n4/data && mv copy n4/data && for to in n2 n4; do cp -r n1/data/summaries $to/data; done",
+    );
+    upgrade(dir, "n2 n4", "");
+    assert_same_new_log(dir, "n1 n2 n3 n4");
+    let rig = Rig::inside(scratch, &rig::options());
+    rig.settle();
+    rig.stop(&["n1"]).unwrap();
+    assert_unchanged(dir);
+}
+
+fn upgrade(dir: &Path, nodes: &str, options: &str) -> String {
+    shell(dir, &format!("for node in {nodes}; do $PADDOCK upgrade $node/node.toml {options}; done"))
+}
+
+fn prepare_and_copy(dir: &Path, nodes: &str, options: &str) {
+    upgrade(dir, nodes, options);
+    shell(dir, &format!("for node in {nodes}; do cp -r $node/data/summaries .; done"));
+    shell(dir, &format!("for node in {nodes}; do cp -r summaries $node/data; done"));
+}
+
+/// The script of docs/upgrade.md.
+fn take_steps(dir: &Path, nodes: &str, options: &str) -> String {
+    prepare_and_copy(dir, nodes, options);
+    upgrade(dir, nodes, options)
+}
+
+#[track_caller]
+fn assert_same_new_log(dir: &Path, nodes: &str) {
+    for node in nodes.split(' ') {
+        let output = upgrade(dir, node, "");
+        assert!(output.contains("nothing is left"), "{output}");
+        // A file that has held a longer log has more padding.
+        let [first, own] = ["n1", node].map(|it| fs::read(dir.join(it).join("data/events")).unwrap());
+        assert!(iter::zip(first, own).all(|(a, b)| a == b), "{node} has another log");
+    }
+}
