@@ -67,9 +67,13 @@ pub(super) fn attach_and_fill(
 }
 
 pub(super) fn status(testbed: &Testbed, results: &mut Results) -> Result<(), Error> {
-    let (took, lines) = testbed.time_status()?;
+    let (took, lines) = testbed.time_command("status")?;
     results.seconds("paddock status", took, Some(1.0));
     results.count("its lines", lines, Some(SCREEN_LINES));
+    let (took, lines) = testbed.time_command("disk list")?;
+    results.seconds("paddock disk list", took, Some(1.0));
+    results.count("disks that it left out", (testbed.plan.disks + 1).saturating_sub(lines), Some(0));
+    results.seconds("paddock top", testbed.time_command("top")?.0, Some(1.0));
     Ok(())
 }
 

@@ -14,6 +14,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::costs;
 use super::results::{MIB, Results};
 use super::testbed::Testbed;
+use super::threads::ThreadTimes;
 use crate::system::{disk_name, gauge, in_parallel};
 use crate::{Error, interrupt};
 
@@ -60,13 +61,20 @@ impl<'a> EventRunner<'a> {
 
     pub(super) fn calm(&mut self) -> Result<(), Error> {
         self.results.begin("calm");
+        let times = self.thread_times()?;
         interrupt::sleep(self.testbed.plan.outage)?;
         self.note_latencies(true);
+        self.thread_times()?.note_since(&times, self.results);
         Ok(())
+    }
+
+    fn thread_times(&self) -> Result<ThreadTimes, Error> {
+        Ok(ThreadTimes::of(&self.testbed.cluster.manifest()?))
     }
 
     pub(super) fn perform(&mut self, event: Event) -> Result<(), Error> {
         let (resynced, before) = (self.testbed.resynced()?, self.load.report());
+        let times = self.thread_times()?;
         self.load.take_latencies();
         match event {
             Event::Wave => self.wave(),
@@ -82,7 +90,8 @@ impl<'a> EventRunner<'a> {
             }
         }?;
         self.await_no_stalls()?;
-        self.note_latencies(matches!(event, Event::Wave | Event::Joins));
+        self.note_latencies(matches!(event, Event::Wave | Event::Joins | Event::Crash));
+        self.thread_times()?.note_since(&times, self.results);
         let after = self.load.report();
         let wrong = after.errors + after.violation_count() - before.errors - before.violation_count();
         self.results.note("errors and wrong answers", wrong as f64, "", Some(0.0));
@@ -127,7 +136,7 @@ impl<'a> EventRunner<'a> {
         // The least that any scheme could move is the joiners' share of what is stored.
         let least = before.used_bytes as f64 * joiners as f64 / members as f64;
         let moved = self.testbed.resynced()?.since(&resynced).moved_bytes as f64;
-        self.results.note("moved", moved / least, "x least", Some(1.1));
+        self.results.note("moved", moved / least, "x least", Some(1.06));
 
         // A rebalance that began before the last join would have to be followed by another.
         let causes = self.compare_epochs(before.epoch)?;
@@ -300,6 +309,7 @@ impl<'a> EventRunner<'a> {
         interrupt::sleep(STALL_THRESHOLD)?;
         let began = Instant::now();
         self.testbed.cluster.start(&everything)?;
+        self.results.seconds("launching them", began.elapsed(), None);
         self.await_no_stalls()?;
         self.results.seconds("until every disk was served", began.elapsed(), Some(60.0));
         self.testbed.settle()?;
@@ -312,11 +322,16 @@ impl<'a> EventRunner<'a> {
         let Testbed { cluster, admin, .. } = self.testbed;
         let (manifest, voter) = (cluster.manifest()?, self.testbed.voters()?.remove(0));
         let nodes = manifest.zone(&manifest.node(&voter).expect("a voter is a node").zone);
+        let began = Instant::now();
         admin.begin_maintenance(&MaintenanceReservation {
             nodes: nodes.clone(),
             lasts_seconds: 3600,
             ..MaintenanceReservation::default()
         })?;
+        self.results.seconds("maintenance begin", began.elapsed(), Some(10.0));
+        let meanwhile = self.load.take_latencies();
+        self.results.milliseconds("longest stall meanwhile", meanwhile.longest, None);
+        self.latencies.add(&meanwhile);
         cluster.stop(&nodes)?;
         Ok(nodes)
     }

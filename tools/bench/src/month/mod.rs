@@ -7,6 +7,7 @@ mod events;
 pub(crate) mod objects;
 mod results;
 mod testbed;
+mod threads;
 
 use std::time::Duration;
 

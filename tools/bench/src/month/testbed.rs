@@ -67,10 +67,10 @@ impl Testbed {
         interrupt::until(what, || Ok(self.admin.status().is_ok_and(|status| status.quorum && holds(&status))))
     }
 
-    /// Runs `paddock status` as an operator would. Returns how long it took, and how many lines it printed.
-    pub(super) fn time_status(&self) -> Result<(Duration, usize), Error> {
+    /// Runs a command as an operator would. Returns how long it took, and how many lines it printed.
+    pub(super) fn time_command(&self, line: &str) -> Result<(Duration, usize), Error> {
         let mut command = Command::new(&self.program);
-        command.arg("status").env("PADDOCK_CONFIG", self.cluster.admin_config());
+        command.args(line.split(' ')).env("PADDOCK_CONFIG", self.cluster.admin_config());
         let began = Instant::now();
         let printed = process::output(&mut command)?.stdout;
         Ok((began.elapsed(), String::from_utf8_lossy(&printed).lines().count()))

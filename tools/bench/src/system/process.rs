@@ -92,7 +92,20 @@ fn spell(command: &Command) -> String {
 
 /// In user and kernel mode, over all threads. Zero if the process is gone.
 pub(crate) fn cpu_time(pid: i32) -> Duration {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    cpu_time_in(&fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default())
+}
+
+/// The id, name and processor time of each thread.
+pub(crate) fn threads(pid: i32) -> Vec<(i32, String, Duration)> {
+    let read = |thread: fs::DirEntry| {
+        let stat = fs::read_to_string(thread.path().join("stat")).ok()?;
+        let (id, name) = stat.rsplit_once(") ")?.0.split_once(" (")?;
+        Some((id.parse().ok()?, name.to_owned(), cpu_time_in(&stat)))
+    };
+    fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().filter_map(read).collect()
+}
+
+fn cpu_time_in(stat: &str) -> Duration {
     // After the name in brackets come the state, ten other fields, utime and stime: see proc(5).
     let fields = stat.rsplit_once(") ").unwrap_or_default().1.split(' ').skip(11).take(2);
     let ticks: u64 = fields.filter_map(|field| field.parse::<u64>().ok()).sum();
