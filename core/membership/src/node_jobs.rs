@@ -37,6 +37,10 @@ impl NodeJobs {
         let (node, earlier) = (self.node, self.view.replace(Arc::clone(view)));
         let mut jobs = Vec::from_iter(earlier.is_none().then_some(NodeJob::ProbeLinks));
         let (disks, slots) = match &earlier {
+            // Comparing the slots is most of the cost, and only a disk with a job can be concerned by them.
+            _ if view.disks.with_jobs().next().is_none() => {
+                (earlier.as_ref().map(|it| view.disks_changed_since(it)).unwrap_or_default(), Vec::new())
+            }
             Some(earlier) => (view.disks_changed_since(earlier), view.slots_changed_since(earlier)),
             None => (Vec::new(), view.slots().map(|(slot, _)| slot).collect()),
         };

@@ -36,6 +36,11 @@ impl State {
         self.slots.doubted_at(drive)
     }
 
+    /// How many drives have unverified seats.
+    pub fn doubted_drives(&self) -> usize {
+        self.slots.doubted_drives()
+    }
+
     /// The slots in which this is the home drive of a seat that it does not hold, in order.
     pub fn unheld_slots(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
         self.slots.unheld(drive)

@@ -29,7 +29,7 @@ pub(crate) struct Reliance {
 impl Reliance {
     /// Call this for each view that begins an epoch. The fill's sources have all seen it open, or have rejoined since.
     pub(crate) fn note_handovers(&mut self, me: DriveId, earlier: &State, state: &State) {
-        for (id, moving) in earlier.moves() {
+        for (id, moving) in earlier.moves_of(me) {
             let is_holder = |drive| state.is_holder(drive, id);
             let has_left = |slot: Slot| !slot.holders().all(is_holder);
             if is_holder(me) && moving.incoming().is_some() && earlier.slot(id).is_some_and(has_left) {

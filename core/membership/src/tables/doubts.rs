@@ -7,10 +7,11 @@ use imbl::OrdMap;
 use paddock_types::{DriveId, Epoch, SlotId};
 use serde::{Deserialize, Serialize};
 
+use super::drive_map::DriveMap;
 use crate::Seat;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Doubts(OrdMap<DriveId, Mark>);
+pub(super) struct Doubts(DriveMap<Mark>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Mark {
@@ -25,47 +26,49 @@ struct Mark {
 }
 
 impl Doubts {
+    pub(super) fn len(&self) -> usize {
+        self.0.iter().len()
+    }
+
     pub(super) fn drives(&self) -> impl Iterator<Item = DriveId> {
-        self.0.keys().copied()
+        self.0.drives()
     }
 
     /// The epoch since which this seat, which must be held, has been unverified.
+    #[inline]
     pub(super) fn since(&self, slot: SlotId, seat: Seat) -> Option<Epoch> {
-        let mark = self.0.get(&seat.drive)?;
+        let mark = self.0.get(seat.drive)?;
         mark.all_before.filter(|&epoch| seat.since < epoch).max(mark.listed.get(&slot).copied())
     }
 
     pub(super) fn changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = DriveId> {
-        super::changed_keys(&earlier.0, &self.0)
+        self.0.changed_since(&earlier.0)
     }
 
     pub(super) fn latest(&self, drive: DriveId) -> Option<Epoch> {
-        self.0.get(&drive).map(|mark| mark.latest)
+        self.0.get(drive).map(|mark| mark.latest)
     }
 
     pub(super) fn all_before(&self, drive: DriveId) -> Option<Epoch> {
-        self.0.get(&drive)?.all_before
+        self.0.get(drive)?.all_before
     }
 
     pub(super) fn listed(&self, drive: DriveId) -> impl Iterator<Item = (SlotId, Epoch)> {
-        self.0
-            .get(&drive)
-            .into_iter()
-            .flat_map(|mark| mark.listed.iter().map(|(&slot, &since)| (slot, since)))
+        self.0.get(drive).into_iter().flat_map(|mark| mark.listed.iter().map(|(&slot, &since)| (slot, since)))
     }
 
     pub(super) fn follows_override(&self, drive: DriveId) -> bool {
-        self.0.get(&drive).is_some_and(|mark| mark.follows_override)
+        self.0.get(drive).is_some_and(|mark| mark.follows_override)
     }
 
     pub(super) fn mark_all(&mut self, drive: DriveId, epoch: Epoch, is_override: bool) {
-        let mark = self.0.entry(drive).or_default();
+        let mark = self.0.get_or_insert_with(drive, Default::default);
         (mark.all_before, mark.latest) = (Some(epoch), epoch);
         mark.follows_override |= is_override;
     }
 
     pub(super) fn list(&mut self, drive: DriveId, slot: SlotId, since: Epoch, is_override: bool) {
-        let mark = self.0.entry(drive).or_default();
+        let mark = self.0.get_or_insert_with(drive, Default::default);
         mark.follows_override |= is_override;
         mark.listed.insert(slot, since);
         mark.latest = mark.latest.max(since);
@@ -81,10 +84,10 @@ impl Doubts {
     }
 
     fn reduce(&mut self, drive: DriveId, change: impl FnOnce(&mut Mark)) {
-        if let Some(mark) = self.0.get_mut(&drive) {
+        if let Some(mark) = self.0.get_mut(drive) {
             change(mark);
             if mark.all_before.is_none() && mark.listed.is_empty() {
-                self.0.remove(&drive);
+                self.0.remove(drive);
             }
         }
     }

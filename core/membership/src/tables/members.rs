@@ -9,6 +9,7 @@ use paddock_types::{Digest, DriveId, Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::drive_map::DriveMap;
 use super::share;
 use crate::{Drive, Member, MemberState, ReplicaSet, Stock};
 
@@ -29,7 +30,7 @@ pub(crate) struct Members {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Records {
     nodes: OrdMap<NodeId, Arc<Member>>,
-    drives: OrdMap<DriveId, Arc<Drive>>,
+    drives: DriveMap<Arc<Drive>>,
 }
 
 impl Members {
@@ -42,16 +43,15 @@ impl Members {
     }
 
     pub(crate) fn drive(&self, drive: DriveId) -> Option<&Drive> {
-        self.records.drives.get(&drive).map(Arc::as_ref)
+        self.records.drives.get(drive).map(Arc::as_ref)
     }
 
     pub(crate) fn drives(&self) -> impl ExactSizeIterator<Item = (DriveId, &Drive)> {
-        self.records.drives.iter().map(|(&drive, record)| (drive, record.as_ref()))
+        self.records.drives.iter().map(|(drive, record)| (drive, record.as_ref()))
     }
 
     pub(crate) fn drives_of(&self, node: NodeId) -> impl Iterator<Item = (DriveId, &Drive)> {
-        let drives = self.records.drives.range(node.drive(0)..=node.drive(u16::MAX));
-        drives.map(|(&drive, record)| (drive, record.as_ref()))
+        self.records.drives.of_node(node).map(|(drive, record)| (drive, record.as_ref()))
     }
 
     pub(crate) fn is_impaired(&self, node: NodeId) -> bool {
@@ -257,8 +257,8 @@ impl From<Records> for Members {
         for (node, member) in nodes {
             members.insert(node, Arc::unwrap_or_clone(member));
         }
-        for (drive, record) in drives {
-            members.index_drive(drive, record);
+        for (drive, record) in drives.iter() {
+            members.index_drive(drive, Arc::clone(record));
         }
         members
     }

@@ -3,11 +3,13 @@
 
 mod disks;
 mod doubts;
+mod drive_map;
 mod labels;
 mod layers;
 mod members;
 mod outcomes;
 mod rows;
+mod slot_map;
 mod slots;
 mod stand_ins;
 mod unheld;

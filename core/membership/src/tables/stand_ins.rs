@@ -1,17 +1,18 @@
 //! The stand-ins. A slot's row shows such a seat as vacant, which it is to its home drive.
 
-use imbl::ordmap::DiffItem;
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdSet;
 use paddock_types::{Digest, DriveId, Epoch, SlotId};
 use serde::{Deserialize, Serialize};
 
+use super::drive_map::DriveMap;
 use super::share;
+use super::slot_map::SlotMap;
 use crate::{Seat, Standing};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StandIns {
-    by_slot: OrdMap<SlotId, StandIn>,
-    by_drive: OrdMap<DriveId, Seats>,
+    by_slot: SlotMap<StandIn>,
+    by_drive: DriveMap<Seats>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,30 +35,26 @@ impl StandIns {
     }
 
     pub(crate) fn of(&self, slot: SlotId) -> Option<DriveId> {
-        self.by_slot.get(&slot).map(|it| it.drive)
+        self.by_slot.get(slot).map(|it| it.drive)
     }
 
     /// Each drive that stands in, and the epoch since which it has.
     pub(crate) fn drives(&self) -> impl Iterator<Item = (DriveId, Epoch)> {
-        self.by_drive.iter().map(|(&drive, seats)| (drive, seats.since))
+        self.by_drive.iter().map(|(drive, seats)| (drive, seats.since))
     }
 
     pub(crate) fn slots(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
-        self.by_drive.get(&drive).into_iter().flat_map(|seats| seats.slots.iter().copied())
+        self.by_drive.get(drive).into_iter().flat_map(|seats| seats.slots.iter().copied())
     }
 
-    pub(super) fn changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = SlotId> {
-        earlier.by_slot.diff(&self.by_slot).map(|change| {
-            let (DiffItem::Add(&slot, _)
-            | DiffItem::Remove(&slot, _)
-            | DiffItem::Update { new: (&slot, _), .. }) = change;
-            slot
-        })
+    pub(super) fn changed_since(&self, earlier: &Self) -> Vec<SlotId> {
+        self.by_slot.changed_since(&earlier.by_slot, StandIn::eq)
     }
 
     /// A seat of the slot's row, as it really is. A row has one vacant seat at most.
+    #[inline]
     pub(super) fn overlay(&self, slot: SlotId, seat: Seat) -> Seat {
-        let found = (seat.standing == Standing::Vacant).then(|| self.by_slot.get(&slot)).flatten();
+        let found = (seat.standing == Standing::Vacant).then(|| self.by_slot.get(slot)).flatten();
         found.map_or(seat, |&StandIn { drive, standing, since }| Seat {
             stand_in: Some(drive),
             standing,
@@ -72,7 +69,7 @@ impl StandIns {
         let stand_in = StandIn { drive, standing: seat.standing, since: seat.since };
         assert!(self.by_slot.insert(slot, stand_in).is_none(), "slot {slot} has two stand-ins");
         let seats =
-            self.by_drive.entry(drive).or_insert_with(|| Seats { slots: OrdSet::new(), since: seat.since });
+            self.by_drive.get_or_insert_with(drive, || Seats { slots: OrdSet::new(), since: seat.since });
         seats.slots.insert(slot);
         seats.since = seats.since.min(seat.since);
         share_of(slot, stand_in)
@@ -80,11 +77,11 @@ impl StandIns {
 
     /// The reverse of [`Self::insert`].
     pub(super) fn remove(&mut self, slot: SlotId) -> Digest {
-        let Some(stand_in @ StandIn { drive, .. }) = self.by_slot.remove(&slot) else { return Digest::EMPTY };
-        let slots = &mut self.by_drive[&drive].slots;
+        let Some(stand_in @ StandIn { drive, .. }) = self.by_slot.remove(slot) else { return Digest::EMPTY };
+        let slots = &mut self.by_drive[drive].slots;
         slots.remove(&slot);
         if slots.is_empty() {
-            self.by_drive.remove(&drive);
+            self.by_drive.remove(drive);
         }
         share_of(slot, stand_in)
     }
@@ -92,10 +89,10 @@ impl StandIns {
     /// Returns their share of the digest.
     pub(super) fn check_invariants(&self, has_vacant_seat: impl Fn(SlotId) -> bool) -> Digest {
         let indexed = self.drives().flat_map(|(drive, _)| self.slots(drive).map(move |slot| (slot, drive)));
-        let listed = self.by_slot.iter().map(|(&slot, it)| (slot, it.drive));
+        let listed = self.by_slot.iter().map(|(slot, it)| (slot, it.drive));
         assert!(listed.eq(std::collections::BTreeSet::from_iter(indexed)), "the index of stand-ins is wrong");
-        assert!(self.by_slot.keys().all(|&slot| has_vacant_seat(slot)), "a stand-in has no seat");
-        self.by_slot.iter().map(|(&slot, &stand_in)| share_of(slot, stand_in)).sum()
+        assert!(self.by_slot.iter().all(|(slot, _)| has_vacant_seat(slot)), "a stand-in has no seat");
+        self.by_slot.iter().map(|(slot, &stand_in)| share_of(slot, stand_in)).sum()
     }
 }
 

@@ -59,7 +59,8 @@ impl LostHints {
         }
         let since = mem::replace(&mut self.reviewed_epoch, cx.view.epoch());
         if since < self.reviewed_epoch && since < cx.view.last_rejoin() {
-            for disk in cx.view.disks().filter(|disk| disk.attachment.is_some()) {
+            let gone = cx.view.gateways().filter(|(_, gateway)| !gateway.live);
+            for disk in gone.flat_map(|(gateway, _)| cx.view.disks_attached_to(gateway)) {
                 let Some(writer) = unheard_writer(&cx.view, disk.id) else { continue };
                 self.backlogs.entry(writer.gateway).or_default().disks.entry(disk.id).or_insert(Some(since));
                 self.resume_at = cx.now;

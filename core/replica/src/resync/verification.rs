@@ -4,6 +4,7 @@
 //! only the seats that are left. It is made when none is left, when the rest makes no progress, or after a growing pause.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use paddock_membership::Event;
 use paddock_store_api::BlockStore;
@@ -78,7 +79,10 @@ impl Verification {
             Some((_, last)) if self.pending.is_empty() => last + cx.tuning.report_delay,
             Some((first, last)) if self.open.is_none() => {
                 let factor = 1 << self.reports.min(MAX_DOUBLINGS);
-                (first + cx.tuning.resend_interval * factor).min(last + cx.tuning.retry_delay * factor)
+                let due =
+                    (first + cx.tuning.resend_interval * factor).min(last + cx.tuning.retry_delay * factor);
+                let listed = u32::try_from(self.pending.len() * cx.view.doubted_drives()).unwrap_or(u32::MAX);
+                due.max(first + PAUSE_PER_LISTED_SEAT * listed)
             }
             _ => Time::NEVER,
         }
@@ -91,3 +95,6 @@ impl Verification {
 
 /// How often the pauses between partial reports double.
 const MAX_DOUBLINGS: u32 = 4;
+/// The least pause before a partial report, for each seat that would be listed if all unverified drives made one
+/// like it. Listing a seat costs every node about a hundredth of this.
+const PAUSE_PER_LISTED_SEAT: Duration = Duration::from_micros(100);

@@ -1,15 +1,16 @@
 //! The rows' encoding in a snapshot.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
 use paddock_placement::SLOT_COUNT;
 use paddock_types::{DriveId, Epoch, SlotId};
+use rustc_hash::FxHashMap;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Assignment, Row, Rows};
+use super::{Assignment, Row};
+use crate::tables::slot_map::SlotMap;
 
 /// A row in a snapshot, made of small numbers because those encode in few bytes.
 #[derive(Serialize, Deserialize)]
@@ -24,49 +25,52 @@ struct PackedRow {
     standings: u8,
 }
 
-impl Serialize for Rows {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut rows = serializer.serialize_seq(Some(self.len))?;
-        let (mut places, mut next) = (BTreeMap::new(), 0);
-        for (slot, &Row { users, drives, assignments, standings }) in self.starting_at(SlotId(0)) {
-            let mut first_mentions = Vec::new();
-            let drives = drives.map(|drive| {
-                let place = places.len();
-                *places.entry(drive).or_insert_with(|| {
-                    first_mentions.push(drive);
-                    place
-                })
-            });
-            let assignments = assignments.map(Assignment::epoch);
-            rows.serialize_element(&PackedRow {
-                gap: slot.0 - next,
-                users,
-                drives,
-                first_mentions,
-                assignments,
-                standings,
-            })?;
-            next = slot.0 + 1;
-        }
-        rows.end()
+struct Unpacker;
+
+pub(in crate::tables) fn serialize<S: Serializer>(
+    table: &SlotMap<Row>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let mut rows = serializer.serialize_seq(Some(table.len()))?;
+    let (mut places, mut next) = (FxHashMap::default(), 0);
+    for (slot, &Row { users, drives, assignments, standings }) in table.iter() {
+        let mut first_mentions = Vec::new();
+        let drives = drives.map(|drive| {
+            let place = places.len();
+            *places.entry(drive).or_insert_with(|| {
+                first_mentions.push(drive);
+                place
+            })
+        });
+        let assignments = assignments.map(Assignment::epoch);
+        rows.serialize_element(&PackedRow {
+            gap: slot.0 - next,
+            users,
+            drives,
+            first_mentions,
+            assignments,
+            standings,
+        })?;
+        next = slot.0 + 1;
     }
+    rows.end()
 }
 
-impl<'de> Deserialize<'de> for Rows {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_seq(Self::default())
-    }
+pub(in crate::tables) fn deserialize<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<SlotMap<Row>, D::Error> {
+    deserializer.deserialize_seq(Unpacker)
 }
 
-impl<'de> Visitor<'de> for Rows {
-    type Value = Self;
+impl<'de> Visitor<'de> for Unpacker {
+    type Value = SlotMap<Row>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("rows of slots")
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(mut self, mut rows: A) -> Result<Self, A::Error> {
-        let (mut mentioned, mut next) = (Vec::new(), 0);
+    fn visit_seq<A: SeqAccess<'de>>(self, mut rows: A) -> Result<Self::Value, A::Error> {
+        let (mut table, mut mentioned, mut next) = (SlotMap::default(), Vec::new(), 0);
         while let Some(PackedRow { gap, users, drives, first_mentions, assignments, standings }) =
             rows.next_element()?
         {
@@ -81,7 +85,7 @@ impl<'de> Visitor<'de> for Rows {
             {
                 return Err(de::Error::custom("a row of the slot table is out of range"));
             }
-            self.set(
+            table.insert(
                 slot,
                 Row {
                     users,
@@ -92,6 +96,6 @@ impl<'de> Visitor<'de> for Rows {
             );
             next = slot.0 + 1;
         }
-        Ok(self)
+        Ok(table)
     }
 }
