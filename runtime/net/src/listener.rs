@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::mem::MaybeUninit;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use paddock_credentials::Identity;
 use paddock_types::{Generation, Peer};
 use rustls::ServerConfig;
 use rustls::server::{Accepted as Hello, Acceptor};
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
@@ -180,6 +182,11 @@ async fn authenticate(
 ) -> Result<(), LinkError> {
     stream.set_nodelay(true)?;
     let (hello, bytes) = read_hello(&mut stream).await?;
+    // A client that gives up leaves its hello in the backlog, and dials again. If those were answered too, a backlog
+    // that had once outgrown the clients' patience would stay full.
+    if matches!(SockRef::from(&stream).peek(&mut [MaybeUninit::uninit()]), Ok(0)) {
+        return Err(LinkError::Closed);
+    }
     let offers = |protocol| hello.client_hello().alpn().is_some_and(|mut all| all.any(|one| one == protocol));
     let tls = endpoint.tls();
     if let Some(lane) = Lane::ALL.into_iter().find(|lane| offers(lane.protocol())) {

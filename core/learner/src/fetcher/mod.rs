@@ -207,12 +207,7 @@ impl Fetcher {
             self.search(now, state, outbox);
         }
         if let Some(urgent) = &mut self.urgent {
-            let late = urgent.poll(
-                now,
-                state.position(),
-                |nth| self.subscription.voter(state, self.me, nth),
-                outbox,
-            );
+            let late = urgent.poll(now, state, |nth| self.subscription.voter(state, self.me, nth), outbox);
             if late {
                 self.subscription.renew(now);
             }
@@ -221,7 +216,7 @@ impl Fetcher {
             self.look_up(now, state);
         }
         if let Some(lookup) = &mut self.lookup
-            && lookup.poll(now, state.position(), |nth| self.subscription.voter(state, self.me, nth), outbox)
+            && lookup.poll(now, state, |nth| self.subscription.voter(state, self.me, nth), outbox)
         {
             self.subscription.renew(now);
         }

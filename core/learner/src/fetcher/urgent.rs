@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use paddock_membership::State;
 use paddock_types::{NodeId, Position, Time};
 
 use crate::Outbox;
@@ -9,6 +10,8 @@ use crate::message::Request;
 
 /// How long each of the first attempts is given before the next node is asked.
 const MIN_TIMEOUT: Duration = Duration::from_millis(3);
+/// The same for each member. All processes may lack the same epoch at once, and they all ask the same few voters.
+const TIMEOUT_PER_MEMBER: Duration = Duration::from_micros(50);
 /// Longer than a source holds back entries that make no epoch, and longer than pulling a backlog usually
 /// takes.
 const POSTPONEMENT: Duration = Duration::from_millis(100);
@@ -17,9 +20,9 @@ const MAX_TIMEOUT: Duration = Duration::from_millis(200);
 const QUICK_ATTEMPTS: usize = 8;
 /// A fetch must end even without success, because a gateway may have made the position up.
 const MAX_DURATION: Duration = Duration::from_secs(2);
-/// A fetch that is younger is not restarted for the same position. Otherwise a stream of refused requests
-/// would keep it at its first node.
-const MIN_DURATION: Duration = Duration::from_millis(50);
+/// A fetch that is younger than this many of its first timeouts is not restarted for the same position. Otherwise a
+/// stream of refused requests would keep it at its first node.
+const MIN_TIMEOUTS: u32 = 16;
 
 pub(super) struct UrgentFetch {
     wanted: Position,
@@ -27,18 +30,28 @@ pub(super) struct UrgentFetch {
     hint: Option<NodeId>,
     began: Time,
     attempts: usize,
-    timeout: Duration,
+    /// The least time for each attempt.
+    patience: Duration,
+    restartable_at: Time,
     due: Time,
 }
 
 impl UrgentFetch {
     pub(super) fn new(now: Time, wanted: Position, hint: Option<NodeId>) -> Self {
-        Self { wanted, hint, began: now, attempts: 0, timeout: MIN_TIMEOUT, due: now }
+        Self {
+            wanted,
+            hint,
+            began: now,
+            attempts: 0,
+            patience: MIN_TIMEOUT,
+            restartable_at: now + MIN_TIMEOUT * MIN_TIMEOUTS,
+            due: now,
+        }
     }
 
     /// Gives each node at least this long.
     pub(super) fn with_patience(self, patience: Duration) -> Self {
-        Self { timeout: self.timeout.max(patience).min(MAX_TIMEOUT), ..self }
+        Self { patience: self.patience.max(patience).min(MAX_TIMEOUT), ..self }
     }
 
     pub(super) fn postponed(self) -> Self {
@@ -48,7 +61,7 @@ impl UrgentFetch {
     /// Whether a new fetch of `wanted` would add nothing to this one.
     pub(super) fn covers(&self, now: Time, wanted: Position) -> bool {
         let is_under_way = self.attempts > 0 || self.due <= now;
-        wanted <= self.wanted && is_under_way && now - self.began < MIN_DURATION
+        wanted <= self.wanted && is_under_way && now < self.restartable_at
     }
 
     pub(super) fn is_over(&self, now: Time, installed: Position) -> bool {
@@ -65,7 +78,7 @@ impl UrgentFetch {
     pub(super) fn poll(
         &mut self,
         now: Time,
-        installed: Position,
+        state: &State,
         voter: impl Fn(usize) -> Option<NodeId>,
         outbox: &mut Outbox,
     ) -> bool {
@@ -75,13 +88,14 @@ impl UrgentFetch {
         // The source is asked last: if it were healthy, it would have pushed the entries.
         let hint = self.hint.filter(|_| self.attempts.is_multiple_of(QUICK_ATTEMPTS));
         if let Some(node) = hint.or_else(|| voter(self.attempts + 1)) {
-            outbox.send_to_node(node, Request::Fetch { after: installed, subscribe: false });
+            outbox.send_to_node(node, Request::Fetch { after: state.position(), subscribe: false });
         }
         self.attempts += 1;
-        if self.attempts >= QUICK_ATTEMPTS {
-            self.timeout = MAX_TIMEOUT.min(self.timeout * 2);
-        }
-        self.due = now + self.timeout;
+        let first =
+            MIN_TIMEOUT.max(TIMEOUT_PER_MEMBER * u32::try_from(state.members().len()).unwrap_or(u32::MAX));
+        let doublings = (self.attempts + 1).saturating_sub(QUICK_ATTEMPTS).min(8);
+        self.due = now + MAX_TIMEOUT.min(first.max(self.patience) * (1 << doublings));
+        self.restartable_at = self.began + first * MIN_TIMEOUTS;
         self.attempts == 2
     }
 

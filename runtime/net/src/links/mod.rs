@@ -303,6 +303,8 @@ impl Links {
         let entry = self.entries.get_mut(&id).expect("checked by `try_step`");
         match &mut entry.phase {
             Phase::Waiting => return self.start_connecting(id),
+            // This thread was too busy to see that in time.
+            Phase::Connecting(socket) if socket.peer_addr().is_ok() => return self.finish_connecting(id),
             Phase::Connecting(_) | Phase::Handshaking(_) => return Err(LinkError::TimedOut),
             Phase::Open { .. }
                 if entry.idle_for >= self.idle_timeout && matches!(entry.side, Side::Dialed(_)) =>
