@@ -19,7 +19,7 @@ pub use exception::{Code, Exception};
 pub use hints::unaccounted_gateways;
 use paddock_membership::words::count;
 use paddock_membership::{
-    MemberState, Rates, ReceivedReport, Reports, SpaceEstimate, Standing, State, store_of,
+    MemberState, Rates, ReceivedReport, Reports, Seat, SpaceEstimate, Standing, State, store_of,
 };
 use paddock_types::{DriveId, Epoch, GatewayId, NodeId, Peer};
 pub use preview::Preview;
@@ -234,7 +234,12 @@ impl Health {
         let mut stalled = Vec::new();
         for (slot, replicas) in state.slots() {
             self.slots.in_use += 1;
-            if replicas.iter().any(|&drive| not_up.contains(&drive) || !state.is_verified(drive, slot)) {
+            let is_sound = |seat: &Seat| {
+                seat.stand_in.is_none()
+                    && seat.standing == Standing::Verified
+                    && !not_up.contains(&seat.drive)
+            };
+            if !state.slot(slot).is_some_and(|it| it.seats.iter().all(is_sound)) {
                 self.slots.degraded += 1;
                 if state.is_stalled(slot) {
                     stalled.push(slot);
