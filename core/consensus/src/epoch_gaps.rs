@@ -6,11 +6,13 @@
 //! A resync's report is believed. A gateway may lie, so it gets a *long* gap, one of over two leases, only after it has
 //! done without for as long. It can then at most halve the pace of recovery again, and never stop that.
 
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use paddock_membership::{Command, Event, Report, Reports, State};
-use paddock_types::{Epoch, SlotId, Time};
+use paddock_membership::{Command, Event, Report, Reports, Standing, State};
+use paddock_types::{DriveId, Epoch, SlotId, Time};
 
 const ROUND_TRIPS_PER_GAP: u32 = 2;
 /// The longest ordinary gap before moves and rebuilds.
@@ -30,6 +32,14 @@ pub(crate) struct EpochGaps {
     /// Since when gateways have asked for a long gap, and not had one.
     denied_since: Option<Time>,
     last_batch_at: Time,
+    /// Those of this epoch, found when first needed. Each turn asks about every report that waits.
+    stalls: OnceCell<Stalls>,
+}
+
+/// The slots that are stalled, and the drives that are unverified in any of them.
+struct Stalls {
+    slots: BTreeSet<SlotId>,
+    unverified: BTreeSet<DriveId>,
 }
 
 impl EpochGaps {
@@ -53,6 +63,23 @@ impl EpochGaps {
         }
     }
 
+    pub(crate) fn enter_epoch(&mut self) {
+        self.stalls.take();
+    }
+
+    /// Whether the event is a step towards serving a slot that is stalled.
+    pub(crate) fn ends_a_stall(&self, event: &Event, state: &State) -> bool {
+        let stalls = || self.stalls.get_or_init(|| Stalls::of(state));
+        let has_stalled =
+            |moves: &[(SlotId, Epoch)]| moves.iter().any(|(slot, _)| stalls().slots.contains(slot));
+        match event {
+            Event::Verified { drive, .. } => stalls().unverified.contains(drive),
+            Event::MovesResynced { moves, .. } => !stalls().slots.is_empty() && has_stalled(moves),
+            Event::Rebalance(steps) => has_stalled(&steps.hand_over),
+            _ => false,
+        }
+    }
+
     /// The gap to leave before a paced event.
     pub(crate) fn before(&self, event: &Event, state: &State) -> Duration {
         let wanted = self.for_resyncs.max(self.for_gateways);
@@ -61,7 +88,7 @@ impl EpochGaps {
             Event::Command(Command::SetWeight { .. }, _) => wanted.min(MAX_COMMAND_GAP),
             _ if !event.is_recovery() => Duration::ZERO,
             // Guests wait for these.
-            _ if wanted > ordinary && ends_a_stall(event, state) => ordinary,
+            _ if wanted > ordinary && self.ends_a_stall(event, state) => ordinary,
             _ => {
                 let asked = ordinary.max(self.for_resyncs).max(self.long_gap(state).unwrap_or_default());
                 asked.max(verification_gap(event, state))
@@ -96,14 +123,12 @@ impl EpochGaps {
     }
 }
 
-/// Whether the event is a step towards serving a slot that is stalled.
-pub(crate) fn ends_a_stall(event: &Event, state: &State) -> bool {
-    let has_stalled = |moves: &[(SlotId, Epoch)]| moves.iter().any(|&(slot, _)| state.is_stalled(slot));
-    match event {
-        Event::Verified { drive, .. } => state.unverified_slots(*drive).any(|slot| state.is_stalled(slot)),
-        Event::MovesResynced { moves, .. } => has_stalled(moves),
-        Event::Rebalance(steps) => has_stalled(&steps.hand_over),
-        _ => false,
+impl Stalls {
+    fn of(state: &State) -> Self {
+        let slots = BTreeSet::from_iter(state.slots_missing_a_drive().filter(|&slot| state.is_stalled(slot)));
+        let seats = slots.iter().filter_map(|&slot| state.slot(slot)).flat_map(|slot| slot.seats);
+        let unverified = seats.filter(|it| it.is_at_home() && it.standing == Standing::Unverified);
+        Self { unverified: unverified.map(|seat| seat.drive).collect(), slots }
     }
 }
 

@@ -171,15 +171,18 @@ impl ExceptionList<'_> {
     fn in_unverified_seats(&mut self) {
         let state = self.state;
         let (mut unverified, mut awaited) = (BTreeSet::new(), BTreeSet::new());
-        for (drive, _) in state.drives().filter(|(_, record)| record.state.is_present()) {
-            for id in state.unverified_slots(drive).filter(|&slot| !state.has_lost_data(slot)) {
-                // A drive beside two that are running, and have their data, is only catching up.
-                let is_missed = |seat: &Seat| {
-                    seat.standing.may_have_had_writes() && !state.is_source(seat.occupant(), id)
-                };
-                for seat in state.slot(id).into_iter().flat_map(|slot| slot.seats).filter(is_missed) {
-                    unverified.insert(drive);
-                    awaited.insert(seat.occupant());
+        // A drive beside two that are running, and have their data, is only catching up.
+        let slots = (state.doubted_drives() > 0).then(|| state.slots_missing_a_drive());
+        for id in slots.into_iter().flatten().filter(|&slot| !state.has_lost_data(slot)) {
+            let seats = state.slot(id).expect("the slot is in use").seats;
+            let is_missed =
+                |seat: &&Seat| seat.standing.may_have_had_writes() && !state.is_source(seat.occupant(), id);
+            let waits =
+                |it: &&Seat| state.is_present(it.drive) && state.unverified_since(it.drive, id).is_some();
+            for waiting in seats.iter().filter(waits) {
+                for missed in seats.iter().filter(is_missed) {
+                    unverified.insert(waiting.drive);
+                    awaited.insert(missed.occupant());
                 }
             }
         }

@@ -28,7 +28,7 @@ pub use space::Space;
 pub use stopping::{reason_not_to_stop, relied_on_without};
 
 /// Placing a slot takes a draw for each node. Beyond this many, the targets are kept until the placement changes.
-const DRAWS_WORTH_REMEMBERING: usize = 20_000_000;
+const DRAWS_WORTH_REMEMBERING: usize = 2_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {

@@ -1,6 +1,7 @@
 //! What the seats of a drive or a slot count for, and whether a slot can serve (rejoin and no-silent-loss rules).
 
 use paddock_types::{DriveId, Epoch, SlotId};
+use rustc_hash::FxHashSet;
 
 use crate::{Seat, Slot, Standing, State};
 
@@ -76,6 +77,19 @@ impl State {
     /// Whether too few holders are running for the slot to answer reads.
     pub fn is_stalled(&self, slot: SlotId) -> bool {
         self.slot(slot).is_some_and(|slot| !can_serve(slot, |drive| self.is_present(drive)))
+    }
+
+    /// The slots with a seat that no running home drive holds. No other is stalled, or waits for a drive. This visits
+    /// every slot in use, if there is such a seat.
+    pub fn slots_missing_a_drive(&self) -> impl Iterator<Item = SlotId> {
+        let absent =
+            self.drives().filter(|&(drive, it)| !it.state.is_present() && self.slot_count(drive) > 0);
+        let absent = FxHashSet::from_iter(absent.map(|(drive, _)| drive));
+        let rows = (!absent.is_empty() || self.slots.has_unheld()).then(|| self.slots.held_by());
+        let missing = rows.into_iter().flatten();
+        missing
+            .filter(move |(_, drives)| drives.is_none_or(|it| it.iter().any(|drive| absent.contains(drive))))
+            .map(|(slot, _)| slot)
     }
 
     /// Whether the slot waits for an operator: even if every drive that is `Away` came back, it could neither serve nor

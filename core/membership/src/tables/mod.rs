@@ -7,6 +7,7 @@ mod drive_map;
 mod labels;
 mod layers;
 mod members;
+mod open_move;
 mod outcomes;
 mod rows;
 mod slot_map;

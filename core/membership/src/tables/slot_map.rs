@@ -114,10 +114,20 @@ impl<T: Copy + PartialEq> SlotMap<T> {
     }
 
     pub(super) fn starting_at(&self, slot: SlotId) -> impl Iterator<Item = (SlotId, &T)> {
-        let pages = self.pages.as_deref().map_or(&[][..], |pages| pages).iter().enumerate();
-        let pages = pages.skip(page_of(slot)).filter_map(|(number, page)| Some((number, page.as_ref()?)));
+        let pages = self.pages().skip_while(move |&(number, _)| number < page_of(slot));
         let pairs = pages.flat_map(|(number, page)| iter::zip(slots_in(page.used, number), &page.values[..]));
         pairs.filter(move |&(other, _)| other >= slot)
+    }
+
+    /// Faster than filtering [`Self::iter`], if few values are wanted.
+    pub(super) fn filter(&self, is_wanted: impl Fn(&T) -> bool + Copy) -> impl Iterator<Item = (SlotId, &T)> {
+        self.pages().flat_map(move |(number, page)| {
+            let (mut slots, mut values) = (slots_in(page.used, number), &page.values[..page.count()]);
+            iter::from_fn(move || {
+                let skipped = values.iter().position(is_wanted)?;
+                Some((slots.nth(skipped)?, values.split_off(..=skipped)?.last()?))
+            })
+        })
     }
 
     /// The slots that are in only one of the maps, or whose values are not `alike`, in order. Pages that the two maps
@@ -137,6 +147,11 @@ impl<T: Copy + PartialEq> SlotMap<T> {
             }
         }
         changed
+    }
+
+    fn pages(&self) -> impl Iterator<Item = (usize, &Page<T>)> {
+        let pages = self.pages.as_deref().map_or(&[][..], |pages| pages).iter().enumerate();
+        pages.filter_map(|(number, page)| Some((number, page.as_ref()?)))
     }
 
     fn page(&self, number: usize) -> Option<&Page<T>> {

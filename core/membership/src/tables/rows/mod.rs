@@ -40,6 +40,10 @@ impl Row {
         }
     }
 
+    pub(super) fn is_all_held(&self) -> bool {
+        (0..self.drives.len()).all(|nth| self.seat(nth).standing.is_held())
+    }
+
     pub(super) fn has_seats_of(&self, other: &Self) -> bool {
         (self.drives, self.assignments, self.standings) == (other.drives, other.assignments, other.standings)
     }
