@@ -196,6 +196,20 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
     let replicas = |state: &State, slot| state.slot(slot).map(|slot| slot.seats.map(place));
     let changed = either.into_iter().filter(|&slot| replicas(before, slot) != replicas(after, slot));
     assert!(changed.eq(after.slots_changed_since(before)));
+    for (drive, _) in after.drives() {
+        let has_part = |slot: Slot| {
+            slot.homes().into_iter().chain(slot.stand_in()).chain(slot.successor()).any(|it| it == drive)
+        };
+        assert!(
+            after
+                .moves()
+                .filter(|&(slot, _)| after.slot(slot).is_some_and(has_part))
+                .eq(after.moves_of(drive))
+        );
+    }
+    let is_whole = |slot: Slot| slot.seats.iter().all(|it| it.is_at_home() && after.is_present(it.drive));
+    let missing = after.slots().map(|(slot, _)| slot).filter(|&slot| !after.slot(slot).is_some_and(is_whole));
+    assert!(missing.eq(after.slots_missing_a_drive()));
     if events().any(|event| matches!(event, Event::Command(Command::RemoveDisk { .. }, _))) {
         return;
     }

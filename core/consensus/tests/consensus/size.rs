@@ -55,6 +55,29 @@ fn a_larger_state_is_written_out_less_often() {
     assert!(large > 0 && small > 10 * large, "{small} and {large} compactions");
 }
 
+#[test]
+fn a_short_file_that_would_take_long_to_replay_is_compacted_once_the_burst_is_over() {
+    let mut cluster = Cluster::new(1, 3, 3, Tuning { entry_work: 1024, ..Tuning::default() });
+    let files = |cluster: &Cluster| Vec::from_iter(cluster.hosts.iter().map(|host| host.file.clone()));
+    let compacted = |cluster: &Cluster, before: &[Vec<u8>]| {
+        files(cluster).iter().zip(before).filter(|(file, before)| !file.starts_with(before)).count()
+    };
+    let before = files(&cluster);
+
+    for disk in 0..100 {
+        cluster.create_disk(0, &format!("d{disk}"));
+        cluster.run_for(seconds(1));
+    }
+    assert_eq!(compacted(&cluster, &before), 0);
+    cluster.run_for(seconds(30));
+    assert_eq!(compacted(&cluster, &before), 3);
+
+    let before = files(&cluster);
+    cluster.create_disk(0, "one-more");
+    cluster.run_for(seconds(30));
+    assert_eq!(compacted(&cluster, &before), 0);
+}
+
 fn attach_every_disk(cluster: &mut Cluster, host: usize) {
     let gateway = GatewayId::of(&cluster.hosts[host].name);
     let to =

@@ -110,6 +110,20 @@ fn a_flood_of_stalled_handshakes_keeps_nobody_out_and_is_not_kept() {
 }
 
 #[test]
+fn the_hello_of_a_client_that_has_given_up_is_not_answered() {
+    let cluster = Cluster::new();
+    let node = cluster.node("n1");
+    let mut stream = node.connect(&cluster.issue(Role::Gateway, "g1"), Lane::Data.protocol());
+
+    // The cork makes the hello and the end arrive together, as they do for a node with a long backlog.
+    socket2::SockRef::from(&stream.sock).set_tcp_cork(true).unwrap();
+    stream.conn.write_tls(&mut stream.sock).unwrap();
+    stream.sock.shutdown(std::net::Shutdown::Write).unwrap();
+
+    assert_eq!(stream.sock.peek(&mut [0]).unwrap(), 0);
+}
+
+#[test]
 fn noise_gets_a_hang_up_before_and_after_the_handshake() {
     let cluster = Cluster::new();
     let node = cluster.node("n1");
