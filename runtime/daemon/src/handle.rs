@@ -75,6 +75,11 @@ impl Handle {
         self.0.plane.views.latest().expect("a handle is made after the first view")
     }
 
+    /// Waits for a view of a later epoch.
+    pub async fn view_after(&self, epoch: Epoch) -> Arc<View> {
+        self.0.plane.views.until(|view| view.epoch() > epoch).await
+    }
+
     /// Waits for a view at `position` or later.
     pub async fn view_at(&self, position: Position) -> Arc<View> {
         if self.view().position() < position {

@@ -30,6 +30,8 @@ const STAND_IN_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long the end of a reservation waits for running nodes to get their seats back.
 const RELIEF_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Stand-ins come only with an epoch, but a node may become too full to be one without any.
+const STAND_IN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Split the cluster into waves that are safe to stop, one at a time
 #[utoipa::path(get, path = "/maintenance/plan", responses((status = OK, body = MaintenancePlan)))]
@@ -82,6 +84,7 @@ async fn await_stand_ins(
     loop {
         let ClusterReport { view, reports, .. } = cluster.report(Freshness { last_known: true }).await?;
         check_still_reserved(reserved, &view, &wave, request)?;
+        let epoch = view.epoch();
         // The earlier checks have relied on that node.
         let has_left = |node: &NodeId| !request.force && !view.is_host_present(*node);
         if let Some(node) = relied_on_without(reserved, &wave).into_keys().find(has_left) {
@@ -97,7 +100,8 @@ async fn await_stand_ins(
                 reason: cover.reason(),
             });
         }
-        sleep(POLL_INTERVAL).await;
+        // Each look visits every slot, and has the leader send every process's report.
+        _ = tokio::time::timeout(STAND_IN_POLL_INTERVAL, cluster.handle.view_after(epoch)).await;
     }
 }
 
