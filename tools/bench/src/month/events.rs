@@ -251,7 +251,7 @@ impl<'a> EventRunner<'a> {
         let exceptions = admin.status()?.exceptions.into_iter();
         let named: BTreeSet<_> =
             exceptions.filter(|each| each.code == "DISKS_STALLED").flat_map(|each| each.names).collect();
-        self.latencies.add(&self.load.take_latencies());
+        self.note_stall_so_far("longest stall while they were down");
         let unnamed = self.latencies.stalled_disks.iter().filter(|&&disk| !named.contains(&disk_name(disk)));
         self.results.count("stalled disks that status did not name", unnamed.count(), Some(0));
         // The goal is for 600 nodes. With fewer, each holds a larger share of the slots.
@@ -329,9 +329,7 @@ impl<'a> EventRunner<'a> {
             ..MaintenanceReservation::default()
         })?;
         self.results.seconds("maintenance begin", began.elapsed(), Some(10.0));
-        let meanwhile = self.load.take_latencies();
-        self.results.milliseconds("longest stall meanwhile", meanwhile.longest, None);
-        self.latencies.add(&meanwhile);
+        self.note_stall_so_far("longest stall meanwhile");
         cluster.stop(&nodes)?;
         Ok(nodes)
     }
@@ -339,7 +337,15 @@ impl<'a> EventRunner<'a> {
     fn bring_back(&mut self, nodes: &[String]) -> Result<(), Error> {
         self.testbed.cluster.start(nodes)?;
         self.results.seconds("back to three copies", self.testbed.settle()?, None);
+        self.note_stall_so_far("longest stall until then");
         Ok(())
+    }
+
+    /// Covers the time since the last such figure, or since the event began.
+    fn note_stall_so_far(&mut self, name: &'static str) {
+        let latest = self.load.take_latencies();
+        self.results.milliseconds(name, latest.longest, None);
+        self.latencies.add(&latest);
     }
 
     fn pick(&mut self, count: usize, spared: &[String]) -> Result<Vec<String>, Error> {
