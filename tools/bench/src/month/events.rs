@@ -309,6 +309,7 @@ impl<'a> EventRunner<'a> {
         interrupt::sleep(STALL_THRESHOLD)?;
         let began = Instant::now();
         self.testbed.cluster.start(&everything)?;
+        self.testbed.put_guests_first()?;
         self.results.seconds("launching them", began.elapsed(), None);
         self.await_no_stalls()?;
         self.results.seconds("until every disk was served", began.elapsed(), Some(60.0));

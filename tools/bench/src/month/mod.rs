@@ -66,6 +66,12 @@ pub(crate) struct Args {
     /// Decides which nodes are picked at random
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    // Off by default, because it needs root, and the goals were set for equal shares. It keeps the nodes' bursts from
+    // starving the gateways and guests, which have hosts of their own in a real cluster. Use it to tell such a stall from
+    // one that the nodes cause. See journal/six-hundred-nodes.md.
+    /// Let the gateways and the load have the processors before the nodes
+    #[arg(long)]
+    guests_first: bool,
     #[command(flatten)]
     environment: Environment,
 }
@@ -84,6 +90,7 @@ struct Plan {
     #[serde(with = "humantime_serde")]
     outage: Duration,
     seed: u64,
+    guests_first: bool,
 }
 
 pub(crate) fn run(args: &Args) -> Result<Results, Error> {
@@ -121,6 +128,7 @@ impl Args {
             away: self.away,
             outage: self.outage,
             seed: self.seed,
+            guests_first: self.guests_first,
         }
     }
 
@@ -140,6 +148,7 @@ impl Args {
         let pace = Pace::PerSecond(testbed.plan.rate.into());
         let load =
             disks.start(&Workload { pace, mix, duration: Duration::from_secs(1 << 30), seed: self.seed })?;
+        testbed.put_guests_first()?;
         let mut runner = EventRunner::new(testbed, &load, results);
         runner.calm()?;
         for &event in &self.events {

@@ -33,8 +33,18 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     let disks =
         u64::from(args.count).div_ceil(LARGE_DISK_BYTES / OBJECT_BYTES).try_into().expect("below a u32");
     let (loaded_disks, away, outage) = (disks, AWAY, AWAY);
-    let plan =
-        Plan { nodes: 3, zones: 3, gateways: 1, disks, loaded_disks, rate: RATE, away, outage, seed: 1 };
+    let plan = Plan {
+        nodes: 3,
+        zones: 3,
+        gateways: 1,
+        disks,
+        loaded_disks,
+        rate: RATE,
+        away,
+        outage,
+        seed: 1,
+        guests_first: false,
+    };
     args.environment.with_scratch(|dir| {
         let (testbed, mut results) = (Testbed::up(dir, &args.environment, plan)?, Results::new(plan));
         results.begin("many objects");

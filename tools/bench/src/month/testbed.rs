@@ -11,10 +11,15 @@ use paddock_admin_client::Client;
 use paddock_admin_types::Status;
 use paddock_dev::{Cluster, Lifetime, Process};
 use paddock_load::Uri;
+use rustix::io::Errno;
+use rustix::process::{Pid, setpriority_process};
 
 use super::Plan;
+use crate::error::cannot;
 use crate::system::{Copied, Environment, disk_name, in_parallel, process, scrape};
 use crate::{Error, interrupt};
+
+const GUESTS_NICENESS: i32 = -15;
 
 pub(super) struct Testbed {
     pub(super) cluster: Cluster,
@@ -43,6 +48,21 @@ impl Testbed {
 
     pub(super) fn nodes(&self) -> Result<Vec<Process>, Error> {
         Ok(self.cluster.manifest()?.nodes.into_iter().map(|node| node.process).collect())
+    }
+
+    /// Raises the priority of the gateways' threads and the load's, if the plan says so.
+    pub(super) fn put_guests_first(&self) -> Result<(), Error> {
+        let own = std::process::id().cast_signed();
+        let gateways = self.cluster.manifest()?.gateways.into_iter().filter_map(|gateway| gateway.pid);
+        let threads = gateways.chain([own]).filter(|_| self.plan.guests_first).flat_map(process::threads);
+        // The nodes that the main thread starts would inherit its priority.
+        for (thread, ..) in threads.filter(|&(thread, ..)| thread != own) {
+            match setpriority_process(Pid::from_raw(thread), GUESTS_NICENESS) {
+                Ok(()) | Err(Errno::SRCH) => {}
+                Err(errno) => return Err(cannot("raise the priority of", &self.program)(errno.into())),
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn voters(&self) -> Result<Vec<String>, Error> {
