@@ -57,7 +57,8 @@ fn gap(state: &State, reason: Reason) -> Duration {
     let drives = state.drives().len();
     let dialers = match reason {
         Reason::Level { .. } => drives.min(MAX_DIALERS),
-        Reason::Verify { .. } => state.doubted_drives().min(MAX_DIALERS),
+        // Guests' reads make drives dial too, at a pace of their own.
+        Reason::Verify { .. } => 2 * state.doubted_drives().min(MAX_DIALERS),
         _ => drives.min(MAX_DIALERS) / DRIVES_PER_NEWCOMER,
     };
     let [drives, dialers] = [drives, dialers].map(|count| u32::try_from(count).unwrap_or(u32::MAX));
