@@ -10,7 +10,7 @@ use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Assignment, Row};
-use crate::tables::slot_map::SlotMap;
+use crate::tables::slot_map::{Layered, SlotMap};
 
 /// A row in a snapshot, made of small numbers because those encode in few bytes.
 #[derive(Serialize, Deserialize)]
@@ -28,7 +28,7 @@ struct PackedRow {
 struct Unpacker;
 
 pub(in crate::tables) fn serialize<S: Serializer>(
-    table: &SlotMap<Row>,
+    table: &Layered<Row>,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     let mut rows = serializer.serialize_seq(Some(table.len()))?;
@@ -58,12 +58,12 @@ pub(in crate::tables) fn serialize<S: Serializer>(
 
 pub(in crate::tables) fn deserialize<'de, D: Deserializer<'de>>(
     deserializer: D,
-) -> Result<SlotMap<Row>, D::Error> {
+) -> Result<Layered<Row>, D::Error> {
     deserializer.deserialize_seq(Unpacker)
 }
 
 impl<'de> Visitor<'de> for Unpacker {
-    type Value = SlotMap<Row>;
+    type Value = Layered<Row>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("rows of slots")
@@ -96,6 +96,6 @@ impl<'de> Visitor<'de> for Unpacker {
             );
             next = slot.0 + 1;
         }
-        Ok(table)
+        Ok(table.into())
     }
 }

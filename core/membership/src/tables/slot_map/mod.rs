@@ -4,6 +4,8 @@
 //! rest. A page holds only the slots that have a value, so the pages of a small cluster are small. Those of a
 //! large cluster span several memory pages, so the allocator can give their old copies back to the system.
 
+mod layered;
+
 use std::sync::Arc;
 use std::{array, fmt, iter, mem};
 
@@ -11,6 +13,8 @@ use paddock_placement::SLOT_COUNT;
 use paddock_types::SlotId;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+pub(super) use self::layered::Layered;
 
 const PAGE_SLOTS: u32 = 512;
 const PAGE_WORDS: usize = (PAGE_SLOTS / u64::BITS) as usize;
@@ -94,7 +98,7 @@ impl<T: Copy + PartialEq> SlotMap<T> {
     /// `change` returns false.
     ///
     /// The largest disk has 16,384 slots, so each page is made writable once for all of its own.
-    pub(super) fn change_each(&mut self, slots: &[SlotId], change: impl Fn(&mut T) -> bool) -> Vec<SlotId> {
+    fn change_each(&mut self, slots: &[SlotId], change: impl Fn(&mut T) -> bool) -> Vec<SlotId> {
         let mut others = Vec::new();
         for slots in slots.chunk_by(|&a, &b| page_of(a) == page_of(b)) {
             let Some(Page { used, before, values }) = self.page_mut(slots[0]) else {
@@ -110,13 +114,7 @@ impl<T: Copy + PartialEq> SlotMap<T> {
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (SlotId, &T)> {
-        self.starting_at(SlotId(0))
-    }
-
-    pub(super) fn starting_at(&self, slot: SlotId) -> impl Iterator<Item = (SlotId, &T)> {
-        let pages = self.pages().skip_while(move |&(number, _)| number < page_of(slot));
-        let pairs = pages.flat_map(|(number, page)| iter::zip(slots_in(page.used, number), &page.values[..]));
-        pairs.filter(move |&(other, _)| other >= slot)
+        self.pages().flat_map(|(number, page)| iter::zip(slots_in(page.used, number), &page.values[..]))
     }
 
     /// Faster than filtering [`Self::iter`], if few values are wanted.
@@ -299,7 +297,7 @@ mod tests {
                 }
             }
             let from = SlotId(random.u32(..2000));
-            assert!(map.starting_at(from).eq(model.range(from..).map(|(&slot, value)| (slot, value))));
+            assert!(map.iter().eq(model.iter().map(|(&slot, value)| (slot, value))));
             assert_eq!((map.len(), map.get(from)), (model.len(), model.get(&from)));
             assert!(earlier_model.iter().all(|(&slot, value)| earlier.get(slot) == Some(value)));
 
