@@ -27,8 +27,12 @@ const DEEP_BYTES: u128 = 96 << 10;
 /// How long a worker still counts as active, or its queue as deep.
 const ACTIVE_FOR: Duration = Duration::from_millis(250);
 const DEEP_FOR: Duration = Duration::from_secs(1);
+/// In a cluster of more drives, each worker keeps a thread of its own. Workers share few links there, and one that moved
+/// would have to dial hundreds of drives, just when it is busiest.
+const MAX_DRIVES: usize = 128;
 
 pub(crate) struct Packing {
+    shares_threads: bool,
     threads: Vec<Thread>,
     /// `None` for a worker that is not running.
     workers: Vec<Option<Placed>>,
@@ -114,12 +118,17 @@ impl Demand {
 impl Packing {
     /// There are as many threads as workers, so each worker can have its own.
     pub(crate) fn new(workers: usize) -> Self {
-        Self { threads: vec![Thread::default(); workers], workers: vec![None; workers] }
+        Self { shares_threads: true, threads: vec![Thread::default(); workers], workers: vec![None; workers] }
+    }
+
+    pub(crate) fn follow_cluster(&mut self, drives: usize) {
+        self.shares_threads = drives <= MAX_DRIVES;
     }
 
     /// Returns the thread for a worker that starts.
     pub(crate) fn add(&mut self, worker: usize) -> usize {
-        let thread = self.workers.iter().flatten().map(|it| it.thread).min().unwrap_or(0);
+        let first = self.workers.iter().flatten().map(|it| it.thread).min().unwrap_or(0);
+        let thread = if self.shares_threads { first } else { self.take(worker) };
         self.workers[worker] = Some(Placed { thread, demand: Demand::default() });
         thread
     }
@@ -159,6 +168,11 @@ impl Packing {
     }
 
     fn rearrange(&mut self, now: Time, thread: usize) -> Vec<(usize, usize)> {
+        if !self.shares_threads {
+            self.adjust(now, thread);
+            let strangers = self.workers_of(thread, |_| true).into_iter().filter(|&worker| worker != thread);
+            return strangers.map(|worker| (worker, self.take(worker))).collect();
+        }
         let mut active = self.workers_of(thread, |it| it.is_active(now));
         let (leaving, to) = if self.would_hold_up(now, thread, thread) {
             (self.workers_of(thread, |it| it.is_deep(now)), self.take_thread())
@@ -198,7 +212,7 @@ impl Packing {
                 && !self.would_hold_up(now, thread, other)
                 && !self.would_hold_up(now, other, thread)
         };
-        let other = (0..thread).find(has_room);
+        let other = (0..thread).find(has_room).filter(|_| self.shares_threads);
         let spare = self.spare_thread().filter(|_| wanted > carriers.len());
         let thread = &mut self.threads[thread];
         if wanted >= thread.carriers.len() && other.is_none() {
@@ -228,10 +242,15 @@ impl Packing {
             && !self.workers_of(second, |it| it.is_shallow(now)).is_empty()
     }
 
-    /// A thread without workers. If it was a carrier, it no longer is.
+    /// A thread without workers.
     fn take_thread(&mut self) -> usize {
         let carrier = || (0..self.threads.len()).rfind(|&it| !self.has_workers(it));
         let taken = self.spare_thread().or_else(carrier).expect("two workers share a thread");
+        self.take(taken)
+    }
+
+    /// If the thread was a carrier, it no longer is.
+    fn take(&mut self, taken: usize) -> usize {
         for thread in &mut self.threads {
             thread.carriers.retain(|&carrier| carrier != taken);
         }
@@ -336,6 +355,17 @@ mod tests {
             assert_eq!(host.run(100, asks), expected, "{asks:?} does not stay put");
             assert_eq!(host.run(150, [LIGHT; 4]), ([0; 4], 0), "after {asks:?}");
         }
+    }
+
+    #[test]
+    fn in_a_large_cluster_each_worker_keeps_its_own_thread() {
+        let mut host = Host::new();
+        host.packing.follow_cluster(600);
+        for asks in [[LIGHT; 4], [IDLE, (150, DEEP), LIGHT, IDLE], [IDLE; 4]] {
+            assert_eq!(host.run(100, asks), ([0, 1, 2, 3], 0));
+        }
+        host.packing.remove(3);
+        assert_eq!(host.packing.add(3), 3);
     }
 
     #[test]

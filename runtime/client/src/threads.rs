@@ -41,7 +41,10 @@ impl Threads {
     }
 
     pub(crate) fn packing(&self) -> MutexGuard<'_, Packing> {
-        self.packing.lock().expect("nothing panics under this lock")
+        let drives = self.environment.views().latest().map_or(0, |view| view.drives().len());
+        let mut packing = self.packing.lock().expect("nothing panics under this lock");
+        packing.follow_cluster(drives);
+        packing
     }
 
     /// Starts the thread, unless it is running.
