@@ -71,6 +71,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The pace of catching up](catching-up.md) | How fast may a returning node copy, and what went round its pace? |
 | [Join storms](join-storms.md) | Was the wave worse than before, and what do guests feel when twenty nodes join? |
 | [Scale](scale.md) | What broke at 600 nodes and 40,000 disks? |
+| [Six hundred nodes](six-hundred-nodes.md) | What broke at that size after the rebuild of replication, the store and drives? |
 | [Stalls at scale](stalls-at-scale.md) | Why did a wave stall for half a second at 600 nodes, and a catch-up take 41 s? |
 | **Operating** | |
 | [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |

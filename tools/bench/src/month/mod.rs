@@ -30,7 +30,7 @@ const IDLE_LINK_TIMEOUT: Duration = Duration::from_secs(45);
 #[derive(Debug, clap::Args)]
 #[command(after_help = "\
 Examples:
-  paddock-bench month                          600 nodes and 40,000 disks; needs 32 cores and 96 GiB
+  paddock-bench month                          600 nodes and 40,000 disks; needs 32 cores and 128 GiB
   paddock-bench month --quick                  Sized to this machine, with short absences
   paddock-bench month --nodes 60 --events      Only the costs, at a tenth of the size")]
 pub(crate) struct Args {
