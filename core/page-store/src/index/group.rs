@@ -2,6 +2,7 @@
 //!
 //! A group may leave blocks out. In a leaf those are unwritten. In a delta they are as the leaf has them.
 
+use std::hint::black_box;
 use std::ops::Range;
 
 use paddock_types::{
@@ -210,6 +211,8 @@ impl<'de> Deserialize<'de> for Group {
 
 /// Sets those `entries` that are `None` and that a valid group has. They begin at the group's block `first`.
 pub(crate) fn fill(group: &[u8], first: usize, entries: &mut [Option<Entry>]) {
+    // Each run's place depends on the one before. Touching them all first has the processor fetch them side by side.
+    black_box(group.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
     let end = first + entries.len();
     for run in Runs::of(group).skip_to(first) {
         let blocks = run.blocks();

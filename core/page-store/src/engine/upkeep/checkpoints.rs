@@ -1,7 +1,8 @@
 //! Decides when a checkpoint begins, and how fast the sweep goes.
 //!
 //! The sweep records three bytes for each byte of other records, so the journal is about a third longer than one
-//! image of the index. It goes at most one lap for each checkpoint.
+//! image of the index. A huge index gets up to twice as many, since a start takes far longer for records than for images.
+//! The sweep goes at most one lap for each checkpoint.
 
 use std::io;
 
@@ -15,7 +16,8 @@ use crate::index::change::{self, Change};
 use crate::index::sweep::{Progress, Sweep};
 use crate::log::{Covered, Position};
 
-const SWEPT_BYTES_PER_BYTE: u64 = 3;
+const SWEPT_BYTES_PER_BYTE: [u64; 2] = [3, 6];
+const ITEMS_PER_SWEPT_BYTE: u64 = 8 << 20;
 /// How many images a checkpoint has at least, since it takes whole pages, and how many if the sweep is in a hurry.
 const MIN_IMAGES: u64 = 2;
 const HURRIED_IMAGES: u64 = 64;
@@ -102,7 +104,9 @@ impl Checkpoints {
     }
 
     pub(crate) fn advance(&mut self, state: &mut State) {
-        self.owe(std::mem::take(&mut state.recorded_bytes) * SWEPT_BYTES_PER_BYTE);
+        let (index, [least, most]) = (&state.map.index, SWEPT_BYTES_PER_BYTE);
+        let ratio = ((index.object_count() + index.leaf_count()) / ITEMS_PER_SWEPT_BYTE).clamp(least, most);
+        self.owe(std::mem::take(&mut state.recorded_bytes) * ratio);
         self.sweep(state);
         let free = state.allocator.free_pages();
         let share = (state.allocator.taken_pages() / 8).max(MIN_RETIRED_PAGES);
