@@ -162,7 +162,7 @@ impl BlockStore for Store {
         let (state, checkpoints) = open::open(device, &settings)?;
         let mut replies = Replies::default();
         replies.catch_up(state.log.durable());
-        let space = Space::new(&state, &settings, open::usable_pages(device).max(state.allocator.pages()));
+        let space = Space::new(&state, &settings, open::usable_pages(device));
         Ok(Self {
             upkeep: Upkeep::new(
                 checkpoints,

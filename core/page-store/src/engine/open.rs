@@ -142,10 +142,10 @@ fn size(
     let (max, with) = (max_pages(device), |bytes: u64| {
         superblock.first_free_page() + pages_for(bytes.min(settings.capacity_bytes).min(MAX_PAGES * PAGE))
     });
-    let needed = if recorded > 0 { recorded } else { with(MIN_CAPACITY_BYTES) };
+    let needed = if recorded > 0 { recorded } else { with(MIN_CAPACITY_BYTES) } + probed_pages(device)[1];
     match device.fixed_bytes() {
         _ if max < needed => Err(OpenError::TooSmall { found: max * PAGE, needed: needed * PAGE }),
-        Some(_) => Ok(usable_pages(device).max(needed)),
+        Some(_) => Ok(usable_pages(device)),
         None if recorded > 0 => Ok(recorded),
         None if settings.is_thin => Ok(with(2 * settings.growth_bytes)),
         None => Ok(with(u64::MAX).min(max)),
