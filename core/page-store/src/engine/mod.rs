@@ -51,7 +51,7 @@ const TICK: Duration = Duration::from_secs(1);
 
 /// Blocks and their versions on one device, each block written once, to any free page.
 ///
-/// Use it through [`BlockStore`]. Everything that is submitted between two polls for I/O goes into one commit.
+/// Use it through [`BlockStore`]. What is submitted between two polls for I/O shares one commit, or a few.
 #[derive(Debug)]
 pub struct Store {
     state: State,

@@ -18,6 +18,8 @@ use crate::format::{PAGE, Page, joined_writes};
 /// A commit takes no more once it has this much data, or once its records take this share of the ring.
 const FULL_DATA_PAGES: u64 = 1024;
 const FULL_RING_DIVISOR: u64 = 32;
+/// A larger commit saves little more.
+const WORTHWHILE_WRITES: u64 = 64;
 
 /// Counts the flights of a run.
 pub(super) type FlightId = u64;
@@ -47,6 +49,7 @@ struct Open {
     records: Vec<u8>,
     data: Vec<(Page, Bytes)>,
     data_pages: u64,
+    record_count: u64,
     parity: Option<Box<Sector>>,
 }
 
@@ -122,6 +125,10 @@ impl Commits {
         self.open.data_pages < FULL_DATA_PAGES && (self.open.records.len() as u64) < max_bytes
     }
 
+    pub(super) fn is_worth_sending(&self) -> bool {
+        self.open.record_count.min(self.open.data_pages) >= WORTHWHILE_WRITES
+    }
+
     /// Whether half the ring is taken, or the next frame does not fit.
     pub(super) fn is_short_of_ring(&self) -> bool {
         let needs_frame = self.is_gathering() || self.sealed < self.durable;
@@ -135,6 +142,7 @@ impl Commits {
 
     pub(super) fn append(&mut self, record: &[u8]) {
         records::push(&mut self.open.records, record);
+        self.open.record_count += 1;
     }
 
     pub(super) fn write(&mut self, page: Page, data: Bytes) {

@@ -186,7 +186,9 @@ impl Log {
 
     /// Whether the open commit should take more. It is for the caller to wait if not.
     pub fn has_room(&self) -> bool {
-        self.commits.has_room()
+        // One huge commit would leave the device idle while it gathers, and the processor idle while it is written.
+        let can_send = self.commits.in_flight() < self.settings.commits_in_flight;
+        self.commits.has_room() && !(can_send && self.commits.is_worth_sending())
     }
 
     /// Adds a record to the open commit. That closes only in [`Self::poll_io`] and [`Self::begin_checkpoint`].
