@@ -126,6 +126,7 @@ impl Bitmap {
         word as u64 * WORD_PAGES + u64::from(self.words[word].ilog2())
     }
 
+    #[inline(always)]
     fn set(&mut self, word: usize, bits: u64) {
         let old = std::mem::replace(&mut self.words[word], bits);
         self.count = self.count + u64::from(bits.count_ones()) - u64::from(old.count_ones());
@@ -170,10 +171,10 @@ fn class_for(pages: u64) -> usize {
 }
 
 fn class_of(bits: u64) -> Option<usize> {
-    let mut starts = bits;
-    let longer = (0..WHOLE).take_while(|&step| {
+    let (mut starts, mut class) = (bits, 0);
+    for step in 0..WHOLE {
         starts = doubled(starts, step);
-        starts != 0
-    });
-    (bits != 0).then_some(longer.count())
+        class += usize::from(starts != 0);
+    }
+    (bits != 0).then_some(class)
 }
