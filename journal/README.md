@@ -33,6 +33,8 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The store](store.md) | How are blocks laid out, against power loss and rot? |
 | [The page store](page-store.md) | How does a block take one page, be written once, and survive the loss of a leaf? |
 | [The page store's log](page-store-log.md) | How does a commit with one page of data and one frame survive power cuts and rot? |
+| [Tuning the page store](page-store-speed.md) | What brings a write near the bare device's cost, and why is there no homing? |
+| [The page store's start](page-store-start.md) | How does a full 15 TB drive start in ten seconds, and in little memory? |
 | [A thread for each drive](a-thread-for-each-drive.md) | How does a drive fail alone, and how is it found after a reboot? |
 | [Keyed checksums](keyed-checksums.md) | What keeps a guest or a gateway from choosing bytes that a node will trust? |
 | [Marks](marks.md) | What becomes of a block with no good copy, and of the data before it? |

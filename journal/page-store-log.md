@@ -3,7 +3,7 @@
 ## The problem
 
 The extent engine writes a lone 4 KiB block as 20 KiB: two frames, the data twice, and a marker. The page store should write the data once and one frame, keep several commits in flight, and still tell a torn commit from a rotten one.
-The log is that part, for records whose meaning it does not know. Nothing here was timed.
+The log is that part, for records whose meaning it does not know. Nothing here was timed. [Tuning](page-store-speed.md#the-seal) later turned the delay of seals on.
 
 ## The design
 

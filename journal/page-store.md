@@ -6,7 +6,7 @@ On a whole drive the extent engine gives each object 4 MiB, however little it ha
 took six times the data. It also writes most data twice, and has three routes for data and five mechanisms for space.
 
 The page store writes each block once, to any free page, and keeps a paged map of versions and places. [Its log](page-store-log.md) has an entry of its own.
-This one is about the allocator, the index and the engine. Nothing in it is tuned. The extent engine was deleted when the product switched.
+This one is about the allocator, the index and the engine. Its figures are from before the tuning of [speed](page-store-speed.md) and of [the start](page-store-start.md). The extent engine was deleted when the product switched.
 
 ## Why redirect on write
 

@@ -21,7 +21,7 @@ pub struct Settings {
     pub is_thin: bool,
     /// A thin file keeps at least this far ahead of its data.
     pub growth_bytes: u64,
-    /// The most objects to hold, counting each layer's apart. Each takes 40 bytes of memory.
+    /// The most objects to hold, counting each layer's apart. Each takes about 25 bytes of memory.
     pub max_objects: u64,
     /// Memory for the leaves that were used last.
     pub cache_bytes: u64,
