@@ -105,28 +105,34 @@ fn a_snapshot_after_a_gateway_died_does_without_a_zone_that_has_left_and_reads_t
     assert!(contents(&rig, "vm@s") == data);
 }
 
-/// The zone keeps its seats until it is reported gone, which takes a lease.
+/// The zone keeps its seats until it is reported gone, which takes a lease. One of the zones has the node that is to check the disk.
 #[test]
 fn a_snapshot_after_a_gateway_died_waits_for_every_replica_and_says_so() {
-    let rig = Rig::with(&Options { lease: Duration::from_secs(60), ..options() });
-    rig.run("disk create vm 64M");
-    let data = noise(16 * MIB);
-    let mut client = rig.client("vm");
-    client.write(0, &data).unwrap();
-    rig.pause(&rig.zone("z3")).unwrap();
-    rig.kill(&["g1"]).unwrap();
-    rig.start(&["g1"]).unwrap();
+    for zone in ["z1", "z2", "z3"] {
+        let rig = Rig::with(&Options { lease: Duration::from_secs(60), ..options() });
+        rig.run("disk create vm 64M");
+        let data = noise(16 * MIB);
+        let mut client = rig.client("vm");
+        client.write(0, &data).unwrap();
+        let checker_hangs = rig.zone(zone).contains(&rig.replicas("vm", 0)[0]);
+        let generation = rig.json::<Disk>("disk info vm").generation;
+        rig.pause(&rig.zone(zone)).unwrap();
+        rig.kill(&["g1"]).unwrap();
+        rig.start(&["g1"]).unwrap();
 
-    thread::scope(|scope| {
-        let snapshot = scope.spawn(|| rig.attempt("disk snapshot vm s"));
-        until("a node has attached the disk in the background", || {
-            let disk: Disk = rig.json("disk info vm");
-            disk.pending_snapshot.is_some() && disk.unclean
+        thread::scope(|scope| {
+            let snapshot = scope.spawn(|| rig.attempt("disk snapshot vm s"));
+            until("the snapshot waits for a check, which a running node has begun", || {
+                let disk: Disk = rig.json("disk info vm");
+                disk.pending_snapshot.is_some()
+                    && disk.unclean
+                    && (checker_hangs || disk.generation > generation)
+            });
+            rig.resume(&rig.zone(zone)).unwrap();
+            assert!(snapshot.join().unwrap().status.success());
         });
-        rig.resume(&rig.zone("z3")).unwrap();
-        assert!(snapshot.join().unwrap().status.success());
-    });
-    assert!(contents(&rig, "vm@s") == data);
+        assert!(contents(&rig, "vm@s") == data);
+    }
 }
 
 #[test]

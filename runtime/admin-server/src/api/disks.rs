@@ -312,7 +312,8 @@ pub(super) fn describe(view: &View, disk: &membership::Disk, used: &Used) -> Dis
             zeroed_blocks: it.zeroed,
             lost_blocks: it.left,
         }),
-        unclean: disk.unclean,
+        // The state says so only once a node has replaced the attachment, and that node may hang.
+        unclean: disk.unclean || (disk.attachment.is_some() && view.needs_background_attachment(disk)),
         unfinished: disk.unfinished.map(|unfinished| Unfinished {
             command: unfinished.command().to_owned(),
             copy: unfinished.copy().map_or(0, |copy| copy.0),
