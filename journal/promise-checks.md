@@ -2,7 +2,7 @@
 
 Someone who wrote none of the code checks [the list of promises](../tools/audit/promise-list.md) against real processes. libnbd guests with up to three connections record every request
 and answer while nodes and gateways are killed, paused, cut off and given old or empty drives. Each sector's history must be linearizable. The checker is kept outside the project
-and shares no code with it, nor with [the audit](../tools/audit/README.md). It has 34 scenarios, and first shows on 24 planted faults that it can fail. In its second mode, which has
+and shares no code with it, nor with [the audit](../tools/audit/README.md). It has 43 scenarios, and first shows on 24 planted faults that it can fail. In its second mode, which has
 eight of them, every kill stands for a loss of power.
 
 "Held" says only that these runs did not break a promise. The README's [known issues](../docs/known-issues.md) break others too.
@@ -545,6 +545,34 @@ The documents have changed these promises since `d397aac3` (model-labelled). The
 | Weaker, or with more exceptions | V3 (a bug has become a limit), V6 and V15 (`EIO` until `disk recover`), V17 and V31 (a store's file never shrinks), V23, V24 and V29 (more cases need `accept-loss`), V30 (more reasons to stop), V33 (btrfs and ZFS), V49 (without a quorum, `status` needs a node's credential), V55 (`accept-loss` after `force-quorum` cuts guests off), V58 (NBD takes TLS 1.2) |
 | Otherwise changed | V5, V7, V21 and V22 (fills, and the hardware clock), V34 (three limits), V36 and V37 (keys), V38 (the source's close moves the disk too), V42 (other image formats are refused), V52 (a removed node first deletes its copies) |
 | New, and not checked here | Tokens fence their clients. `disk recover` restores older data. The keeper protects a migration. A node stops serving when its files are displaced, and restarts when its machine is reverted. A slot never goes back to an earlier epoch. Data of `d397aac3` is refused untouched. |
+
+## At `dd80b838`, "Let probes share the first disk's worker", with many drives, stand-ins and the catalogue
+
+The checker was ported to version 3 of the data messages, and asks each of a node's drives. It now demands that a clone survives its origin's removal, where it demanded a refusal. Eight new scenarios cover V65 to V71, V73 and V74.
+All runs had seed 1. **No read was wrong, no acknowledged write was found lost, and no nodes disagreed on an epoch.** The diagnoses are model-labelled.
+
+| Mode | Runs that held | Reads | Acknowledged writes |
+| --- | --- | --- | --- |
+| Plain | 41 of 43 | 172,832 | 158,153 |
+| With loss of power | 7 of 8 | 48,081 | 45,745 |
+| `stale_epochs` and `old_drives`, with three drives a node | 2 of 2 | 23,383 | 21,496 |
+| Three mixes with five zones, three drives a node and planned waves | 3 of 3 | 49,513 | 49,172 |
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V3, V17 | `minority_with_two_replicas`, `many_connections` | As in the last check. | Stated limits. |
+| V6, V7, V23, V39 | `mix_with_old_drives`, with loss of power | One bad drive needed `force-quorum` and `accept-loss`, in each of two rounds. Guests and a snapshot's reader got `EIO`, and one guest stayed refused. The run did not reach its final read-back. | As in the last check: `accept-loss` cuts guests off after a forced quorum. |
+
+Nothing checked V44, V45, V54 to V57, V61, V62, V72, V75 or V76.
+
+Earlier, 67 runs at `26e8b37f` checked 370,667 reads, and none was wrong. The same three scenarios failed, and so did these four:
+
+| Scenario | What happened | Outcome |
+| --- | --- | --- |
+| `mix`, with loss of power | A migration's source refused its guest for good (V23), after its connection had ended with reads stalled. | Taken for [the checker's own close](#two-failures-that-the-checker-caused). Not proved, since the seed was not replayed. |
+| `store_truncated_under_load` | A store was left with data but no header. Its node refused it, and its data was recovered. `paddock inspect` then failed for all stores, so no copies were counted. | The scenario now sets that file aside, and demands three copies without it. |
+| `stale_epochs`, with three drives | The checker crashed when a node answered its request for the list of nodes with an error. | It now asks again. |
+| `full_stores`, with three drives | The stores never filled, since the capacity is each drive's. | The scenario does not apply. |
 
 ## Tests of real clusters that failed only beside other load
 

@@ -42,3 +42,14 @@ A reader who wrote none of the changes read every changed or deleted test, check
 - The stories that moved from a coalesce to a flattening keep their faults. Those that now assert that a coalesce does not wait keep their reads.
 - The deleted tests of pruning, loans, threads, moving links and the pacer's rates tested code that is gone. The pacer has two new ones.
 - Of 15 deleted mutants, eight have a successor for a flattening, a resync or a merge. Seven broke code that is gone. The others were only adapted to new names.
+
+## Later changes
+
+| Change | Verdict |
+| --- | --- |
+| [Epochs beside slow links](simulator.md#epochs-beside-slow-links) | As strict as at `19ad37d0`, where the first epoch came after 50 ms too. But the draft that failed showed a real loss of rate, 53 writes for 76. That had no test when it was reviewed. |
+| [`waves_in_a_mix_*`](waves.md) | Weaker than its first draft, whose faults were cut after it failed. The case that failed is kept as an expected failure, so nothing is hidden. |
+| [An echo passes the check of stale requests](probes.md) | Sound, since an echo serves and stores nothing. |
+| The ownership check counts only another key's acknowledged write | Weaker than its first draft, since an unanswered write no longer counts. It is still stricter than at `19ad37d0`. |
+| Bit rot in a renamed disk, the check of bars, and the silent node that shares a slot | The tests were wrong, and are as strict now. |
+| `scrub_across_a_restart` | As strict. It slows the scrub in another way, and keeps its fault and assertions. |
