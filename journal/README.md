@@ -58,6 +58,8 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [One-replica reads](one-replica-reads.md) | Why does a read ask two holders? |
 | [Tuning](tuning.md) | What did the allocator, the cipher and the compiler gain? |
 | [Wake-ups](wake-ups.md) | When does it pay to poll, or to wait for a fuller batch? |
+| [A gateway's threads](gateway-threads.md) | How does a gateway use one core when it can, and several for one disk when it must? |
+| [Awkward requests](awkward-requests.md) | What do sectors, misaligned writes and clones cost? |
 | [The NBD server](nbd-server.md) | How does a guest's request reach the gateway? |
 | [vhost-user-blk](vhost-user.md) | What does shared memory save over a socket? |
 | [The NVMe/TCP target](nvme-target.md) | How does a host get a block device? |
