@@ -103,6 +103,9 @@ impl Queue {
                 (5, status) => return Err(Error::Status(status)),
                 (7, _) => {
                     self.data.resize((&header[16..]).get_u32_le() as usize, 0);
+                    if self.reader.buffer().len() < self.data.len() {
+                        self.writer.flush()?;
+                    }
                     self.reader.read_exact(&mut self.data)?;
                 }
                 (kind, _) => return Err(io::Error::other(format!("a PDU of kind {kind} has come")).into()),

@@ -80,6 +80,9 @@ impl Client for Nbd {
         }
         let id = u16::from_be_bytes([header[14], header[15]]);
         let data = &mut self.data[..requests[usize::from(id)].read_bytes()];
+        if self.reader.buffer().len() < data.len() {
+            self.writer.flush()?;
+        }
         self.reader.read_exact(data)?;
         Ok((id, data))
     }
