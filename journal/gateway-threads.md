@@ -46,7 +46,7 @@ So only large requests get carriers. Their threads are then half idle: a stream 
 
 - **One busy period of 20 ms was enough to take a further thread.** Bursts then left the threads half idle, and never idle enough to be joined. On 16 cores a write cost 195 µs, against 156 on one thread at the same rate. The load is now averaged.
 - **Every thread may fill to nine tenths.** That suits deep queues. Under the wave's open load, workers changed threads ten times a second, and p99.9 rose by a fifth. A thread with any shallow queue now hands workers on at 65%.
-- **Time awake measures load as well as CPU time does.** On a crowded host it also counts the wait for a core, and so took more threads: 15% more CPU for writes, at no higher rate.
+- **CPU time is the measure of load.** On a crowded host it takes fewer threads than the length of the turns does, which saved writes up to a seventh of their CPU. But with 600 nodes on one machine, a starved thread looked idle and kept every worker.
 - **Drives can be dealt to carriers by their ids.** Those are hashes, so with six drives one carrier could get most.
 - **Nothing in a worker belongs to its thread.** The list of guests' mappings did, so a truncated memory ended the gateway. We found that by running the cluster tests with a threshold of 2%, which keeps workers moving.
 
@@ -79,3 +79,4 @@ and the cipher, the allocator, trees and the guest's memory 4 to 8% each. The no
 | aws-lc's AES-GCM | With AVX-512 it seals a MiB in 56 µs, and ring with its copies in 135. But on another, idle EPYC machine one disk's 1 MiB writes fell from 795-990 a second to 728-818, with 14% more CPU. We did not find out why. |
 | XXH3 with AVX2 | Its share of the profile did not fall, since it waits for memory. |
 | Frames that end at a page's end, which a drive writes without a copy | Kept. On that idle machine a MiB cost 6,550-6,600 µs against 6,450-7,680. |
+| Reno instead of this machine's BBR, on every link | One disk's 1 MiB writes rose from 680 to 750 a second, for 12% less CPU, and its reads from 1,870 to 2,080. A lone 1 MiB write took 2.6 ms instead of 3.1, and small requests gained 0 to 5%. Not kept: the host's owner chooses that for a real network, which we did not have. |

@@ -4,6 +4,7 @@
 //! thread is, the more requests each system call carries.
 
 use std::io;
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,6 @@ use mio::{Events, Poll, Token};
 use paddock_event_loop::{Clock, Mailbox, Poller, Stopwatch};
 use paddock_net::{Lane, Links};
 use paddock_types::Time;
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::packing::{Orders, PERIOD};
 use crate::router::Router;
@@ -40,8 +40,8 @@ pub(crate) struct Thread {
 /// What is needed to tell the thread's load since its last report.
 struct Period {
     began: Time,
-    cpu_before: Duration,
-    polled: Duration,
+    /// The length of its turns. CPU time would make a thread that is starved look idle.
+    worked: Duration,
 }
 
 impl Thread {
@@ -58,7 +58,7 @@ impl Thread {
             mailbox: mailbox.clone(),
             router: Router::new(links, threads.clone()),
             workers: threads.workers.iter().map(|_| None).collect(),
-            period: Period { began: clock.now(), cpu_before: Duration::ZERO, polled: Duration::ZERO },
+            period: Period { began: clock.now(), worked: Duration::ZERO },
             poller: Poller::default(),
             has_ended: false,
             threads,
@@ -71,7 +71,8 @@ impl Thread {
         let mut events = Events::with_capacity(1024);
         while !self.has_ended {
             self.wait(&mut events);
-            let mut now = self.clock.now();
+            let began = self.clock.now();
+            let mut now = began;
             stopwatch.start(now);
             // This comes first, so that a request after a pause goes through no carrier that is no longer needed.
             if now - self.period.began >= PERIOD {
@@ -86,6 +87,7 @@ impl Thread {
             }
             self.take_events(now, &events);
             self.turn(now);
+            self.period.worked += self.clock.now() - began;
             stopwatch.stop();
         }
     }
@@ -97,7 +99,7 @@ impl Thread {
         let deadline = workers().map(|worker| worker.due_at).fold(links, Time::min);
         let poll_until = workers().map(|worker| worker.poll_until()).fold(Time::ZERO, Time::max);
         let polled = self.poller.poll(&mut self.poll, events, self.clock, poll_until.min(deadline));
-        self.period.polled += polled.expect("cannot poll for events") - began;
+        polled.expect("cannot poll for events");
         if events.is_empty() {
             let timeout = self.clock.timeout(deadline, None);
             paddock_event_loop::wait(&mut self.poll, events, timeout).expect("cannot wait for events");
@@ -158,10 +160,9 @@ impl Thread {
 
     /// Tells the [`Packing`](crate::packing::Packing) of the thread's load, and follows its orders.
     fn report(&mut self, now: Time) {
-        let cpu: Duration = clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative");
-        let worked = (cpu - self.period.cpu_before).saturating_sub(self.period.polled);
-        let percent = (100 * worked.as_micros() / (now - self.period.began).as_micros()).min(100) as u32;
-        self.period = Period { began: now, cpu_before: cpu, polled: Duration::ZERO };
+        let Period { began, worked } =
+            mem::replace(&mut self.period, Period { began: now, worked: Duration::ZERO });
+        let percent = (100 * worked.as_micros() / (now - began).as_micros()).min(100) as u32;
 
         let demands = Vec::from_iter(self.workers.iter().flatten().map(|it| (it.index, it.demand)));
         let Orders { moves, carriers } = self.threads.packing().report(now, self.index, percent, &demands);
