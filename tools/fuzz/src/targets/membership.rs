@@ -12,9 +12,9 @@ use paddock_balancer::{Balancer, Tuning};
 use paddock_health::{Health, Preview};
 use paddock_membership::{
     Command, Disk, Entry, Event, Proposal, ProposalId, ReceivedReport, Report, Reports, Role, Session, State,
-    StoreReport, Traffic,
+    StoreReport, Traffic, Transfer,
 };
-use paddock_types::{DriveProof, GatewayId, Losses, Peer, StoreId, Time, Watermark};
+use paddock_types::{DiskId, DriveProof, GatewayId, Losses, Peer, StoreId, Time, Watermark};
 
 use crate::Reached;
 use crate::input::Input;
@@ -32,9 +32,9 @@ pub const MILESTONES: &[&str] = &[
 /// More slots than this make a run slow, and show nothing new.
 const MAX_SLOTS: usize = 2000;
 
-/// The states from which a run starts, which random events would hardly reach: steady, with moves, with a coalesce,
-/// and with lost slots.
-static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
+/// The states from which a run starts, which random events would hardly reach: steady, with moves, before and after a
+/// coalesce, and with lost slots.
+static STARTS: LazyLock<[State; 5]> = LazyLock::new(|| {
     let mut cluster = Cluster::new().0;
     // Any host may open this disk, but the bystander owns it.
     cluster.open_new_disk("guest");
@@ -65,11 +65,19 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
         &mut state,
         [Event::command(Command::RemoveSnapshot { disk, name: "monday".into() }, moving.position())],
     );
+    let mut coalesced = state.clone();
+    while let Some(transfer) = first_transfer(&coalesced, disk) {
+        assert!(apply(&mut coalesced, [Event::Transferred { disk, transfer }]));
+    }
     for wiped in ["n1", "n2"] {
         join(&mut lost, wiped, 1);
     }
-    [steady, moving, state, lost]
+    [steady, moving, state, coalesced, lost]
 });
+
+fn first_transfer(state: &State, disk: DiskId) -> Option<Transfer> {
+    state.ready_transfers(state.disk(disk)?).next()
+}
 
 fn honest_reports(state: &State) -> Reports {
     let store = StoreReport { capacity_bytes: 1 << 40, ..StoreReport::default() };
