@@ -16,3 +16,9 @@ V65 to V76 are new.
 
 The exceptions were those of `cdf07e0`, and are now today's. Those of V20 and V39 are gone, since their bugs are cured. V17, V23 and V38 have gained one, which other documents already stated.
 The list no longer says how to check each entry. `git show 19ad37d0:tools/audit/promise-list.md` does.
+
+## Since `f77e60a8`
+
+V51 has lost its exception, and is stronger. `maintenance begin` could approve a wave while a gateway was cut off from another zone, and [probes have cured that](bugs/maintenance-approves-beside-a-cut.md#the-second-case).
+
+V77 to V80 are new, for the upgrade and for who goes first at a drive. No other entry has changed.
