@@ -95,9 +95,13 @@ impl Paddock {
         if *on_loop_devices && !knows_loops {
             paddock.move_to_loop_devices(*capacity_bytes)?;
         }
-        let gateways = paddock.cluster.manifest()?.gateways;
+        paddock.await_gateways().map(|()| paddock)
+    }
+
+    fn await_gateways(&self) -> Result<(), Error> {
+        let gateways = self.cluster.manifest()?.gateways;
         let listens = |gateway: &Process| UnixStream::connect(&gateway.socket).is_ok();
-        interrupt::until("the gateways listen", || Ok(gateways.iter().all(listens))).map(|()| paddock)
+        interrupt::until("the gateways listen", || Ok(gateways.iter().all(listens)))
     }
 
     /// Replaces each store of a cluster that is still empty.
@@ -180,7 +184,8 @@ impl Paddock {
             self.cluster.stop(&[&name])?;
             self.cluster.start(&[&name])?;
         }
-        Ok(self.cluster.await_service()?)
+        self.await_gateways()?;
+        self.settle()
     }
 
     /// Returns once they are all members.
