@@ -39,3 +39,9 @@ The base's call is older than the clone's, and so would accept the clone's late 
 With one block in each MiB of 100,000, writes kept 0.8 to 1.0 of their rate, and reads 0.9 or more.
 
 On 48 nodes that share eight cores, a link seldom carries a batch. At peak the gateway's CPU rose from 26 to 38 µs for a write, and from 18 to 25 for a read. That of the nodes doubled and tripled.
+
+## NVMe/TCP's large reads
+
+They reached 87% of NBD's (the median of 15 runs), although the gateway took about the same CPU for both. We suspected BBR's pacing on loopback, but Reno changed nothing.
+The fault was in the benchmark's client. It sent new commands only when its receive buffer was empty, which in NVMe/TCP it seldom is, since a completion follows the data.
+Both clients now send before they wait for data, and the ratio is 96% (69 to 132). The gateway did not get faster by that.

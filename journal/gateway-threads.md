@@ -52,6 +52,9 @@ So only large requests get carriers. Their threads are then half idle: a stream 
 
 Three trials showed no gain above the noise: taking 8 or 16 requests from a ring in a turn instead of 64, answering guests before sending to the nodes, and taking a thread only when turns are long against the latency.
 
+In three runs of `paddock-bench wave --quick --scenarios kill --gateways 1 --rate 6000`, p99.9 during the fault was 22, 8.7 and 7.3 ms with packing, and 12, 6.9 and 3.6 with every worker spread out.
+The generator's own lag differed as much, so this neither shows a cost nor rules one out. Load was then still measured by CPU time.
+
 ## Polling
 
 [The earlier rule](wake-ups.md) polled only while all waits were under 250 µs. A write to a device often takes longer, so a lone write was fast or slow by chance. And with several disks on a thread, no streak would form.
