@@ -83,3 +83,7 @@ and the cipher, the allocator, trees and the guest's memory 4 to 8% each. The no
 | XXH3 with AVX2 | Its share of the profile did not fall, since it waits for memory. |
 | Frames that end at a page's end, which a drive writes without a copy | Kept. On that idle machine a MiB cost 6,550-6,600 µs against 6,450-7,680. |
 | Reno instead of this machine's BBR, on every link | One disk's 1 MiB writes rose from 680 to 750 a second, for 12% less CPU, and its reads from 1,870 to 2,080. A lone 1 MiB write took 2.6 ms instead of 3.1, and small requests gained 0 to 5%. Not kept: the host's owner chooses that for a real network, which we did not have. |
+
+With everything in, `paddock-bench compare --system vhost` against d397aac3, on eight cores, gave 1.84 times one disk's 1 MiB writes and 1.31 times the small writes for each core,
+but **only 0.73 of the small reads for each core, and 0.92 of the skewed load.** On files in memory a read took the gateway 15.0 µs against 10.8, and the nodes 17.3 against 13.2.
+Our build was incremental and had no link-time optimisation, and we do not know how much of the gap that explains. On one thread a read cost 35 µs in all instead of 48, at 88,000 a second instead of 128,000. We kept the rate.
