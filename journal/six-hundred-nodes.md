@@ -63,6 +63,11 @@ The price on real hosts is about 4 s of each `maintenance begin`, and a minute u
 The stalls of 19 and 24 s began when workers came to share threads. A thread's load is its processor time, so one that is starved looks idle, and is given every worker. `--guests-first` cut the stall to a fifth, which points there.
 A worker that moves must also dial hundreds of drives. In a cluster of over 128 drives each worker now keeps its own thread.
 
+## A dead drive among 12,000
+
+`paddock-bench recovery --loop --drive-size 4G --data 1G --losses wiped-node --runs 1` filled one drive at 617 MiB/s at rest, and at 284 MiB/s under load. The device was in memory, and the fill took under 4 s.
+With the lower rate for every drive, `cargo run --release -p paddock-membership --example drives -- 298` has three copies of a 15 TB drive again after 9.4 minutes. The links' 10 Gbit/s are assumed.
+
 ## Not built
 
 - **One link for both directions** would halve the handshakes. But only the accepting end may stop reading, and only accepted links can be ended for a drive that hangs.
