@@ -10,7 +10,7 @@ while it floods. These bounds hold for each gateway, over all its connections:
 | It floods | The bound | So |
 | --- | --- | --- |
 | proposed events | Nodes' proposals, which carry every command, are ordered first. Gateways take turns after them. Each may have 1,024 waiting, and 32,768 ordered at once and then 1,000 a second. Of hellos and goodbyes it may have 64, and then 10 a second. | Revoking works, other hosts open their disks, and the log grows at a bounded rate. |
-| requests for excerpts | 25 MB of work at once, and then 25 MB a second, at each node. It gets no entries and no snapshot. | It takes about a third of the control thread. |
+| requests for excerpts | 25 MB of work at first, and then 25 MB a second, at each node and in steps of a few MB. It gets no entries and no snapshot. | It takes about a third of the control thread. |
 | frames of any kind | In each turn of a node's thread it gets 8 frames on the control lane, 16 heartbeats, or 1,024 data requests. The rest wait. | Every other peer is served in every turn. |
 | reads and writes, or requests for an epoch that has not come | Once a node's queue is full, only peers that have less than an equal share of it are let in. | Other gateways are not refused. |
 | large reads | 2 MiB of them are at a node's drive at once, and commits go first. | Another host's request waits behind no more than that. |
@@ -64,7 +64,7 @@ as through a tunnel, must leave `remember` out of `admin.toml`.
 - **A node that is behind does not know of a revocation** or a detachment, such as one that is cut off or has an empty drive. So without a quorum, a node answers only an admin who can also read a node's credential, and tells others only which voters are silent.
   `force-quorum` always needs that credential. Commands look for `node.pem` beside `admin.toml`, or for the file that `node_credential` names there.
   A node that is behind also takes entries and blocks from a revoked node, as a gateway that is cut off takes entries. No process that has applied the revocation gets false events from it, and it stops as having
-  [another history](../docs/runbooks.md#two-histories) if its own lacks the revocation. But it can pass on false blocks, and give a false state to a process that starts or is far behind.
+  [another history](../docs/runbooks.md#two-histories) if its own lacks the revocation. But it can pass on false blocks, and give a false state to any standalone gateway, and to a node that starts or is far behind.
   As a voter it can also undo the first events after the revocation, if the leader dies just as it commits those.
   So a stolen node credential is harmless only once every process has heard of its revocation. `credential revoke` waits for the running nodes, and names those that have not heard.
   To tell a node that is away, stop it, copy another node's `revoked-` file to the same place on its host, and start it. If the thief may have reached it already, wipe it instead.

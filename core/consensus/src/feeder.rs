@@ -99,6 +99,7 @@ impl Feeder {
 
     pub(crate) fn poll(&mut self, now: Time, applied: &AppliedState, log: &Log, outbox: &mut Outbox) {
         self.refusals.extract_if(..=log.base(), |_, _| true).for_each(drop);
+        // The burst itself took longer than a pause, so that is timed from the next poll.
         if self.burst.0 >= BURST_BYTES {
             self.burst = (0, now + PAUSE);
         }
@@ -111,6 +112,8 @@ impl Feeder {
         }
         if self.due.is_empty() {
             self.burst.0 = 0;
+        } else if self.burst.0 >= BURST_BYTES {
+            self.burst.1 = now + PAUSE;
         }
         if now >= self.sweep_at {
             self.sweep(now);
@@ -144,8 +147,13 @@ impl Feeder {
         if position <= state.position() {
             let cutter = self.cutter.get_or_insert_with(|| Cutter::new(state));
             cutter.follow(state);
-            let cut = cutter.cut(gateway, &reader.request.subjects);
-            (excerpt.contents, work) = (reader.contents(&cut, self.batch_bytes), cut.work);
+            let (cut, cutting) = cutter.cut(gateway, &reader.request.subjects);
+            let Some(cut) = cut else {
+                reader.charge(now, cutting);
+                self.push_to([gateway]);
+                return cutting;
+            };
+            (excerpt.contents, work) = (reader.contents(&cut, self.batch_bytes), cutting);
             (reader.request.position, reader.request.epoch) = (state.position(), state.epoch());
             for (&position, refusals) in self.refusals.range(position.next()..) {
                 let Some(entry) = log.get(position).filter(|_| !reader.awaited.is_empty()) else { break };
@@ -160,7 +168,7 @@ impl Feeder {
         }
         let bytes = size_of(&excerpt);
         work += bytes + reader.request.subjects.len() * BYTES_PER_LOOK;
-        reader.paid_at = reader.paid_at.max(now) + COST_PER_BYTE * u32::try_from(work).unwrap_or(u32::MAX);
+        reader.charge(now, work);
         if bytes + ENVELOPE_BYTES <= MAX_MESSAGE_BYTES {
             outbox.send(Peer::Gateway(gateway), Statement::Excerpt(Box::new(excerpt)));
         } else {
@@ -186,6 +194,10 @@ impl Feeder {
 }
 
 impl Reader {
+    fn charge(&mut self, now: Time, work: usize) {
+        self.paid_at = self.paid_at.max(now) + COST_PER_BYTE * u32::try_from(work).unwrap_or(u32::MAX);
+    }
+
     /// What takes the gateway to this excerpt, or nearer to it.
     fn contents(&mut self, cut: &Cut, batch_bytes: usize) -> Contents {
         if cut.total == self.total {

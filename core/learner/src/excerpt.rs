@@ -52,8 +52,8 @@ impl Holdings {
         }
     }
 
-    pub(crate) fn lacks_subjects(&self) -> bool {
-        !self.lacking.is_empty()
+    pub(crate) fn lacking_subjects(&self) -> usize {
+        self.lacking.len()
     }
 
     /// If there are too many, the new ones wait.

@@ -18,6 +18,7 @@ use std::time::Duration;
 use cluster::*;
 use fleet::*;
 use paddock_consensus::{Config, Control, Message, Output, Tuning, imported};
+use paddock_learner::message::{ExcerptRequest, Request};
 use paddock_membership::*;
 use paddock_types::{GatewayId, Peer, Time};
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
@@ -67,6 +68,7 @@ fn main() {
         let events = vec![Event::OpenLevellings { except: Vec::new(), crowded: Vec::new() }];
         feed.order("8,192 levellings open", &mut fleet, events);
     }
+    feed.ask_greedily();
 
     let memory = feed.gateways.into_values().map(memory_of).max().unwrap();
     println!("a gateway's state: {:.2} MiB (target: 2)", mebibytes(memory));
@@ -103,6 +105,21 @@ impl Feed {
         self.node.offer(self.now, &[fleet.cluster.log.pop().unwrap().0.into()]);
         self.exchange(what);
         assert_eq!(self.node.view().unwrap().position(), fleet.cluster.state.position());
+    }
+
+    /// The node hears no other voter during one turn, so the longest must be far from an election's timeout.
+    fn ask_greedily(&mut self) {
+        let disks = self.node.view().unwrap().disks().take(ExcerptRequest::MAX_SUBJECTS);
+        let subjects = disks.map(|disk| Subject::Name(disk.name.clone())).collect();
+        let request = Request::Excerpt(Box::new(ExcerptRequest { subjects, ..ExcerptRequest::default() }));
+        let greedy = Peer::Gateway(GatewayId::of("greedy"));
+        self.node.receive(self.now, greedy, request.into());
+        let (mut longest, end) = (Duration::ZERO, self.now + Duration::from_secs(5));
+        while self.now < end {
+            longest = longest.max(time_of(|| _ = frames(&mut self.node, self.now)));
+            self.now = self.now.max(self.node.deadline());
+        }
+        println!("  one asks for as many disks as it may: the node's longest turn takes {longest:.1?}");
     }
 
     /// Passes messages on until there are none. The node has applied its entry before, so that is not timed.

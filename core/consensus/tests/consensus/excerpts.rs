@@ -3,7 +3,10 @@
 use paddock_consensus::{Message, Tuning};
 use paddock_learner::log::LogId;
 use paddock_learner::message::{Contents, Excerpt, ExcerptRequest, Request, Statement};
-use paddock_membership::{Command, Cutter, Entry, Event, Proposal, ProposalId, State, Subject};
+use paddock_membership::{
+    Command, Cutter, Entry, Event, ExportStatus, GatewayProcess, Key, KeyReport, KeyStep, OwnerEvent,
+    Proposal, ProposalId, Session, State, Step, Subject,
+};
 use paddock_types::{GatewayId, Peer, Position};
 
 use crate::cluster::{Cluster, creation};
@@ -49,7 +52,7 @@ fn push_next(cluster: &mut Cluster, gateway: usize, event: Event, subjects: &[Su
     let entry = Entry { position: last.position.next(), term: last.term, proposals };
     next.apply(&entry);
     let mut cutter = Cutter::new(&next);
-    let cut = cutter.cut(GatewayId::of(&cluster.hosts[gateway].name), subjects);
+    let cut = cutter.cut(GatewayId::of(&cluster.hosts[gateway].name), subjects).0.unwrap();
     let (all, new) = cut.parts().map(|(&id, bytes)| (id, bytes.clone())).unzip();
     let mut message = Message::from(Statement::Excerpt(Box::new(Excerpt {
         id: LogId::of(&entry),
@@ -185,4 +188,77 @@ fn a_gateway_that_keeps_asking_for_everything_gets_a_bounded_share_and_delays_no
     flood(&mut cluster);
     assert_eq!(bytes_sent(&mut cluster, flood), 0);
     hold(&mut cluster, honest, &name("d1"));
+}
+
+#[test]
+fn a_stream_of_new_names_does_not_keep_a_gateway_asking_a_voter_that_hangs() {
+    for hung in 0..3 {
+        let (mut cluster, gateway) = with_disks(10, Tuning::default());
+        cluster.pause([hung]);
+        for disk in 0..10 {
+            cluster.tell(gateway, |process, now| process.control.hold(now, name(&format!("d{disk}"))));
+            cluster.run_for(millis(20));
+        }
+        let covered = state(&cluster, gateway).disks().count();
+        assert!(covered >= 7, "only {covered} of the names are covered while n{hung} hangs");
+    }
+}
+
+/// A named reader stays revoked for good, and each night's snapshot has another name.
+#[test]
+fn no_part_grows_with_the_readers_that_another_host_loses_each_night() {
+    let (mut cluster, gateway) = with_disks(1, Tuning::default());
+    let disk = cluster.newest.disk_named("d0").unwrap().id;
+    let by = GatewayProcess { gateway: GatewayId::of("backup"), session: Session(u64::MAX) };
+    let order_all = |cluster: &mut Cluster, names: &[String], event: &dyn Fn(&State, String) -> Event| {
+        let events = Vec::from_iter(names.iter().map(|name| event(&cluster.newest, name.clone())));
+        cluster
+            .tell(0, |process, now| events.into_iter().for_each(|it| _ = process.control.propose(now, it)));
+        cluster.run_for(millis(100));
+    };
+    for nights in Vec::from_iter((0..40).map(|night| format!("night-{night}"))).chunks(10) {
+        order_all(&mut cluster, nights, &|state, name| {
+            Event::command(Command::Snapshot { disk, name }, state.position())
+        });
+        order_all(&mut cluster, nights, &|state, name| {
+            let export = format!("d0@{name}");
+            let ExportStatus { snapshot, version: replaces, .. } =
+                state.export_status(&export, by.gateway).unwrap();
+            let step = |key| KeyStep { key: Key::Name([key; 16]), step: Step::Connect, bases: Vec::new() };
+            let steps = (0..64).map(step).collect();
+            OwnerEvent::Report(KeyReport {
+                disk,
+                snapshot,
+                by,
+                replaces,
+                serial: 1,
+                steps,
+                is_unwritten: false,
+            })
+            .into()
+        });
+        order_all(&mut cluster, nights, &|state, name| {
+            Event::command(Command::RemoveSnapshot { disk, name }, state.position())
+        });
+    }
+    let mut cutter = Cutter::new(&cluster.newest);
+    let cut = cutter.cut(GatewayId::of("owner"), &[name("d0")]).0.unwrap();
+    let largest = cut.parts().map(|(_, bytes)| bytes.len()).max().unwrap();
+    assert!(largest < 4096, "a part of {largest} bytes would outgrow a message in time");
+    hold(&mut cluster, gateway, &name("d0"));
+    assert_eq!(state(&cluster, gateway).owners().revocations("d0@night-0").len(), 64);
+}
+
+#[test]
+fn a_large_excerpt_is_cut_in_steps_and_comes_whole() {
+    let (mut cluster, gateway) = with_disks(100, Tuning::default());
+    let subjects = Vec::from_iter((0..ExcerptRequest::MAX_SUBJECTS).map(|disk| name(&format!("d{disk}"))));
+    let mut cutter = Cutter::new(&cluster.newest);
+    let (cut, work) = cutter.cut(GatewayId::of("greedy"), &subjects);
+    assert!(cut.is_none() && work < 4 << 20, "the first step takes {work} bytes of work");
+
+    cluster
+        .tell(gateway, |process, now| subjects.iter().for_each(|it| process.control.hold(now, it.clone())));
+    (100..110).for_each(|disk| cluster.create_disk(0, &format!("d{disk}")));
+    cluster.wait(LEASE, "it has all", |cluster| state(cluster, gateway).disks().count() == 110);
 }

@@ -251,6 +251,33 @@ fn a_gateway_that_starts_gets_a_false_state_from_a_voter_that_was_misled_before_
     assert_limit("a false state was passed on", || assert!(!is_misled, "a false state was passed on"));
 }
 
+/// An excerpt replaces all that the gateway had, so its knowing of the revocation does not help.
+#[test]
+fn a_gateway_that_runs_gets_a_false_state_from_a_voter_that_was_misled_before_the_revocation() {
+    let mut scene = Scene::before_revocation();
+    let gateway = scene.cluster.add_gateway();
+    scene.cluster.cuts.extend([(gateway, scene.behind), (scene.behind, gateway)]);
+    scene.cluster.start([gateway]);
+    scene.cluster.run_for(seconds(1));
+    scene.cluster.create_disk(scene.informed[0], "true");
+    scene.revoke();
+    scene.cluster.wait(LEASE, "it knows", |cluster| cluster.position(gateway) == cluster.newest.position());
+    scene.cluster.may_fork = true;
+    let mut lie = scene.missed_entries();
+    let nth = lie.iter().position(|it| it.proposals.iter().any(|it| it.event.creates_a_disk())).unwrap();
+    lie[nth] = forged_entry(lie[nth].position, lie[nth].term);
+    scene.lie(entries(lie));
+
+    scene.cluster.cuts.clear();
+    scene.cluster.cut_off(&[gateway]);
+    scene.cluster.cuts.retain(|&(from, to)| ![from, to].contains(&scene.behind));
+    scene.cluster.tell(gateway, |process, now| process.control.hold(now, Subject::Name("forged".into())));
+    scene.cluster.run_for(seconds(2));
+
+    let is_misled = scene.is_misled(gateway);
+    assert_limit("a false state was passed on", || assert!(!is_misled, "a false state was passed on"));
+}
+
 #[test]
 fn a_voter_is_not_elected_for_an_empty_entry_that_a_revoked_node_put_after_its_revocation() {
     let Scene { mut cluster, behind, .. } = lose_the_leader_after_an_empty_entry(seconds(1));

@@ -124,10 +124,17 @@ impl Fetcher {
         }
     }
 
-    /// Asks at once, and goes on asking until [`Self::end_lookup`].
+    /// Asks at once, and goes on asking until [`Self::end_lookup`]. A node that has yet to answer for earlier subjects is
+    /// given no more time, or a stream of new ones would keep the lookup at a node that hangs.
     pub(crate) fn look_up(&mut self, now: Time, state: &State) {
-        let fetch = UrgentFetch::new(now, Position(u64::MAX), self.voter(state, 0));
-        self.lookup = Some(fetch.with_patience(LOOKUP_PATIENCE));
+        if self.lookup.is_none() {
+            self.lookup = Some(lookup_at(now, self.voter(state, 0)));
+        }
+    }
+
+    /// The node has supplied some subjects, and is asked at once for those that were added meanwhile.
+    pub(crate) fn continue_lookup(&mut self, now: Time, node: NodeId) {
+        self.lookup = Some(lookup_at(now, Some(node)));
     }
 
     pub(crate) fn end_lookup(&mut self) {
@@ -212,7 +219,7 @@ impl Fetcher {
                 self.subscription.renew(now);
             }
         }
-        if self.lookup.as_ref().is_some_and(|lookup| lookup.is_over(now, state.position())) {
+        if self.lookup.take_if(|lookup| lookup.is_over(now, state.position())).is_some() {
             self.look_up(now, state);
         }
         if let Some(lookup) = &mut self.lookup
@@ -261,6 +268,10 @@ impl Fetcher {
         }
         self.searches += SEARCH_WIDTH;
     }
+}
+
+fn lookup_at(now: Time, first: Option<NodeId>) -> UrgentFetch {
+    UrgentFetch::new(now, Position(u64::MAX), first).with_patience(LOOKUP_PATIENCE)
 }
 
 fn powers_of_two(up_to: usize) -> Vec<usize> {

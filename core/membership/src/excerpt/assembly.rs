@@ -88,6 +88,7 @@ impl State {
                 }
             }
             Part::Catalogue(names) => _ = coverage.catalogue.insert(names),
+            Part::RevokedKeys(keys) => keys.put_in(&mut self.owners),
         }
     }
 
@@ -115,6 +116,7 @@ impl State {
             }
             Part::Slots(slots) => _ = self.slots.release(&Vec::from_iter(slots.iter().map(|it| it.id))),
             Part::Catalogue(names) => _ = coverage.catalogue.remove(&names),
+            Part::RevokedKeys(keys) => keys.take_out(&mut self.owners),
         }
     }
 }

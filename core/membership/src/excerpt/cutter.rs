@@ -13,11 +13,14 @@ use rustc_hash::FxHashSet;
 use super::part::{Named, Part, PartId, Parts, hosts_of};
 use super::{Subject, disk_name_in};
 use crate::State;
-use crate::owners::HostKeys;
+use crate::owners::{HostKeys, RevokedKeys};
 use crate::tables::changed_keys;
 
-/// Looking at a name costs about as much as encoding this many bytes.
-const WORK_PER_NAME: usize = 64;
+/// Looking at a name, or making an empty part, costs about as much as encoding this many bytes.
+const WORK_PER_ITEM: usize = 64;
+/// A cut makes no further part after this much work. A gateway may ask for any disks, and a voter must go on hearing
+/// the others meanwhile.
+const MAX_WORK: usize = 1 << 20;
 
 /// It holds on to the last state that it was given, so drop it when it feeds nobody.
 pub struct Cutter {
@@ -39,8 +42,6 @@ pub struct Cut<'a> {
     own: &'a Parts,
     /// The [sum](PartId::sum) of its parts.
     pub total: PartId,
-    /// What it took to bring the host's own parts up to date, counted in bytes that were encoded.
-    pub work: usize,
 }
 
 #[derive(Default)]
@@ -57,7 +58,7 @@ struct HostParts {
 }
 
 struct NameParts {
-    named: (PartId, Bytes),
+    named: Vec<(PartId, Bytes)>,
     origins: BTreeSet<DiskId>,
     mentioned: BTreeSet<GatewayId>,
     slots: Vec<SlotId>,
@@ -132,22 +133,32 @@ impl Cutter {
         }
     }
 
-    /// The host's excerpt of the last state that this was given.
-    pub fn cut(&mut self, host: GatewayId, subjects: &[Subject]) -> Cut<'_> {
+    /// The host's excerpt of the last state that this was given, and the work that it took, counted in bytes that were
+    /// encoded. There is no excerpt if that takes too much work at once, and the next call then goes on with it.
+    pub fn cut(&mut self, host: GatewayId, subjects: &[Subject]) -> (Option<Cut<'_>>, usize) {
         let (state, own) = (&self.state, self.hosts.entry(host).or_default());
-        let mut work = 0;
+        // What each call may have to repeat does not count towards the limit, or none might get further.
+        let (mut work, mut overhead) = (0, 0);
         if !own.has_all_names || own.subjects != subjects {
             subjects.clone_into(&mut own.subjects);
             let revoked = self.revoked_processes.get_or_insert_with(|| state.owners.revoked_processes());
-            work += own.renew(state, host, revoked.get(&host).map_or(&[], Vec::as_slice));
+            own.renew(state, host, revoked.get(&host).map_or(&[], Vec::as_slice), &mut work);
+            overhead = own.names.len().max(subjects.len()) * WORK_PER_ITEM;
+            if !own.has_all_names {
+                return (None, work + overhead);
+            }
             if subjects.contains(&Subject::Catalogue) {
-                let catalogue = self.catalogue.get_or_insert_with(|| encode(&Part::catalogue(state)));
+                let catalogue = self.catalogue.get_or_insert_with(|| {
+                    Part::catalogue(state).iter().map(|part| encode_counting(part, &mut overhead)).collect()
+                });
                 own.nameless.extend(catalogue.clone());
             }
         }
-        let (own, own_total) = own.gather(state, &mut work);
-        let total = PartId::sum(self.common.keys().copied().chain([*own_total]));
-        Cut { common: &self.common, own, total, work }
+        let cut = own.gather(state, &mut work).map(|(own, own_total)| {
+            let total = PartId::sum(self.common.keys().copied().chain([*own_total]));
+            Cut { common: &self.common, own, total }
+        });
+        (cut, work + overhead)
     }
 
     pub fn forget(&mut self, host: GatewayId) {
@@ -189,26 +200,27 @@ impl HostParts {
         }
     }
 
-    fn gather(&mut self, state: &State, work: &mut usize) -> &(Parts, PartId) {
-        self.gathered.get_or_insert_with(|| {
-            let mut all = Vec::from_iter(self.nameless.clone());
-            for NameParts { named, slots, seats, .. } in self.names.values_mut() {
-                let (seats, _) = seats.get_or_insert_with(|| {
-                    let part =
-                        Part::Slots(slots.iter().filter_map(|&it| state.slots.record(it)).collect()).encode();
-                    *work += part.1.len();
-                    (part, slots.iter().filter_map(|&it| state.replicas_of(it)).flatten().collect())
-                });
-                all.extend([named.clone(), seats.clone()]);
+    fn gather(&mut self, state: &State, work: &mut usize) -> Option<&(Parts, PartId)> {
+        if self.gathered.is_none() {
+            for NameParts { slots, seats, .. } in self.names.values_mut().filter(|it| it.seats.is_none()) {
+                if *work >= MAX_WORK {
+                    return None;
+                }
+                let part = Part::Slots(slots.iter().filter_map(|&it| state.slots.record(it)).collect());
+                let homes = slots.iter().filter_map(|&it| state.replicas_of(it)).flatten();
+                *seats = Some((encode_counting(&part, work), homes.collect()));
             }
-            let parts = Parts::from_iter(all);
+            let named =
+                self.names.values().flat_map(|it| it.named.iter().chain(it.seats.iter().map(|it| &it.0)));
+            let parts = Parts::from_iter(named.cloned().chain(self.nameless.clone()));
             let total = PartId::sum(parts.keys().copied());
-            (parts, total)
-        })
+            self.gathered = Some((parts, total));
+        }
+        self.gathered.as_ref()
     }
 
-    /// `lost` are the exports that a process of the host has lost. Returns the work.
-    fn renew(&mut self, state: &State, host: GatewayId, lost: &[String]) -> usize {
+    /// `lost` are the exports that a process of the host has lost.
+    fn renew(&mut self, state: &State, host: GatewayId, lost: &[String], work: &mut usize) {
         let asked = self
             .subjects
             .iter()
@@ -219,23 +231,21 @@ impl HostParts {
         let names = BTreeSet::from_iter(exports.map(disk_name_in));
         let mut due = Vec::from_iter(names.into_iter().map(str::to_owned));
 
-        let (mut kept, mut work) = (mem::take(&mut self.names), 0);
-        let mut encode = |part: Part| {
-            let encoded = part.encode();
-            work += encoded.1.len();
-            encoded
-        };
+        let mut kept = mem::take(&mut self.names);
+        (self.gathered, self.has_all_names) = (None, true);
         self.mentioned = [host].into();
         while let Some(name) = due.pop() {
             if self.names.contains_key(&name) {
                 continue;
             }
-            let parts = kept.remove(&name).unwrap_or_else(|| {
-                let named = Named::of(state, &name, host);
-                let slots = named.disk.as_ref().map(|disk| disk.slots()).unwrap_or_default();
-                let (origins, mentioned) = (named.origins(state), named.hosts());
-                NameParts { named: encode(Part::Name(named)), origins, mentioned, slots, seats: None }
-            });
+            let parts = match kept.remove(&name) {
+                Some(parts) => parts,
+                None if *work < MAX_WORK => NameParts::of(state, &name, host, work),
+                None => {
+                    self.has_all_names = false;
+                    continue;
+                }
+            };
             due.extend(parts.origins.iter().filter_map(|&id| Some(state.disk(id)?.name.clone())));
             self.mentioned.extend(&parts.mentioned);
             self.names.insert(name, parts);
@@ -244,7 +254,7 @@ impl HostParts {
             Vec::from_iter(self.subjects.iter().filter(|it| !matches!(it, Subject::Name(_))).cloned());
         let asked =
             subjects.iter().filter_map(|it| if let &Subject::Token(token) = it { Some(token) } else { None });
-        self.nameless = Parts::from([encode(Part::Host {
+        let part = Part::Host {
             keys: HostKeys::of(&state.owners, host, asked),
             gateways: self
                 .mentioned
@@ -252,10 +262,29 @@ impl HostParts {
                 .filter_map(|&id| Some((id, state.gateway(id)?.clone())))
                 .collect(),
             subjects,
-        })]);
-        (self.gathered, self.has_all_names) = (None, true);
-        work + self.names.len() * WORK_PER_NAME
+        };
+        self.nameless = [encode_counting(&part, work)].into();
     }
+}
+
+impl NameParts {
+    fn of(state: &State, name: &str, host: GatewayId, work: &mut usize) -> Self {
+        let named = Named::of(state, name, host);
+        let slots = named.disk.as_ref().map(|disk| disk.slots()).unwrap_or_default();
+        let (origins, mut mentioned) = (named.origins(state), named.hosts());
+        let mut named = vec![encode_counting(&Part::Name(named), work)];
+        for keys in RevokedKeys::under(&state.owners, name) {
+            mentioned.extend(keys.hosts());
+            named.push(encode_counting(&Part::RevokedKeys(keys), work));
+        }
+        Self { named, origins, mentioned, slots, seats: None }
+    }
+}
+
+fn encode_counting(part: &Part, work: &mut usize) -> (PartId, Bytes) {
+    let encoded = part.encode();
+    *work += WORK_PER_ITEM + encoded.1.len();
+    encoded
 }
 
 fn encode(parts: &[Part]) -> Parts {

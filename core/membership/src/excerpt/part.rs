@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Subject;
 use crate::credentials::Credentials;
 use crate::era::EraStart;
-use crate::owners::{HostKeys, NameKeys};
+use crate::owners::{HostKeys, NameKeys, RevokedKeys};
 use crate::tables::{LayerRecord, SlotRecord};
 use crate::{Access, Disk, Drive, DriveInfo, EpochRecord, GatewayMember, Member, Settings, State};
 
@@ -64,12 +64,14 @@ pub(super) enum Part {
     /// Those of one disk.
     Slots(Vec<SlotRecord>),
     Catalogue(Arc<[Box<str>]>),
+    /// Those of one export. A disk gathers such exports for as long as it lives, so together they could outgrow a message.
+    RevokedKeys(RevokedKeys),
 }
 
 /// A node's drives with these numbers, which look the same to a gateway.
 pub(super) type DriveRun = (RangeInclusive<u16>, Arc<Drive>);
 
-/// All that goes by one disk's name.
+/// All that goes by one disk's name, except its revoked keys.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Named {
     pub(super) name: String,
@@ -141,7 +143,7 @@ impl Named {
 
     /// Every host that this mentions.
     pub(super) fn hosts(&self) -> BTreeSet<GatewayId> {
-        self.disk.iter().flat_map(|disk| hosts_of(disk)).chain(self.keys.hosts()).collect()
+        self.disk.iter().flat_map(|disk| hosts_of(disk)).collect()
     }
 }
 

@@ -10,11 +10,17 @@ use super::{IssuedToken, Key, Owners, Readers, Revocation, Token};
 use crate::tables::changed_keys;
 use crate::{Disk, SnapshotId};
 
-/// What goes by the name of one disk and those of its snapshots: the revoked keys of all hosts, and the rest of one.
+/// The keys of all hosts that have lost one disk or snapshot.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RevokedKeys {
+    export: String,
+    revocations: Vec<Revocation>,
+}
+
+/// What one host has under the name of one disk and those of its snapshots.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct NameKeys {
     host: GatewayId,
-    revocations: Vec<(String, Vec<Revocation>)>,
     bars: Vec<(String, Position)>,
     readers: Vec<(SnapshotId, Readers)>,
     tokens: Vec<(Token, IssuedToken)>,
@@ -27,6 +33,26 @@ pub(crate) struct HostKeys {
     last_release: Position,
     /// The other hosts' tokens that this one has asked about.
     tokens: Vec<(Token, IssuedToken)>,
+}
+
+impl RevokedKeys {
+    /// Those of the disk, and of each snapshot that it has ever had.
+    pub(crate) fn under(owners: &Owners, name: &str) -> impl Iterator<Item = Self> {
+        exports_of(&owners.revocations, name)
+            .map(|(it, all)| Self { export: it.clone(), revocations: all.clone() })
+    }
+
+    pub(crate) fn hosts(&self) -> impl Iterator<Item = GatewayId> {
+        self.revocations.iter().map(|it| it.host)
+    }
+
+    pub(crate) fn put_in(self, owners: &mut Owners) {
+        owners.revocations.insert(self.export, self.revocations);
+    }
+
+    pub(crate) fn take_out(&self, owners: &mut Owners) {
+        owners.revocations.remove(&self.export);
+    }
 }
 
 impl NameKeys {
@@ -42,22 +68,10 @@ impl NameKeys {
         });
         let bars =
             exports_of(&owners.bars, name).filter_map(|(it, all)| Some((it.clone(), *all.get(&host)?)));
-        let revocations = exports_of(&owners.revocations, name).map(|(it, all)| (it.clone(), all.clone()));
-        Self {
-            host,
-            revocations: revocations.collect(),
-            bars: bars.collect(),
-            tokens: tokens.collect(),
-            readers,
-        }
-    }
-
-    pub(crate) fn hosts(&self) -> impl Iterator<Item = GatewayId> {
-        self.revocations.iter().flat_map(|(_, all)| all).map(|it| it.host)
+        Self { host, bars: bars.collect(), tokens: tokens.collect(), readers }
     }
 
     pub(crate) fn put_in(self, owners: &mut Owners) {
-        owners.revocations.extend(self.revocations);
         owners.readers.entry(self.host).or_default().by_snapshot.extend(self.readers);
         owners.tokens.extend(self.tokens);
         for (export, since) in self.bars {
@@ -66,7 +80,6 @@ impl NameKeys {
     }
 
     pub(crate) fn take_out(&self, owners: &mut Owners) {
-        remove_all(&mut owners.revocations, &self.revocations);
         remove_all(&mut owners.readers.entry(self.host).or_default().by_snapshot, &self.readers);
         remove_all(&mut owners.tokens, &self.tokens);
         remove_all(&mut owners.bars, &self.bars);

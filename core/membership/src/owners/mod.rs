@@ -38,7 +38,7 @@ use paddock_types::{DiskId, GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
 pub use self::event::{KeyReport, KeyStep, OwnerEvent};
-pub(crate) use self::excerpt::{HostKeys, NameKeys};
+pub(crate) use self::excerpt::{HostKeys, NameKeys, RevokedKeys};
 pub use self::export::{ExportStatus, Obstacle, WatchedKey};
 use self::index::Index;
 pub use self::key::{BadToken, Key, Process, Token};

@@ -1,6 +1,7 @@
 //! A gateway holds only its own disks, and is as safe as if it held all (excerpt rule).
 
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use paddock_gateway::OpenError;
 use paddock_membership::{Command, Limits, State};
@@ -151,4 +152,32 @@ fn no_one_voter_that_hangs_holds_up_a_snapshot_or_a_switch_over() {
         cluster.write(moved, block, "wednesday");
         assert!(cluster.age() - began < cluster.lease());
     }
+}
+
+/// The worker decides on a view that still covers the name, while the next one, which does not, is being installed.
+#[test]
+fn a_disk_that_is_opened_just_as_its_gateway_drops_it_is_detached_when_its_client_gives_up() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (gateway, nodes) = (guest.gateway, cluster.nodes());
+    cluster.close(guest);
+    cluster.run_for(Duration::from_millis(200));
+    let dropping = cluster.intercept(Traffic::Events, &nodes, &[gateway]);
+    cluster.run_for(Duration::from_millis(2100));
+    assert_eq!(disks_at(&cluster, gateway), ["web-1"]);
+
+    cluster.pause(gateway, &[Thread::Control]);
+    cluster.release_in_order(dropping);
+    cluster.run_for(Duration::from_millis(10));
+    let opening = cluster.begin_open(gateway, block);
+    cluster.run_for(Duration::from_millis(10));
+    let covering = cluster.intercept(Traffic::Events, &nodes, &[gateway]);
+    cluster.resume(gateway);
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_some());
+    assert!(disks_at(&cluster, gateway).is_empty());
+    cluster.disconnect(opening);
+    cluster.run_for(Duration::from_millis(10));
+
+    cluster.release(covering);
+    assert!(cluster.comes_within(cluster.lease(), |cluster| cluster.disk(block).attachment.is_none()));
+    take_snapshot(&mut cluster, block, "first");
 }
