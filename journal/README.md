@@ -37,6 +37,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Tuning the page store](page-store-speed.md) | What brings a write near the bare device's cost, and why is there no homing? |
 | [The page store's start](page-store-start.md) | How does a full 15 TB drive start in ten seconds, and in little memory? |
 | [A thread for each drive](a-thread-for-each-drive.md) | How does a drive fail alone, and how is it found after a reboot? |
+| [A node's data path](node-data-path.md) | When does a drive's thread poll, and when do writes share a flush? |
 | [Keyed checksums](keyed-checksums.md) | What keeps a guest or a gateway from choosing bytes that a node will trust? |
 | [Marks](marks.md) | What becomes of a block with no good copy, and of the data before it? |
 | [One check](one-check.md) | How are a crashed disk and a new snapshot settled, also while a replica is away? |
