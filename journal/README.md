@@ -26,7 +26,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Admins without a quorum](admins-without-a-quorum.md) | Whom may a node answer while it cannot know who was revoked? |
 | [The learner](learner.md) | How does a gateway follow the log without Raft, and how is raft-rs kept in one place? |
 | [Excerpts](excerpts.md) | How does a gateway hold only its own disks, and stay as safe as with all? |
-| [A second look at excerpts](second-look-at-excerpts.md) | Where do excerpts, and three other new rules, go wrong? |
+| [A second look at excerpts](second-look-at-excerpts.md) | Where do excerpts, and other new rules, go wrong? |
 | [Old drives](old-drives.md) | When should a read wait for a drive that cannot be checked? (Replaced by [the rejoin rule](../docs/design.md#the-rejoin-rule).) |
 | [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |
 | [Placement](placement.md) | Which three nodes get a slot? |

@@ -1,6 +1,6 @@
-# A second look at excerpts, and at three other new rules
+# A second look at excerpts, and at other new rules
 
-We read four new mechanisms for lost data, wrong answers, replaced clients and hangs, and wrote a test for each suspicion that the reading did not settle.
+We read the newest mechanisms for lost data, wrong answers, replaced clients and hangs, and wrote a test for each suspicion that the reading did not settle.
 We found no lost data, and no wrong answer without a stolen key.
 
 ## Bugs in excerpts
@@ -35,10 +35,13 @@ The rest come from reading alone.
 | A first pass loses the writes that it refuses, or gets no hints for. | It never ends in a handover, and counts in no quorum. The second pass is a fill of its own, in a later epoch. |
 | A ping overtakes a request on another link. | The request is sent again with its stamp, or becomes a hint. The write barrier and the watermark check go by epochs and request ids, not by order. |
 | An unzeroed buffer shows another guest's bytes. | Its length grows only by what the kernel has read, and the rest is zeroed. |
+| Merged partial writes cross a snapshot or a fence, or share an `ENOSPC`. | They merge only within one generation and before the write is sent. Only success ends the others, and each keeps its own piece for a new start. |
+| A base that is read together with its clone is out of date after a flattening or a removal. | Either changes what `reads_alike` compares, if it concerns the read, and both halves then start again. |
 
 We also ran five real nodes and two gateways for 90 s, before the fixes. One node after another was paused or killed for 4 s, and one gateway was killed during every other fault.
 That gateway served three loads of `paddock verify`, one with bursts of large requests. The other served 1,435 lists, 248 rounds of closing and opening, and 9,566 reads of clones of clones whose ancestors were being renamed and removed.
-No answer was wrong, and no request failed. The longest stall was 0.9 s, and the longest open 0.6 s. NVMe and vhost-user-blk were only read.
+No answer was wrong, and no request failed. The longest stall was 0.9 s, and the longest open 0.6 s. After the fixes, 60 s gave the same stall and no error. We did not trace that stall, which is about as long as an election.
+One disk with 32 requests of 1 MiB kept two gateway threads at work while each of three nodes was killed, and all its 9,832 answers were right. NVMe and vhost-user-blk were only read.
 
 With each node in turn paused for 2 s, a gateway that was started again took 60 to 90 ms to its first write in the dev profile. The release build of f77e60a8 took 30 to 70 ms.
 
