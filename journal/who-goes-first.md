@@ -45,6 +45,11 @@ A run with a limping host stalled for 1.3 s, probably for that reason. So a disk
 
 We also dropped the rests of a drive without guests, since its sources now protect themselves. But a join of 20 nodes that shared the guests' cores then stalled them for 182 ms, so the rests are back.
 
+Beside large writes, three runs in four then showed 20 to 35 times the p99, with the busy disks at full speed. We blamed the windows, and tried four cures in vain: a bound on waiting writes for each link,
+learning the fastest answer while not throttled, ignoring the backlog with which a window begins, and probing again after each faster answer. None was kept.
+A trace showed the windows at their narrowest, but only from late in the run. The quiet disk connects together with the flood, and needs 17 requests to count as in use. Its own waits counted as idleness, so the worse it was slowed, the longer that took.
+The commit "Do not take a slowed disk for an idle one" stops counting them. Even so, those 17 requests can take most of a second, which a short run of the benchmark then shows.
+
 ## Each change by itself
 
 These are single runs of `paddock-bench neighbours --loop` on 8 cores of a machine whose other cores were overloaded. The quiet disk's p99 alone varied from 0.35 to 1.8 ms, so only large differences mean anything.
@@ -65,6 +70,33 @@ Each cell has the p99 against that, and the share of their rate that the busy di
 | 0.4 ms, and slices of 128 KiB instead of 64 | 1.5; 35% | 1.7; 36% |
 | 1.5 ms, two runs | 2.2 to 3.1; 49 to 58% | 1.9 to 3.9; 34 to 45% |
 
+## Where it stands
+
+Polling has since halved the quiet disk's p99 alone, and the p99 beside busy disks has not followed. **The goal of 3 is missed,** most of all beside writes. Each cell has the p99 against its own, beside twelve disks on other hosts.
+
+| | 4 KiB reads | 4 KiB writes | 1 MiB reads | 1 MiB writes |
+| --- | --- | --- | --- | --- |
+| before drives polled; one run on 32 cores of their own, 0.5 ms alone | 2.9 | 3.1 | 2.4 | 3.9 |
+| with polling; two runs on 8 cores of the overloaded machine | 1.0 to 8.1 | 3.3 to 13 | 2.7 to 4.0 | 5.9 to 16 |
+| and with waits not counted as idleness, and 1.5 s to settle instead of 0.7; three runs | 2.8 to 8.2 | 6.1 to 11 | 3.8 to 4.4 | 7.6 to 21 |
+
+In the trace, a single slice of 64 KiB took 0.2 to 15 ms in the store, with nothing else there. No window can be narrower. The loop devices' kernel threads ran on the overloaded cores, so these runs cannot say how much of that is the machine.
+Smaller slices for writes are the next thing to try.
+
+`--slow` makes each drive's thread sleep for 20 ms before it submits, which no real device does. One run gave a p99 of 101 and 350 ms beside other hosts' small writes and large reads, against 223 and 522 before.
+On the same host it gave 150 and 190 ms, against 110 and 62, and the large reader kept 79% of its rate instead of 3%. A device with little bandwidth is tested only as a model.
+
+A lost node's 3 GiB, on 5 nodes of 8 drives with 32 cores, in one run each:
+
+| | MiB/s at rest | Under load | p99 against calm | Longest stall, ms |
+| --- | --- | --- | --- | --- |
+| before | 3,999 | 67% | 3.1 | 92 |
+| with the queue | 4,008 | 68% | 2.2 | 119 |
+| and without rests | | 56% | 3.0 | 75 |
+
+The p99 itself was 5.6, 5.1 and 5.6 ms, so this shows no clear gain. The stall counts from the node's death, and we did not find out when it happens.
+The resync's rests, the transfers' pacer and the pause between merges all remain. They spare the processor, which the queue does not see.
+
 ## A night of snapshots is no matter of drives
 
 We expected merges and reconciliations to be in the guests' way. A profile of `paddock-bench night` on 10 nodes showed otherwise. The drives' threads did about a tenth more work.
@@ -78,4 +110,5 @@ Each batch of snapshots made a burst of 50 ms in the control, liveness and main 
 | time slices of 0.3 ms for the data threads; of 10 ms for the control and main threads | 15 to 23; 14 to 16 |
 | the lowest priority for the control, liveness and main threads | 3.3, and 18 in a run whose generator lagged by 15 |
 
-The last row points at the cause, but is no cure: on a busy host it would delay epochs and heartbeats. The ends of transfers now wait 25 ms to share an entry.
+The last row points at the cause, but is no cure: on a busy host it would delay epochs and heartbeats. The ends of transfers now wait 25 ms to share an entry. Two noisy runs showed no gain from that (16 and 18 ms).
+Each gateway worker still compares all its disks at every entry, which cost about as much as a third of the control threads' work.
