@@ -527,3 +527,11 @@ Lost requests filled that replica's window. One answer had come very late, so th
 We first thought of ending the guess at any later answer. But no later request is sent once the window is shut.
 Now the replica says what it knows: it refuses a ping while reads of that link wait in its store. A ping that succeeds therefore always opens the window.
 The test is `lost_requests_keep_no_window_shut_although_a_late_answer_looks_like_a_queue`.
+
+## 20,000 seeds at f77e60a8
+
+Of the seeds from 3,000,000, 18,394 passed, 1,603 were checked in part, and one lost a write from both drives. None gave a wrong answer, and two failed.
+
+- 3005513 is the window above.
+- In 3018837 a discard began within a block that a snapshot held, in a full cluster, and got `ENOSPC`. That is [a known issue](bugs/overwrite-of-a-snapshot-s-block-needs-space.md).
+  The simulator allows for it only in the slots of the sectors that it follows, and this long request began before those. The check is unchanged.
