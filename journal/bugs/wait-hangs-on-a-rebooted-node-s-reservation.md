@@ -2,5 +2,6 @@
 
 The quick month hung on 15 nodes. A join during a wave gave slots to reserved nodes, and no move opened into a reserved node. So `paddock wait` did not return until `maintenance end`, which an operator runs only afterwards.
 
-A reservation now keeps moves out only until the drive has rejoined, just as it asks for stand-ins only until then.
-The test is `a_reserved_node_is_given_no_slot_until_it_has_rebooted`.
+The commit "Move slots onto a reserved node once it has rebooted" cured that, and we took it back. A reservation says that its nodes may stop, also a second time.
+A handover after the first reboot could give a wave of several zones two copies of a slot, which its approval had not counted.
+So the wait stays, and the manual says to end the reservation first.

@@ -169,7 +169,7 @@ fn the_last_report_of_a_node_that_has_stopped_is_held_against_no_gateway() {
 }
 
 #[test]
-fn a_reserved_node_is_given_no_slot_until_it_has_rebooted() {
+fn a_reserved_node_is_given_no_slot() {
     let mut cluster = Cluster::new(3, 3).with_disks(4);
     cluster.fills = false;
     cluster.join("n4", "z4");
@@ -178,12 +178,6 @@ fn a_reserved_node_is_given_no_slot_until_it_has_rebooted() {
     cluster.fills = true;
     cluster.run_for(seconds(60));
     assert!(cluster.moves_opened() > 0 && cluster.state.slot_count(id("n4").drive(1)) == 0);
-
-    cluster.stop("n4");
-    cluster.start("n4");
-    cluster.catch_up("n4");
-    cluster.run_for(seconds(60));
-    assert!(cluster.member("n4").maintenance.is_some() && cluster.state.slot_count(id("n4").drive(1)) > 0);
 }
 
 #[test]
