@@ -236,8 +236,11 @@ impl<T> Scheduler<T> {
         Some(piece)
     }
 
-    pub(crate) fn end(&mut self, id: FlowId, weight: u64) {
+    pub(crate) fn end(&mut self, now: Time, id: FlowId, weight: u64) {
         self.leave_window(id, weight);
+        if self.flows[id.0].load == 0 {
+            self.flows[id.0].usage.note_last_answer(now);
+        }
         self.forget_if_unused(id);
     }
 

@@ -39,7 +39,7 @@ fn run_at(travel_micros: u64, seconds: u64, guests: &[Guest]) -> Vec<Seen> {
                 (Class::Bulk, at) => scheduler.observe(now, Sample { kind: SERVER, work, took: now - at }),
                 _ => {}
             }
-            scheduler.end(FlowId(guest), work);
+            scheduler.end(now, FlowId(guest), work);
             let seen = &mut seen[guest];
             seen.outstanding -= 1;
             seen.work += if counts { guests[guest].1 } else { 0 };
@@ -145,4 +145,21 @@ fn a_disk_gives_way_neither_while_it_works_off_a_stall_nor_below_its_usual_rate(
     assert!(!is_busy_after(10, 1000, 500), "it is throttled so far that a backlog never shrinks");
     assert!(!is_busy_after(360_000, 10_000, 500));
     assert!(is_busy_after(10_000, 250, 500), "its neighbours go unprotected for as long as it was slow");
+}
+
+#[test]
+fn a_disk_whose_answers_are_slow_is_not_taken_for_idle() {
+    for (wait_micros, expected) in [(1000, Class::Ordinary), (SECOND - 1000, Class::Quiet)] {
+        let mut scheduler = Scheduler::new(Fairness::default());
+        scheduler.join(Time::ZERO, ClientId(0), "vm", Default::default());
+        let read = |second: u64| {
+            let [asked, answered] = [0, wait_micros].map(|it| Time::from_micros(second * SECOND + it));
+            let class = scheduler.classify(asked, FlowId(0), 1);
+            scheduler.push(FlowId(0), Job { weight: 1, charged_bytes: None, piece: () });
+            scheduler.pop(asked, FlowId(0));
+            scheduler.end(answered, FlowId(0), 1);
+            class
+        };
+        assert_eq!(Vec::from_iter((0..20).map(read)).pop(), Some(expected));
+    }
 }

@@ -56,6 +56,12 @@ impl Usage {
         }
     }
 
+    /// Notes that nothing is outstanding any more. The wait until now was no idleness, or a disk would seem idle just
+    /// when its neighbours slow it down most.
+    pub(super) fn note_last_answer(&mut self, now: Time) {
+        self.active_until += now - self.noted_at;
+    }
+
     pub(super) fn is_busy(&self, fairness: &Fairness) -> bool {
         self.exceeds(fairness.busy_load, fairness)
     }

@@ -16,6 +16,7 @@ use paddock_types::{AdaptiveWindow, BLOCK_BYTES, DriveId, Sample, Time};
 use paddock_wire::Query;
 
 use super::goal::Priority;
+use crate::Tuning;
 use crate::context::Context;
 
 /// Timers are no finer than this, so queries may be sent in bursts that are worth this much time.
@@ -94,13 +95,14 @@ impl Pacer {
     /// Takes the time for which a source or the local store has had a page of this size.
     pub(super) fn observe(
         &mut self,
-        cx: &Context<impl BlockStore>,
+        tuning: &Tuning,
+        has_guests: bool,
         (by, bytes): (DriveId, usize),
         took: Duration,
     ) {
-        let slack = if cx.has_guests() { cx.tuning.resync_slack } else { cx.tuning.idle_resync_slack };
+        let slack = if has_guests { tuning.resync_slack } else { tuning.idle_resync_slack };
         let sample = Sample { kind: (by, bytes.max(1).ilog2()), work: 1, took };
-        self.ease = if self.window.observe(sample, self.pages, slack) > cx.tuning.slow_answer {
+        self.ease = if self.window.observe(sample, self.pages, slack) > tuning.slow_answer {
             self.ease.saturating_sub(FULL_EASE / SLOW_PARTS)
         } else {
             self.ease + (FULL_EASE - self.ease) / PROMPT_PARTS
@@ -120,5 +122,28 @@ pub(super) fn cost(query: &Query) -> usize {
         Query::Offer { blocks, .. } => blocks.data.len(),
         Query::Runs { .. } => 2 * BLOCK_BYTES,
         Query::Summary { .. } | Query::Blocks { .. } => BLOCK_BYTES / 4,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_types::NodeId;
+
+    use super::*;
+
+    const PAGE: (DriveId, usize) = (NodeId(1).drive(1), 1 << 17);
+
+    #[test]
+    fn rests_follow_the_share_of_slow_answers_and_a_distant_source_is_not_taken_for_a_busy_one() {
+        for (one_slow_in, percent_of_longest) in [(8, 75..=100), (160, 8..=12), (u64::MAX, 0..=0)] {
+            let (mut pacer, mut rests) = (Pacer::default(), 0);
+            for answer in 1..=10_000 {
+                let took = Duration::from_millis(if answer % one_slow_in == 0 { 30 } else { 20 });
+                pacer.observe(&Tuning::default(), true, PAGE, took);
+                rests += FULL_EASE - pacer.ease;
+            }
+            let percent = rests / FULL_EASE / 100;
+            assert!(percent_of_longest.contains(&percent), "{percent}% at one in {one_slow_in}");
+        }
     }
 }
