@@ -290,9 +290,16 @@ impl<'a> EventRunner<'a> {
         interrupt::sleep(plan.outage)?;
         drop(partition);
         cluster.resume(&unheard)?;
-        self.bring_back(&zone)?;
+        cluster.start(&zone)?;
+        let began = Instant::now();
+        // The joins may have given the zone slots, and none moves to a node while that is reserved.
+        self.testbed.await_status("all have caught up", |status| {
+            status.nodes.up == members && status.slots.degraded == 0
+        })?;
+        self.results.seconds("back to three copies", began.elapsed(), None);
         admin.end_maintenance(&zone)?;
         self.testbed.settle()?;
+        self.results.seconds("until balanced", began.elapsed(), None);
         self.compare_epochs(before.epoch)?;
         Ok(())
     }
