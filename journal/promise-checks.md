@@ -2,7 +2,7 @@
 
 Someone who wrote none of the code checks [the list of promises](../tools/audit/promise-list.md) against real processes. libnbd guests with up to three connections record every request
 and answer while nodes and gateways are killed, paused, cut off and given old or empty drives. Each sector's history must be linearizable. The checker is kept outside the project
-and shares no code with it, nor with [the audit](../tools/audit/README.md). It has 43 scenarios, and first shows on 24 planted faults that it can fail. In its second mode, which has
+and shares no code with it, nor with [the audit](../tools/audit/README.md). It has 44 scenarios, and first shows on 24 planted faults that it can fail. In its second mode, which has
 eight of them, every kill stands for a loss of power.
 
 "Held" says only that these runs did not break a promise. The README's [known issues](../docs/known-issues.md) break others too.
@@ -573,6 +573,29 @@ Earlier, 67 runs at `26e8b37f` checked 370,667 reads, and none was wrong. The sa
 | `store_truncated_under_load` | A store was left with data but no header. Its node refused it, and its data was recovered. `paddock inspect` then failed for all stores, so no copies were counted. | The scenario now sets that file aside, and demands three copies without it. |
 | `stale_epochs`, with three drives | The checker crashed when a node answered its request for the list of nodes with an error. | It now asks again. |
 | `full_stores`, with three drives | The stores never filled, since the capacity is each drive's. | The scenario does not apply. |
+
+## At `5e20e5e0`, with excerpts, classes of requests, store format 6 and the upgrade
+
+The checker's direct requests were ported to version 4 of the data messages, and no check was changed. A new scenario covers V77: guests, snapshots and clones of `d397aac3` live through an upgrade that is killed four times, and then through faults.
+Each run had seed 1, and none was repeated. **No read was wrong, no acknowledged write was found lost, no process crashed, and no nodes disagreed on an epoch.** The diagnoses are model-labelled.
+
+| Mode | Runs that held | Reads | Acknowledged writes |
+| --- | --- | --- | --- |
+| Plain | 41 of 44 | 203,056 | 180,244 |
+| With loss of power | 6 of 8 | 81,745 | 74,825 |
+| Four mixes with five zones, three drives a node and planned waves | 4 of 4 | 71,017 | 78,499 |
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V3, V17 | `minority_with_two_replicas`, `many_connections` | As in the last check. | Stated limits. |
+| V23 | `upgrade` | A process had lost a disk to `take-over` before the upgrade. Afterwards `gateway readmit` did not let it open that disk again. All running guests had kept their disks, and read them back. | **New, and now a stated limit.** The upgrade takes every old process for a hypervisor, so it needs `--force`, as the error says. A small scene showed that, and its control without an upgrade needed no `--force`. |
+| V6, V7, V23 | `mix_with_old_drives`, with loss of power | One empty drive needed `force-quorum` and `accept-loss`. From then on guests got 11,044 `EIO`, and one stayed refused. | As in the last check: `accept-loss` cuts guests off after a forced quorum. |
+| V23 | `unnoticed_old_drive`, with loss of power | The old drive was noticed, and the others were unverified. A read waited for `accept-loss`, which this scenario does not give before it waits for its guest. | The stated wait after a blackout beside a bad drive. It held in the last check, and failed like this in the one before. |
+
+The last three runs did not finish their final read-back. With loss of power `old_drives` held, and needed `accept-loss` once. `mix_with_moves` draws its own number of zones.
+Nothing checked V44, V45, V54 to V57, V61, V62, V72, V75, V76, V79 or V80, and of V78 only the kills.
+
+Four earlier runs near `40237e59` tried the port: `stale_epochs`, `reboots`, `damage_and_loss` and `upgrade`. All held.
 
 ## Tests of real clusters that failed only beside other load
 

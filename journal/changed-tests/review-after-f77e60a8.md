@@ -1,6 +1,6 @@
 # Review of the tests that changed after `f77e60a8`
 
-A reader who wrote none of the changes compared each new entry of this folder with its diff, except [excerpts.md](excerpts.md). The verdicts come from reading, and are model-labelled.
+A reader who wrote none of the changes compared each new entry of this folder with its diff, except [excerpts.md](excerpts.md) and [shared-syncs.md](shared-syncs.md). The verdicts come from reading, and are model-labelled.
 
 | Change | Verdict |
 | --- | --- |
@@ -13,8 +13,9 @@ A reader who wrote none of the changes compared each new entry of this folder wi
 | [The story of a busy disk's window](who-goes-first.md) | Stricter about hosts and idle disks. The quiet disk needs 20 requests where one was enough, as the documents now say. |
 | The tests of a stall and of an hour of slowness | Somewhat weaker. The disk must go unthrottled for 4 s of its usual work after a stall of 3 s, where it was 5 s. No test takes a long hiccup through the whole scheduler any more. |
 | A disk is not throttled for its own sake; a quiet disk whose requests pile up stays protected | Weaker by design. Nothing asserts either now. |
-| The pacer's two tests, which no entry names | **Weaker.** The pacer still rests, but `rests_follow_the_share_of_slow_answers_*` has no successor. The window's successor adds paths that change, but lets a path of 200 pages have 268, where it was 206. |
+| The pacer's two tests | `rests_follow_the_share_of_slow_answers_*` had been deleted although the pacer still rests. It is now restored unchanged. The window's successor adds paths that change, but lets a path of 200 pages have 268, where it was 206. |
 | The first draft of the upgrade's tests, which no entry names | "Correct two bounds in the upgrade's tests" raised a bound on fetched bytes from 8 to 100 KiB, since the counter includes digests. That is still far below the 44 MiB stored. |
+| [The month's reservation](month-s-reservation.md) | The faults and checks are the same. But `wait` still hangs in the old order, which is now only documented. That event's "back to three copies" no longer includes the moves, so compare earlier figures with "until balanced". It no longer prints "longest stall until then". |
 
 ## The delayed seal
 
