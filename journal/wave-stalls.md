@@ -27,16 +27,48 @@ Two of these had been ruled out [before](stand-ins.md#looking-for-the-stalls-aft
 | only the first cure | 212; 103; 69 | 180; 53; 43 | 12.5; 5.8; 6.0 | 41; 6; 9 |
 | all of the table's, but for the workers' dials | 88; 29; 52 | 46; 15; 24 | 7.9; 6.4; 6.0 | 30; 4; 4 |
 
-The changes of the second row were not timed one by one. Each epoch that only followed reports reached all processes in 1 to 8 ms, and hardly showed among the slow operations.
+The changes of the second row were not timed one by one. Each epoch that only followed reports reached all processes within 10 ms, and hardly showed among the slow operations.
 
 ## Many drives, and three zones
 
 | Cause | Evidence | Cure | By itself |
 | --- | --- | --- | --- |
 | A node's drives shared one allowance of hastened heartbeats, although each has its own links. | With eight drives, single requests waited 149 to 162 ms even in calm. The gap between hastened heartbeats is 156 ms. | Each drive adds to the allowance, up to the node's share of the cluster's. | 157 ms became under 10 in a story. |
-| In three zones there is no first pass, so writes still broke the fill's pace. | A wave alone stalled guests for 262 ms among 30 nodes. | A drive whose seat nobody holds refuses them too, and gets hints. | |
+| In three zones there is no first pass, so writes still broke the fill's pace. | A wave alone stalled guests for 262 ms among 30 nodes. | A drive whose seat nobody holds refuses them too, and gets hints. | A story shows that the pace holds. No quiet run has timed it. |
 | A fill waited four seconds for a hung source that it could do without. | From reading the code, after a limp had made a return last 16 s in place of 3. | It gives a late source up if the latest page came promptly. | 4.3 s became under 0.8 in a story. |
 | Its report then waited a second for others, since the view showed no stall. | A killed host had not been reported gone after 0.9 s, and a limping one never is. | The report leaves at once if too few holders answer the drive. | 1.25 s became under 0.8 in that story. |
+
+## One run of each case
+
+All ran on 32 cores without LTO, on loop devices in memory, with disks of 64 MiB and at half of the peak. A zone was away for 6 s. No run had an error or a wrong answer. The table has each longest stall in ms, and its p99.9 against calm in brackets.
+
+- **The first series** is of the commit "End a fill promptly beside a holder that hangs", with the logging. The cores waited for their host under 2% as long as they ran.
+- **The second** is of `9e473f7a`, which has every cure above. **Its host was contended:** the cores waited 13 to 54% as long as they ran, and the builds took three times as long. It settles nothing about stalls.
+
+| | First | Second |
+| --- | --- | --- |
+| 30 nodes, calm | 69; 23 | 100; 136 |
+| a wave alone | 67 (0.7); 25 (0.7) | 251 (3.6); 310 (2.4) |
+| with a kill; a limp, during the catch-up | 27 (0.8); 43 (1.1) | 139 (1.5); 163 (1.6) |
+| with a loss of power; a wipe, while down | | 289 (2.0); 888 (7.1) |
+| 5 nodes, calm | 37 | 32 |
+| a wave alone | 44 (2.3) | 61 (1.4) |
+| with a limp | 1,308 (106) | 62 (1.7) |
+| 30 nodes in three zones, a wave alone | 262 (17) | 489 (15) |
+| with a kill; a limp, during the catch-up | 581; 622 | 2,201; 1,238 |
+| two drives die during a reboot | 25, by errors | 4,351, by hanging |
+| `wave`: a zone is killed, or else stopped | 25 (0.6) | 90 (1.9) |
+| it is paused until it is reported gone; it flaps | 29 (0.7); 40 (0.8) | 61 (1.1); 54 (1.1) |
+| 20 nodes join | 183 (4.6) | 758 (22) |
+
+The first figure of each of the first two rows was at 19,000 operations a second. Nothing moved for a zone that was killed, paused or flapping.
+
+**The first series' ratios flatter.** Its calm p99.9 was 12 to 53 ms, against 6 before. A new scheduler had begun to class popular disks as bulk, and workers changed threads ten times a second.
+On five nodes and eight cores, the p99.9 in calm, in a wave and with a limp was 16, 26 and 30 ms. Without the bulk class it was 8.3, 12 and 12, and with a thread for each worker too, 6.9, 10 and 10.
+Both were changed before the second series. So was the throttling of a disk that works off a backlog, which probably caused the limp's 1.3 s.
+
+**Three figures of the second series need a quiet machine.** The hung drives' 4.4 s may be a backlog on a host that slowed down after the peak was measured, or a real wait. The wipe's 888 ms came after `maintenance end`.
+And the wave on five nodes copied 1.82 bytes for each byte missed, against 1.12 in the first series. A slow first pass refuses more writes, which are then copied too.
 
 ## What was not done
 
