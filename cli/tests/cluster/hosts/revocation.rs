@@ -572,7 +572,8 @@ fn a_gateway_that_knows_the_voters_does_not_follow_a_revoked_node_that_answers_a
         site.signal(&["n1", "n2", "n3"], Signal::CONT);
 
         assert!(!impostor.is_followed.load(Ordering::SeqCst));
-        assert_eq!(site.client("g1", "web-1").read(0, 6).unwrap(), b"monday");
+        // The impostor makes this process look like a proxy, so the client needs a name.
+        assert_eq!(site.client("g1", "web-1/reader").read(0, 6).unwrap(), b"monday");
     });
 }
 
@@ -711,7 +712,8 @@ fn a_gateway_that_starts_does_not_follow_a_revoked_node_even_if_it_was_down_when
         site.set_gateways_contacts("g1", &[impostor.address, site.founder]);
         site.start("gateway", "g1");
         until("g1 knows", || file_of(&site, "g1", "revoked-").is_some());
-        assert_eq!(site.client("g1", "web-1").read(0, 6).unwrap(), b"monday");
+        // The impostor makes this process look like a proxy, so the client needs a name.
+        assert_eq!(site.client("g1", "web-1/reader").read(0, 6).unwrap(), b"monday");
         site.stop("g1");
 
         // Now only its list of revoked nodes can protect it.
