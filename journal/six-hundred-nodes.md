@@ -56,12 +56,15 @@ The price on real hosts is about 4 s of each `maintenance begin`, and a minute u
 
 ## Wrong guesses
 
-- **The voters starve, and so all stall.** They do need a good part of a core. Their liveness and port threads now come first in a cluster of 50 or more, and founding has been quick in the two runs since. But the stalls stayed.
-- **The control thread should come first too.** The voters then ran so far ahead that 700 to 2,500 links timed out, and `status` took 4 s on a node that was behind. See the commit "Let a large cluster's voters have the processor first".
+- **The voters starve, and so all stall.** They do need a good part of a core. Their liveness and port threads now come first in a cluster of 50 or more. But the stalls stayed.
+- **The control thread needs no priority.** With it, founding took 5 and 8 s. But the voters ran so far ahead that 700 to 2,500 links timed out, and `status` took 4 s, so the commit "Leave a voter's control thread its ordinary share" took it away.
+  In the three runs after that, **founding twice got no quorum in 120 s, and once took 65 s.** That cluster then refused `maintenance begin`, since a voter did not answer. No listener had a backlog, and each voter had at most 22% of a core.
+  Raft takes a voter for silent after 450 ms, so starved control threads are the likely cause. What keeps the other nodes busy meanwhile is not known.
 - **Pacing the dials ends the stall of `maintenance begin`.** At 12,500 links a second they still fill the machine. Any slower, and the command cannot return in 10 s.
 
 The stalls of 19 and 24 s began when workers came to share threads. A thread's load is its processor time, so one that is starved looks idle, and is given every worker. `--guests-first` cut the stall to a fifth, which points there.
 A worker that moves must also dial hundreds of drives. In a cluster of over 128 drives each worker now keeps its own thread.
+With 130 nodes on eight cores of a busy machine, the longest stall was 15 s before that and 1.6 s after. No run at 600 nodes has come far enough to show it.
 
 ## A dead drive among 12,000
 
