@@ -78,3 +78,17 @@ And the wave on five nodes copied 1.82 bytes for each byte missed, against 1.12 
 - **A lower priority for the thread of the port.** A loaded host could then fail to accept heartbeats' links.
 - **Reopening a window that earlier epochs' requests keep shut.** In one seed, a replica answered pings for half a second and was sent nothing else. Its window of 8 KiB held reads that the network had dropped, and one very late answer made them look queued.
   But those reads were of the current epoch, so this would not have helped. That wait remains. It needs a whole window to be lost on a link that stays open.
+
+## With every cure, on a quiet machine
+
+These ran at 8930e4e8 on 32 cores, without link-time optimisation, beside a few emulated guests. The rate was about 19,000 operations a second. Each cell is the longest stall in ms, and p99.9 against calm.
+
+| 30 nodes | calm | wave alone | kill | power off | wipe | limp | two drives die |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `reserved` | 11 | 41; 3.8 | 26; 2.0 | 31; 2.1 | 36; 3.3 | 22; 1.9 | 926 |
+| `down` | 11 | 61; 6.1 | 60; 2.9 | 36; 2.4 | 40; 3.9 | 37; 2.2 | 633 |
+| `catch-up` | 9 | 33; 2.7 | 36; 3.2 | 18; 1.8 | 19; 1.9 | 29; 2.7 | 621 |
+| `catch-up`, three zones | 13 | 68; 5.0 | 1,988 | | | 913 | 756 |
+
+Two drives that hung during a reboot stalled guests for 29 ms in one run. On a contended host, that had once taken 4.4 s.
+`maintenance begin` took longest in each run's first wave: 1.3 to 2.3 s.
