@@ -1,9 +1,7 @@
-//! Lets a large cluster's voter have the processor first, for the threads that answer heartbeats and handshakes.
+//! Lets a large cluster's voter have the processor first, for the threads that serve the other processes.
 //!
 //! Those need a good part of a core, and a busy host gives each thread only an equal share. If the voters fall behind,
 //! every process loses its lease and dials them anew, which puts them further behind (lease rule).
-//!
-//! The control thread keeps its share, so that the voters order entries no faster than equally busy nodes apply them.
 
 use std::io;
 use std::sync::Arc;
