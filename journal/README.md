@@ -88,6 +88,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Exclusions](exclusions.md) | How did reads do without an absent replica before levelling? |
 | [Levelling](levelling.md) | How does a slot do without an absent drive, and give it its seat back? |
 | [Culprits](culprits.md) | How are broken links and slow drives found, if they pass heartbeats? |
+| [Whole copies](whole-copies.md) | How does a cluster go on when hosts never return from a blackout? |
 | [Stand-ins](stand-ins.md) | How does a planned wave keep three copies of new writes, and outlast one more failure? |
 | [A wave's stalls](wave-stalls.md) | Why did a wave with stand-ins stall guests longer than one without? |
 | [Attacking stand-ins and many drives](attacking-waves-and-drives.md) | What broke when both met mixed faults on real processes? |
@@ -135,6 +136,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The simulator in detail](simulator-in-detail.md) | Which features, aims and trials does it have? |
 | [Runs of the wave](runs-of-the-wave.md), and [earlier ones](earlier-runs-of-the-wave.md) | What did guests see while a zone was away? |
 | [Runs for speed](runs-for-speed.md) | How did the extent engine compare with Ceph? |
+| [Separate machines](separate-machines.md) | What do real losses of power, and a real network, show? |
 | [Runs at scale](runs-at-scale.md) | How did 600 nodes fare, on one machine and on 120? |
 | [Earlier audits](earlier-audits.md) | What did each run of the audit find? |
 | [Security in detail](security-in-detail.md) | What bounds a hostile gateway, and how does a revocation spread? |

@@ -535,3 +535,8 @@ Of the seeds from 3,000,000, 18,394 passed, 1,603 were checked in part, and one 
 - 3005513 is the window above.
 - In 3018837 a discard began within a block that a snapshot held, in a full cluster, and got `ENOSPC`. That is [a known issue](bugs/overwrite-of-a-snapshot-s-block-needs-space.md).
   The simulator allows for it only in the slots of the sectors that it follows, and this long request began before those. The check is unchanged.
+
+## 19,000 seeds at ed55fab2
+
+Of the seeds from 3,100,000, none gave a wrong answer, and one failed. In 3117850 a node returned to vacant and unverified seats while another hung, and requests waited for the hung one.
+That looks like two of the waits by design at once. It has not been traced further.

@@ -76,3 +76,7 @@ With the lower rate for every drive, `cargo run --release -p paddock-membership 
 - **One link for both directions** would halve the handshakes. But only the accepting end may stop reading, and only accepted links can be ended for a drive that hangs.
 - **One holder reports a levelling for both,** if their digests are equal. That would halve its links, queries and reports. It changes the levelling rule, and needs the model first.
 - **Remembering verified certificates** would save about 6% of a link's cost.
+
+## The control threads' priority is back
+
+Without it, founding 600 nodes found no quorum in two runs of three. With it, founding had taken 5 and 8 s. So its removal was reverted. Nothing has run at 600 nodes since.
