@@ -1,13 +1,37 @@
-//! Parsing and printing of sizes, times, names and tables, for all commands.
+//! Parsing and printing of sizes, times, addresses, names and tables, for all commands.
 
+use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
 use comfy_table::{Table, presets};
 pub(crate) use paddock_membership::words::{count, list};
 pub(crate) use paddock_units::{parse_size, size};
 
+pub(crate) const DEFAULT_PORT: u16 = 7400;
+
+pub(crate) fn parse_address(text: &str) -> Result<SocketAddr, &'static str> {
+    let address = text.parse().or_else(|_| text.parse().map(|ip| SocketAddr::new(ip, DEFAULT_PORT)));
+    address.map_err(|_| "give an IP address, such as 10.0.0.1 or 10.0.0.1:7400")
+}
+
+/// A size without a unit is in bytes, so `500` would make a drive that is always full.
+pub(crate) fn parse_capacity(text: &str) -> Result<u64, String> {
+    match parse_size(text).map_err(|error| error.to_string())? {
+        bytes if bytes < 1 << 20 => Err(format!("that is only {}; give a size such as 500G", size(bytes))),
+        bytes => Ok(bytes),
+    }
+}
+
+/// The library reads `5M` as five months, but somebody who has just typed `50G` means minutes.
+pub(crate) fn parse_time(text: &str) -> Result<Duration, String> {
+    if text.contains('M') {
+        return Err("write minutes as in 5m, and months as in 5months".to_owned());
+    }
+    humantime::parse_duration(text).map_err(|error| error.to_string())
+}
+
 pub(crate) fn parse_lease(text: &str) -> Result<Duration, String> {
-    let lease = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let lease = parse_time(text)?;
     let is_workable = (Duration::from_millis(100)..=Duration::from_secs(3600)).contains(&lease);
     if is_workable { Ok(lease) } else { Err("give a time from 100ms to 1h".to_owned()) }
 }
@@ -15,7 +39,7 @@ pub(crate) fn parse_lease(text: &str) -> Result<Duration, String> {
 /// Unlike `paddock init`, a development cluster accepts a grace period that is shorter than its lease, so
 /// that tests need not wait.
 pub(crate) fn parse_grace(text: &str) -> Result<Duration, String> {
-    let grace = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let grace = parse_time(text)?;
     if grace.is_zero() { Err("give a time above zero".to_owned()) } else { Ok(grace) }
 }
 
@@ -49,4 +73,39 @@ pub(crate) fn table<const COLUMNS: usize>(
         column.set_padding((0, 2));
     }
     table.trim_fmt()
+}
+
+#[cfg(test)]
+mod tests {
+    fn parse(line: &str) -> Result<clap::ArgMatches, clap::Error> {
+        crate::definition().try_get_matches_from(format!("paddock {line}").split(' '))
+    }
+
+    #[test]
+    fn a_mistaken_unit_or_address_is_refused_with_the_right_form() {
+        for (line, advice) in [
+            ("recovery grace 20M", "minutes as in 5m"),
+            ("gateway hold 5M", "minutes as in 5m"),
+            ("token create --expires 30M", "minutes as in 5m"),
+            ("init --address 10.0.0.1 --capacity 500", "only 500 B"),
+            ("drive add n1 /dev/sdb --capacity 4000", "such as 500G"),
+            ("init --address host1", "give an IP address"),
+        ] {
+            assert!(parse(line).unwrap_err().to_string().contains(advice), "{line}");
+        }
+    }
+
+    #[test]
+    fn the_spellings_of_other_tools_are_understood() {
+        for line in [
+            "trash keep 2months",
+            "recovery cap none",
+            "disk delete web-1",
+            "disk resize web-1 80G",
+            "disk limit web-1 --iops 3000",
+            "credential renew node.pem --issuer 10.0.0.1",
+        ] {
+            parse(line).unwrap();
+        }
+    }
 }

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use humantime::{format_duration, format_rfc3339_seconds, parse_duration};
+use humantime::{format_duration, format_rfc3339_seconds};
 use paddock_admin_client::{AdminConfig, Client, KnownSerials};
 use paddock_admin_types::{Kind, ListedCredential, ListedToken, NewToken, Problem, Revocation};
 use paddock_credentials::{Authority, Credential, Role, Scope, Serial, Token, secret};
@@ -16,7 +16,7 @@ use paddock_net::enrolment::{self, EnrolError};
 use serde_json::json;
 
 use crate::context::{Confirmation, Context, Outcome, failed};
-use crate::format::table;
+use crate::format::{parse_address, parse_time, table};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -34,7 +34,7 @@ pub(crate) enum TokenCommand {
         #[arg(long)]
         name: Option<String>,
         /// How long the token lasts
-        #[arg(long, default_value = "1h", value_name = "TIME", value_parser = parse_duration)]
+        #[arg(long, default_value = "1h", value_name = "TIME", value_parser = parse_time)]
         expires: Duration,
         #[command(flatten)]
         limits: Limits,
@@ -67,7 +67,7 @@ pub(crate) enum Command {
     Renew {
         file: PathBuf,
         /// A node that keeps the authority
-        #[arg(long, value_name = "IP:PORT")]
+        #[arg(long, value_name = "IP[:PORT]", value_parser = parse_address)]
         issuer: SocketAddr,
     },
     /// Like renew, but with a token and a new serial, so that the old credential can be revoked
@@ -144,7 +144,7 @@ pub(crate) struct IssuedCredential {
     #[arg(long, value_name = "FILE", requires = "contacts", conflicts_with = "token_file")]
     credential: Option<PathBuf>,
     /// A node to join through, with --credential. May be repeated
-    #[arg(long = "contact", value_name = "IP:PORT", requires = "credential")]
+    #[arg(long = "contact", value_name = "IP[:PORT]", value_parser = parse_address, requires = "credential")]
     contacts: Vec<SocketAddr>,
 }
 

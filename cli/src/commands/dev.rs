@@ -14,7 +14,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::context::{Context, Outcome, failed, spinner};
-use crate::format::{count, list, parse_grace, parse_lease, parse_size};
+use crate::format::{count, list, parse_capacity, parse_grace, parse_lease, parse_time};
 
 const DEMO_DISK: &str = "demo";
 const DEMO_BYTES: u64 = 1 << 30;
@@ -119,7 +119,7 @@ pub(crate) struct Up {
     #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_grace)]
     grace: Duration,
     /// How long a gateway that restarts or hangs keeps its disks
-    #[arg(long, default_value = "2m", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2m", value_name = "TIME", value_parser = parse_time)]
     hold: Duration,
     /// How long a node may go unheard before it is reported gone
     #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_lease)]
@@ -128,7 +128,7 @@ pub(crate) struct Up {
     #[arg(long, default_value = "1", value_name = "N", value_parser = paddock_dev::parse_drives)]
     drives: NonZeroU16,
     /// The capacity of each drive; its files are sparse
-    #[arg(long, default_value = "256G", value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, default_value = "256G", value_name = "SIZE", value_parser = parse_capacity)]
     capacity: u64,
     /// Put each store on a loop device, which `dev down` removes; needs root
     #[arg(long = "loop")]

@@ -9,7 +9,7 @@ use paddock_admin_types::{Attachment, Connection, Disk, Limits, NewDisk, Removal
 use super::labels::{self, Filter, NewLabels};
 use super::{images, map, snapshots};
 use crate::context::{Confirmation, Context, Outcome};
-use crate::format::{date, list, parse_size, size, used};
+use crate::format::{date, list, parse_size, parse_time, size, used};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -74,6 +74,7 @@ first.")]
         offset: u64,
     },
     /// Make a disk larger, also while it is in use; an NBD client sees that once it reconnects
+    #[command(alias = "resize")]
     Grow {
         name: String,
         /// The new size
@@ -86,13 +87,13 @@ first.")]
     Limit {
         name: String,
         /// Reads, writes and zeroings a second
-        #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..))]
+        #[arg(long, alias = "iops", value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..))]
         operations: Option<u64>,
         /// Bytes read and written a second, such as 125M
         #[arg(long, value_name = "SIZE", value_parser = parse_size)]
         bytes: Option<u64>,
         /// How much unused allowance the disk may save up, to spend at full speed; in whole seconds
-        #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "TIME", default_value = "1s", value_parser = parse_time)]
         #[arg(requires = "rate")]
         burst: Duration,
         /// Remove the limits
@@ -112,6 +113,7 @@ first.")]
     #[command(flatten)]
     Images(images::Command),
     /// Move a disk to the trash, or delete a snapshot (NAME@SNAPSHOT); clones go on working
+    #[command(alias = "delete")]
     Remove(Remove),
 }
 

@@ -9,7 +9,7 @@ use serde_json::json;
 use super::host::{DEFAULT_NODE_CONFIG, LocalDrive, absolute};
 use super::recovery;
 use crate::context::{Confirmation, Context, Outcome};
-use crate::format::{parse_size, size, table};
+use crate::format::{parse_capacity, size, table};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -72,7 +72,7 @@ pub(crate) struct New {
     /// A blank block device, or a folder, on the node's host
     path: PathBuf,
     /// The most data to store, such as 10T [default: the device, or 90% of the folder's file system]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_capacity)]
     capacity: Option<u64>,
     // Off by default, because a mistyped device would lose its data. It spares blanking the device by hand. Use it
     // for a used drive whose contents nobody needs. The gain was not measured. See journal/installing.md.

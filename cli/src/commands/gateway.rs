@@ -6,7 +6,7 @@ use paddock_admin_types::{Gateway, SettingsChange};
 
 use super::host::{RunGateway, RunKeeper};
 use crate::context::{Confirmation, Context, Outcome};
-use crate::format::{list, table};
+use crate::format::{list, parse_time, table};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -52,7 +52,7 @@ pub(crate) enum Command {
     /// Show or set how long an absent gateway keeps its disks
     #[command(after_help = "Example:\n  paddock gateway hold 5m")]
     Hold {
-        #[arg(value_parser = humantime::parse_duration)]
+        #[arg(value_parser = parse_time)]
         time: Option<Duration>,
     },
 }

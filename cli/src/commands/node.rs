@@ -1,5 +1,8 @@
 //! `paddock node`: running, listing, adding and changing storage nodes.
 
+use std::collections::BTreeSet;
+
+use paddock_admin_client::Client;
 use paddock_admin_types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState, Role, VoterState};
 use paddock_daemon::NodeConfig;
 use serde_json::json;
@@ -7,7 +10,7 @@ use serde_json::json;
 use super::host;
 use super::recovery::{self, Goal};
 use crate::context::{Confirmation, Context, Outcome};
-use crate::format::{seconds, size, table};
+use crate::format::{list, seconds, size, table};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -43,10 +46,11 @@ pub(crate) enum Command {
         #[command(flatten)]
         confirmation: Confirmation,
     },
-    /// Change a node's share of the data, relative to the others'
+    /// Change a node's share of the data
     Weight {
         #[command(flatten)]
         change: Change,
+        /// In percent of what its drives' size would give it
         weight: u32,
     },
     /// Move a node to another zone
@@ -78,7 +82,7 @@ pub(crate) struct Add {
     /// Shared by nodes that can fail or reboot together [default: a zone of its own]
     #[arg(long)]
     zone: Option<String>,
-    /// Its share of the data, relative to the other nodes'
+    /// Its share of the data, in percent of what its drives' size would give it
     #[arg(long, default_value_t = NodeConfig::DEFAULT_WEIGHT)]
     weight: u32,
 }
@@ -111,6 +115,9 @@ impl Add {
         let Self { change: Change { name, preview: only_preview, wait }, zone, weight } = self;
         let client = context.client()?;
         let preview = client.preview_join(&NewNode { name: name.clone(), zone: zone.clone(), weight })?;
+        if let Some(zone) = &zone {
+            remark_on_new_zone(&client, zone)?;
+        }
         let amount = recovery::amount(&preview);
         let mut result = json!({ "name": name, "copies": preview.copies, "bytes": preview.bytes });
         if only_preview {
@@ -147,6 +154,9 @@ impl Change {
         let preview = client.preview(name, change)?;
         let result = json!({ "name": name, "copies": preview.copies, "fits": preview.fits, "bytes": preview.bytes, "applied": !self.preview });
         let amount = recovery::amount(&preview);
+        if let NodeChange::Zone(zone) = change {
+            remark_on_new_zone(&client, zone)?;
+        }
         if !preview.fits {
             eprintln!(
                 "warning: the nodes left in service could not hold all the data, so recovery would be held"
@@ -177,6 +187,15 @@ impl Change {
         }
         Ok(())
     }
+}
+
+/// A mistyped zone would let two copies of a slot lie in one rack.
+fn remark_on_new_zone(client: &Client, zone: &str) -> Outcome {
+    let zones = BTreeSet::from_iter(client.nodes()?.into_iter().map(|node| node.zone));
+    if !zones.contains(zone) {
+        eprintln!("{zone} is a new zone, beside {}", list(&Vec::from_iter(zones)));
+    }
+    Ok(())
 }
 
 fn row(node: &Node) -> [String; 8] {

@@ -10,7 +10,7 @@ use paddock_admin_types::{
 use paddock_health::Code;
 
 use crate::context::{Context, Outcome, progress_bar, spinner};
-use crate::format::{parse_size, size};
+use crate::format::{parse_size, parse_time, size};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
@@ -37,8 +37,8 @@ pub(crate) enum Command {
     Resume,
     /// Limit how fast each node receives moved data
     Cap {
-        /// Bytes a second, such as 100M; 0 lifts the cap
-        #[arg(value_parser = parse_size)]
+        /// Bytes a second, such as 100M; `none` or 0 lifts the cap
+        #[arg(value_parser = |text: &str| if text == "none" { Ok(0) } else { parse_size(text) })]
         rate: u64,
     },
     /// Set what slots with two whole copies do after a blackout, if the third host is not back within its grace
@@ -46,7 +46,7 @@ pub(crate) enum Command {
     /// Set how long a node may be away before its data is copied elsewhere
     Grace {
         /// Such as 10m or 2h, and no less than the lease
-        #[arg(value_parser = humantime::parse_duration)]
+        #[arg(value_parser = parse_time)]
         time: Duration,
         /// Only show how much would move, because absent nodes have used that much already
         #[arg(long)]

@@ -9,7 +9,7 @@ use paddock_membership::BlockId;
 use serde_json::json;
 
 use crate::context::{Context, Outcome, spinner};
-use crate::format::{count, size};
+use crate::format::{count, list, parse_time, size};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -24,7 +24,7 @@ pub(crate) struct Args {
     #[arg(value_name = "NAME")]
     nodes: Vec<String>,
     /// How long the repairs may take, once everything has been read
-    #[arg(long, default_value = "10m", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_time)]
     timeout: Duration,
 }
 
@@ -61,8 +61,14 @@ impl Args {
             text += &format!("; damaged blocks found and repaired: {damaged}");
         }
         drop(waiting);
+        let mut skipped = client.drives()?;
+        skipped.retain(|drive| !drive.is_present() && nodes.iter().any(|node| node.name == drive.node));
+        let skipped = Vec::from_iter(skipped.into_iter().map(|drive| drive.name));
+        if !skipped.is_empty() {
+            text += &format!("\nnot checked, since they are away or have failed: {}", list(&skipped));
+        }
         context.show(
-            &json!({ "scrubbed_bytes": bytes(&scrubs), "damaged_blocks": damaged, "nodes": scrubs }),
+            &json!({ "scrubbed_bytes": bytes(&scrubs), "damaged_blocks": damaged, "nodes": scrubs, "skipped_drives": skipped }),
             text,
         );
         Ok(())
@@ -120,7 +126,7 @@ fn update(client: &Client, node: &Node, scrub: &mut Scrub) -> Outcome {
             format!("{} was not scrubbed", node.name),
         )
         .because("it has restarted meanwhile")
-        .next("look at its log, since a failing drive ends the process; then scrub it again"));
+        .next("look at its log; then scrub it again"));
     }
     *scrub = counted_from(scrub, latest);
     Ok(())

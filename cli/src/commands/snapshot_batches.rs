@@ -10,7 +10,7 @@ use serde_json::json;
 use super::labels::Selector;
 use super::snapshots::{SnapshotName, await_snapshot};
 use crate::context::{Context, Outcome, progress_bar};
-use crate::format::{count, list};
+use crate::format::{count, list, parse_time};
 
 #[derive(clap::Args)]
 #[command(
@@ -25,7 +25,7 @@ With several disks, or with any option, the command can be run again: a disk tha
 already keeps it."
 )]
 pub(crate) struct Snapshot {
-    /// The disks to take at one moment, and last the snapshot's name
+    /// The disks to take at one moment, and last the snapshot's name; or DISK@SNAPSHOT
     #[arg(value_name = "NAME", required = true)]
     names: Vec<String>,
     /// Every disk
@@ -43,7 +43,7 @@ pub(crate) struct Snapshot {
     #[arg(long, value_name = "TEXT", requires = "keep")]
     prefix: Option<String>,
     /// Stop waiting when no disk has got its snapshot for this long [default: 10m]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     timeout: Option<Duration>,
 }
 
@@ -51,6 +51,11 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Snapshot {
     pub(super) fn run(mut self, context: &Context, client: &Client) -> Outcome {
+        if let [name] = &self.names[..]
+            && let Some((disk, snapshot)) = name.split_once('@')
+        {
+            self.names = vec![disk.to_owned(), snapshot.to_owned()];
+        }
         let name = self.names.pop().expect("clap requires a name");
         let groups = self.groups(client)?;
         if let ([disk], None, None) = (&self.names[..], self.keep, self.timeout) {

@@ -7,7 +7,7 @@ use console::style;
 use paddock_admin_types::{EpochRecord, Health, Status};
 
 use crate::context::{Context, Outcome, spinner};
-use crate::format::{seconds, size, table};
+use crate::format::{parse_time, seconds, size, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -30,7 +30,7 @@ A broken link or a slow drive holds it up too.
 If all has settled but a block has no good copy, it exits with code 1.")]
 pub(crate) struct Wait {
     /// Exit with code 7 after this long
-    #[arg(long, default_value = "60s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_name = "TIME", value_parser = parse_time)]
     timeout: Duration,
 }
 

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::labels::{self, Filter};
 use crate::context::{Confirmation, Context, Outcome};
-use crate::format::{count, date, seconds, size};
+use crate::format::{count, date, parse_time, seconds, size};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -16,7 +16,7 @@ Examples:
   paddock trash list
   paddock trash restore web-1
 
-The oldest disks are purged early while any node is over 75% full.")]
+The oldest disks are purged early while any drive is over 75% full.")]
 pub(crate) enum Command {
     /// List the removed disks that can still be restored
     List(Filter),
@@ -42,7 +42,7 @@ pub(crate) enum Command {
     /// Show or set how long disks stay in the trash; that goes for those in it too
     #[command(after_help = "Example:\n  paddock trash keep 3days")]
     Keep {
-        #[arg(value_parser = humantime::parse_duration)]
+        #[arg(value_parser = parse_time)]
         time: Option<Duration>,
         #[command(flatten)]
         confirmation: Confirmation,

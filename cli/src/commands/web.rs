@@ -3,13 +3,14 @@
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
-use humantime::{format_duration, format_rfc3339_seconds, parse_duration};
+use humantime::{format_duration, format_rfc3339_seconds};
 use paddock_admin_client::Client;
 use paddock_admin_types::{Kind, Problem};
 use paddock_web::Relay;
 use serde_json::json;
 
 use crate::context::{Context, Outcome, failed};
+use crate::format::parse_time;
 
 /// Caps `--expires`, so that adding it to the present time cannot overflow.
 const MAX_LIFETIME: Duration = Duration::from_secs(u32::MAX as u64);
@@ -31,7 +32,7 @@ pub(crate) struct Web {
     #[arg(long, conflicts_with = "node")]
     port: Option<u16>,
     /// How long the link lasts. Revoking your credential ends it too
-    #[arg(long, default_value = "12h", value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, default_value = "12h", value_name = "TIME", value_parser = parse_time)]
     expires: Duration,
 }
 

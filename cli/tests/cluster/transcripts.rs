@@ -80,6 +80,36 @@ fn status_through_a_maintenance_wave_and_the_loss_of_the_quorum() {
     session.assert_matches("status");
 }
 
+#[test]
+fn a_snapshot_is_taken_under_the_name_by_which_it_is_read() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    rig.run("disk create web-1 1G");
+    rig.run("disk snapshot web-1@monday");
+    assert_eq!(rig.client("web-1@monday").read(0, 512).unwrap(), [0; 512]);
+}
+
+#[test]
+fn a_mistyped_zone_is_called_new() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let remark = |line: &str| String::from_utf8(rig.attempt(line).stderr).unwrap();
+    for command in ["node add n4 --preview --zone", "node zone n1 --preview"] {
+        assert_eq!(remark(&format!("{command} Z1")), "Z1 is a new zone, beside z1, z2 and z3\n");
+        assert_eq!(remark(&format!("{command} z1")), "");
+    }
+}
+
+#[test]
+fn a_scrub_names_the_drives_that_it_could_not_check() {
+    let rig = Rig::with(&Options { nodes: 3, drives: 2.try_into().unwrap(), ..rig::options() });
+    let _disks = rig.filled_disks(2);
+    rig.run(&format!("dev fail-drive --dir {} n2/2", rig.dir().display()));
+    // The node may find the failure only by reading the drive.
+    rig.attempt("scrub n2");
+    rig.until_status("n2/2 has failed", |status| status.drives.failed == 1);
+    assert!(rig.run("scrub n2").contains("not checked, since they are away or have failed: n2/2"));
+    assert!(!rig.run("scrub n1").contains("not checked"));
+}
+
 /// Commands, each with all that it printed and its exit code.
 struct Session<'a> {
     rig: &'a Rig,

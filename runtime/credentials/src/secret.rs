@@ -11,6 +11,9 @@ use tempfile::NamedTempFile;
 
 use crate::CredentialError;
 
+/// Editors on Windows put this at the start of a file.
+pub(crate) const BYTE_ORDER_MARK: char = '\u{feff}';
+
 /// Refuses a file that the group or others can open.
 pub fn read(path: &Path) -> Result<String, CredentialError> {
     let unreadable = |source| CredentialError::Read { path: path.to_owned(), source };
@@ -20,7 +23,7 @@ pub fn read(path: &Path) -> Result<String, CredentialError> {
     }
     let mut text = String::new();
     file.read_to_string(&mut text).map_err(unreadable)?;
-    Ok(text)
+    Ok(text.trim_start_matches(BYTE_ORDER_MARK).to_owned())
 }
 
 /// Replaces the file atomically and durably. The new file has mode 0600 before anything is written to it.

@@ -78,7 +78,10 @@ impl FromStr for Token {
     type Err = TokenError;
 
     fn from_str(text: &str) -> Result<Self, TokenError> {
-        let bytes = text.trim().strip_prefix(PREFIX).and_then(|text| URL_SAFE_NO_PAD.decode(text).ok());
+        // Mail programs and terminals wrap a line of this length.
+        let text: String =
+            text.trim_start_matches(crate::secret::BYTE_ORDER_MARK).split_whitespace().collect();
+        let bytes = text.strip_prefix(PREFIX).and_then(|text| URL_SAFE_NO_PAD.decode(text).ok());
         bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or(TokenError::Malformed)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use paddock_admin_types::{Kind, Problem};
 use paddock_daemon::{Config, DaemonError, LogFormat};
 
 use super::DEFAULT_NODE_CONFIG;
@@ -65,6 +66,12 @@ impl RunKeeper {
 }
 
 fn serve(context: &Context, file: &Path, run: impl FnOnce(&Config) -> Result<(), DaemonError>) -> Outcome {
+    // Other daemons take their file as `--config`. Ignoring that would run the host's default process instead.
+    let named = context.config();
+    if Config::load(named).is_ok() && super::absolute(named)? != super::absolute(file)? {
+        let message = format!("--config is for an admin.toml, and {} is not one", named.display());
+        return Err(Problem::new(Kind::Invalid, "usage", message).next("give that file without --config"));
+    }
     start_logging(context);
     run(&load(file)?).map_err(failed("stopped"))
 }

@@ -1,11 +1,10 @@
 //! `paddock init` and `paddock join`: founding a cluster, and setting a host up as a part of one.
 
 use std::fs;
-use std::net::{AddrParseError, SocketAddr, SocketAddrV4, UdpSocket};
+use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use humantime::parse_duration;
 use paddock_admin_client::{AdminConfig, Client};
 use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::{Authority, Credential, Role, Serial};
@@ -19,9 +18,8 @@ use super::storage::{Storage, StorageArgs};
 use super::{DEFAULT_FOLDER, absolute};
 use crate::commands::credential::{IssuedCredential, TokenSource};
 use crate::context::{Context, Outcome, failed, spinner};
-use crate::format::{parse_lease, parse_name};
+use crate::format::{DEFAULT_PORT, parse_address, parse_lease, parse_name, parse_time};
 
-const DEFAULT_PORT: u16 = 7400;
 const DEFAULT_METRICS_PORT: u16 = 7401;
 
 #[derive(clap::Args)]
@@ -36,10 +34,10 @@ pub(crate) struct Init {
     #[command(flatten)]
     node: NodeArgs,
     /// How long a node may be away before its data is copied elsewhere
-    #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_time)]
     grace: Duration,
     /// How long a gateway that restarts or hangs keeps its disks
-    #[arg(long, default_value = "2m", value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, default_value = "2m", value_name = "TIME", value_parser = parse_time)]
     hold: Duration,
     /// How long a node may go unheard before it is reported gone
     #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_lease)]
@@ -154,7 +152,7 @@ impl Init {
         storage.set_aside()?;
 
         authority.save(&authority_file).map_err(failed("credential"))?;
-        let admin = AdminConfig::new(vec![node.address.to_string()], host.socket.clone());
+        let admin = AdminConfig::new(vec![node.address.to_string()], absolute(&host.socket)?);
         let admin_file = admin.issue(&authority, dir)?;
         draft.finish(&file)?;
         let started = host.start(Role::Node, &file)?;
@@ -340,8 +338,4 @@ fn run_by_hand(role: Role, file: &Path) -> String {
 
 pub(crate) fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().split('.').next().unwrap_or_default().to_owned()
-}
-
-fn parse_address(text: &str) -> Result<SocketAddr, AddrParseError> {
-    text.parse().or_else(|_| Ok(SocketAddr::new(text.parse()?, DEFAULT_PORT)))
 }

@@ -12,7 +12,7 @@ use paddock_daemon::{DriveConfig, DriveError, Offer};
 
 use super::absolute;
 use crate::context::{Outcome, failed};
-use crate::format::{parse_size, size};
+use crate::format::{parse_capacity, size};
 
 /// The default capacity, as a share of a file system's free space. The rest is for the store's metadata, and
 /// for whatever else uses that file system.
@@ -29,7 +29,7 @@ pub(crate) struct StorageArgs {
     #[arg(long, requires = "devices")]
     erase: bool,
     /// The most data for each drive, such as 10T [default: all of it; in the data folder, 80% of the free space]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_capacity)]
     capacity: Option<u64>,
 }
 

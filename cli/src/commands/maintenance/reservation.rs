@@ -2,12 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use humantime::parse_duration;
 use paddock_admin_client::Client;
 use paddock_admin_types::{MaintenanceReservation, StandIns};
 
 use crate::context::Outcome;
-use crate::format::count;
+use crate::format::{count, parse_time};
 
 /// How long a replica that misses writes is waited for. With the default lease that is three tries.
 const MISSED_WRITES_WAIT: Duration = Duration::from_secs(15);
@@ -15,13 +14,13 @@ const MISSED_WRITES_WAIT: Duration = Duration::from_secs(15);
 #[derive(clap::Args)]
 pub(crate) struct ReservationArgs {
     /// The maintenance reservation expires after this long, not counting the time for which a node is away
-    #[arg(long = "for", default_value = "1h", value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long = "for", default_value = "1h", value_name = "TIME", value_parser = parse_time)]
     pub(super) lasts: Duration,
     // Off by default, because a node that never returns then leaves its data with two copies for longer. It keeps a
     // slow reboot from starting bulk recovery. Use it if the work may outlast the cluster's grace period. The gain
     // was not measured. See journal/bugs/resumed-roll-ends-grace.md.
     /// A longer grace period for these nodes, while they are reserved
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     grace: Option<Duration>,
     // Off by default, because guests may then wait or get errors. It lets maintenance begin beside a replica that is
     // full or behind. Use it if the work is the cure, as when that very node is to be stopped. The gain was not

@@ -20,7 +20,7 @@ use serde_json::json;
 use super::progress::{BootIds, Progress, unusable};
 use super::reservation::{ReservationArgs, describe};
 use crate::context::{Confirmation, Context, Outcome, progress_bar};
-use crate::format::{count, list};
+use crate::format::{count, list, parse_time};
 
 const RESUME: &str = "put that right, then run the same command again to go on";
 const NOT_REPEATED: &str = "if the command has done nothing, reboot by hand or add --restart";
@@ -38,7 +38,7 @@ pub(crate) struct Roll {
     #[arg(long)]
     no_reboot: bool,
     /// How long a wave may take to rejoin and catch up
-    #[arg(long, default_value = "30m", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30m", value_name = "TIME", value_parser = parse_time)]
     timeout: Duration,
     /// Where to note the progress [default: roll-CLUSTER-ID.json beside the configuration]
     #[arg(long, value_name = "FILE")]

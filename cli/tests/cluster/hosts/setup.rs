@@ -199,3 +199,31 @@ fn inspect_neither_shows_a_store_that_was_replaced_as_the_node_s_nor_makes_a_fol
     site.refusal("", "inspect nowhere --device n3/new/store");
     assert!(!site.path("nowhere").exists());
 }
+
+#[test]
+fn tokens_credentials_and_configurations_work_as_windows_and_mail_programs_leave_them() {
+    let mut site = Site::with_nodes(1);
+    let from_windows = |text: &str| format!("\u{feff}{}", text.replace('\n', "\r\n"));
+    let mut token = site.run("token create");
+    token.insert(72, '\n');
+    site.run_with(&from_windows(&token), &format!("join node {}", node_arguments("n2", free_address())));
+
+    for file in ["n1/admin.toml", "n1/admin.pem", "n2/node.toml", "n2/node.pem"].map(|it| site.path(it)) {
+        fs::write(&file, from_windows(&fs::read_to_string(&file).unwrap())).unwrap();
+    }
+    site.start("node", "n2");
+    until("n2 is up", || site.status().nodes.up == 2);
+}
+
+#[test]
+fn a_relative_socket_is_recorded_so_that_printed_uris_work_in_any_folder() {
+    let site = Site::founded();
+    let config = fs::read_to_string(site.path("n1/admin.toml")).unwrap();
+    assert!(config.contains(site.path("n1/nbd.sock").to_str().unwrap()), "{config}");
+}
+
+#[test]
+fn a_node_s_file_that_is_given_as_the_admin_s_is_not_ignored() {
+    let refusal = Site::founded().refusal("", "node run --config n1/node.toml");
+    assert!(refusal.contains("give that file without --config"), "{refusal}");
+}
