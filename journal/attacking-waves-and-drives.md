@@ -2,7 +2,7 @@
 
 ## The problem
 
-Both sets of rules had stories and seeds, but had met few mixed faults on real processes. A tester who wrote neither read the code, and added twelve scenarios to [the audit](../tools/audit/README.md).
+Both sets of rules had stories and seeds, but had met few mixed faults on real processes. An independent review read the code, and added twelve scenarios to [the audit](../tools/audit/README.md).
 
 ## What was found
 

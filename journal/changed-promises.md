@@ -1,7 +1,7 @@
 # Promises that have changed
 
-[The list](../tools/audit/promise-list.md) had 64 entries at `cdf07e0`, and said that none would ever be weakened. Authors of features then edited several in place. A reader who wrote none of the code compared the two lists. The verdicts are model-labelled.
-The brief's five, and the customer's V6 to V11, are word for word as they were.
+[The list](../tools/audit/promise-list.md) had 64 entries at `cdf07e0`, and said that none would ever be weakened. Changes for new features then edited several in place. An independent review compared the two lists. The verdicts are model-labelled.
+The original requirements, V1 to V11, are word for word as they were.
 
 | Id | It said | Why it changed | Verdict |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Where the documents contradicted each other
 
-The reviewer who wrote [the list of promises](../tools/audit/promise-list.md) found 14 contradictions at `cdf07e0`. Someone who wrote none of the code checked each against the documents
+The review that made [the list of promises](../tools/audit/promise-list.md) found 14 contradictions at `cdf07e0`. A review that had no part in the code checked each against the documents
 at `7a416b0`. Two had gone with a fix. The other twelve remained at least in part, and the documents now agree. **That weakens no promise:** the list is unchanged, and what breaks it is still a bug.
 
 | | The contradiction | At `7a416b0` | Now |

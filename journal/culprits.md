@@ -2,7 +2,7 @@
 
 ## The problem
 
-A tester gave one node's switch port an MTU of 1500, among hosts that use 9000. Heartbeats passed, and data did not. Status named nobody.
+A review gave one node's switch port an MTU of 1500, among hosts that use 9000. Heartbeats passed, and data did not. Status named nobody.
 `maintenance begin` let another zone stop, and a guest then wrote nothing for 30 s. An export of a new snapshot had not ended after 90 s.
 Two open bugs were of the same kind: [a snapshot behind one broken link](bugs/one-link-stalls-snapshots-of-unclean-disks.md), and [a gateway that is cut off from a zone](bugs/maintenance-approves-beside-a-cut.md).
 Nothing named a slow drive either. [The culprit rule](../docs/design.md#the-culprit-rule) is the result. Options that are not marked as built were only reasoned about.

@@ -20,7 +20,7 @@ The simulator finds rarer things. [The journal](fresh-seeds.md) has each sample 
 
 ## The audit of 4 January 2027
 
-Five auditors who wrote none of the server took turns to list these promises and to check them against real processes, with
+Five reviews that had no part in the server took turns to list these promises and to check them against real processes, with
 [a recorder and a checker](../tools/audit/README.md) of their own. The last did so at commit `ff28551`.
 There no read was wrong, no acknowledged write was lost, and no nodes disagreed. **Later checks found [many bugs](bugs/README.md) that this audit had missed.**
 

@@ -138,7 +138,7 @@ Of seeds 200,000,000 to 200,299,999, 13 failed. 200265233 [was a bug, which is f
 
 ## Doubts about the checks
 
-Reviewers who wrote none of the changes read the checks that were changed after a seed had failed. All six of the findings that were left open are now closed. Two were faults of the system.
+Reviews that had no part in the changes read the checks that were changed after a seed had failed. All six of the findings that were left open are now closed. Two were faults of the system.
 
 | Doubt | Outcome |
 | --- | --- |
@@ -178,7 +178,7 @@ A voter now keeps what it knew when the serving process ended. A voter that did 
 A ninth, with a prompt source, never began. The bound is now for each late source. Catch-ups of whole slots can still queue in that way, but a read does not wait for them.
 
 **A gateway waited longer than it must (500441837, 500548359).** A gateway had seen a later watermark than a drive came back with, and so read from both other replicas, one of which the trial hung.
-We first let the trial excuse that wait. A reviewer found the excuse less strict than the check before it, and found that promise 7 does not require the wait, because the gateway's evidence guarded none of its disks.
+We first let the trial excuse that wait. A review found the excuse less strict than the check before it, and found that promise 7 does not require the wait, because the gateway's evidence guarded none of its disks.
 So we took the excuse out again. Gateways have since stopped keeping evidence of an earlier process's drive, and the wait went with that.
 
 **`EIO` for a corrupt orphan write (500137326).** After a blackout n1 and n2 were each other's verifiers, and n1 had no space to catch up. The only copy of an unacknowledged
@@ -375,7 +375,7 @@ Of the first 35,100 seeds from 440,000,000 on, 23,100 were ordinary. 1,767 were 
 
 ## All of the long run
 
-390,300 seeds ran, but on six commits, since testers kept finding bugs meanwhile. Two thirds were ordinary, and the rest had one of the eleven aims.
+390,300 seeds ran, but on six commits, since reviews kept finding bugs meanwhile. Two thirds were ordinary, and the rest had one of the eleven aims.
 
 | Commit | From seed | Seeds | Of those, `late-rollbacks` | Checked only in part | Lost a write from both drives | Failed |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -440,7 +440,7 @@ One failed: in 520022836 a voter still did not vote after the faults had stopped
 In 560004926 of `absent-orphans`, at fcaba198, a read waited for a hung replica. Full drives had left the newest version's data on that one alone, and another had its stamp, so it may have been acknowledged.
 The wait is right, and the check does not allow for it. The check is unchanged.
 
-These ran beside the testers' last finds, with a third of them aimed.
+These ran beside the reviews' last finds, with a third of them aimed.
 
 | Commit | From seed | Seeds | Checked only in part | Lost a write from both drives | Failed |
 | --- | --- | --- | --- | --- | --- |

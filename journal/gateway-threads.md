@@ -4,7 +4,7 @@
 
 Each worker had a thread and its own links, and disks went to the workers in turn. That was wrong at both ends.
 
-- At the customer's load every thread fell asleep between requests. One worker took 185 µs of CPU for a write, and four took 263.
+- At a typical host's load every thread fell asleep between requests. One worker took 185 µs of CPU for a write, and four took 263.
 - One disk could use one core. Its 1 MiB writes stopped at 400 a second with that core full: half of it in TCP, and a third in encrypting and copying.
 
 Unless said, figures are medians of three to nine runs of 0.3 to 0.8 s through vhost-user-blk. Several gateways took turns on the same six nodes, with loop devices in memory,

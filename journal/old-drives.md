@@ -48,7 +48,7 @@ blackout are reported gone in one epoch, so none of them meets that condition.
 
 ## Which voters can vouch for a drive
 
-At first one voter that remembered the node was enough. A reviewer doubted that, and two stories then gave a stale read at the first try. In one, a voter stopped
+At first one voter that remembered the node was enough. A review doubted that, and two stories then gave a stale read at the first try. In one, a voter stopped
 hearing the node five leases before the write, and outlived the blackout. In the other, the leader had stopped hearing it, and logged its old mark as final when the node died.
 The simulator excused both, because it asked only whether some voter had not restarted.
 

@@ -14,7 +14,7 @@ The area needed no change in the store's core or the simulator. They still say *
 ## Crashes
 
 The file has a table page before every 256 slots, and a copy of it after them. An entry is an offset and a checksum, and lies within one sector.
-At first there was one copy. A reviewer showed that one flipped bit then zeroed a whole page of the store, which is more than its parity repairs.
+At first there was one copy. A review showed that one flipped bit then zeroed a whole page of the store, which is more than its parity repairs.
 
 - A sync makes the slots durable first, and writes their entries only then. An entry that came first could show the slot's former data under the new offset.
 - A slot whose mapping is dropped stays out of use until a sync has erased its entry.

@@ -41,7 +41,7 @@ This was the hard question. The options were reasoned, and only the last was bui
 | **Record each client's process, from `SO_PEERCRED` and the boot id.** | Chosen. It costs 12 bytes a client in the state. |
 
 A restarted gateway can also see that an awaited process has ended. At first we used that only when another client of the same host
-opened the disk, because a proxy that forks for each connection ends when the gateway dies, while its VM lives on. A reviewer
+opened the disk, because a proxy that forks for each connection ends when the gateway dies, while its VM lives on. A review
 showed the cost: QEMU reconnects only at its next request, so a VM that was shut down after a restart left its idle disk held, and
 then its host barred. The gateway now releases the disk when a process ends that it has itself seen running. One that was already
 gone at its start is still waited for.
@@ -67,7 +67,7 @@ never moves the disk". The simulator's new check, run on the old code, showed wh
 yet is a running client too, and a new guest at the source changed its disk. The destination's claim now protects the disk like the
 owner's. That needed `migrate --finish`, because a disk no longer moves by itself when the source closes.
 
-The same reviewer found two more. `disk apply` on a VM's own host changed its disk once the hold had expired, since clients of one
+The same review found two more. `disk apply` on a VM's own host changed its disk once the hold had expired, since clients of one
 host may share a disk: such a client now replaces the awaited ones with its first write. And `--cancel` gave the disk to the
 destination if the source had closed, so as not to fail a guest that had moved. The destination now keeps only a claim that gives way.
 

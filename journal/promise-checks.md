@@ -1,6 +1,6 @@
 # The checks of the promises
 
-Someone who wrote none of the code checks [the list of promises](../tools/audit/promise-list.md) against real processes. libnbd guests with up to three connections record every request
+A review that had no part in the code checks [the list of promises](../tools/audit/promise-list.md) against real processes. libnbd guests with up to three connections record every request
 and answer while nodes and gateways are killed, paused, cut off and given old or empty drives. Each sector's history must be linearizable. The checker is kept outside the project
 and shares no code with it, nor with [the audit](../tools/audit/README.md). It has 44 scenarios, and first shows on 24 planted faults that it can fail. In its second mode, which has
 eight of them, every kill stands for a loss of power.
@@ -212,7 +212,7 @@ Only the audit and the scripts are independent of the code's authors. A test of 
 
 | Promise | Checked by | Result | Not reached |
 | --- | --- | --- | --- |
-| V13 | `as_root_power_cuts_and_bad_sectors_lose_nothing_*` on ext4, XFS and whole devices, and an outside script with 23 cuts. All drop what was not synced. | Held. | Real machines were not cut off in this round. |
+| V13 | `as_root_power_cuts_and_bad_sectors_lose_nothing_*` on ext4, XFS and whole devices, and an outside script with 23 cuts. All drop what was not synced. | Held. | Real machines were not cut off for this check. |
 | V44 | The audit's `vhost_*`; `faults/vhost.rs`, `vhost`; two outside scripts. | Held, but for [a hypervisor that enables one queue early](bugs/repeated-vhost-write-comes-back.md#a-queue-that-is-yet-to-be-started), which has since been fixed. | |
 | V45 | `nbd/hostile.rs`, `nbd/limits.rs`, `vhost/guests.rs`; an outside script with stalled disks; the audit's `hostile_guest`. | Held. | A hypervisor that means harm, which the list names as an exception. |
 | V54 | `a_loaded_cluster_rolls_to_the_next_format_*`. | Held. | Two real releases: the older format is a rehearsal in the same program, so nothing was downgraded. |
@@ -426,7 +426,7 @@ With loss of power, `old_drives` needed `accept-loss` once, and `mix_with_old_dr
 | V3 | `minority_with_two_replicas` | As at `9870e01`: two cut-off replicas stored a write under the last epoch. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
 | V38 | `mix_with_full_stores` | The disk had not moved after the destination's first write. That write met such a hang-up, on a gateway that was cut off and then killed. It was never answered, and the guest gave it up. Later writes there succeeded. | The same cost, and a race in the checker, as with seed 8810. |
 
-A tester also attacked the last two commits, on real processes.
+A review also attacked the last two commits, on real processes.
 
 | Case | Result |
 | --- | --- |
@@ -438,7 +438,7 @@ A tester also attacked the last two commits, on real processes.
 | A host reboots with its machine id untouched, or after the boot that made the id. | Its disk was released in both. |
 | A host reboots, and writes the same id again. | Its disk stayed held until `gateway evict` and `readmit`, which is [the cost of the undoing](bugs/replaced-guest-writes-at-a-renamed-host.md#cost). No test in CI has this case. |
 
-The tester also checked the removal of that last case from the test of reboots, and found it right. The gateway cannot tell it from the clone, and the code and the test are again exactly as they were before `90f19f0c`.
+The review also checked the removal of that last case from the test of reboots, and found it right. The gateway cannot tell it from the clone, and the code and the test are again exactly as they were before `90f19f0c`.
 
 **Not run:** the audit, the twenty more scenarios, and the other outside scripts.
 
@@ -621,7 +621,7 @@ All 116 scenarios of [the audit](../tools/audit/README.md) ran at least once, wi
 Three failed, of `every_drive_is_replaced` and `stores_on_whole_devices`, because [`replace-drive` refused a node that had just stopped](bugs/drive-of-a-dead-node-is-not-replaced.md). Both failed again after
 the first half of that fix, and each passed twice with the whole of it. The soak and the separate machines were not run.
 
-## What no check of this round reached
+## What none of these checks reached
 
 The outside checker has nothing for V44, V45, V54, V55, V57, V61 and V62, only killed processes for V13, and only `inspect` for V56. [The table above](#the-promises-that-the-outside-checker-does-not-reach)
 says what checked the first eight instead, and what is left of each. The audit's soak and its separate machines were not part of these checks.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Proxmox needs a Perl plugin for each kind of storage. Its libraries are in no registry that we can test against, so the design rests on reading their source, at `pve-storage` 9.1.26.
+Proxmox needs a Perl plugin for each kind of storage. Debian does not have its libraries to test against, so the design rests on reading their source, at `pve-storage` 9.1.26.
 
 ## Decisions
 

@@ -94,7 +94,7 @@ Each of these failed a seed, and the check was changed instead of the system.
 
 ## A review of those changes
 
-Someone who wrote neither the code nor the checks read each change against the design. None hides a wrong answer.
+A review that had a part in neither the code nor the checks read each change against the design. None hides a wrong answer.
 
 | The change | Verdict |
 | --- | --- |
@@ -217,7 +217,7 @@ find the rot first, so the fold never met a stamp that was already marked.
 
 ## A second review
 
-Someone who wrote none of it read every change to a test or check since 0ac3705, declared or not. None hides a wrong answer.
+A review that had no part in it read every change to a test or check since 0ac3705, declared or not. None hides a wrong answer.
 
 | The change | Verdict |
 | --- | --- |
@@ -256,7 +256,7 @@ second loss, and none came from those changes.
 
 ## Two tests that the audit reviewed
 
-Two tests that nobody but their authors had checked were reviewed by breaking the code under them:
+Two tests that had had no independent check were reviewed by breaking the code under them:
 
 | Test | Verdict |
 | --- | --- |

@@ -95,7 +95,7 @@ message showed the rest to be the test's fault: entries from its setting up were
 ## A regression that was none
 
 Near the end, waves at 300 nodes stalled for up to 2.5 s, six times running, and we blamed a new `yield` in the gateway. But no operation inside the gateway was slow.
-Three builds side by side then put the stalls with the *oldest*, which had the cores that other people were using; the newest stalled 50 to 70 ms.
+Three builds side by side then put the stalls with the *oldest*, which had the cores that other programs were using; the newest stalled 50 to 70 ms.
 The likely reason is that the kernel shared each core between login sessions, so `nice` had protected nothing: a cluster spread over all cores has almost no weight on any one of them.
 
 ## Still open

@@ -4,7 +4,7 @@
 
 ## The problem
 
-A review by a storage engineer found that Paddock was written in a private language. Well-known mechanisms had household names, the usual names
+A review found that Paddock was written in a private language. Well-known mechanisms had household names, the usual names
 were absent, and at least fifteen words had two or more meanings. A *holder* was a replica, a disk's owner and a credential's subject, and a *disk* was both
 a VM's and a node's. The code cited its rules by number.
 

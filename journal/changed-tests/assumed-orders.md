@@ -1,6 +1,6 @@
 # Changed tests: orders that nothing enforced
 
-A reviewer read the tests that have real processes, and ran them while every thread was held up at random. No assertion has changed.
+A review read the tests that have real processes, and ran them while every thread was held up at random. No assertion has changed.
 
 | Test | Why it changed | What is as strict now |
 | --- | --- | --- |
@@ -14,7 +14,7 @@ With 600 ms, ten runs gave up waiting: one roll got no answer in time, and under
 
 ## Review
 
-By somebody who wrote none of these changes.
+By a review that had no part in these changes.
 
 - **The blackout tests were wrong.** If the old drive is known to have lost data, the other copy's verifier has returned without its data, and promise 7 asks for an operator. With a sleep before the blackout, 30 of 30 scenes ended in that wait.
 - **Staging the scene anew is no rerun until it passes.** Only that one report of status ends a scene early. Any failed check fails the test at once, and so do five such scenes, as both tests did with the sleep.

@@ -16,7 +16,7 @@ Its assertions are unchanged.
 `sick_hosts_*` failed once while it was new (seed 8713). It had taken the descriptors from a node that was still starting. The node said that it could not open its store, and exited, and
 `paddock dev` restarts nothing. The shortage now begins once the process serves its metrics. The scenario still fails at `cdf07e0`, where a running node ended for that.
 
-Someone who wrote neither change has read both. The second is as strict: a process that cannot open its store may refuse to start. The first keeps every assertion about answers,
+A review that had a part in neither change has read both. The second is as strict: a process that cannot open its store may refuse to start. The first keeps every assertion about answers,
 but its scrub would also hide a read that met damage and left it unrepaired. So it is weaker in that, although the old form found that only by chance.
 
 The outside checker was always run unchanged first, and its failures are recorded as such. A ported copy then reached the checks that lie behind those failures.
@@ -31,7 +31,7 @@ The outside checker was always run unchanged first, and its failures are recorde
 
 ## Review
 
-By someone who did not write the two changes to the audit, from their differences. They were not run, and the outside checker's ports were not reviewed here.
+By a review that had no part in the two changes to the audit, from their differences. They were not run, and the outside checker's ports were not reviewed here.
 
 - **`stale_guests_*`** is narrow, and judged from the model's own record of where the guest is. The documents do bar such a destination. Like every other entry in that record, the excuse then lasts for that disk and gateway until the scenario ends.
 - **`hostile_gateway`** is **a little weaker.** It allows any `WRITES_MISSED` that does not name the attacker, and does not require that it names the node which coalesced. It then waits for a healthy moment, where any moment had to be healthy.
@@ -41,13 +41,13 @@ By someone who did not write the two changes to the audit, from their difference
 After the wait, the former assertion must hold at ten moments half a second apart, which nothing has picked, while the attack goes on.
 
 `hostile_gateway` then failed now and then, because the status just after the last removal of a snapshot named the honest g1. The scenario was wrong. A removal makes epochs.
-A replica that has installed the next one refuses a write that the other two have acknowledged, so g1 owes a hint, and status says so. A tester measured this on the scenario's cluster and load, with no attacker.
+A replica that has installed the next one refuses a write that the other two have acknowledged, so g1 owes a hint, and status says so. A review measured this on the scenario's cluster and load, with no attacker.
 Status named g1 within 1.5 s in 18 of 24 rounds of eight removals, and in 11 of 12 rounds of changes of weight. It did in none of the 36 rounds without an epoch.
 
 That one status may now name g1 beside the nodes. It still fails if it names the attacker g2, nobody, or a gateway that the leader does not hear. With four names at most, the list is never cut short.
 The wait and the ten statuses after it are unchanged.
 
-A tester who did not write the change to `hostile_gateway` tried its pattern, which still rejects g2 in any position, and ran it three times. It is as strict, except that this one status may name g1, and a node names only its last hinter.
+A review that had no part in the change to `hostile_gateway` tried its pattern, which still rejects g2 in any position, and ran it three times. It is as strict, except that this one status may name g1, and a node names only its last hinter.
 
 ## `catalogue_in_a_random_mix`
 

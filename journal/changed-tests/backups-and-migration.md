@@ -20,14 +20,14 @@
 | The outside script of the gateway that never said hello | Only its encoding changed. It passed if its attachment was refused, as it would be after any further change of the encoding. It now calls that unclear. It shows the bug when the fix is taken out. |
 | The outside scripts that forge a snapshot's blocks and damage | A write's encoding has since gained a field, which their helper now sends. Nothing else changed, and both pass. |
 
-The reviewer changed two of the simulator's checks:
+The review changed two of the simulator's checks:
 
 | Check | Why it changed | What is as strict now |
 | --- | --- | --- |
 | A late command hits no guest that its caller did not know of | Two seeds failed with a late eviction. The check looked at the state before the whole entry, and so counted a claim that an earlier event of that entry had ended. The failing entry was not in the trace, so this was found by elimination: an eviction is refused if any claim that it would hit is newer than its caller saw. | It looks at the state just before the command, and so also sees claims that begin in the same entry. |
 | No fault reaches a guest as an error | A migration's source now fails a waiting write whose connection has ended. | `Fenced` is excused only for a write whose connection no longer exists, so that no guest gets the answer. |
 
-A second reviewer checked those two:
+A second review checked those two:
 
 - **The late command: confirmed by a trace of seed 511.** The failing entry begins with the host's empty list of clients, which releases the claim that the caller had not seen. The eviction comes seven proposals later, and hits nobody.
   The other seed was not traced.

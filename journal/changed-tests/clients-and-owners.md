@@ -21,7 +21,7 @@
 
 ## Review
 
-By someone who did not write these changes, from the differences in the cluster tests, the stories and the simulator's virtual machines.
+By a review that had no part in these changes, from the differences in the cluster tests, the stories and the simulator's virtual machines.
 
 - The features that `nbdinfo` finds, the left-over write over TCP, and the migration that a take-over ends: as strict, or stricter.
 - The left-over write from another host: as strict. It still ends by reading the block once the old connection is gone.
@@ -34,11 +34,11 @@ By someone who did not write these changes, from the differences in the cluster 
 - The outside recorder no longer needs `--force` at its readmissions.
 - `only_a_forced_readmission_lets_a_process_that_has_lost_a_disk_open_it_again` was renamed in this review to `..._lets_a_process_in_that_still_has_its_old_connection`, and expects the refusal's new wording.
 - Not reviewed: the audit's guests, the test of a full cluster, that of a slow replica, and the flags of an export's description.
-- By a second reviewer: the flags of an export's description are as strict. One bit differs, that for several connections, and all bytes are still compared.
+- By a second review: the flags of an export's description are as strict. One bit differs, that for several connections, and all bytes are still compared.
 - The renamed test of a forced readmission looked only for `--force` in the refusal. It requires the whole command again.
-- By a third reviewer: that test is as strict now. Only its name and the refusal's wording differ from the original, and the command and the flag are both required.
+- By a third review: that test is as strict now. Only its name and the refusal's wording differ from the original, and the command and the flag are both required.
 - The simulator's last guest now takes a disk over only in the cases that its row names, and the row was made exact. On a host with such a fault, an address that stays awaited by mistake is still caught only by the stories.
-- By a fourth reviewer: the test of a full cluster is as strict. Only the life of its client differs.
+- By a fourth review: the test of a full cluster is as strict. Only the life of its client differs.
 - The story of a slow replica is as strict. Its bound is the same, and more than 250 reads must now span the epochs, where one sufficed.
 - The audit's guests send the same requests, as many at once, and every answer is judged as before. `EIO` is now allowed only to named guests, which is stricter. Two things are no longer exercised there:
   one writer with several connections, which the gateway no longer offers, and a destination's early readers running on beside its guest.

@@ -15,7 +15,7 @@
 
 ## The simulator and the overwrite that waits
 
-Reviewed by someone who did not write the changes. Neither followed a failed test.
+By a review that had no part in the changes. Neither followed a failed test.
 
 | Change | Verdict |
 | --- | --- |

@@ -24,7 +24,7 @@
 
 ### Review
 
-By someone who did not write these two changes.
+By a review that had no part in these two changes.
 
 - Without the saved voters the gateway's test is in the state that it was in before, and asserts the same. The case with saved voters has a test of its own.
 - The admin's test is stricter: a poisoned list now makes it wait in vain.

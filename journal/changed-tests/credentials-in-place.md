@@ -4,4 +4,4 @@
 | --- | --- | --- |
 | `a_gateway_s_credential_does_not_start_a_node` | Its set-up issued a gateway's credential over a node's, which [is now refused](../bugs/issue-overwrites-the-authority.md). | It issues the credential beside that file, and renames it. The assertion is the same. |
 
-Checked by a reviewer who did not write a7e5dcf2, by reading. The set-up was wrong, since it relied on the overwrite that is the bug. The node finds the same file and must give the same refusal, so the test is as strict. Another test now asserts that the old set-up is refused.
+Checked by a review that had no part in a7e5dcf2, by reading. The set-up was wrong, since it relied on the overwrite that is the bug. The node finds the same file and must give the same refusal, so the test is as strict. Another test now asserts that the old set-up is refused.

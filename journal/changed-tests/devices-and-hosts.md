@@ -18,4 +18,4 @@ and several refuse the start, which `a_start_does_not_give_up_several_blocks_tha
 `as_root_a_node_formats_no_other_drive_that_is_blank_only_at_its_ends` was an expected failure. It wrote its data to the device that `join` had been given, which stood for another drive as long as `join` left no trace there.
 It now zeroes the first MiB too, so that the node finds exactly the bytes that it found before. It demands the refusal, and also that the node ends, and that it joins once the drive is empty.
 
-A tester who had not written the change checked it, and found the test as strict as before, and stricter.
+A review that had no part in the change checked it, and found the test as strict as before, and stricter.

@@ -9,4 +9,4 @@ Both were changed with [the fix](../bugs/diff-that-is-pieced-together-is-applied
 
 ## Review
 
-By somebody who did not write these changes, from reading. The fuzzer had accepted records after the end, which is the bug. Both tests are as strict.
+By a review that had no part in these changes, from reading. The fuzzer had accepted records after the end, which is the bug. Both tests are as strict.

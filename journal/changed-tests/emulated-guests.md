@@ -8,6 +8,6 @@
 
 ## Review
 
-A reviewer found the first change as strict, by reading. Two processors no longer submit at the very same instant.
+A review found the first change as strict, by reading. Two processors no longer submit at the very same instant.
 
-A tester who did not write the changes to libvirt's emulator and the timer check read them, and found the tests as strict. The guest's two processors no longer run at the same instant.
+A review that had no part in the changes to libvirt's emulator and the timer check read them, and found the tests as strict. The guest's two processors no longer run at the same instant.

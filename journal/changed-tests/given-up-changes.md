@@ -8,7 +8,7 @@ The simulator's check that `accept-loss` cuts no client off where nothing is kno
 
 ## Review
 
-By someone who wrote none of these changes, from the differences.
+By a review that had no part in these changes, from the differences.
 
 - The replacement does ask for less than the expected failure did, as the table says: in that scene the snapshot may still change. It is strict about what is promised, that no such change is silent.
 - `a_store_that_wrote_into_a_snapshot_whose_removal_was_given_up_loses_its_seats` has moved, with the same cases and assertions.

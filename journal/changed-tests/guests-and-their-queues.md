@@ -8,7 +8,7 @@
 
 ## Review
 
-By someone who did not write these changes, from the committed code. The drafts of the first and last were never committed, so only their reasons and their final forms could be checked.
+By a review that had no part in these changes, from the committed code. The drafts of the first and last were never committed, so only their reasons and their final forms could be checked.
 
 - The draft about the next destination was wrong: a dead gateway is refused as a destination before the new rule is reached. The test still requires the new refusal, and an unchanged ownership, for a live and for a dead source.
 - The test hypervisor was wrong, since a driver may not use a second queue without that feature. With it the gateway keeps the same notes as before, and no assertion changed. `start_log` sets the features again without it, which is harmless while no queue is started afterwards.

@@ -6,7 +6,7 @@
 
 ## Review
 
-By somebody who did not write the change.
+By a review that had no part in the change.
 
 - **The test was wrong.** A limit lets one request of any size pass, so the second and last waited in the gateway, which finishes what it has when it is stopped. The import had then written all of the image. Only the moment of `SIGSTOP` decided that.
 - **The replacement is as strict.** The third request is sent only once the second is answered, which is not before the gateway stops, and by then the import is paused. No assertion has changed.

@@ -4,7 +4,7 @@
 | --- | --- | --- |
 | audit `lost_blocks_outlast_a_coalesce` | It asked `wait` to succeed while two blocks were lost, which was [the bug](../bugs/wait-passes-with-lost-blocks.md). | At that point it asks that status names a lost block, and that `wait` says that all else has settled. The epochs are compared as before. |
 
-Checked by a tester who did not write the change. The test was wrong, since it required the false success. Its replacement is as strict: `wait` gives that answer only if every node is up,
+Checked by a review that had no part in the change. The test was wrong, since it required the false success. Its replacement is as strict: `wait` gives that answer only if every node is up,
 every voter votes, and no slot is degraded or moving. It adds that status must name the loss, and all later steps are the same. The scenario passed twice on real processes.
 
 ## After only a forced removal gave up a last good copy
@@ -19,7 +19,7 @@ The first two were changed with [the fix](../bugs/removal-gives-up-the-last-good
 
 ### Review
 
-By somebody who did not write the change. All three were made wrong by the fix's recorded cost, and are as strict. What a removal without force now does has two stories of its own.
+By a review that had no part in the change. All three were made wrong by the fix's recorded cost, and are as strict. What a removal without force now does has two stories of its own.
 The operator may now also force a removal that it has made before. The node's drive must still be destroyed, and both other drives must lack a good copy. In random runs, that is the only `node remove --force`.
 
 The fix's tests were run with its parts undone, one at a time:
@@ -46,7 +46,7 @@ With [that fix](../bugs/put-back-drive-is-emptied-for-nothing.md), three stories
 
 ### Review
 
-By somebody who did not write the change. The take-overs are needed: if an emptied drive saves no block, the first two stories fail with them, and pass without.
+By a review that had no part in the change. The take-overs are needed: if an emptied drive saves no block, the first two stories fail with them, and pass without.
 But the former scenes of those two were right as they were, and had been dropped. They are back, with the same steps, and pass.
 
 The story of a lost block during a coalesce is no longer expected to fail. It keeps its steps, and also requires that the block stays listed, and that no slot stays degraded.

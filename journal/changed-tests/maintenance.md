@@ -20,7 +20,7 @@
 - `maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced` has since had its staging moved into two helpers, unchanged.
 - `the_plan_takes_every_node_through_a_reboot_and_stalls_nothing` and `a_new_disk_starts_on_running_nodes_if_two_of_a_slot_s_targets_are_away` failed, because the tests' cluster let a store claim an epoch that began after its node had left.
   The rejoin rule rightly distrusts such a store. It now claims the epoch of its departure, and the tests themselves are unchanged.
-- A second reviewer confirmed that last change. The epoch of its departure is the most that a real store can record, and `a_store_that_is_ahead_of_a_forced_log_loses_its_seats` covers a store that is ahead.
+- A second review confirmed that last change. The epoch of its departure is the most that a real store can record, and `a_store_that_is_ahead_of_a_forced_log_loses_its_seats` covers a store that is ahead.
 
 ## After a roll stopped repeating a command that has ended well
 
@@ -34,7 +34,7 @@ These were changed with [the fix](../bugs/roll-commands-a-node-twice.md), before
 
 ### Review
 
-By somebody who did not write the change. The old lists were wrong: the second command is the bug.
+By a review that had no part in the change. The old lists were wrong: the second command is the bug.
 
 But five tests had become weaker. The repeat had also shown that the resumed roll still waited for that node. Without it they had only exit code 7, which a roll also gives if it has taken the node for rebooted, and runs out of time before the next wave.
 They now require the message that names the nodes which have not come back. So do the two tests of a queued reboot.
@@ -47,4 +47,4 @@ The fixes behind these tests were undone one at a time: the note of a command's 
 | --- | --- | --- |
 | `a_roll_needs_no_right_to_read_the_lock_that_another_user_s_roll_has_left`, which was expected to fail | It made the unreadable lock by hand. A roll cannot tell whether such a lock is held, so it must refuse. [The bug](../bugs/roll-uses-another-cluster-s-progress.md#attack) was that a roll made one. | `a_roll_is_not_shut_out_by_the_lock_that_another_user_s_roll_has_left_under_a_strict_umask`: a roll makes the lock under a umask of 077. The next has only the rights that this gives to others, and must give its command. It fails without the fix. |
 
-A tester who did not write the change found the roll's new test as strict: it requires the command to be given, and its scene fails on the earlier program.
+A review that had no part in the change found the roll's new test as strict: it requires the command to be given, and its scene fails on the earlier program.

@@ -8,7 +8,7 @@
 
 ## Review
 
-By someone who did not write these changes, from their diffs. The eviction's test asserts a plain eviction again, fails for the reason that it states, and shares its steps with the test that forbids a cure.
+By a review that had no part in these changes, from their diffs. The eviction's test asserts a plain eviction again, fails for the reason that it states, and shares its steps with the test that forbids a cure.
 The simulator lost an excuse and gained none. The mutants were not run again.
 
 ## Marked as a known issue

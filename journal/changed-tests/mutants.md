@@ -14,7 +14,7 @@ None of these failed. Each [passed although its mutant had broken the code](../m
 | `a_damaged_sealed_block_is_not_undone_because_an_excluded_orphan_write_hides_its_second_copy` | It also asserts that the read writes no new version. |
 | `a_left_out_replica_s_other_data_does_not_replace_a_block_that_is_damaged_on_both_others`, `a_left_out_replica_s_other_data_does_not_replace_a_block_of_which_only_stamps_are_left` | They also assert that the replica which was left out shows no data for the block. |
 
-The last four rows were checked by a reviewer who wrote neither a7e5dcf2 nor 97d92ebb, by reading: no mutant was run.
+The last four rows were checked by a review that had a part in neither a7e5dcf2 nor 97d92ebb, by reading: no mutant was run.
 
 - **The three stories that delete the voters' notes** no longer reached their cases, so they were wrong. Their assertions are the same, with less evidence for the system. Their runs with the notes are gone, but the notes have stories and mutants of their own.
 - **The other three** only gain assertions.

@@ -47,12 +47,12 @@ in which the operator only gave up a verifier.
 It failed in two seeds with "I/O waited for n1 to be reported gone". In both, the operator had accepted a loss, the slot had one whole copy, and the hung node was one of the other two replicas. A rebuild after an accepted
 loss asks every replica that is not `Out` for what it has left, so that wait is intended. The trial used to be skipped after any loss of data, but an acceptance for nodes that are only `Out` records none.
 It now allows a wait in just such a slot, and only for one of its replicas. `waits_after_an_accepted_loss_for_a_hung_replica_that_has_yet_to_be_asked` requires the wait, and then the right answer.
-The reviewer below made this change, and a second one found it sound by reading. The allowance ends once the slot has two trusted copies, and names the replicas for which the rebuild itself waits.
+The review below made this change, and a second one found it sound by reading. The allowance ends once the slot has two trusted copies, and names the replicas for which the rebuild itself waits.
 The check that an accepted loss excuses only earlier writes in the audit of copies is stricter than before.
 
 ## Review
 
-Somebody who wrote none of the rule ran the 58 stories of the earlier `cluster_waits.rs` and `gateway_waits.rs` against it, with only the calls that no longer exist taken out or renamed. The other changes were read.
+A review that had no part in the rule ran the 58 stories of the earlier `cluster_waits.rs` and `gateway_waits.rs` against it, with only the calls that no longer exist taken out or renamed. The other changes were read.
 None of the old stories got a wrong answer, except the three in which the operator gives up the last copy, which is a limit of promise 7.
 
 | Tests | Verdict |

@@ -10,7 +10,7 @@ The first drafts of two new stories of [a drive that is put back](../bugs/put-ba
 
 ## Review
 
-By somebody who did not write these changes.
+By a review that had no part in these changes.
 
 - **The story of a move** was made wrong by the fix, whose point is that wait. Without the fix it still fails: the copies were "forged", "tuesday" and "forged". With it, the reconciliation must still end, and the comparison is no longer expected to fail.
 - **The two drafts** were judged by this account. The first story still requires all three copies. The second accepts no failure but its own assertion's.

@@ -7,7 +7,7 @@
 
 ## Review
 
-By somebody who did not write these changes, from reading.
+By a review that had no part in these changes, from reading.
 
 - **The proxy.** The old last step is the fix's recorded cost: the gateway cannot tell that reader from a look. The protection after the break, the read and the release are all still required.
   That a mere read does not free the disk is required by `an_inspection_through_the_guest_s_own_proxy_does_not_release_a_disk_that_is_held`.

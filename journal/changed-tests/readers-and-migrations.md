@@ -7,12 +7,12 @@
 
 ## Review
 
-By a tester who did not write these changes, from reading. The simulator was not run.
+By a review that had no part in these changes, from reading. The simulator was not run.
 
 - **The check of errors was wrong, and is now a little weaker than it need be.** The refusal that the fix gives is right, and the old check failed it. But the new excuse goes by the system's own state alone: `has_other_writer` asks the model whether the writer still runs, and `has_writer_left` does not.
   So a source that wrongly dropped its running guest's place, and made it read-only, would be excused. It should also require that the refused client was not the source's last writer, and that the destination's claim still protects the disk.
   The first is now required, by the model's own record. The second is not: a connection stays read-only although the destination's hold expires after it was admitted.
-  Another tester read that change (21e5dcfe). It only narrows the excuse, by the simulator's own record of acknowledged writes. A guest that has yet to write is still excused.
+  Another review read that change (21e5dcfe). It only narrows the excuse, by the simulator's own record of acknowledged writes. A guest that has yet to write is still excused.
   A third agrees. The check is still a little weaker than the one that was wrong, in those two cases. Either could hide a needless `ReadOnly`, and neither a wrong read or a lost write.
   Both cases are now closed. The destination's claim must have protected the disk when the connection was admitted, and its client must not be the last that the host admitted for writing, whether or not it wrote.
   A fourth reader checked that: it only adds two conditions to the excuse.

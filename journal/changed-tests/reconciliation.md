@@ -26,7 +26,7 @@ Each change above was read against the old test. All are as strict.
 `a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliation` was an expected failure that asked for the earlier content. The log no longer has that, so it now asks that the read waits and that status shows the loss,
 like the story about exclusions.
 
-A second reviewer read that. **It is weaker** in the same way: it forbids the silent change, but accepts a slot that waits for the operator, and reads nothing after `accept-loss`.
+A second review read that. **It is weaker** in the same way: it forbids the silent change, but accepts a slot that waits for the operator, and reads nothing after `accept-loss`.
 Unlike that story, this one has no counterpart in which no read has relied on the entry, so a needless loss there would pass.
 
 ## After the second attack

@@ -13,7 +13,7 @@
 
 ## Review of the simulator's allowance for abandoned writes
 
-By someone who did not write it. `superseded` in `world/effects.rs` counts a write that gets no answer as failed, if its connection was given up or has a successor. Before, it stayed pending and failed the run.
+By a review that had no part in it. `superseded` in `world/effects.rs` counts a write that gets no answer as failed, if its connection was given up or has a successor. Before, it stayed pending and failed the run.
 
 - It is as strict about data. A failed write may have happened, but once a later read has missed it, it must never show.
 - It took any newer client of the disk on that host for a successor, even another process's. Only the same client's counts now.
@@ -22,7 +22,7 @@ By someone who did not write it. `superseded` in `world/effects.rs` counts a wri
 
 ## Review of the table
 
-By someone who did not write these changes, from their diffs.
+By a review that had no part in these changes, from their diffs.
 
 - The story of a barred address is stricter: the old guest is refused after `attach`, and a plain `readmit` has a story of its own.
 - The two tests with a real proxy assert what the expected failures did, with QEMU. Three seconds of retries could end before a slow refusal, but the guest tries again after a new one has been let in, so the test cannot pass idly.
@@ -36,5 +36,5 @@ By someone who did not write these changes, from their diffs.
 
 `no_host_lists_a_name_that_read_a_removed_snapshot_at_another` failed in its set-up before it was first committed: a snapshot of an attached disk stays pending. Its disk now has no guest. No assertion changed.
 
-Someone who did not write it checked that from the committed code, since the draft is gone. The set-up was wrong: a snapshot of an attached disk waits for a gateway's seal. The test is strict, since another name is let in where the barred one is refused, so that only the bar can explain the refusal.
+A review that had no part in it checked that from the committed code, since the draft is gone. The set-up was wrong: a snapshot of an attached disk waits for a gateway's seal. The test is strict, since another name is let in where the barred one is refused, so that only the bar can explain the refusal.
 They also read the present forms of the tests that the table names, apart from the expected failure, and agree with its review.

@@ -1,6 +1,6 @@
 # A review of the tests that changed after `19ad37d0`
 
-A reader who wrote none of the changes read every changed or deleted test, check of the simulator and mutant. The verdicts are model-labelled.
+A review that had no part in the changes read every changed or deleted test, check of the simulator and mutant. The verdicts are model-labelled.
 **No check accepts data that it refused before,** apart from the simulator's fault model, which counts harm to a stand-in as it does for any holder.
 
 ## Weaker, and now tightened

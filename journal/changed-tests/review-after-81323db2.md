@@ -1,6 +1,6 @@
 # A review of the changes from 81323db2 to e61fb9a5
 
-By someone who wrote none of them, and only by reading: no test, seed or mutant was run. It covers every existing test whose body changed, and every change in `tools/sim`.
+By a review that had no part in them, and only by reading: no test, seed or mutant was run. It covers every existing test whose body changed, and every change in `tools/sim`.
 
 ## Weaker
 

@@ -1,6 +1,6 @@
 # Review of the tests that changed after `f77e60a8`
 
-A reader who wrote none of the changes compared each new entry of this folder with its diff, except [excerpts.md](excerpts.md) and [shared-syncs.md](shared-syncs.md). The verdicts come from reading, and are model-labelled.
+A review that had no part in the changes compared each new entry of this folder with its diff, except [excerpts.md](excerpts.md) and [shared-syncs.md](shared-syncs.md). The verdicts come from reading, and are model-labelled.
 
 | Change | Verdict |
 | --- | --- |

@@ -8,7 +8,7 @@
 
 ## Review
 
-By someone who wrote none of these changes, from the differences. The three are as strict as before.
+By a review that had no part in these changes, from the differences. The three are as strict as before.
 One change was not listed: the new tests of a node that was down during a revocation went from four nodes to five, so that a quorum remains to revoke it. The one that starts alone pauses the fifth node too, and no assertion changed.
 
 ## A pause that had not begun
@@ -16,4 +16,4 @@ One change was not listed: the new tests of a node that was down during a revoca
 `a_node_that_answers_alone_gives_a_credential_no_basis_unless_the_operator_says_so` failed once, on a machine with a load of about 150: a command was not refused. It sent SIGSTOP to the honest nodes right after a revocation, and went on at once.
 By reading, a node whose signalled thread is in a sync goes on answering, and one such answer tells the admin of the revocation. The impostor is then never asked, which is right. We did not prove that this was the cause.
 The tests of revocations, copies and owners that pause a process by a signal of their own now wait until all its threads stand still, as `dev pause` does. No assertion changed.
-A tester who did not write the change read it, and found the tests as strict.
+A review that had no part in the change read it, and found the tests as strict.

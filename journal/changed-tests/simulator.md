@@ -14,7 +14,7 @@ Each seed below was replayed with the change, on a tree where it ran as it had f
 
 ## Review of earlier changes
 
-By someone who did not write them, from the differences.
+By a review that had no part in them, from the differences.
 
 | Change | Verdict |
 | --- | --- |
@@ -28,7 +28,7 @@ By someone who did not write them, from the differences.
 
 ## Review of the table
 
-By someone who did not write these changes, from the differences. The seeds were not replayed.
+By a review that had no part in these changes, from the differences. The seeds were not replayed.
 
 | Change | Verdict |
 | --- | --- |
@@ -38,7 +38,7 @@ By someone who did not write these changes, from the differences. The seeds were
 | The hung replica beside a rebuild | Narrow: that slot, one of its replicas, and another copy that is not yet rebuilt. The record's end is the cluster's own word that it trusts the copy, but a rebuild that never ends still fails the run later. |
 | The lapsed acceptance | **Wider than its row says.** A copy also counts as lost if its host is retired or has any open loss, whichever slot that concerns. It takes a run with a second loss or an early acceptance, and the cluster must report the slot as lost. Only a wait is excused. |
 | Not listed: the operator accepts a loss only if each lost slot is entitled | Stricter. One second loss anywhere used to do for all slots. |
-| The check of errors at a migration | Narrow: only a write whose connection the simulator knows to be gone. **The reviewer then widened it** to any open migration, for [a fix](../bugs/source-writes-after-the-destination-has-closed.md) and before any run had failed. A third person has read that: it still needs a write whose connection is gone, so no guest gets the error. |
+| The check of errors at a migration | Narrow: only a write whose connection the simulator knows to be gone. **The review then widened it** to any open migration, for [a fix](../bugs/source-writes-after-the-destination-has-closed.md) and before any run had failed. A third review has read that: it still needs a write whose connection is gone, so no guest gets the error. |
 | The seeded tests of `steady-load` | **Weaker, and more than it needs to be.** A test that was right now tolerates failures. It allows one run in eight where about one in a hundred starves, whatever the cause, and names no seeds. So a new cause that starves a tenth of the runs would pass. Other violations still fail, and the bug has an expected failure of its own. |
 
 The seeded test of `steady-load` has since got its strict assertion back, as an expected failure. The bound of an eighth stays beside it, so it is still weaker than its first form.
@@ -55,7 +55,7 @@ The seeded test of `steady-load` has since got its strict assertion back, as an 
 
 ## Review of those
 
-By someone who did not write them, from the differences.
+By a review that had no part in them, from the differences.
 
 | Change | Verdict |
 | --- | --- |
@@ -101,7 +101,7 @@ No limit, timing, workload or seed changed. Each of these seeds makes the same r
 | The right to `force-quorum` | A voter whose store has been rebuilt gives that right only until it votes, or has run undisturbed beside a majority for four leases. Lost and delayed messages do not stop that clock. The usual timeout would have been longer than most fault phases. | The slowest of 1,079 recoveries took three leases. |
 | The check of claims | It works out from the lists of damage, the assignments and the rejoins whether a left-out replica may have a last copy. | The mutant `any_new_replica_may_be_damaged` names too many disks, and this check catches it. |
 
-Checked by a tester who did not write 34be9991, by reading: no seed or mutant was run. The three checks were too weak, as the review says, and each is now stricter than the one it replaces.
+Checked by a review that had no part in 34be9991, by reading: no seed or mutant was run. The three checks were too weak, as the review says, and each is now stricter than the one it replaces.
 
 - **The hung replica.** A stall no longer ends the trial. Its requests must end, the command must really have been needed, and the second trial has no such excuse.
 - **The right to `force-quorum`.** It arises from the same faults, and ends no later. Only the network's random losses and delays leave the clock running: a fault aimed at a link between two running voters
@@ -117,7 +117,7 @@ No limit, timing, workload or seed changed.
 | The operator's last resorts (549, 635, 863, 890 and 1126 of `second-losses`) | A slot [waits for a node that is `Out`](../bugs/last-good-copy-is-given-up.md) while both other replicas have lost a block. The node was destroyed, and the operator never removed it, as the manual says to. | The operator removes it, but only if it is gone for good, and both other drives really have the same bad block in one of its slots. Any other wait still fails the run. |
 | The same, with [the wider wait](../bugs/out-node-beside-a-stale-replica.md) | A slot now also waits if one drive has the newest version damaged, and the other an older one. | The operator removes the dead node if neither other drive has a good copy of the newest version that they hold. Two bad copies are one such case. This was changed with the fix, before any seed failed. |
 
-Checked by a tester who wrote neither change, by reading: no seed was run. The operator was wrong, since the manual calls for that removal. The condition comes from the drives, and the node's own drive is destroyed, so no check of data is weakened.
+Checked by a review that had a part in neither change, by reading: no seed was run. The operator was wrong, since the manual calls for that removal. The condition comes from the drives, and the node's own drive is destroyed, so no check of data is weakened.
 The check of liveness is a little weaker than the table says. The operator removes the whole node as soon as one slot has such a block, so a wrong wait for it in another slot would end too.
 
 The operator now waits until the node's other slots have moved. In that form seed 234 of `second-losses` failed, and showed [a bug](../bugs/waiting-moves-hold-up-others.md), which has since been fixed in part.
@@ -125,7 +125,7 @@ So one case is still excused, as it was before: a slot whose move has not begun,
 
 ### Review
 
-By somebody who did not write that change, from reading. It only adds a condition, so it excuses nothing new. The excuse is somewhat wider than the bug: it counts all open moves, and not those into one node, and takes the bound for moves that are not urgent.
+By a review that had no part in that change, from reading. It only adds a condition, so it excuses nothing new. The excuse is somewhat wider than the bug: it counts all open moves, and not those into one node, and takes the bound for moves that are not urgent.
 It was left so. A narrower one would have to repeat the balancer's choice of a target.
 
 ## After the seeds at e61fb9a5 and 91714674
@@ -138,7 +138,7 @@ No workload or seed changed, nor any usual timeout.
 | The trial beside a hung replica (410024132 of `late-rollbacks`) | It demanded a read of data that was on no other drive, after an accepted loss in a full cluster. | Every waiting request must be a read of such a block, as the drives show, in a slot with an accepted loss. The replica then answers again, the others must fetch the data, and the whole trial is made again. A second stall fails the run. |
 | The same trial (440015702 at 75304a6d) | It looked for that block only in the disk's top layer, and missed one beneath a snapshot. | It looks in the highest layer in which any replica's drive has the block, so a copy that a later write hides excuses nothing. The rest is as above. |
 
-Checked by a tester who did not write 5f1874e5, by reading: no seed was run. Both checks were wrong, and both replacements are as strict.
+Checked by a review that had no part in 5f1874e5, by reading: no seed was run. Both checks were wrong, and both replacements are as strict.
 
 - **The wait.** It failed steady progress that the seed's own bounds had slowed. The new deadline is fixed before the wait begins, and a disk that stands still for a lease, or cannot be opened, still fails the run.
 - **The hung replica.** No system can read data that only a hung drive has. The excuse rests on the drives and on the simulator's own record of accepted losses. It covers no write, and the whole trial must then pass without it.
@@ -158,21 +158,21 @@ No workload, seed or timeout changed. A run that passed before takes the same co
 
 ### Review
 
-By a tester who did not write 89268781. The trial beside a paused node is as strict. The other two checks were **not**, and have been tightened as the tester asked.
+By a review that had no part in 89268781. The trial beside a paused node is as strict. The other two checks were **not**, and have been tightened as the review asked.
 
 - **A verifier that is `Out`.** The check looked at the drives at the read, or when the slot moved. So it excused an `EIO` even if the cluster had dropped a reachable replica's data after the acceptance.
   It now records at the acceptance which versions have their data on no replica in reach, and excuses only those.
 - **A new stamp.** It counted even if a replica still had the data under the older stamp. Now no replica may have that data intact.
 
-A tester then checked 114a56cd, and found the check of a new stamp as strict. That of a verifier still had a gap: when the slot moved, it recorded the next write's tag as of the move.
-So a write that was acknowledged between the acceptance and the move did not end the excuse. It now records the tag as of the acceptance, which can only excuse less. Someone who did not write that change has read it, and agrees.
+A review then checked 114a56cd, and found the check of a new stamp as strict. That of a verifier still had a gap: when the slot moved, it recorded the next write's tag as of the move.
+So a write that was acknowledged between the acceptance and the move did not end the excuse. It now records the tag as of the acceptance, which can only excuse less. A review that had no part in that change has read it, and agrees.
 
 ## A drive that is put back beside a damaged replica
 
 `a_drive_that_is_put_back_beside_an_untrusted_and_a_damaged_replica_brings_no_orphan_write_with_it` is new, and expected to fail. Its first draft expected that of its own last assertion, but the check of
 promise 6 fails before that. It now expects that check's failure, as the story with full lists does.
 
-Checked by a reviewer who did not write 555ff7bf, by reading. The draft was wrong: it named a later symptom of the same wrong read. Any failure other than one of promise 6 still fails the story, and the older story that shares its body keeps its steps and its assertion.
+Checked by a review that had no part in 555ff7bf, by reading. The draft was wrong: it named a later symptom of the same wrong read. Any failure other than one of promise 6 still fails the story, and the older story that shares its body keeps its steps and its assertion.
 
 ## Two new stories of known issues
 
@@ -182,7 +182,7 @@ Both are expected to fail, and their first drafts did not reach their cases.
 - `a_block_that_a_hostile_host_wrote_reads_one_way_on_the_next_host` took the disk over, which settles the block, and forged a block that had an acknowledged write, which the check of promise 2 refuses.
   The host now releases the disk, and forges an unwritten block. The check of promise 6 sees the second answer before the story's own assertion does, so the story expects that.
 
-Checked by a tester who did not write cd422b5e, by reading and by running both: each failed for its stated reason. The drafts were never committed, so they were judged by this account. Both were wrong, and both replacements are as strict.
+Checked by a review that had no part in cd422b5e, by reading and by running both: each failed for its stated reason. The drafts were never committed, so they were judged by this account. Both were wrong, and both replacements are as strict.
 
 - **The fetches.** The story fails if they never begin, and it still compares all three copies.
 - **The hostile host.** A take-over hides the bug, and a failure of promise 2 is another matter. Any failure but one of promise 6 still fails the story. It shows the bug only for a block that was never written.
@@ -193,7 +193,7 @@ Checked by a tester who did not write cd422b5e, by reading and by running both: 
 
 ### Review
 
-By somebody who did not write the change, from reading. It is stricter. It keeps its link and its limit, tries a second link too, and reads again once the link is mended.
+By a review that had no part in the change, from reading. It is stricter. It keeps its link and its limit, tries a second link too, and reads again once the link is mended.
 
 ## The full-store trial after an accepted loss
 

@@ -24,7 +24,7 @@ The assertion is the same, and still fails without the fix.
 ## Review
 
 `moves_fill_no_node_beyond_nine_tenths_*`: as strict or stricter. The old test failed only once the last of 60 blocks had arrived. The new one fails at any 58 of them, and nine tenths of 64 blocks are 57.6.
-The other changes above came later, from that reviewer. A second one read them, and did not run them:
+The other changes above came later, from that review. A second one read them, and did not run them:
 
 - **The vhost-user test** was wrong: the load's count of stalled disks only rises. Its new wait finds a lost request however soon the next gateway would take it up, which is stricter. **It is weaker in that no stall is bounded below two minutes,**
   where the old one failed at a second, if only by accident. The wait could pass idly if a thread of the load got no turn for 100 ms. Only every other restart is followed by it, but there are twice as many.

@@ -9,11 +9,11 @@
 
 ## Review
 
-By someone who wrote none of these changes, from the differences.
+By a review that had no part in these changes, from the differences.
 
 - The test of status is stricter than before: it asks at 64 moments where it asked at one. It no longer covers a plain `GET /status`, which [cannot pass](../bugs/status-is-a-heartbeat-behind.md#fix).
 - The test of the command's words differs in its name and one string, and is as strict.
 - Losing the copy's replies takes a way of learning the boot away from the wiped voter, so that test is as strict as it was before replies named boots.
 - The outside script for the voter's note now keeps the connections of killed processes cut. That only keeps a voter from learning what the scene needs it to lack, and its verdicts are unchanged.
-- `a_voter_that_forgot_a_forced_replacement_with_its_drive_does_not_help_to_elect_the_first_host` is no longer expected to fail. Its steps are the same, and it also asserts that nobody leads. That change is the reviewer's own.
+- `a_voter_that_forgot_a_forced_replacement_with_its_drive_does_not_help_to_elect_the_first_host` is no longer expected to fail. Its steps are the same, and it also asserts that nobody leads. That change is the review's own.
   Someone else has checked it from the differences: the cluster runs as long as it did inside the expected failure, under the same check for a second history.

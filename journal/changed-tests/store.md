@@ -17,5 +17,5 @@ No test failed and was restaged. These were changed with the fixes:
 - The test of forged commits is as strict as the outside script. Its twin has the victim's id, settings and history, which is more than a gateway can learn, and it fails if the hash ignores the secret.
 - The tests of forged digests each fail without their fix. They cancel one object's digest, where a second outside script cancelled a slot's. A slot's digest is a sum of the same hashes, so it has no test of its own.
   They did not try a resync's summary, which shows sums. A new story does.
-- The last row and the new layout of sectors came with this review. A second reviewer read both, and found them as strict: only the new flag is cleared, and every byte of a sector is still compared.
-- A third reviewer found `Bench::read` a little weaker than it need be: it also cleared the flag of a read without damage, and so would have missed a flag that outlasts its fault. It now clears it only beside damage.
+- The last row and the new layout of sectors came with this review. A second review read both, and found them as strict: only the new flag is cleared, and every byte of a sector is still compared.
+- A third review found `Bench::read` a little weaker than it need be: it also cleared the flag of a read without damage, and so would have missed a flag that outlasts its fault. It now clears it only beside damage.

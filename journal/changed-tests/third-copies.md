@@ -13,7 +13,7 @@ The first three rows are as strict as before. Each changes only the staging, and
 
 The expected failures that moved to `exclusions.rs` are unchanged. The one that moved to `lost_hints.rs` now asserts more. The other changes to tests only add a field to `Detach`.
 
-The last row is the reviewer's own change, and a second reviewer read it. **It is weaker.** The expected failure asked for the older data. The story now accepts a slot that waits for the operator, and does not look at what is read after `accept-loss`,
+The last row is the review's own change, and a second review read it. **It is weaker.** The expected failure asked for the older data. The story now accepts a slot that waits for the operator, and does not look at what is read after `accept-loss`,
 when the orphan may show. It still forbids the silent wrong answer, with the same staging. `a_forced_quorum_may_give_up_an_exclusion_on_which_no_read_has_relied` keeps a cluster that always reports a loss from passing.
 
 That story now goes on to accept the loss. It asks that the waiting read fails, that every quorum then shows one content, and that a write from after the exclusion is still there. The orphan write may be that content.

@@ -21,4 +21,4 @@ Each change was read in its diff.
 - **The two replacement drives:** as strict. The write must now wait, and be read back. The old case, in which two replacements are alone with a write, still arises after an accepted loss.
   `drives_that_are_put_back_after_an_accepted_loss_do_not_end_the_next_one` now checks it.
 
-The fourth node in `unreadable_stamps.rs` was the reviewer's own change. A second reviewer found that it is the only existing line of staging that differs, and that no assertion does.
+The fourth node in `unreadable_stamps.rs` was the review's own change. A second review found that it is the only existing line of staging that differs, and that no assertion does.

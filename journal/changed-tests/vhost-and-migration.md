@@ -29,10 +29,10 @@ It sees only a stall that is longer than all before it.
 
 ## Review
 
-By someone who did not write these changes.
+By a review that had no part in these changes.
 
 - The tests of repeated writes, of the stalled repair and of the arguments are as strict as before. The expected failure with queues that are enabled one by one now passes, and also covers a pause.
-  Its queues now share one memory, and the test of a reset now clears the ring, as a driver must. The reviewer made those two changes.
+  Its queues now share one memory, and the test of a reset now clears the ring, as a driver must. The review made those two changes.
 - **The bound on a migration's pause was not as strict.** The waits of all threads are added up, so under load they excused whole pauses: 110 of 110 ms, and 81 of 81. A move that always took 900 ms would have passed.
   Now one move with all nodes up, and one with a zone stopped, must keep to 200 ms with nothing taken off. A slower move that waiting can explain is repeated, up to 20 times, and any other fails at once.
   Under a load average of 300 the first move of each kind sufficed. A pause that is slow only now and then can still hide on a busy machine, but not on a quiet one.

@@ -41,7 +41,7 @@ accepts the loss if drives are unverified, which they are without notes, and the
 
 ## Review
 
-By somebody who wrote none of these changes. Each was compared with its earlier form, except where this says otherwise.
+By a review that had no part in these changes. Each was compared with its earlier form, except where this says otherwise.
 
 | Change | Verdict |
 | --- | --- |
@@ -58,11 +58,11 @@ By somebody who wrote none of these changes. Each was compared with its earlier 
 | The two ignored consensus tests | They hide no known bug. One only measured waits, and now asserts them. The other, of 2,000 nodes, was ignored for its size before this rule. |
 | `a_corrupt_or_torn_file_counts_as_an_old_drive` | As strict, and not flaky: these tests use no clock and only seeded randomness. It had failed because of the new rule for nodes that never catch up. |
 
-A second reviewer read the changes that came with this review. Two expected failures became plain tests with the same assertions, and the stories' helper for lost entries stages the same for three nodes.
+A second review read the changes that came with this review. Two expected failures became plain tests with the same assertions, and the stories' helper for lost entries stages the same for three nodes.
 
 ### The tests of attestation
 
-A third reviewer, who wrote none of them, compared each of the six with its replacement, line by line.
+A third review that had no part in them compared each of the six with its replacement, line by line.
 
 | Replacement | Verdict |
 | --- | --- |
@@ -89,7 +89,7 @@ A third reviewer, who wrote none of them, compared each of the six with its repl
 
 ## Review of the changes that came with the boots
 
-By somebody who wrote none of them. The tests' whole difference from the first batch was read too, and had no change of staging or assertion that is not listed above.
+By a review that had no part in them. The tests' whole difference from the first batch was read too, and had no change of staging or assertion that is not listed above.
 
 | Change | Verdict |
 | --- | --- |
@@ -99,4 +99,4 @@ By somebody who wrote none of them. The tests' whole difference from the first b
 | `forks.rs`, the founding, and the unit test of the notes | As strict. |
 | The four mutants | Each was applied, and its story failed. Of the two checks that `store_ahead_of_the_log_is_trusted` removes, the first can be removed alone and the story passes, because the second covers it. The second has mutants of its own. |
 
-Another reviewer read the demand that was added to `bad_drives.rs`. It comes after the run has settled, and only adds an assertion.
+Another review read the demand that was added to `bad_drives.rs`. It comes after the run has settled, and only adds an assertion.
