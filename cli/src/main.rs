@@ -6,6 +6,7 @@ mod examples;
 mod format;
 mod paths;
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -56,7 +57,8 @@ fn main() -> ExitCode {
         Err(help_or_misuse) => help_or_misuse.exit(),
     };
     let Err(problem) = outcome else { return ExitCode::SUCCESS };
-    eprintln!("{} {problem}", console::style("error:").for_stderr().red().bold());
+    // A reader such as `head` may have left, and the exit code must still be the problem's.
+    _ = writeln!(io::stderr(), "{} {problem}", console::style("error:").for_stderr().red().bold());
     if json {
         context::print_json(&serde_json::json!({ "error": problem }));
     }

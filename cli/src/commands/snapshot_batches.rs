@@ -72,8 +72,9 @@ impl Snapshot {
                 return Ok(());
             }
         }
-        let name = format!("{}@{name}", self.names[0]);
-        let uri = nbd_uri(client.socket(), &name);
+        // An export has no `:ID`.
+        let export = format!("{}@{name}", self.names[0].split(':').next().unwrap_or_default());
+        let (name, uri) = (format!("{}@{name}", self.names[0]), nbd_uri(client.socket(), &export));
         context.show(&json!({ "name": name, "uri": uri }), format!("took {name}, read-only at {uri}"));
         Ok(())
     }

@@ -86,6 +86,15 @@ fn a_snapshot_is_taken_under_the_name_by_which_it_is_read() {
     rig.run("disk create web-1 1G");
     rig.run("disk snapshot web-1@monday");
     assert_eq!(rig.client("web-1@monday").read(0, 512).unwrap(), [0; 512]);
+    assert!(rig.run("disk snapshot web-1:1@tuesday").contains("///web-1@tuesday?"));
+}
+
+#[test]
+fn a_refusal_keeps_its_exit_code_if_nobody_reads_it() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let status = Command::new(PADDOCK).args(["status", "--config", "/nonexistent"]).stderr(writer).status();
+    assert_eq!(status.unwrap().code(), Some(2));
 }
 
 #[test]
