@@ -1,0 +1,71 @@
+# Changed tests
+
+Each entry says which tests were changed after they failed, why, and whether they are as strict as before.
+
+- [Tests that changed with `accept-loss`](accepted-losses.md)
+- [Tests that failed in the first full run on seats and the page store](after-the-first-full-run.md)
+- [Orders that nothing enforced](assumed-orders.md)
+- [The audit and the outside checker](audit.md)
+- [Awaited hypervisors](awaited-hypervisors.md)
+- [Backups, snapshots and migration](backups-and-migration.md)
+- [Tests that changed when backups began to go through pipes](backups-through-pipes.md)
+- [A blackout that raced with a levelling](blackout-beside-a-stopped-replica.md)
+- [A plain name beside an impostor](client-beside-an-impostor.md)
+- [Clients and owners](clients-and-owners.md)
+- [Coalescing in a full cluster](coalescing-in-a-full-cluster.md)
+- [Tests that changed with commands and credentials](commands-and-credentials.md)
+- [Credentials that are issued in place](credentials-in-place.md)
+- [Tests of devices, the event log's file and the set-up of hosts](devices-and-hosts.md)
+- [Diffs](diffs.md)
+- [Tests that changed when drives began to fail alone](drives-fail-alone.md)
+- [Tests that changed with many drives](drives.md)
+- [Emulated guests](emulated-guests.md)
+- [Tests that changed with [excerpts](../excerpts.md)](excerpts.md)
+- [Fences and owners](fences-and-owners.md)
+- [Tests that changed with the fill](fill.md)
+- [Tests that changed with the rule for drives after a forced quorum](forced-quorums.md)
+- [The seeded fuzzing of a coalesce](fuzzing-a-coalesce.md)
+- [Changes that a forced quorum gives up](given-up-changes.md)
+- [Guests and their queues](guests-and-their-queues.md)
+- [The audit's hostile gateway](hostile-control-lane.md)
+- [Interrupted copies](interrupted-copies.md)
+- [The keeper](keeper.md)
+- [Keys](keys.md)
+- [Tests that changed with levelling](levelling.md)
+- [Tests that changed with local coalesces and revisions](local-coalesces.md)
+- [Tests that changed because `wait` fails with lost blocks](lost-blocks.md)
+- [Tests that changed with grace periods and maintenance](maintenance.md)
+- [Migrations and evictions](migrations-and-evictions.md)
+- [The month waited for moves that its own reservation barred](month-s-reservation.md)
+- [Stories whose mutants survived](mutants.md)
+- [Tests changed with the rejoin rule for old drives](old-drives.md)
+- [Other data in reconciled snapshots](other-data-in-snapshots.md)
+- [A write that missed the snapshot's layer](overwritten-snapshot.md)
+- [Tests on real drives that changed with the page store](page-store-on-drives.md)
+- [Tests that changed with the page store](page-store.md)
+- [Tests that changed with the probes of links](probes.md)
+- [Proxies and tokens](proxies-and-tokens.md)
+- [Readers and migrations](readers-and-migrations.md)
+- [Reconciliation](reconciliation.md)
+- [Clients over TCP and behind proxies](relayed-clients.md)
+- [A story about returning drives that depended on chance](returning-drives.md)
+- [A review of the tests that changed after `19ad37d0`](review-after-19ad37d0.md)
+- [A review of the changes from 81323db2 to e61fb9a5](review-after-81323db2.md)
+- [Review of the tests that changed after `f77e60a8`](review-after-f77e60a8.md)
+- [Revocations](revocations.md)
+- [Resumed rolls and long writes](rolls-and-long-writes.md)
+- [Tests that changed with seats](seats.md)
+- [Syncs that are shared](shared-syncs.md)
+- [The simulator](simulator.md)
+- [A snapshot beside an absent zone](snapshot-beside-an-absent-zone.md)
+- [Space](space.md)
+- [Stand-ins](stand-ins.md)
+- [Tests that changed with status, `force-quorum` and boots](status-and-forced-quorums.md)
+- [Tests that changed with the store's keyed checksums](store.md)
+- [Tests that changed with tags](tags.md)
+- [Tests that were changed after they failed: third copies](third-copies.md)
+- [Tests that changed with unreadable table pages and returning drives](unreadable-pages-and-returning-drives.md)
+- [Vhost-user-blk and migration](vhost-and-migration.md)
+- [Tests that changed with the voter-recovery rule](voters.md)
+- [Two audit scenarios that changed after their first failure](waves.md)
+- [Tests that changed when the drives began to decide who goes first](who-goes-first.md)
