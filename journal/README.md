@@ -2,6 +2,7 @@
 
 One entry for each key decision, written when it was made: the problem, the options with their figures, and the wrong
 guesses. An entry tells how things stood then. [The design](../docs/design.md) tells how they stand now.
+The code, these entries and the reviews that they mention are the work of language models. An independent review is by one that had not written the change.
 
 | Entry | The question |
 | --- | --- |
@@ -107,7 +108,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | **Checking** | |
 | [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |
 | [Changed promises](changed-promises.md) | Which entries of the list of promises have changed, and are they as strong? |
-| [Changed tests](changed-tests) | Which tests were changed after they failed, and are they as strict? |
+| [Changed tests](changed-tests/README.md) | Which tests were changed after they failed, and are they as strict? |
 | [The cost of the fixes](cost-of-the-fixes.md) | What did correctness cost in speed and formats? |
 | [The checks of the promises](promise-checks.md) | Which promises held against real processes, at which commit? |
 | [Contradictions](contradictions.md) | Where did the documents disagree, and what do they say now? |
@@ -133,6 +134,8 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Runs of the new features](runs-of-new-features.md) | Which goals do stand-ins, many drives, NVMe/TCP, nights and backups meet on an idle machine? |
 | **Moved out of the manual** | |
 | [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? |
+| [Behaviour in detail](behaviour-in-detail.md) | Which rare cases do the guides leave out? |
+| [The changes before format 1](changes-before-format-1.md) | What did the changelog say before commit d397aac3? |
 | [The simulator in detail](simulator-in-detail.md) | Which features, aims and trials does it have? |
 | [Runs of the wave](runs-of-the-wave.md), and [earlier ones](earlier-runs-of-the-wave.md) | What did guests see while a zone was away? |
 | [Runs for speed](runs-for-speed.md) | How did the extent engine compare with Ceph? |

@@ -10,6 +10,7 @@ A drive's id is its node and a number, as in `n2/3`, so a replacement is the sam
 
 A running node also reports a drive that fails a write, hangs for a lease or is missing. That drive is `Away`, and its *outage* has its own grace period: two leases after errors, and five after a hang.
 A missing drive gets the node's grace period. So does every drive while most of the node's are away, since the cause is then likely a cable or a controller.
+
 ## Ordering events
 
 Up to eight nodes are *voters*, which run Raft. The cluster chooses and replaces them itself: 8, 6, 5, 4 or 3, in that order of preference, and so that a majority is left without any one zone. All other nodes and all gateways are *learners*.
@@ -24,6 +25,11 @@ voters keep events of a later format out of the log. The number rises once every
 A revoked node can forge entries for a process that has missed the revocation. So no message takes its receiver beyond an entry that may revoke a node, and no snapshot may revoke its own sender.
 Each message names the revocations of nodes that precede its entries, and a process takes the entries only if it has applied the same ones at the same positions. So nothing that a node
 [forges to follow its revocation](bugs/revoked-node-lies-to-a-voter-that-is-behind.md) is fetched by a process that has applied that.
+
+### The excerpt rule
+
+A standalone gateway holds only an *excerpt* of the state: the members, the disks that its host uses or its clients ask for, and the disks under those clones. Any node can supply it, even without a quorum.
+The gateway installs only a whole excerpt of one position, and never an older one. It decides nothing about a name until its excerpt covers that name, since a revoked key would otherwise look like a new one.
 
 ### The lease rule
 
@@ -96,6 +102,8 @@ A seat's *home drive* is its last holder that was no [stand-in](../docs/design.m
 
 ### The version rule
 
+A tag is a keyed hash of the data, the stamp and the block's offset. Of two copies of a block, the higher stamp wins, and then the higher tag. So the replicas agree even if a gateway sends different data under one stamp.
+
 Each node tags new data itself, and then checks the gateway's checksum. A copy carries its original tag, in a read repair, a resync or a transfer, and a restamp names the version that it has read.
 A store refuses data that does not match. So a bit that flips on the way never becomes a version: the write is sent again, or the block is read again.
 A node's answer to a read carries a checksum, which the gateway checks once it has all its answers. If that fails, it reads another copy.
@@ -106,6 +114,8 @@ No change of a disk makes an epoch. An entry that removes a snapshot or a layer,
 answers only if it has the same, both before and after it reads. A read of the disk itself names only the revision of its last flattening or accepted loss, and a write none. A gateway starts the reads of a revised disk and of its clones again.
 
 ### The quorum-write rule
+
+The gateway sends no data before a quorum has space for it. To fail a write that it has sent, it first attaches the disk anew, which fences the copies that are still on their way.
 
 A gateway's hints end with its process. So when a gateway is reported gone, restarts, loses a disk, or detaches one while it still owes hints, the state lists the disk,
 and its replicas take that as a hint, within that gateway's rate limit. They do the same after a flattening. The cluster counts as degraded until every node has installed that list and resynced.
@@ -153,7 +163,23 @@ A top layer changes only by its gateway's writes, and the gateway notes each bef
   On a disk, each request still reads one object in each of its slots. Only those replicas can tell that another gateway has taken the disk and written there.
 - **A read in a clone** lists each base that is itself a clone, and reads the versions of an object there once. Afterwards it asks only the bases that have its blocks.
 
+### Who goes first
+
+Every request has a *class*: quiet, ordinary, bulk or background. A gateway gives it by what the disk has had outstanding, and no answer depends on it.
+A drive's [queue](../core/replica/src/service/queue.rs) keeps bulk requests from its store while quiet ones come, and background requests while any guest's do, except for a *window* of them.
+Replies say that a quiet disk is there, and how long the drive took. Gateways then cut bulk requests into slices of 64 KiB, and keep a window of those on the way.
+Every such [window](../core/types/src/window.rs) grows while answers are nearly as prompt as the fastest, shrinks otherwise, and always has room for one request.
+
 ## Resyncing
+
+| The reason for the resync | Whom the drive must hear |
+| --- | --- |
+| It was absent (*catch-up*), or has a hint or damage (*repair*). | one other holder, and the second too unless that is late |
+| It may have lost writes (*verification*). | every other seat that is not vacant |
+| It is to get a seat (*fill*). | two verified seats, or one if another is vacant |
+| The slot is to do without a drive (*levelling*). | the other holder that stays |
+
+Except in a fill it keeps the higher version, so resyncs are safe beside live writes, in any order and any number of times.
 
 Each comparison hears those sources under the current epoch, and the drive stores an answer only in the epoch in which it was given. If the sources have equal digests of an object, one of them answers for all.
 
@@ -171,6 +197,8 @@ report the round trips that were wasted, and the leader leaves twice that time b
 A gateway may lie, so it gets a gap of over two leases only after it has done without for as long, and none beyond the grace period. The end of a stalled slot's fill waits for two leases at most.
 
 ### The fill rule
+
+While no quorum needs a returning drive, it refuses writes to the objects that it has yet to compare, and fetches them later.
 
 - The drive holds the requests for an object of its old copy until it has compared that object, and a request starts the comparison. Requests for other objects do not wait.
   The comparison leaves unwritten blocks for later, so it seldom needs space. If it does not fit, the drive refuses writes to the object as full, and shows nothing of it.
@@ -213,6 +241,10 @@ sends one at once. A reader on a link that was idle is owed the forgotten writes
 A guest knows of its own writes, so its reads depend on no snapshot and no coalesce.
 A gateway that sees a watermark fall counts no further answer of that process.
 
+### The catch-up rule
+
+If the missed writes do not fit, the drive says so in its answer, and the read then hears every replica that is not silent.
+
 ### The joint-quorum rule
 
 A fill is called off when its drive leaves or rejoins, and when a holder rejoins unverified, which may have lost an orphan write that the fill has copied.
@@ -242,7 +274,20 @@ No other drive fills the seat while A is `Away`, unless A is being drained. A st
 
 Losing S and B stalls the slot, even with A back. While B is down, checks and reconciliations wait for B, or for A's return. [The journal](stand-ins.md) has the alternatives.
 
+### The culprit rule
+
+Heartbeats show that a process runs, and not that it carries data. So links and drives are judged by data too. Status, `wait`, maintenance and background jobs share that judgement. No quorum depends on it, and it moves no slot.
+
+- **A link is broken** after four unanswered probes, which takes ten seconds, or two leases if that is longer. A probe and its echo exceed a jumbo frame. Each node, and each worker with a client, probes 12 nodes from all zones, and up to four that are late with a request.
+  The end with more broken links is blamed, or else both.
+- **A drive is slow** if, for a whole minute, guests' requests take five times as long in its store as in the median drive of its size, and over 5 ms. It must also be busy five times as long for each request, which a mere queue does not cause.
+- **The leader logs each node's reach,** by the word of nodes alone. A node with a broken link gets background jobs last. One that reaches no other zone is *cut off*, and no fill into it opens.
+  It is levelled away from the slots that await a survey, and gets those seats back when its links work.
+- **A standalone gateway's word** counts only while it has a disk, and holds up a wait only for the grace period.
+
 ### The no-silent-loss rule
+
+A slot is *lost* if it could neither answer a read nor fill a seat, even with every node that is `Away` back. That takes two seats that are lost or `Out`, or one beside an unverified seat.
 
 - **If two holders are left that are no stand-ins,** nothing is known to be lost. The operator vouches for their drives, the third seat becomes vacant, and no client is cut off.
   The slot must have been verified since any forced quorum, which may have given up an acceptance without a trace, and since any acceptance that gave a drive a seat.
@@ -289,6 +334,8 @@ holds back no I/O while there is such a request. So a stalled request holds up o
 or when its client has gone and it has waited for a lease. If it is already writing a required repair, the gateway first attaches the disk anew, which fences that.
 
 ## Snapshots, clones and migration
+
+A clone has slots of its own, and reads its *base* wherever it is unwritten. While most of its reads need the base, the gateway asks both at once. *Flattening* copies the base's blocks into the clone together with their stamps, which changes no read's answer.
 
 A block of which no replica has a good copy is copied as a [mark](../docs/design.md#the-damage-rule), and the data beneath it follows. But while a home drive is absent, or only fails to read its copy,
 the copying waits. Its end would let go of bytes that may come back.
