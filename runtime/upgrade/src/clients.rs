@@ -36,11 +36,16 @@ pub(crate) fn check(old: &State) -> Result<(), Error> {
     Ok(())
 }
 
-pub(crate) fn keys(old: &State) -> Vec<ImportedKey> {
+/// Each claim with its export's name, and whether that is a snapshot.
+fn claims(old: &State) -> impl Iterator<Item = (&String, &Claim, bool)> {
     let of_disks = old.disks().filter_map(|disk| Some((&disk.name, disk.ownership.owner()?, false)));
     let of_hosts = old.snapshot_claims.values().flat_map(|of_host| of_host.claims.values());
+    of_disks.chain(of_hosts.map(|it| (&it.export, &it.claim, true)))
+}
+
+pub(crate) fn keys(old: &State) -> Vec<ImportedKey> {
     let mut keys = Vec::new();
-    for (export, claim, is_snapshot) in of_disks.chain(of_hosts.map(|it| (&it.export, &it.claim, true))) {
+    for (export, claim, is_snapshot) in claims(old) {
         for (nth, key) in claim.clients.iter().enumerate().filter_map(|(nth, &it)| Some((nth, key_of(it)?))) {
             let (state, has_expired_hold) = (state_of(claim, nth, is_snapshot), !claim.protects());
             keys.push(ImportedKey {
@@ -67,11 +72,14 @@ pub(crate) fn keys(old: &State) -> Vec<ImportedKey> {
     keys
 }
 
-/// A process that the old gateway could not see has no key, and a new gateway may see it. So its whole host is barred.
+/// A process that the old gateway could not see has no key, and a new gateway may see it. It would then pass for a new
+/// client, whatever had become of its export. So its whole host is barred, whether it had the export or had lost it.
 pub(crate) fn bars(old: &State) -> Vec<(String, GatewayId, Position)> {
     let all = old.bars.iter().flat_map(|(name, bars)| bars.iter().map(move |(&host, bar)| (name, host, bar)));
     let whole = all.filter(|(.., bar)| bar.covers_host || bar.clients.contains(&UNSEEN));
-    whole.map(|(name, host, bar)| (name.clone(), host, bar.since)).collect()
+    let unseen = claims(old).filter(|(_, claim, _)| claim.clients.contains(&UNSEEN));
+    let unseen = unseen.map(|(name, claim, _)| (name.clone(), claim.host(), old.position));
+    whole.map(|(name, host, bar)| (name.clone(), host, bar.since)).chain(unseen).collect()
 }
 
 /// A disk now has one client. Those that read beside it may resume until it changes.

@@ -70,6 +70,26 @@ fn all_that_the_old_program_stored_opens_after_an_upgrade_and_nothing_moves() {
 }
 
 #[test]
+fn a_client_that_the_old_gateway_could_not_see_does_not_pass_for_a_new_one() {
+    let _turn = reserve_addresses("unseen");
+    let scratch = unpack("unseen");
+    let dir = scratch.path().to_owned();
+    shell(&dir, "$PADDOCK dev upgrade --dir .");
+    let rig = Rig::inside(scratch, &rig::options());
+    let open = |export: &str, host: &str| {
+        let uri = format!("nbd+unix:///{export}?socket={}", rig.process(host).socket.display());
+        shell(&dir, &format!("qemu-io -r -f raw -c 'read 0 4k' '{uri}' 2>&1 && echo admitted || true"))
+    };
+    for export in ["vm", "vm@first"] {
+        assert!(open(export, "n1").contains("admitted"));
+        let (refusal, cure) = (open(export, "g1"), format!("gateway readmit g1 --disk {export}"));
+        assert!(refusal.contains(&cure), "{refusal}");
+        rig.run(&cure);
+        assert!(open(export, "g1").contains("admitted"));
+    }
+}
+
+#[test]
 fn no_host_switches_before_all_are_prepared_and_all_get_the_same_log() {
     let scratch = unpack("varied");
     let upgrade = |node| shell(scratch.path(), &format!("$PADDOCK upgrade {node}/node.toml 2>&1"));

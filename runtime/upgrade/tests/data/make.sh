@@ -1,6 +1,7 @@
 #!/bin/bash
-# Has the program of commit d397aac3 write the three clusters that the tests upgrade. It needs root, for a loop device.
-# Usage: make.sh OLD_PADDOCK EMPTY_FOLDER
+# Has the program of commit d397aac3 write the clusters that the tests upgrade. It needs root, for a loop device.
+# Release 0.2.0 writes the cluster `format-2`. Never replace an archive by one from a later program.
+# Usage: make.sh PADDOCK EMPTY_FOLDER [CLUSTERS]
 set -euo pipefail
 paddock=$1 parent=$2 archives=$(realpath "$(dirname "$0")")
 RANDOM=1
@@ -124,7 +125,68 @@ stuck() {
     "$paddock" disk remove coalescing@second --yes
 }
 
-for cluster in ${3:-varied full stuck}; do
+# A gateway in another PID namespace dies under a guest and a snapshot's reader, and the guest's hold expires.
+unseen() {
+    dev up --nodes 3 --hold 1s --detach
+    import vm 16
+    "$paddock" disk snapshot vm first
+    dev stop g1
+    unshare --pid --fork --kill-child --mount-proc "$paddock" gateway run "$dir/g1/gateway.toml" &
+    gateway=$!
+    sleep 2
+    qemu-io -r -f raw -c 'sleep 600000' "$(uri vm@first)" &
+    guest vm g1 1
+    sleep 1
+    kill -KILL $gateway
+    until "$paddock" disk info vm | grep expired; do sleep 1; done
+}
+
+# One of everything that release 0.2.0 stores. The file `answers` has what its commands then showed.
+format-2() {
+    dev up --nodes 3 --drives 2 --gateways 2 --capacity 64M --grace 17m --hold 9m --detach
+    "$paddock" token create --role admin --project shop | "$paddock" join admin --name shop --dir "$dir/shop"
+    import base 1280
+    "$paddock" disk snapshot base first
+    io base 'write -P 1 4k 12k' 'write -z 1M 64k' 'discard 4M 1M'
+    "$paddock" disk clone base@first clone
+    "$paddock" disk create narrow 40M --label project=shop
+    "$paddock" disk rename narrow wide
+    "$paddock" disk grow wide 100G
+    "$paddock" disk limit wide --operations 5000
+    "$paddock" disk attach wide --to g1
+    "$paddock" disk snapshot base clone wide second
+    "$paddock" disk remove wide@second --yes
+    "$paddock" project quota shop 1T
+    "$paddock" recovery cap 300M
+    "$paddock" credential revoke gateway g2 --yes
+    "$paddock" disk export base@first - > "$dir/first.full"
+    "$paddock" disk export base@second "$dir/second.diff" --since first
+    "$paddock" disk clone base@second removed
+    "$paddock" trash keep 30d
+    "$paddock" disk remove removed --yes
+    "$paddock" disk create vm 4M
+    guest vm/displaced n1 20
+    "$paddock" disk take-over vm --yes
+    "$paddock" attachment create vm --host g1 --label platform
+
+    # A later node's event log begins with the whole state, and the others' have the events that led to it.
+    dev add --nodes 1
+    "$paddock" wait
+    "$paddock" node weight n2 250
+    "$paddock" wait
+    io clone 'write -P 4 0 4k' 'write -P 5 4M 8k'
+    io wide 'write -P 6 36M 4k' 'write -P 7 70G 16k'
+    "$paddock" disk label clone role=web
+    checksums base base@first base@second clone clone@second
+    for question in {disk,trash,attachment,project,node,drive,credential}\ list 'credential revoked' 'recovery show' audit; do
+        "$paddock" $question --json | jq --compact-output --arg question "$question" '[$question, del(.. |
+            .generation?, .unclean?, .seconds_left?, .rejoin_epoch?, .session?, .voter?, .path?, .used_bytes?)]'
+    done > "$dir/answers"
+    # Its stores have a log to replay.
+    dev kill n2
+}
+
+for cluster in ${3:-varied full stuck unseen}; do
     dir=$parent/$cluster
     export PADDOCK_CONFIG=$dir/admin.toml
     trap 'dev down' EXIT
