@@ -46,9 +46,14 @@ A plan is void once any store has rejoined in a later epoch, which shows that th
 - `no_host_switches…` compared only the stores' heads, so it would have passed if preparing had overwritten data. It now also reads each prepared store anew by its old checksums.
   Whole files cannot be compared there, since preparing writes to free pages by design. `dev upgrade` checks all nodes before it prepares one, so its refusals leave every byte, except that of an unreadable page of data.
 
-## What is left
+## What was left
 
-- An operator who gives `--without` on a restored node still vouches for it. The manual says not to.
-- A left-out node that had switched alone and has been started must be rebuilt. Nodes that start by themselves after a reboot, beside a dead voter of three, need `force-quorum`, as after any blackout.
-- If the old program runs on the others after one node of three has switched, and one of them then dies, the last cannot switch. This was only reasoned.
-- A client that the old gateway could not see, and whose hold has expired, gets no key. A new gateway that can see it takes it for a new client. This was only read.
+| The case | What a run showed | Now |
+| --- | --- | --- |
+| A client that the old gateway could not see gets no key, and a new gateway that sees it takes it for a new client. | [A wrong answer and a lost write](bugs/upgrade-forgets-an-unseen-client.md). | Cured. |
+| An operator who gives `--without` on a restored node vouches for it. | It gets a voter's note. | A stated limit, with a test. Nothing on a restored node shows that it has voted since: the summaries hold its earlier plan only if the operator has gathered them once more. |
+| A left-out node had switched alone, and has been started. | It stops with "another history", and the others go on. | The manual says to rebuild it, and a test does. |
+| The old program runs on the others after one node of three has switched, and one of them then dies. | The last waits for a summary that the first can no longer write, and has no majority without it. | The manual has the way out, and a test the refusals. |
+
+That way out was run with both programs: empty the first node, run the old `accept-loss` for the dead one, and upgrade without that. The writes from before and after the early switch read right.
+A cure would have to keep the first node's old log and store, although two of three copies are then gone or stale, which needs an operator's word anyway.

@@ -1,7 +1,11 @@
 //! Upgrades in which a node dies between the operator's steps, or comes back afterwards.
 
+use std::fs::{self, File};
+use std::iter;
 use std::path::Path;
-use std::{fs, iter};
+use std::process::Command;
+
+use paddock_known_issue::assert_limit;
 
 use super::{assert_unchanged, reserve_addresses, shell, unpack};
 use crate::rig::{self, Background, Rig};
@@ -28,10 +32,8 @@ fn a_node_can_be_left_out_after_another_has_switched_and_the_rest_start_without_
     // The hosts reboot before the nodes start.
     shell(dir, r#"rm -r paddock-notes-* && sed -i 's/^capacity = .*/capacity = "1G"/' n?/node.toml"#);
     upgrade(dir, "n1 n2", "--without n3");
-    let _running =
-        ["node run n1/node.toml", "node run n2/node.toml", "gateway run g1/gateway.toml"].map(|line| {
-            Background::spawn(std::process::Command::new(rig::PADDOCK).args(line.split(' ')).current_dir(dir))
-        });
+    let _running = ["node run n1/node.toml", "node run n2/node.toml", "gateway run g1/gateway.toml"]
+        .map(|line| Background::spawn(Command::new(rig::PADDOCK).args(line.split(' ')).current_dir(dir)));
     rig::until("the gateway serves", || dir.join("g1/nbd.sock").exists());
     assert_unchanged(dir);
 }
@@ -56,6 +58,52 @@ fn a_node_that_had_switched_alone_and_one_that_is_restored_from_an_old_copy_foll
     rig.settle();
     rig.stop(&["n1"]).unwrap();
     assert_unchanged(dir);
+}
+
+#[test]
+fn a_node_that_had_switched_alone_and_has_been_started_stops_and_can_be_rebuilt() {
+    let _turn = reserve_addresses("varied");
+    let scratch = unpack("varied");
+    let dir = &scratch.path().to_owned();
+    let run = |node: &str| {
+        let (mut command, log) = (Command::new(rig::PADDOCK), File::create(dir.join(node).join("log")));
+        Background::spawn(
+            command.args(["node", "run"]).arg(dir.join(node).join("node.toml")).stderr(log.unwrap()),
+        )
+    };
+    let has_logged = |text| fs::read_to_string(dir.join("n2/log")).unwrap().contains(text);
+    upgrade(dir, "n1 n3 n4", "--summaries n2/data/summaries");
+    upgrade(dir, "n2", "");
+    let (events, alone) = (shell(dir, "cksum n2/data/events"), run("n2"));
+    rig::until("n2 has written to its event log", || shell(dir, "cksum n2/data/events") != events);
+    drop(alone);
+
+    take_steps(dir, "n1 n3 n4", "--without n2");
+    upgrade(dir, "n2", "--summaries n1/data/summaries");
+    let others = ["n1", "n3", "n4"].map(run);
+    assert!(!run("n2").finish().success() && has_logged("another history"));
+    drop(others);
+
+    shell(dir, "rm -r n2/data/*");
+    let rig = Rig::inside(scratch, &rig::options());
+    rig.settle();
+    rig.stop(&["n1"]).unwrap();
+    assert_unchanged(dir);
+}
+
+#[test]
+fn a_restored_node_is_vouched_for_only_if_the_operator_repeats_without_on_it() {
+    let scratch = unpack("varied");
+    let dir = scratch.path();
+    shell(dir, "cp -r n4/data copy");
+    take_steps(dir, "n1 n3 n4", "--without n2");
+    let restore = |options: &str| {
+        shell(dir, "rm -r n4/data && cp -r copy n4/data && cp -r n1/data/summaries n4/data");
+        assert!(upgrade(dir, "n4", options).contains("upgraded n4"));
+        assert_eq!(shell(dir, "find . -path '*-n4-*/*.voter'"), "", "n4 may vote at once");
+    };
+    restore("");
+    assert_limit("n4 may vote at once", || restore("--without n2"));
 }
 
 fn upgrade(dir: &Path, nodes: &str, options: &str) -> String {

@@ -147,6 +147,20 @@ fn a_node_follows_no_plan_of_a_node_that_it_does_without_nor_one_from_before_the
 }
 
 #[test]
+fn the_last_of_three_nodes_cannot_switch_if_one_is_dead_and_one_switched_before_the_old_program_last_ran() {
+    let cluster = OldCluster::new("stuck");
+    let (early, folder) = (Plan::new(&cluster.summaries(&[])).unwrap(), cluster.file("summaries"));
+    early.save_in(&folder, "n2").unwrap();
+    cluster.summaries(&[]).iter().for_each(|summary| summary.save_in(&folder).unwrap());
+    for (without, expected) in [(&["n3"][..], "needs the data of n2"), (&["n2", "n3"], "no majority")] {
+        let mut last = cluster.summaries(without).remove(0);
+        last.watermark.boot = early.state.epoch().next();
+        let refusal = Plan::find(&[last], early.state.settings().cluster, &folder).err().unwrap();
+        assert!(refusal.to_string().contains(expected), "{refusal}");
+    }
+}
+
+#[test]
 fn only_a_command_that_names_absent_nodes_vouches_for_a_voter_s_log() {
     let plan = Plan::new(&OldCluster::new("stuck").summaries(&["n3"])).unwrap();
     let has_note =
