@@ -1,5 +1,6 @@
-//! Upgrading the clusters that `runtime/upgrade/tests/data/make.sh` had the program of commit d397aac3 write.
+//! Opening the clusters that `runtime/upgrade/tests/data/make.sh` had earlier programs write.
 
+mod format_2;
 mod in_use;
 mod real_drives;
 mod second_attempts;
