@@ -94,7 +94,6 @@ pub(crate) enum Command {
     #[command(subcommand)]
     Dev(dev::Command),
     /// Last resort: let restarted voters vote without proof that their logs are current
-    #[command(alias = "vouch")]
     ForceQuorum(last_resorts::ForceQuorum),
     /// Last resort: give up on data that has too few copies left
     AcceptLoss(last_resorts::AcceptLoss),

@@ -218,7 +218,6 @@ fn a_cold_start_with_a_voter_missing_waits_until_the_operator_forces_a_quorum() 
     assert!(!status.quorum && status.exceptions[0].next.contains("paddock force-quorum"), "{status:?}");
     assert_eq!(rig.attempt("force-quorum").status.code(), Some(2), "it needs confirmation");
 
-    assert!(rig.attempt("vouch --help").status.success(), "the former name is still an alias");
     rig.run("force-quorum --yes");
     rig.until_status("there is a quorum", |status| status.quorum);
     rig.run("disk create ordered 4M");
