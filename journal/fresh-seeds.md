@@ -344,7 +344,7 @@ None of 5,300 seeds from 220,000,000 on failed: 3,000 ordinary ones, 800 of `lat
 | --- | --- | --- | --- |
 | 420001652 | Not every voter votes. | Hundreds of disks were closed at once, and n3 fell behind a log of 2 KB. It fetched snapshots of 96 and 80 KB, 400 bytes at a time, in 5.7 s. The check waits 5.3 s. | Slow, and not stuck: n3 had caught up half a second after the last look. That wait makes no allowance for the seed's bounds. It is unchanged, so the seed still fails. |
 
-A second developer replayed it at e61fb9a5, and agrees. From 84.1 s to 89.8 s n3 fetched about 30 KB a second, at a steady pace. At 90.1 s it acknowledged the leader's latest entries.
+A review replayed it at e61fb9a5, and agrees. From 84.1 s to 89.8 s n3 fetched about 30 KB a second, at a steady pace. At 90.1 s it acknowledged the leader's latest entries.
 The check is at fault, and not the system: it waits ten leases whatever the bounds, and does not look again after the tenth.
 
 ## At e61fb9a5 and 91714674
@@ -419,7 +419,7 @@ The mix of aims was that of the long run. Three checks were changed later, as th
 | b06b7fdd | 500,000,000 | 68,700 | 3,331 | 3 | 2 |
 | 57b729a2 | 510,000,000 | 59,960 | 2,994 | 4 | 4 |
 
-Two of those failures are above. These are the others, and a developer's. Four of them take another course at b65583a3, and pass there: 732000878, 500063880, 510023904 and 510057894. We found no fix to blame for those.
+Two of those failures are above. These are the others, and one from development. Four of them take another course at b65583a3, and pass there: 732000878, 500063880, 510023904 and 510057894. We found no fix to blame for those.
 
 | Seed | Failure | Cause | Outcome |
 | --- | --- | --- | --- |
@@ -427,7 +427,7 @@ Two of those failures are above. These are the others, and a developer's. Four o
 | 490042868 | **A stale read.** | n2 and n3 acknowledged the write. Both drives then went back to before it, and no voter had heard of those commits. | [The first limit of promise 7](bugs/both-drives-lose-a-write.md). The simulator did not count the run apart, probably since n2 was still catching up. |
 | 490034168 (`late-rollbacks`) | A read failed with every copy damaged. | After an accepted loss n2 had only the stamp of a write, and n5 had its last data. n5 was wiped, and that loss was accepted too. A gateway then gave the damaged block a new stamp. | The error is [a limit of promise 7](../docs/promises.md#7-a-bad-drive-tells-no-lies). [The check was wrong](changed-tests/simulator.md#after-the-last-seeds-were-diagnosed): it knew only the old stamp. With it mended, the seed passes at ff773d91. |
 | 500006775 | A read waited for a hung replica. | n1 was excluded, returned as n4 hung, and showed a newer version than n3. | Taken for [the known bug](bugs/read-beneath-an-orphan-needs-both-others.md). |
-| 732000878 (a developer's) | Two reads waited for a paused replica. | n2 had joined 0.4 s before, and was `Up`. But it was still loading a snapshot of over 56,000 bytes in chunks of 400, and had not heard of its join. It refused the reads as not ready, so only one replica answered. | Two replicas could not serve at once. [The check was wrong](changed-tests/simulator.md#after-the-last-seeds-were-diagnosed), and the repeated trial passes. |
+| 732000878 (from development) | Two reads waited for a paused replica. | n2 had joined 0.4 s before, and was `Up`. But it was still loading a snapshot of over 56,000 bytes in chunks of 400, and had not heard of its join. It refused the reads as not ready, so only one replica answered. | Two replicas could not serve at once. [The check was wrong](changed-tests/simulator.md#after-the-last-seeds-were-diagnosed), and the repeated trial passes. |
 | 510023904 (`late-rollbacks`) | **A read returned zeroes in place of an acknowledged write.** | `accept-loss` ended the wait of a drive that had gone back, but kept its copy. | [A new bug, fixed](bugs/accepted-loss-ends-a-wait-too-early.md). |
 | 510012422 | A read failed with every copy damaged. | After an accepted loss n2 and n3 had only the block's stamp. n1 came back with an old drive, went `Out`, and was given up as a verifier. Its drive had the data up to the failure. | The cluster deleted no last copy. In a story the block is read again once that node returns, unless the slot has moved. [The check was wrong](changed-tests/simulator.md#after-the-last-seeds-were-diagnosed), and the seed now passes. |
 | 510057894 | A request had not ended after the faults. | A replica went `Out`, which withdrew an acceptance, and the state listed the slot as lost. The simulated operator rightly refused to accept again: two other slots were lost too, because the cluster had emptied a verifier's copies by itself. | [A bug, fixed](bugs/rebuild-s-end-deletes-a-new-write.md). A story shows that status reports `DATA_LOST` after a withdrawn acceptance. |

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A tester suspected it for [slots that the command keeps](accepted-loss-changes-a-slot-that-it-keeps.md#attack). A developer staged it in the simulator, in a slot that was not lost at all.
+A trial suspected it for [slots that the command keeps](accepted-loss-changes-a-slot-that-it-keeps.md#attack). It was staged in the simulator, in a slot that was not lost at all.
 A stopped node had the only good copy of a block there, and was named for another slot's loss. The first slot then moved on without that copy. The command had not named its disk.
 
 ## Cause

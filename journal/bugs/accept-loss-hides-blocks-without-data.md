@@ -30,4 +30,4 @@ In `accepting_a_loss_warns_of_a_block_of_which_only_stamps_are_left` the two ful
 
 The first part was staged only beside a replica that is left out, where a copy of stamps alone [now makes the slot count as lost](left-out-copy-is-accepted-unchecked.md).
 
-A tester attacked the second part with three variants of blocks that had only their stamps left. Each `EIO` had been announced. The control gave no false warning.
+A trial attacked the second part with three variants of blocks that had only their stamps left. Each `EIO` had been announced. The control gave no false warning.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A tester found both on 15 nodes. No data was harmed.
+A trial found both on 15 nodes. No data was harmed.
 
 1. It asked to start or add nodes in three zones, although 11 were up in all three.
 2. With `--node` it said that no data had been lost, while status showed `DATA_LOST`.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A tester who attacked [an earlier fix](accepted-loss-ends-a-wait-too-early.md#attack) suspected it, and a developer staged it in the simulator.
+A trial that attacked [an earlier fix](accepted-loss-ends-a-wait-too-early.md#attack) suspected it, and it was staged in the simulator.
 Two replicas were `Out`, and no node could replace them. The operator accepted the loss, and both then returned intact.
 
 1. One of them had an orphan write that a read had ruled out. The next read returned it.
@@ -31,7 +31,7 @@ If other slots can go on, the command covers those and does not mention the rest
 
 ## Attack
 
-A tester ran `accept-loss --node` 25 times on 15 nodes, 14 times with slots that could go on and slots that were kept. All that the command had not named read back exactly.
+A trial ran `accept-loss --node` 25 times on 15 nodes, 14 times with slots that could go on and slots that were kept. All that the command had not named read back exactly.
 In 12 runs with orphan writes that had been ruled out, none came back.
 
 Two refusals [said something untrue](accept-loss-refusals-mislead.md). And a named node [was given up in slots that the command did not cover](accept-loss-forces-a-removal.md).

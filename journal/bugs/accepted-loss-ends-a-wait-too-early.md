@@ -24,7 +24,7 @@ The story `a_drive_that_has_lost_a_write_still_waits_for_the_other_copy_in_a_slo
 
 ## Attack
 
-A tester staged the case on nine real nodes. Without the fix an acknowledged write was lost in both runs. With it the read waited for the verifier, and was then right, in both. So it was if the verifier stayed up, one replica returned first, or replacements appeared.
+A trial staged the case on nine real nodes. Without the fix an acknowledged write was lost in both runs. With it the read waited for the verifier, and was then right, in both. So it was if the verifier stayed up, one replica returned first, or replacements appeared.
 With the verifier gone or wiped, a second `accept-loss` freed the slot, and the older data was read, which is a known issue.
 
 Such a slot still recorded that its data was given up, which was [another bug](accepted-loss-changes-a-slot-that-it-keeps.md).

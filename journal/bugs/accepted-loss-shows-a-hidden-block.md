@@ -4,7 +4,7 @@
 
 In a story. A gateway hid a block on a replica that was then left out. The other two lost power, and one never returned. `accept-loss` said that nothing was known to be lost and cut nobody off,
 and a running clone then read the hidden block.
-Found by a helper who attacked [another fix](snapshot-cannot-be-read-while-a-replica-is-away.md).
+Found by an attack on [another fix](snapshot-cannot-be-read-while-a-replica-is-away.md).
 
 ## Cause
 

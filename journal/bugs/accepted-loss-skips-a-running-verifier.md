@@ -32,5 +32,5 @@ By reading, it emptied the slot, since the first still counted as whole. That ta
 
 ## Attack
 
-A tester staged the case on 13 real nodes. The earlier program read the older data, and this one the acknowledged write. In 12 scenes the untrusted replica was then restarted, hung, removed or wiped, and the operator always had a way on.
+A trial staged the case on 13 real nodes. The earlier program read the older data, and this one the acknowledged write. In 12 scenes the untrusted replica was then restarted, hung, removed or wiped, and the operator always had a way on.
 Not tried: a replica that is left out, and a drive that is really full.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-With no fault, the command said that the gateway had stopped, and left the disk unfinished. Found by a tester of clients.
+With no fault, the command said that the gateway had stopped, and left the disk unfinished. Found by a trial of clients.
 
 ## Cause
 
@@ -22,4 +22,4 @@ None.
 
 ## Attack
 
-A tester had it in the program with which [the fix for awaited hypervisors](one-close-releases-an-awaited-disk.md#attack) was attacked, and reported nothing against it.
+A trial had it in the program with which [the fix for awaited hypervisors](one-close-releases-an-awaited-disk.md#attack) was attacked, and reported nothing against it.

@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in a unit test. A disk had a backlog for an hour at a quarter of its usual rate. It then ran at its peak without counting as busy, so quiet neighbours were not protected.
-Found by a helper who attacked [another fix](backlog-never-drains.md).
+Found by an attack on [another fix](backlog-never-drains.md).
 
 ## Cause
 

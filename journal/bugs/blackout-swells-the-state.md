@@ -3,7 +3,7 @@
 ## How it showed
 
 With 40,000 disks there were 1.4 million waits for a verifier. A snapshot of the state had 23 MB and not 4.7 MB, and one entry with 600 rejoins took a second or more to apply.
-Found by a helper who attacked the first draft of the rejoin rule.
+Found by an attack on the first draft of the rejoin rule.
 
 ## Cause
 

@@ -2,8 +2,8 @@
 
 ## How it showed
 
-A tester of [the mark on a device](start-formats-a-foreign-device.md#attack) swapped a node's loop device for a blank one of 8 TiB. The node asked for 600 s once, and read 403 GB in 60 s, so it needed 22 minutes.
-Systemd, which the tester did not run, would kill it first, and the next start would read from the beginning. Nor did SIGTERM end the read.
+A trial of [the mark on a device](start-formats-a-foreign-device.md#attack) swapped a node's loop device for a blank one of 8 TiB. The node asked for 600 s once, and read 403 GB in 60 s, so it needed 22 minutes.
+Systemd, which the trial did not run, would kill it first, and the next start would read from the beginning. Nor did SIGTERM end the read.
 
 ## Cause
 
@@ -24,4 +24,4 @@ A node on a device reads one more MiB at each start.
 
 ## Attack
 
-A second tester's 24 foreign bytes at the edges of steps were all refused. On 8 TiB the node asked for time 161 times in 6 s, and SIGTERM ended it in 0.04 s. systemd itself was not run.
+A second trial's 24 foreign bytes at the edges of steps were all refused. On 8 TiB the node asked for time 161 times in 6 s, and SIGTERM ended it in 0.04 s. systemd itself was not run.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. `disk remove vm@site-previews` waited at its prompt while a job removed that snapshot and took another of the same name. Once confirmed, it deleted the new one. With another name it was refused as `overtaken`.
+Found by a trial of the operator's tools, on real processes. `disk remove vm@site-previews` waited at its prompt while a job removed that snapshot and took another of the same name. Once confirmed, it deleted the new one. With another name it was refused as `overtaken`.
 
 ## Cause
 
@@ -22,4 +22,4 @@ None.
 
 ## Attack
 
-A second tester got no wrong answer from the previews.
+A second trial got no wrong answer from the previews.

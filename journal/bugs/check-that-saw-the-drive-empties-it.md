@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A tester took one snapshot, stopped a replica cleanly ten seconds later, and replaced its drive. Both other copies of eight blocks then rotted unnoticed. The old drive was put back and emptied the slot, and the blocks read as `EIO` for good.
+A trial took one snapshot, stopped a replica cleanly ten seconds later, and replaced its drive. Both other copies of eight blocks then rotted unnoticed. The old drive was put back and emptied the slot, and the blocks read as `EIO` for good.
 The same happened after a gateway's crash that had been checked before the drive left.
 
 ## Cause
@@ -42,4 +42,4 @@ These show that the slot is still emptied, and each has a mutant: `a_drive_that_
 
 ## Attack
 
-On real processes, a tester put cleanly stopped drives with orphan writes back 36 times, after stops that raced a check or a snapshot, followed an absence, or came beside broken links. None of about 35,000 block reads was stale, and no write came back after a read had gone without it. A drive that had returned for the check kept its last good copies, where the earlier program lost them; one that had not, or an earlier image of it, brought no orphan back and lost those copies, as described.
+On real processes, a trial put cleanly stopped drives with orphan writes back 36 times, after stops that raced a check or a snapshot, followed an absence, or came beside broken links. None of about 35,000 block reads was stale, and no write came back after a read had gone without it. A drive that had returned for the check kept its last good copies, where the earlier program lost them; one that had not, or an earlier image of it, brought no orphan back and lost those copies, as described.

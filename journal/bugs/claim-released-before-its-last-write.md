@@ -4,7 +4,7 @@
 
 By reading, and then in the simulator. A guest opened a disk on a node that had it attached in the background, and later closed it with a write unanswered.
 A migration's destination read the block's old data, and then that write's.
-Found by a helper who attacked [another fix](waiting-write-was-overtaken.md).
+Found by an attack on [another fix](waiting-write-was-overtaken.md).
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 In a story. A disk's only snapshot was removed while a replica was away. The newer layer had a block that was damaged on both others, and the absent one had a block that they lacked.
 After its return the coalesce never ended. A gateway can write both kinds of block.
-Found by a helper who attacked [another fix](snapshot-cannot-be-read-while-a-replica-is-away.md).
+Found by an attack on [another fix](snapshot-cannot-be-read-while-a-replica-is-away.md).
 
 ## Cause
 

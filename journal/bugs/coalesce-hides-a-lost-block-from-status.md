@@ -3,7 +3,7 @@
 ## How it showed
 
 Eight blocks were lost, and snapshots came and went. For about half a second status showed neither `BLOCKS_LOST` nor `WRITES_MISSED`, and `node drain --wait` succeeded.
-Found on real processes by two testers who attacked [the fix of `wait`](wait-passes-with-lost-blocks.md#attack).
+Found on real processes by two trials that attacked [the fix of `wait`](wait-passes-with-lost-blocks.md#attack).
 
 ## Cause
 
@@ -22,8 +22,8 @@ Status shows `WRITES_MISSED` for a few seconds whenever a lost block is copied, 
 ## Test
 
 `a_lost_block_is_never_missing_from_status_while_a_coalesce_carries_it_along` and `a_full_list_of_lost_blocks_is_never_missing_from_status_while_a_coalesce_carries_them_along`.
-With the tester's script the drain's wait succeeded in three runs of three before the fix, and in none of six after it.
+With the trial's script the drain's wait succeeded in three runs of three before the fix, and in none of six after it.
 
 ## Attack
 
-On real processes, with 8, 64 or 100 lost blocks, a tester removed snapshots, flattened clones and removed their origins, and killed all three replicas just after a snapshot's removal. Each of about 2,200 looks at status showed `BLOCKS_LOST` or `WRITES_MISSED`, and `wait` failed afterwards. Nothing was found.
+On real processes, with 8, 64 or 100 lost blocks, a trial removed snapshots, flattened clones and removed their origins, and killed all three replicas just after a snapshot's removal. Each of about 2,200 looks at status showed `BLOCKS_LOST` or `WRITES_MISSED`, and `wait` failed afterwards. Nothing was found.

@@ -3,7 +3,7 @@
 ## How it showed
 
 In a story, which proposes the end of the coalesce itself. Two replicas were wiped and the loss was accepted. The third had a block only in the source of a coalesce, which then ended. The disk went back to older data a second time, under its new clients.
-Found by a helper who attacked [another fix](removed-snapshot-frees-nothing-in-a-full-cluster.md).
+Found by an attack on [another fix](removed-snapshot-frees-nothing-in-a-full-cluster.md).
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the core, on real processes. A coalesce into the top layer was under way, and one replica had pruned its source on account of an orphan write. That replica was [excluded](../exclusions.md), and an older snapshot was removed.
+Found by a trial of the core, on real processes. A coalesce into the top layer was under way, and one replica had pruned its source on account of an orphan write. That replica was [excluded](../exclusions.md), and an older snapshot was removed.
 The block then had one copy, while status showed three. After an orderly drain of that node it read as older data, for good.
 
 ## Cause
@@ -24,5 +24,5 @@ If both snapshots are removed at once, the source's blocks are copied twice: int
 
 ## Attack
 
-A tester reran the case on real processes, with a drain and with a wipe, and also with a flattening or a new snapshot asked for meanwhile. The coalesce waited each time, and the write was kept.
+A trial reran the case on real processes, with a drain and with a wipe, and also with a flattening or a new snapshot asked for meanwhile. The coalesce waited each time, and the write was kept.
 Three runs of four minutes, with random snapshots, removals, roll-backs and faults, gave no wrong answer. A roll-back in the middle of this very case was only read.

@@ -4,7 +4,7 @@
 
 By reading, and then in two stories. A coalesce copied a block into the top layer of A and C, and B missed that. C had an orphan write of the block, kept it, and acknowledged the copy.
 C left and was [excluded](../exclusions.md), and the coalesce ended. A read of B and C then returned data that had been overwritten long before.
-Found by a helper who attacked [another fix](reads-cause-a-bulk-catch-up.md).
+Found by an attack on [another fix](reads-cause-a-bulk-catch-up.md).
 
 ## Cause
 

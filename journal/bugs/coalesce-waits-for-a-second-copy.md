@@ -40,5 +40,5 @@ By someone who had not written the fix. Nothing was found.
 - After the partial passes, the drive of either running replica was wiped. Every block was read back, and the audit of the copies passed: `a_coalesce_that_has_pruned_on_a_partial_listing_loses_nothing_with_the_drive_of_either_running_replica`.
 - The cost is more than it seems: each pass reads again all the data that it cannot copy, four steps at a time.
 
-Later, on real processes, a tester removed a snapshot in six clusters with one replica stopped and another made too small for what it had missed. In five the coalesce freed space meanwhile.
+Later, on real processes, a trial removed a snapshot in six clusters with one replica stopped and another made too small for what it had missed. In five the coalesce freed space meanwhile.
 The stopped replica then returned, at random after a kill of the gateway or before a wipe of one of the others, and every block was read back right.

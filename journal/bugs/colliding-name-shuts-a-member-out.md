@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by the tester who attacked [the fix for revoked nodes](revoked-node-lies-to-a-voter-that-is-behind.md), on real processes. A node's id is 32 bits of its name's hash, and `host2056` and `host104913` have the same.
+Found by the trial that attacked [the fix for revoked nodes](revoked-node-lies-to-a-voter-that-is-behind.md), on real processes. A node's id is 32 bits of its name's hash, and `host2056` and `host104913` have the same.
 The second one's join was refused, but had first revoked the member's credential. And revoking the second name made the member a silent voter for good.
 
 ## Cause
@@ -28,8 +28,8 @@ Such a node needs another name, or a new credential. Among 600 names, any collis
 
 ## Attack
 
-On real processes, a tester brought the colliding name in with a token, with a credential from `credential issue`, and as a gateway, and revoked it each time. Both nodes were refused.
+On real processes, a trial brought the colliding name in with a token, with a credential from `credential issue`, and as a gateway, and revoked it each time. Both nodes were refused.
 The member kept running and voting, and a guest went on writing with another node down.
-On real processes, a node that first started under the other name's revocation stayed out, and joined with a new credential. But it logged only that no contact had answered, and not the refusal. With the tester's script it now logs the reason.
+On real processes, a node that first started under the other name's revocation stayed out, and joined with a new credential. But it logged only that no contact had answered, and not the refusal. With the trial's script it now logs the reason.
 
 On real processes, the node logged the other name after ten seconds, although one node was paused and another killed, and it stopped at once on SIGTERM. With a new credential it logged no such warning during 24 seconds without a quorum, and then joined. Nothing was found.

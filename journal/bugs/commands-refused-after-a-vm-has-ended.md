@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A script ended QEMU, waited for its exit, and ran `disk remove`, `roll-back` or `migrate --finish`. Over vhost-user-blk, 19 of 24 were refused. Over NBD it took a restart of the gateway. Found by a tester of the fix below.
+A script ended QEMU, waited for its exit, and ran `disk remove`, `roll-back` or `migrate --finish`. Over vhost-user-blk, 19 of 24 were refused. Over NBD it took a restart of the gateway. Found by a trial of the fix below.
 
 ## Cause
 
@@ -13,7 +13,7 @@ A hypervisor is now [awaited until its process ends](one-close-releases-an-await
 `attach`, `detach` and `migrate --finish` wait up to 3 s for the release. They name their position before the wait, so a newer client voids them.
 
 `remove` and `roll-back` do not wait, since any release voids them. We tried a wait before they take their position, and undid it.
-They then destroyed what had come during the wait, in 13 of a tester's 15 cases: a VM's writes, and a new disk of the same name.
+They then destroyed what had come during the wait, in 13 of a trial's 15 cases: a VM's writes, and a new disk of the same name.
 
 ## Cost
 
@@ -26,4 +26,4 @@ For `remove`, `a_disk_can_be_removed_as_soon_as_its_awaited_guest_has_ended` is 
 
 ## Attack
 
-A second tester found the loss above. Without it, none of the 15 cases hit anything. The waits that stay were right in 24 of 24 cases with a namesake, a newer client or a newer decision. So were 21 of 21 dirty bitmaps of clients that had reconnected.
+A second trial found the loss above. Without it, none of the 15 cases hit anything. The waits that stay were right in 24 of 24 cases with a namesake, a newer client or a newer decision. So were 21 of 21 dirty bitmaps of clients that had reconnected.

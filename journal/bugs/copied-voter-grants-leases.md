@@ -3,7 +3,7 @@
 ## How it showed
 
 In a consensus test. A copy of a voter's drive helped one voter to report a gateway gone. The original, which reached no other voter, and the third voter then renewed that gateway's lease for as long as they liked.
-Found by a helper who attacked [another fix](copy-of-a-voter-votes-beside-it.md).
+Found by an attack on [another fix](copy-of-a-voter-votes-beside-it.md).
 
 ## Cause
 

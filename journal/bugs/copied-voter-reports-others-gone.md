@@ -3,7 +3,7 @@
 ## How it showed
 
 In a consensus test. The original heard nobody, and said so in its heartbeats. The leader did not hear one gateway either, and those two were a majority. The copy and the third voter renewed that gateway's lease meanwhile.
-Found by a helper who attacked [another fix](copied-voter-grants-leases.md).
+Found by an attack on [another fix](copied-voter-grants-leases.md).
 
 ## Cause
 

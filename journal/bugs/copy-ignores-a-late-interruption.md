@@ -23,7 +23,7 @@ None.
 
 ## Attack
 
-A reviewer ran `import`, `export`, `export --since` and `apply` of 36 MiB on real processes. At a random moment, 150 runs got `SIGINT`, `SIGTERM` or `SIGHUP`, and in 82 the gateway was stopped or killed. Every result was read back, and none was wrong.
+A review ran `import`, `export`, `export --since` and `apply` of 36 MiB on real processes. At a random moment, 150 runs got `SIGINT`, `SIGTERM` or `SIGHUP`, and in 82 the gateway was stopped or killed. Every result was read back, and none was wrong.
 
 - A command that succeeded left a whole disk or file. So did the three imports that got their signal too late.
 - An import or export that failed left no disk and no file, not even a temporary one.

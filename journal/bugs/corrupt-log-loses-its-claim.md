@@ -23,5 +23,5 @@ None.
 
 ## Attack
 
-A tester planted such a number, or flipped a bit, in six different frames of one log after a blackout of three real nodes. All twelve runs recovered by themselves.
+A trial planted such a number, or flipped a bit, in six different frames of one log after a blackout of three real nodes. All twelve runs recovered by themselves.
 If the blackout came within about 50 ms of the last event, either kind of damage needed `force-quorum`, which lost nothing: by reading, the claim then names an entry that no voter knows to be committed.

@@ -15,7 +15,7 @@ Only a verifier can have such a copy, so an orphan on any other replica is undon
 
 ## What remains
 
-The tester who checked the promises met that case on real processes, which breaks V8 and V15. These two runs leave the same bytes on every drive, and the same log:
+The trial that checked the promises met that case on real processes, which breaks V8 and V15. These two runs leave the same bytes on every drive, and the same log:
 
 1. Only A stores a write, and its gateway dies. That sector of A goes bad, and B loses power.
 2. A and B store the write, it is acknowledged, and its gateway dies. That sector of A goes bad, and B loses power and the write with it.

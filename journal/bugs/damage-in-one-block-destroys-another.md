@@ -4,7 +4,7 @@
 
 Replica B rebooted. A and C acknowledged a write to block X. A write to block Y of the same slot reached only A, and its gateway died. Then Y rotted on A, and X on C.
 After B had caught up, Y was damaged on all three and read as `EIO`, although B and C had had its acknowledged data. No read was wrong. This breaks V8 and V15.
-Found on real processes, at f9e6709e and 548c864d, by the tester who attacked [another fix](rebuild-copies-a-corrupt-orphan.md).
+Found on real processes, at f9e6709e and 548c864d, by the trial that attacked [another fix](rebuild-copies-a-corrupt-orphan.md).
 
 ## Cause
 
@@ -28,10 +28,10 @@ While a task runs, it keeps a bitmap of 128 bytes for each witness and each obje
 
 `damage_in_one_block_does_not_spread_the_corrupt_orphan_of_another` failed without the fix.
 `a_catch_up_copies_damage_that_two_sources_show_in_one_block_under_different_stamps` shows a stamp that must still be copied. The mutants are `damage_is_counted_by_slot` and `damage_of_two_sources_is_ignored`.
-On real processes, the tester's case now reads Y's acknowledged data in both orders of the sources, also if X has rotted on both.
+On real processes, the trial's case now reads Y's acknowledged data in both orders of the sources, also if X has rotted on both.
 The 3,000 seeds from 640,000,000 on had no failure: a third each without an aim, of `second-losses` and of `late-rollbacks`. Of those, 489 were checked only in part.
 
 ## Attack
 
-A second tester ran 79 random rounds on real processes, with rot during resyncs, drains and flapping links. None of 86,081 reads was stale, and no node died. 16,803 gave `EIO`, and were not checked for whether they had to.
-That tester found [an older bug](rebuild-across-a-handover-reads-older-data.md) in the same function.
+A second trial ran 79 random rounds on real processes, with rot during resyncs, drains and flapping links. None of 86,081 reads was stale, and no node died. 16,803 gave `EIO`, and were not checked for whether they had to.
+That trial found [an older bug](rebuild-across-a-handover-reads-older-data.md) in the same function.

@@ -4,7 +4,7 @@
 
 In the simulator, a guest migrated, and the source closed the disk. Before the guest's first write, its gateway stopped hearing from the log. After `take-over`
 or `gateway evict`, its reads were still answered, by replicas that knew of the command.
-Found by a helper who attacked [another fix](old-host-writes-after-take-over.md).
+Found by an attack on [another fix](old-host-writes-after-take-over.md).
 
 ## Cause
 

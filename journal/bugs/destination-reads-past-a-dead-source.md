@@ -23,7 +23,7 @@ One consistency check in that case. It also comes, needlessly, if a node has the
 
 ## Attack
 
-On real processes, a tester staged the bug at 97d92ebb, and at 7406a7ea the reads agreed, whether the destination opened the disk before the crash or after it, and also after `--cancel`. 54 ordinary migrations had no error.
-But at 7406a7ea a migration to the dead source's own host still gave a block that changed between two reads, in 3 of 3 runs, since the fence compares hosts and not processes. It now compares processes, and the tester's script behaves.
-At b65583a3 another tester ran that case on real processes, with seven variants: further restarts, a reopening, `--cancel`, `--finish` and other destinations. The reads agreed in one run of each, and the case itself still failed at 7406a7ea.
+On real processes, a trial staged the bug at 97d92ebb, and at 7406a7ea the reads agreed, whether the destination opened the disk before the crash or after it, and also after `--cancel`. 54 ordinary migrations had no error.
+But at 7406a7ea a migration to the dead source's own host still gave a block that changed between two reads, in 3 of 3 runs, since the fence compares hosts and not processes. It now compares processes, and the trial's script behaves.
+At b65583a3 another trial ran that case on real processes, with seven variants: further restarts, a reopening, `--cancel`, `--finish` and other destinations. The reads agreed in one run of each, and the case itself still failed at 7406a7ea.
 54 rounds of `disk migrate` among gateway restarts, most to the disk's last host and each after `readmit --force`, had no error or old read.

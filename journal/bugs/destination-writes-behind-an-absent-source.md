@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in a story that forges a write in the destination's name.
-Found by a helper who attacked [another fix](destination-reads-change-their-mind.md).
+Found by an attack on [another fix](destination-reads-change-their-mind.md).
 
 ## Cause
 

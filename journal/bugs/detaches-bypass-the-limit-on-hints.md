@@ -4,7 +4,7 @@
 
 By reading, and then in a story: forty detaches that claimed to owe hints had a replica compare the whole disk forty times. A disk of 64 TiB has about 16,000 slots, and a gateway may have a thousand events ordered each second.
 Repairs come before anti-entropy, whose cycle `paddock wait` needs in order to overrule a gateway.
-Found by a helper who attacked [another fix](wait-passes-with-two-copies.md).
+Found by an attack on [another fix](wait-passes-with-two-copies.md).
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. The next night's diff was copied over the file while `apply` was checking its base. It wrote that diff's changes, took the first one's snapshot, and reported success.
+Found by a trial of the operator's tools, on real processes. The next night's diff was copied over the file while `apply` was checking its base. It wrote that diff's changes, took the first one's snapshot, and reported success.
 
 ## Cause
 
@@ -22,5 +22,5 @@ None.
 
 ## Attack
 
-On real processes, a tester overwrote the file at a random moment of 24 runs of `apply`: with itself, with another diff, or with another between snapshots of the same names.
+On real processes, a trial overwrote the file at a random moment of 24 runs of `apply`: with itself, with another diff, or with another between snapshots of the same names.
 Nine runs failed, and then succeeded after the printed advice. Every snapshot had the first diff's data.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. The beginning of one diff was joined to the rest of a later one from the same base, as a resumed transfer can leave it. `apply` succeeded, and restored a disk that never existed. So it did if one record was replaced by a copy of another.
+Found by a trial of the operator's tools, on real processes. The beginning of one diff was joined to the rest of a later one from the same base, as a resumed transfer can leave it. `apply` succeeded, and restored a disk that never existed. So it did if one record was replaced by a copy of another.
 
 ## Cause
 
@@ -23,7 +23,7 @@ Diffs have a new format, 3. Earlier ones are refused, and must be exported again
 
 ## Attack
 
-On real processes, a tester gave `apply` 157 files made from two diffs: spliced at every pair of record boundaries and at random bytes, or with records dropped, repeated or swapped. The 142 with a broken chain or the old format's number were refused, and the sampled blocks of the disk stayed as they were. The other 15 were a whole diff with more bytes after its end, which `apply` ignores without a word, so of two diffs joined with `cat` only the first is applied.
+On real processes, a trial gave `apply` 157 files made from two diffs: spliced at every pair of record boundaries and at random bytes, or with records dropped, repeated or swapped. The 142 with a broken chain or the old format's number were refused, and the sampled blocks of the disk stayed as they were. The other 15 were a whole diff with more bytes after its end, which `apply` ignores without a word, so of two diffs joined with `cat` only the first is applied.
 Such files are now refused.
 
 On real processes, all 157 spliced or lengthened files were now refused, and the sampled blocks of the disk stayed as they were. A sound diff was still applied.

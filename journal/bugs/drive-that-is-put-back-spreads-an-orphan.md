@@ -5,7 +5,7 @@
 ## How it showed
 
 A gateway died and left a write on one drive. That drive was replaced, the disk was checked, and a guest read the block without the write. Then the drive was put back, and the same guest read the write, with no error.
-The developer of [another fix](last-good-copy-is-given-up.md) foresaw the first of these ways, and a second developer staged all three in the simulator:
+The work on [another fix](last-good-copy-is-given-up.md) foresaw the first of these ways, and all three were later staged in the simulator:
 
 1. The other replicas listed damage in the slot.
 2. Another replica was untrusted at the time, and became trusted again without an operator, since its drive could read its stamps again.
@@ -60,7 +60,7 @@ So is `a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_of_a_block_who
 
 ## Attack
 
-A tester put such a drive back on real processes: with 63 lost blocks, under a removed snapshot, beside an absent, `Out` or emptied replica, and with a kill at each of its first writes. No orphan spread, except with full lists. The third case was only read.
+A trial put such a drive back on real processes: with 63 lost blocks, under a removed snapshot, beside an absent, `Out` or emptied replica, and with a kill at each of its first writes. No orphan spread, except with full lists. The third case was only read.
 But at 75304a6d the last good copy was deleted in two ways: when the drive failed a single read of it, which the fix had newly made fatal, and when one of the others was still stale rather than damaged. The second is [fixed](put-back-drive-beside-a-stale-replica.md).
 
 At dcecb09d no orphan spread in four random runs on real processes with 414 unanswered writes, nor when the drive came back while both other replicas were `Out`. After a forced quorum the slot showed `DATA_LOST`, and the orphan stayed hidden after `accept-loss`.

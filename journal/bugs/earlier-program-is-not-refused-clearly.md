@@ -24,5 +24,5 @@ The protocol's number.
 
 ## Attack
 
-A tester started real processes of 6634b685 in a cluster of e61fb9a5, which has the same versions and other encodings. They never joined and named no version, and with all three nodes upgraded none answered. Going back restored the cluster with its data.
+A trial started real processes of 6634b685 in a cluster of e61fb9a5, which has the same versions and other encodings. They never joined and named no version, and with all three nodes upgraded none answered. Going back restored the cluster with its data.
 Both versions were raised again, and the same script then found the refusal in the logs. No test notices an encoding that changes under the same version.

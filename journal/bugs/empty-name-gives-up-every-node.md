@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. The name was empty, as from a shell variable that is not set. The command did what it does without `--node`.
+Found by a trial of the operator's tools, on real processes. The name was empty, as from a shell variable that is not set. The command did what it does without `--node`.
 
 ## Cause
 
@@ -22,4 +22,4 @@ None.
 
 ## Attack
 
-A second tester got no wrong answer from 11 odd values of `--node`.
+A second trial got no wrong answer from 11 odd values of `--node`.

@@ -43,5 +43,5 @@ That is staged in `a_guest_that_ends_while_its_gateway_s_attachment_is_on_its_wa
 
 ## Attack
 
-On real processes, a tester ended guests at a destination 158 times while their first write was unanswered, with either gateway cut off, the source paused or the destination killed, and then opened the disk there again.
+On real processes, a trial ended guests at a destination 158 times while their first write was unanswered, with either gateway cut off, the source paused or the destination killed, and then opened the disk there again.
 No read was wrong, no such write landed, and in all 128 runs with a fault the source kept its disk. It moved in 9 of the 30 runs whose guest ended within 3 ms of its write, with no fault, which fits [what remains](#what-remains).

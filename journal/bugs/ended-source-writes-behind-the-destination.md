@@ -4,7 +4,7 @@
 
 In the simulator, and with real processes. A source was cut off with a write under way, and its guest ended. The destination fenced the source, and read the old data.
 When the source was back, it attached the disk again and made the write. The destination then read the new data.
-Found by a helper who attacked [another fix](destination-reads-change-their-mind.md).
+Found by an attack on [another fix](destination-reads-change-their-mind.md).
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 In the simulator, a node caught up over a link of 2 MiB a second during a rebalance. It received three times the 16 MiB that it had missed, and had still not caught up.
 Guests wait for such resyncs after a loss of power.
-Found by a helper who attacked [another fix](resync-collapses-on-a-slow-link.md).
+Found by an attack on [another fix](resync-collapses-on-a-slow-link.md).
 
 ## Cause
 

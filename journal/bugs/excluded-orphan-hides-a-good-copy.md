@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in a story. A and C had a sealed block, which B had missed. C was [excluded](../exclusions.md), with an orphan write over that block, and A's copy rotted. The read returned B's older data.
-Found by a helper who attacked [another fix](reads-cause-a-bulk-catch-up.md).
+Found by an attack on [another fix](reads-cause-a-bulk-catch-up.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in a story in which the gateway's last check never runs.
-Found by a helper who attacked [another fix](reads-cause-a-bulk-catch-up.md).
+Found by an attack on [another fix](reads-cause-a-bulk-catch-up.md).
 
 ## Cause
 

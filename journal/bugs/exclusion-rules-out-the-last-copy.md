@@ -4,7 +4,7 @@
 
 In a story. A and C acknowledged a write. C left and was [excluded](../exclusions.md). In a blackout A's drive went back to before the write, and B's to before it had been given it.
 C returned with the write, and a read returned the older data. The same happened if A was wiped instead, and the operator gave it up as a verifier.
-Found by a helper who attacked [another fix](giving-up-a-verifier-ends-an-exclusion.md).
+Found by an attack on [another fix](giving-up-a-verifier-ends-an-exclusion.md).
 
 ## Cause
 

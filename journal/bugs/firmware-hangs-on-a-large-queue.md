@@ -2,7 +2,7 @@
 
 ## How it showed
 
-With QEMU's default firmware, SeaBIOS, and `queue-size=256`, the first read was never answered. Found by a tester of clients, with a real QEMU.
+With QEMU's default firmware, SeaBIOS, and `queue-size=256`, the first read was never answered. Found by a trial of clients, with a real QEMU.
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in a unit test. A store had deleted a disk under an entry that a forced quorum gave up. The forced log ended in entries of deposed leaders, which reached that position. The empty store was trusted.
-Found by a helper who attacked [another fix](store-deleted-data-in-an-abandoned-history.md).
+Found by an attack on [another fix](store-deleted-data-in-an-abandoned-history.md).
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 In a story. A gateway hid a block on a replica, which was then [left out](snapshot-cannot-be-read-while-a-replica-is-away.md), and another host read the clone. Six of seven logs were lost, and the forced one ended before the reconciliation did.
 The layer was reconciled anew with all three replicas, and the clone then read the hidden block.
-Found by a helper who attacked [another fix](snapshot-cannot-be-read-while-a-replica-is-away.md).
+Found by an attack on [another fix](snapshot-cannot-be-read-while-a-replica-is-away.md).
 
 ## Cause
 

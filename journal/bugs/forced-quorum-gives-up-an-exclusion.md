@@ -3,7 +3,7 @@
 ## How it showed
 
 In a story. A gateway died with a write on one replica alone, which was away. Reads returned the older data under an [exclusion](../exclusions.md). A forced log ended before that event, and the next read returned the orphan write. Status showed no loss.
-Found by a helper who attacked [another fix](reads-cause-a-bulk-catch-up.md).
+Found by an attack on [another fix](reads-cause-a-bulk-catch-up.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 In a story. A replica was excluded, both other drives went back to before a write, and the operator forced a quorum whose log had the exclusion. A read returned the older data.
-Found by a helper who attacked [another fix](exclusion-rules-out-the-last-copy.md).
+Found by an attack on [another fix](exclusion-rules-out-the-last-copy.md).
 
 ## Cause
 

@@ -8,7 +8,7 @@ In consensus tests, and by reading.
    had whole logs. That was half of the six voters that they knew, so the command said that it was safe unless a drive was old. None was, and a disk was gone.
 2. It said the same [beside a copy of a drive](unreached-voters-elect-a-replaced-host.md), and of a drive that had lost its last write.
 
-Found by a helper who attacked [another fix](unreached-voters-elect-a-replaced-host.md).
+Found by an attack on [another fix](unreached-voters-elect-a-replaced-host.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 In a story. One replica was left out of a snapshot, a quorum was forced, and a second replica never returned. `accept-loss` would have cut off the slot's guests and marked its snapshots as having lost data, although the third was intact.
-Found by a helper who attacked [another fix](left-out-copy-is-accepted-unchecked.md).
+Found by an attack on [another fix](left-out-copy-is-accepted-unchecked.md).
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 In the simulator, a block of one disk was damaged on all replicas, and listed as lost. A broken-into host then wrote over 64 blocks of its own disk as damaged.
 The first disk's block was no longer listed.
-Suspected by the outside check of cdf07e0, and shown by a helper who attacked [another fix](gateway-forges-damage-and-blocks-wait.md).
+Suspected by the outside check of cdf07e0, and shown by an attack on [another fix](gateway-forges-damage-and-blocks-wait.md).
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 By reading, and then in a story. Only a left-out replica had a block of a snapshot, and [no checksum was left to confirm it](unconfirmed-last-copy-is-destroyed.md). The 64 blocks before it were damaged on every replica.
 Its read waited, and `accept-loss` had nothing to accept. With 63 such blocks it covered the disk. The good copy was kept, and no answer was wrong.
-Found by a helper who attacked [another fix](unconfirmed-last-copy-is-destroyed.md).
+Found by an attack on [another fix](unconfirmed-last-copy-is-destroyed.md).
 
 ## Cause
 
@@ -27,5 +27,5 @@ Status names only the blocks that are listed.
 
 ## Attack
 
-On real processes, with a drive that failed to read the last copy while both others were replaced, a tester staged the case behind 3, 64 and 130 lost blocks. Each time the read waited, `accept-loss` named the disk and its snapshot, and the block then read right from both.
+On real processes, with a drive that failed to read the last copy while both others were replaced, a trial staged the case behind 3, 64 and 130 lost blocks. Each time the read waited, `accept-loss` named the disk and its snapshot, and the block then read right from both.
 The lost blocks still gave `EIO`, and another disk's client went on.

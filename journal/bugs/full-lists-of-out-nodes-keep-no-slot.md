@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A tester damaged 100 blocks on two replicas, and a replaced drive had the last good copies. The disk had had a snapshot since. The drive was put back while both other nodes were `Out`.
+A trial damaged 100 blocks on two replicas, and a replaced drive had the last good copies. The disk had had a snapshot since. The drive was put back while both other nodes were `Out`.
 It emptied the slot and saved 64 blocks, and the other 36 read as `EIO` for good. With those nodes only `Away`, all came back.
 
 ## Cause

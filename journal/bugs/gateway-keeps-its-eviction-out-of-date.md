@@ -4,7 +4,7 @@
 
 By reading, and then in its test. An eviction or take-over is refused if a client has come since it was given, and a hostile gateway can list a new one all the time. A VM that keeps
 crashing does the same while an operator sits at the prompt.
-Found by a helper who attacked [another fix](late-command-discards-newer-writes.md).
+Found by an attack on [another fix](late-command-discards-newer-writes.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading. While other epochs kept coming, as when a nightly job removes snapshots, a gateway that lied about its round trips earned a gap as long as the grace period. The next rebuild was then not recorded for that long.
-Found by a helper who attacked [another fix](epochs-starve-a-slow-resync.md).
+Found by an attack on [another fix](epochs-starve-a-slow-resync.md).
 
 ## Cause
 
@@ -28,4 +28,4 @@ What it had earned then never lapsed, and could hold the next rebuild up for a g
 
 A failure within a grace period of a long recovery can still meet a gap that was earned in it. That is within the bound: over both, a gateway at most halves the pace.
 
-A second attacker only read the lapse, and found nothing. It comes after the gap has passed, so it takes nothing from a gateway for which a batch is waiting.
+A second review only read the lapse, and found nothing. It comes after the gap has passed, so it takes nothing from a gateway for which a batch is waiting.

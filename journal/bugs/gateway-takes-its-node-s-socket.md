@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. `join gateway` failed there, since both wanted the default socket, but left its service enabled. At the node's next restart the gateway took the socket, and the node did not start.
+Found by a trial of the operator's tools, on real processes. `join gateway` failed there, since both wanted the default socket, but left its service enabled. At the node's next restart the gateway took the socket, and the node did not start.
 The help of `replace-drive` also prescribed a `join admin` that is refused on a node's host, for want of `--name`.
 
 ## Cause
@@ -23,6 +23,6 @@ None.
 
 ## Attack
 
-With the real program, but without systemd, a tester joined a gateway in a node's folder. The node's socket was refused, and another was accepted.
+With the real program, but without systemd, a trial joined a gateway in a node's folder. The node's socket was refused, and another was accepted.
 At 6634b685 it missed the same socket behind a symbolic link or `..`. It now resolves both folders.
 At 75304a6d the real program refused both.

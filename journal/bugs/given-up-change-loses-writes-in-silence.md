@@ -4,7 +4,7 @@
 
 In stories. A voter missed one such change, a guest's write was acknowledged after it, and a quorum was forced back to that voter. The write was gone, and status showed no loss.
 After a growth, the next snapshot was also never reconciled.
-Found by a helper who attacked [another fix](given-up-removal-changes-a-snapshot.md).
+Found by an attack on [another fix](given-up-removal-changes-a-snapshot.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 In a story. A snapshot was removed, and its layer took a guest's write or a coalesce's copy. A forced quorum then went back to a voter that had missed the removal. The snapshot existed again, its replicas were trusted, and it showed the later write.
-Found by a helper who attacked [another fix](removed-snapshot-frees-nothing-in-a-full-cluster.md).
+Found by an attack on [another fix](removed-snapshot-frees-nothing-in-a-full-cluster.md).
 
 ## Cause
 
@@ -37,5 +37,5 @@ and the three stories that begin with `a_snapshot_whose_removal_was_given_up`.
 The first fix left a write that had reached one replica, which `accept-loss` then spread while it said that nothing was lost. Stories also showed that for a replica that returns late, and for a resync's copy.
 [Other entries](given-up-change-loses-writes-in-silence.md) lost writes in silence. Only read: a drive that is put back beside an abandoned one, which now waits for the operator, and an abandoned replica that goes `Out` before the acceptance.
 
-Another reader looked for a slot that is emptied wrongly, by reading only, and found none. Both other copies must be trusted, have rejoined since the forced quorum, and no longer wait for the abandoned one.
+Another review looked for a slot that is emptied wrongly, by reading only, and found none. Both other copies must be trusted, have rejoined since the forced quorum, and no longer wait for the abandoned one.
 So they have resynced from it, or the operator has given it up.

@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in a story. C lost power with an orphan write, and was [excluded](../exclusions.md). B's drive died, and `accept-loss` said that nothing was known to be lost. The guest went on, and read the orphan write that it had missed before.
-Found by a helper who attacked [another fix](reads-cause-a-bulk-catch-up.md).
+Found by an attack on [another fix](reads-cause-a-bulk-catch-up.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 A disk grew after its migration's destination had opened it, while that gateway was paused. The guest wrote the new space at the source, moved, and got an I/O error for the same write.
-A tester of clients suspected it from the code, and a developer staged it on real processes, over vhost-user-blk.
+A trial of clients suspected it from the code, and it was staged on real processes, over vhost-user-blk.
 
 ## Cause
 
@@ -25,5 +25,5 @@ A disk cannot grow from the moment that its destination opens it until the old Q
 
 ## Attack
 
-On real processes, a tester raced `disk grow` 16 times against a vhost-user-blk client's opening at a destination whose gateway was paused. Each growth was refused, or the destination could write the new space; it also stayed refused when either gateway was restarted, and worked after `--cancel`.
+On real processes, a trial raced `disk grow` 16 times against a vhost-user-blk client's opening at a destination whose gateway was paused. Each growth was refused, or the destination could write the new space; it also stayed refused when either gateway was restarted, and worked after `--cancel`.
 A reader that stays at the source keeps it refused after the old QEMU has ended, too.

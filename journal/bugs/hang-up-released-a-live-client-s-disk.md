@@ -3,7 +3,7 @@
 ## How it showed
 
 A client wrote on a second connection and closed it. The gateway hung up when it overwrote those bytes on its first, and another host could open the disk before it had reconnected, with no bar.
-Found by a helper who attacked [another fix](replaced-tcp-connection-stayed-awaited.md).
+Found by an attack on [another fix](replaced-tcp-connection-stayed-awaited.md).
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the core. A node was cut off from the others, but not from a gateway, for half a lease. Meanwhile a disk was created and written. Afterwards `paddock wait` succeeded and status said
+Found by a trial of the core. A node was cut off from the others, but not from a gateway, for half a lease. Meanwhile a disk was created and written. Afterwards `paddock wait` succeeded and status said
 "three copies", but the blocks had two until anti-entropy came to them.
 
 ## Cause
@@ -23,8 +23,8 @@ A hint waits for a node that is behind.
 
 ## Attack
 
-A second tester's six runs of the first case all held. So did 50 rounds of drains, cuts, kills and new disks, with all 2,763 blocks on three replicas. That tester found two siblings, which were there before:
+A second trial's six runs of the first case all held. So did 50 rounds of drains, cuts, kills and new disks, with all 2,763 blocks on three replicas. That trial found two siblings, which were there before:
 
 - A node whose drive stalled just after its rejoin never made up for the lost hints of a disk that was created meanwhile. Its catch-up covered only the slots from before the rejoin. It now repairs the later ones too, of which there are normally none.
-  `a_node_that_is_slow_to_finish_its_rejoin_makes_up_for_the_lost_hints_of_a_new_disk` fails without that. A third tester's three runs of that case held on real processes, as did four variants.
+  `a_node_that_is_slow_to_finish_its_rejoin_makes_up_for_the_lost_hints_of_a_new_disk` fails without that. A third trial's three runs of that case held on real processes, as did four variants.
 - [Restarts forget the write of a gateway that was reported gone](restarts-forget-an-unheard-writer.md).

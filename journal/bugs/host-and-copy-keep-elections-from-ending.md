@@ -4,7 +4,7 @@
 
 By reading, and then in a consensus test. After a blackout, three voters started, and so did a copy of one of them. Both hosts got all that was sent to their name. With writes that took 100 to 250 ms longer, none of 24 runs ordered anything
 within a minute. Without the copy, each took under four seconds.
-Found by a helper who attacked [another fix](survey-ends-every-election.md).
+Found by an attack on [another fix](survey-ends-every-election.md).
 
 ## Cause
 

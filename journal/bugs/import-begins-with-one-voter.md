@@ -25,4 +25,4 @@ An import in a cluster's first moment waits for the voters, as a creation does.
 
 By reading only, and nothing was found. The only other command that makes a disk is a clone. The two lists that still name a creation without an import are about voiding commands, where leaving it out is the safe side.
 
-A tester began an import on a real founder while three zones had joined, one other node was dead and the third was paused. No disk was made while there was one voter. The import ended with the right data once the others ran, in both runs.
+A trial began an import on a real founder while three zones had joined, one other node was dead and the third was paused. No disk was made while there was one voter. The import ended with the right data once the others ran, in both runs.

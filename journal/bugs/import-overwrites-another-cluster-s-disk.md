@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. A host ran a gateway of one cluster, and was an admin of a second. An import into the second wrote the image over the first one's idle disk of that name, and left its own empty.
+Found by a trial of the operator's tools, on real processes. A host ran a gateway of one cluster, and was an admin of a second. An import into the second wrote the image over the first one's idle disk of that name, and left its own empty.
 It reported success. An export to check it read the first cluster's disk too.
 
 Likewise `replace-drive` checked the other copies of a node of that name in the admin's cluster, and so passed while a second node of its own was down.
@@ -29,5 +29,5 @@ At first an error showed the cluster's id in a missing disk's name: `a_copy_is_t
 
 ## Attack
 
-A tester ran two real clusters with disks of the same names, and sent exports, diffs, `apply`, `import` and the suggested `qemu-img` command through the wrong gateway. Each was refused and left nothing behind, and each worked through the right one.
+A trial ran two real clusters with disks of the same names, and sent exports, diffs, `apply`, `import` and the suggested `qemu-img` command through the wrong gateway. Each was refused and left nothing behind, and each worked through the right one.
 `replace-drive` with the other cluster's admin went on only with `--force`, and took none of that cluster's addresses.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the core. During a move, only the two replicas that stay stored a write. The incoming one got its hint while it reached only the outgoing one. After the handover `paddock wait` succeeded,
+Found by a trial of the core. During a move, only the two replicas that stay stored a write. The incoming one got its hint while it reached only the outgoing one. After the handover `paddock wait` succeeded,
 but the block had two copies until anti-entropy came to it.
 
 ## Cause
@@ -23,4 +23,4 @@ Such a repair, and so `paddock wait`, waits while neither of those can be reache
 
 ## Attack
 
-A second tester's four runs of the case held. With the incoming replica cut off from both that stay, `wait` blocked, and ended within a second once one was in reach. By reading, a repair that had met damage could still end with the outgoing replica alone, so the rule now comes first.
+A second trial's four runs of the case held. With the incoming replica cut off from both that stay, `wait` blocked, and ended within a second once one was in reach. By reading, a repair that had met damage could still end with the outgoing replica alone, so the rule now comes first.

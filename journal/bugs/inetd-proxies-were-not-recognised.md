@@ -3,7 +3,7 @@
 ## How it showed
 
 A QEMU without a name ran behind `socat STDIO` in inetd's style, or behind a `socat` that dialed the gateway before it listened. The proxy was killed, and another host wrote the disk at once.
-The VM then read that host's data with no error, and wrote. Found by a tester who attacked [an earlier fix](proxies-that-were-not-recognised.md).
+The VM then read that host's data with no error, and wrote. Found by an attack on [an earlier fix](proxies-that-were-not-recognised.md).
 
 ## Cause
 
@@ -23,6 +23,6 @@ A program whose standard input is an accepted socket counts as a proxy, at [the 
 
 ## Attack
 
-On real processes at 75304a6d, a tester killed `socat` under inetd and `socat` that had dialed first, on TCP and on Unix sockets, and each disk was held.
+On real processes at 75304a6d, a trial killed `socat` under inetd and `socat` that had dialed first, on TCP and on Unix sockets, and each disk was held.
 With an accepted socket as their input, `nbdcopy`, `nbdinfo`, `qemu-img` and `fio` still released their disks.
-A `socat` under inetd that got its input through a pipe was not recognised, since the connection was only its output, and the tester reported that.
+A `socat` under inetd that got its input through a pipe was not recognised, since the connection was only its output, and the trial reported that.

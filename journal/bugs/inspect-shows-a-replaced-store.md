@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. After `replace-drive --device` the old file stays in the data folder, and `inspect` showed its stale blocks as the node's. With `--device` it also created a mistyped folder.
+Found by a trial of the operator's tools, on real processes. After `replace-drive --device` the old file stays in the data folder, and `inspect` showed its stale blocks as the node's. With `--device` it also created a mistyped folder.
 
 ## Cause
 
@@ -22,5 +22,5 @@ To look at such an old file, name it with `--device`.
 
 ## Attack
 
-On real processes, a tester inspected a node after a stop, a kill and a new store, and after the old store was put back. Only the last was refused, until the node had run on it, and `--device` showed it meanwhile.
+On real processes, a trial inspected a node after a stop, a kill and a new store, and after the old store was put back. Only the last was refused, until the node had run on it, and `--device` showed it meanwhile.
 A mistyped folder was not created. No whole device was used.

@@ -4,7 +4,7 @@
 
 In a story. All three replicas had a write. One left, a snapshot was reconciled without it, and in a blackout both other drives went back to before the write.
 When the third returned, the write vanished from it too, with no error.
-Found by a helper who attacked [another fix](snapshot-cannot-be-read-while-a-replica-is-away.md).
+Found by an attack on [another fix](snapshot-cannot-be-read-while-a-replica-is-away.md).
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester who attacked [the fix that waits for such readers](named-reader-gets-another-snapshot.md), which caused all three.
+Found by an attack on [the fix that waits for such readers](named-reader-gets-another-snapshot.md), which caused all three.
 
 1. A reader was killed beside a VM, and the gateway restarted later. Once the VM had shut down, the disk stayed held for good.
 2. That VM migrated away, and its source was barred as a whole, although its gateway ran.
@@ -32,6 +32,6 @@ A live reader whose proxy stays away while about 80 more are killed is still bar
 
 ## Attack
 
-On real processes at 75304a6d, a tester's scripts for the three cases passed.
+On real processes at 75304a6d, a trial's scripts for the three cases passed.
 Then 120 QEMUs, half of them named, lost their proxy and then their disk, by a migration, a cancel, a removal or a roll-back, while their gateway ran, was paused or was killed: none got back in, and a new guest could use the host wherever all had names.
 In three random runs of named clients beside migrations and faults of gateways, no writer found its disk changed.

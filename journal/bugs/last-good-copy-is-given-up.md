@@ -3,9 +3,9 @@
 ## How it showed
 
 Two replicas listed a block as damaged, and the third, which was stopped, had it intact. `replace-drive` for the third went on without `--force`, and the block read as `EIO`.
-When the old drive was put back, the node emptied the slot and fetched the damage. Found by the tester of the operator's tools.
+When the old drive was put back, the node emptied the slot and fetched the damage. Found by the trial of the operator's tools.
 
-The developer of the fix found two more ways: `node remove` of the stopped node, and the end of its grace. The slot then moved to another node, and the good copy was deleted when its node returned.
+The work on the fix found two more ways: `node remove` of the stopped node, and the end of its grace. The slot then moved to another node, and the good copy was deleted when its node returned.
 
 ## Cause
 
@@ -29,11 +29,11 @@ None of these looked at damage. A copy counted as whole if its node was trusted.
 
 ## Attack
 
-The fix had two faults, which a second developer found. The drive kept whole slots, and so [spread orphan writes](drive-that-is-put-back-spreads-an-orphan.md).
+The fix had two faults, which a review found. The drive kept whole slots, and so [spread orphan writes](drive-that-is-put-back-spreads-an-orphan.md).
 And a slot waited for a node that `accept-loss` had given up, which stalled one seed in sixty with the aim `second-losses`. Test: `a_move_does_not_wait_for_a_replica_that_the_operator_has_given_up`.
 The simulated operator [now removes](../changed-tests/simulator.md#after-a-slot-began-to-wait-for-its-last-good-copy) a dead node that a slot waits for.
 
-A tester showed the orphan write on real processes too, and found a gap: if one other replica is damaged and the second has missed the write, the slot still moves away from the node that is `Out`, and the block is lost.
+A trial showed the orphan write on real processes too, and found a gap: if one other replica is damaged and the second has missed the write, the slot still moves away from the node that is `Out`, and the block is lost.
 With both others damaged the good copy was kept, through gateway crashes, snapshots, coalesces, a flattening, restarts and a drain. The refusals of the two commands were only read.
 
 The admin API had no refusal, and any removal counted as consent. That is [fixed](removal-gives-up-the-last-good-copy.md).

@@ -3,7 +3,7 @@
 ## How it showed
 
 A client sent its handshake and a write without waiting for an answer, gave up, and overwrote the block on another connection. A proxy then delivered the first connection, and its write landed.
-Found by a helper who attacked [another fix](late-write-through-a-proxy.md).
+Found by an attack on [another fix](late-write-through-a-proxy.md).
 
 ## Cause
 

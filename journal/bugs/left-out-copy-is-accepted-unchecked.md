@@ -4,7 +4,7 @@
 
 In a story. A gateway gave one replica other data under the same stamp, and that replica was [left out](snapshot-cannot-be-read-while-a-replica-is-away.md). The block was then damaged on both others.
 After the inspection, a clone read the gateway's other data.
-Found by a helper who attacked [another fix](snapshot-cannot-be-read-while-a-replica-is-away.md).
+Found by an attack on [another fix](snapshot-cannot-be-read-while-a-replica-is-away.md).
 
 ## Cause
 

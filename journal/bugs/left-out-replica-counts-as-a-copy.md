@@ -3,7 +3,7 @@
 ## How it showed
 
 In a story. A replica had returned and caught up, and its inspection was held up. The cluster counted as settled, although the loss of both other drives would have needed `accept-loss`.
-Found by a helper who attacked [another fix](snapshot-cannot-be-read-while-a-replica-is-away.md).
+Found by an attack on [another fix](snapshot-cannot-be-read-while-a-replica-is-away.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in a test of the store. A replica's copy of a step and its pruning went into one commit. Until that was durable, the store listed the object in neither layer.
-Found by a helper who attacked [another fix](removed-snapshot-frees-nothing-in-a-full-cluster.md).
+Found by an attack on [another fix](removed-snapshot-frees-nothing-in-a-full-cluster.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading [the fix that brought loans](used-reserve-stalls-a-coalesce.md), and then in a test: a full store lent space to a hundred coalesces, and refused a read's repair.
-Found by a helper who attacked [another fix](used-reserve-stalls-a-coalesce.md).
+Found by an attack on [another fix](used-reserve-stalls-a-coalesce.md).
 
 ## Cause
 

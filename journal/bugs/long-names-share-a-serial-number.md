@@ -3,7 +3,7 @@
 ## How it showed
 
 Over vhost-user-blk, `customer-17-database-a` and `customer-17-database-b` both had the serial number `customer-17-database`. A guest that finds its disks under `/dev/disk/by-id` could use the wrong one.
-A tester of clients suspected it from the code, and a developer staged it on real processes.
+A trial of clients suspected it from the code, and it was staged on real processes.
 
 ## Cause
 
@@ -23,4 +23,4 @@ A disk whose name has over 20 bytes gets a new serial number once. A guest that 
 
 ## Attack
 
-On real processes, a tester's own vhost-user-blk client read the serial numbers of disks with names of 19 to 56 bytes, and of two snapshots of one of them. All differed, and each disk had the same at another gateway and after a restart. No Linux guest was used.
+On real processes, a trial's own vhost-user-blk client read the serial numbers of disks with names of 19 to 56 bytes, and of two snapshots of one of them. All differed, and each disk had the same at another gateway and after a restart. No Linux guest was used.

@@ -26,5 +26,5 @@ The refusal of a large wave no longer names all its nodes.
 By reading only, and nothing was found. A refusal has no other field that a request can lengthen. The cut respects characters, and leaves the code alone, by which `maintenance begin` and `roll` decide whether to try again.
 The cost is a little wider than stated: any refusal that is logged loses the end of a text of over 512 bytes.
 
-A tester had real nodes refuse names of up to 900 KB, with multi-byte and control characters. Each refusal stayed short, a second node gave the same answer for the same key, and no node ended.
+A trial had real nodes refuse names of up to 900 KB, with multi-byte and control characters. Each refusal stayed short, a second node gave the same answer for the same key, and no node ended.
 A refused wave kept its answer through a restart of three nodes, but that refusal was a short one.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the clients, on real processes. An idle QEMU without a name was behind a proxy, and its gateway was restarted. `qemu-img info` through the same proxy then freed the disk. Another host wrote it, and the VM came back, read that data and wrote, with no error.
+Found by a trial of the clients, on real processes. An idle QEMU without a name was behind a proxy, and its gateway was restarted. `qemu-img info` through the same proxy then freed the disk. Another host wrote it, and the VM came back, read that data and wrote, with no error.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. A hundred blocks had rotted on all replicas. The operator overwrote each that status named, until it named none. Twenty-five still read as `EIO`.
+Found by a trial of the operator's tools, on real processes. A hundred blocks had rotted on all replicas. The operator overwrote each that status named, until it named none. Twenty-five still read as `EIO`.
 `scrub` also gave the length of its full lists as the number of unrepaired blocks, and `BLOCKS_LOST` named no disks in JSON.
 
 ## Cause
@@ -24,5 +24,5 @@ One read of versions for each object, one at a time, whenever a full list gets r
 
 ## Attack
 
-On real processes, a tester lost 223 and then 295 blocks of three disks on six nodes, and overwrote what status named while nodes were stopped, killed and lost their notes.
+On real processes, a trial lost 223 and then 295 blocks of three disks on six nodes, and overwrote what status named while nodes were stopped, killed and lost their notes.
 Status named every block in the end.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes, with six nodes in three zones. No data was harmed. Status showed no exception in either case.
+Found by a trial of the operator's tools, on real processes, with six nodes in three zones. No data was harmed. Status showed no exception in either case.
 
 - Two zones could not reach each other, and the leader's zone reached both. That zone was approved. Once it stopped there was no quorum, and all I/O waited.
 - A gateway whose guest only read could not reach one zone. Another zone was approved. Once it stopped, the guest's reads waited.
@@ -47,17 +47,17 @@ For the second case: `no_wave_is_approved_while_a_gateway_whose_guest_only_reads
 
 ## Attack
 
-With two zones apart, a tester on real processes was refused on three, five and nine nodes. But the tester found two scenes in which a wave was still approved, as before the first fix. Both are now refused. No data was harmed.
+With two zones apart, a trial on real processes was refused on three, five and nine nodes. But the trial found two scenes in which a wave was still approved, as before the first fix. Both are now refused. No data was harmed.
 
 - Six nodes, and one broken link between two voters that stay. Status showed no exception. Once the wave had stopped, an end of the link reached three voters of six, and had no lease.
   Too few voters missed it to report it gone. The guest wrote nothing until the link was mended. With eight voters, two of them in the wave, one link was not enough.
 - Fifteen nodes, of which one that is no voter could not reach the zone that the lead moved to. The guest stalled in the same way.
 
-A second tester attacked the check of the leases. None of 327 reservations on 5 and 30 nodes was refused, and resumed rolls and `replace-drive` passed. There were three finds, all now mended:
+A second trial attacked the check of the leases. None of 327 reservations on 5 and 30 nodes was refused, and resumed rolls and `replace-drive` passed. There were three finds, all now mended:
 
 - A reservation that ran out or was ended during the wait caused an approval, since the wave's voters then counted as staying. It is now refused, with the true reason.
   `no_wave_is_approved_because_its_reservation_has_run_out_during_the_checks` fails without that.
-  A third tester showed that the command's own late copies were still approved after the end, in 1 of 51 runs. Those are now refused too, at the cost that such a repeat no longer gets the first answer.
-  Test: `a_copy_of_a_request_that_comes_after_its_reservation_has_ended_approves_nothing`. A fourth tester saw a wave refused because one of its nodes came back from `Out` meanwhile. That stays, and the message now names that cause too.
+  A third trial showed that the command's own late copies were still approved after the end, in 1 of 51 runs. Those are now refused too, at the cost that such a repeat no longer gets the first answer.
+  Test: `a_copy_of_a_request_that_comes_after_its_reservation_has_ended_approves_nothing`. A fourth trial saw a wave refused because one of its nodes came back from `Out` meanwhile. That stays, and the message now names that cause too.
 - With a lease of 55 s, the reports took longer than the client waits. The leader now passes them on at once. From 60 s on, healthy waves are refused, as they were before.
 - With `--for 0s` the refusal said that the nodes stay reserved.

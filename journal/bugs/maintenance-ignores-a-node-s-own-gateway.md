@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. A VM ran on a node that could not reach one zone. Both commands approved nodes of another zone. The guest then stalled, or its last write was left with one copy.
+Found by a trial of the operator's tools, on real processes. A VM ran on a node that could not reach one zone. Both commands approved nodes of another zone. The guest then stalled, or its last write was left with one copy.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Suspected by a tester of the operator's tools, from reading, and staged by a developer on real processes. A node was paused, and a wave that shares slots with it was approved. Either the wave also named a node of the paused one's zone that was `Out`, or `node zone` had just put the paused node in the wave's zone.
+Suspected by a trial of the operator's tools, from reading, and staged on real processes. A node was paused, and a wave that shares slots with it was approved. Either the wave also named a node of the paused one's zone that was `Out`, or `node zone` had just put the paused node in the wave's zone.
 
 ## Cause
 
@@ -22,5 +22,5 @@ None, but for those refusals.
 
 ## Attack
 
-On real processes, a tester asked for 13 waves on six nodes: with a node that was `Out`, after `node zone`, and with `--force`, mostly just after pausing another node. No wave was approved that depended on the paused node, and those that were safe were approved.
+On real processes, a trial asked for 13 waves on six nodes: with a node that was `Out`, after `node zone`, and with `--force`, mostly just after pausing another node. No wave was approved that depended on the paused node, and those that were safe were approved.
 Full and lagging nodes were not tried.

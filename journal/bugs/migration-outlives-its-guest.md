@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the clients, on real processes. A VM migrated, never wrote one of its disks, and was shut down. It was started again on its first host. A second VM on the other host was then let in, read blocks that changed under it, and took the disk with its first write.
+Found by a trial of the clients, on real processes. A VM migrated, never wrote one of its disks, and was shut down. It was started again on its first host. A second VM on the other host was then let in, read blocks that changed under it, and took the disk with its first write.
 
 ## Cause
 
@@ -46,4 +46,4 @@ For what remains: `a_failed_migration_can_be_tried_again_although_its_guest_has_
 On real processes, the second VM was refused once the source's QEMU had closed, on the Unix socket and with a name over TCP. But the migration still survived, and a second VM took the disk, if the source's claim had never become empty. That happened when its named QEMU was killed and the hold ran out, when a reader stayed there, and when its QEMU behind a proxy had only read since a gateway's restart.
 The first two are now fixed, and the third [remains](#what-remains).
 
-On real processes, the second VM was now refused after a killed source and beside a reader that had stayed; the case that remains still showed. A tester also ran 22 proper migrations, on the Unix socket, over TCP, with a name and through a proxy, with gateway restarts and looks at the source. Only one differed from the earlier program: the destination could not take the disk after an unnamed VM's proxy was restarted, as the cost says.
+On real processes, the second VM was now refused after a killed source and beside a reader that had stayed; the case that remains still showed. A trial also ran 22 proper migrations, on the Unix socket, over TCP, with a name and through a proxy, with gateway restarts and looks at the source. Only one differed from the earlier program: the destination could not take the disk after an unnamed VM's proxy was restarted, as the cost says.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. `token withdraw` and `credential revoke --through` reported success for a serial that had lost a digit, and the token or admin went on working.
+Found by a trial of the operator's tools, on real processes. `token withdraw` and `credential revoke --through` reported success for a serial that had lost a digit, and the token or admin went on working.
 And the bearer of a token without a name could join as an admin who existed.
 
 ## Cause
@@ -26,6 +26,6 @@ A gateway whose credential is from `credential issue` was at first not checked e
 
 ## Attack
 
-On real processes, a tester withdrew tokens by serials that were off by one, after a restart of all nodes, and revoked an admin by a serial that had lost a digit. Each was refused, and so was a second admin under the founder's name.
+On real processes, a trial withdrew tokens by serials that were off by one, after a restart of all nodes, and revoked an admin by a serial that had lost a digit. Each was refused, and so was a second admin under the founder's name.
 The revocation that `credential replace` prints was accepted for admins, gateways and nodes, also where a gateway's or an admin's credential had been renewed or issued from the authority's file.
 On real processes, a serial one too low was refused for a gateway with a credential from `credential issue`, after restarts of the gateway and of every node. One too high was accepted, and shut the gateway out.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. A node's key was replaced while it ran, and the old one revoked with a serial that had lost a digit. The command said "revoked", and the old key still renewed itself.
+Found by a trial of the operator's tools, on real processes. A node's key was replaced while it ran, and the old one revoked with a serial that had lost a digit. The command said "revoked", and the old key still renewed itself.
 
 ## Cause
 
@@ -22,4 +22,4 @@ The state keeps eight bytes for each credential that a node has started with. Re
 
 ## Attack
 
-On real processes, a tester mistyped the serial in four ways for the first node, for one whose key was replaced twice, and for two with a credential from `credential issue`. None reported success while the old key worked, and the right serial shut only the old key out. For an issued credential that the node had never started with, the command that `credential replace` prints was refused until `--force` was added.
+On real processes, a trial mistyped the serial in four ways for the first node, for one whose key was replaced twice, and for two with a credential from `credential issue`. None reported success while the old key worked, and the right serial shut only the old key out. For an issued credential that the node had never started with, the command that `credential replace` prints was refused until `--force` was added.

@@ -4,7 +4,7 @@
 
 In the simulator. Two replicas had corrupt copies of a block, and the third could not read the page with its stamp. That node was drained, or restarted a few times so that the balancer moved its slots away.
 When its drive could read the page again, the block stayed lost.
-Found by a helper who attacked [another fix](coalesce-gives-up-a-block-that-no-drive-can-read.md).
+Found by an attack on [another fix](coalesce-gives-up-a-block-that-no-drive-can-read.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 In the simulator, two slots of 50 blocks were to move to a node with room for 57. Neither had moved after 15 minutes.
-Found by a helper who attacked [another fix](moves-fill-a-node.md).
+Found by an attack on [another fix](moves-fill-a-node.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 QEMU read `d@nightly/vm-1234` through a proxy. The proxy ended, the snapshot was removed and taken again, and the proxy came back. QEMU reconnected and read the new snapshot with no error.
-A named client that had a disk read-only could likewise find it rolled back. Found by a tester who attacked the promises to clients on real processes.
+A named client that had a disk read-only could likewise find it rolled back. Found by an attack on the promises to clients on real processes.
 
 ## Cause
 

@@ -39,4 +39,4 @@ The node that was behind passed `force-quorum` on to voters that knew better. Th
 Someone else then checked the proof, by reading. It holds for a node that can reach no voter which knows. A node that could reach one still showed `/self/credentials`, the list of revocations and the highest serial, and checked its caller only at
 the head of the request. That was staged, and the route now asks the voters like the others.
 
-A tester then used real processes. A node that was paused during a revocation gave the revoked admin no list when it resumed. Honest commands still worked while the leader hung, and so did the runbook for lost voters, with three nodes and with six.
+A trial then used real processes. A node that was paused during a revocation gave the revoked admin no list when it resumed. Honest commands still worked while the leader hung, and so did the runbook for lost voters, with three nodes and with six.

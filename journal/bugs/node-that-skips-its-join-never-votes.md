@@ -39,5 +39,5 @@ Somebody else then attacked the second fix, by reading:
 - No node votes any sooner, since the fix only changes when a proposal is sent. Other events that fill the eight places are ordered, and so widen the limit.
 - The proposer and the leader each had a list of what is put off, and both [lacked the import](import-begins-with-one-voter.md). They now share one.
 
-A tester held up to 1,400 creations open at a real founder that was the only voter. A barrier there still took 0.05 s, and the cluster got three voters and all its disks once the others ran.
+A trial held up to 1,400 creations open at a real founder that was the only voter. A barrier there still took 0.05 s, and the cluster got three voters and all its disks once the others ran.
 The same flood at a joining node could not be staged, since that node voted too soon. The limit of the voter's queue was only read.

@@ -4,7 +4,7 @@
 
 In consensus tests. A voter answered the survey of a copy of another voter's drive, or of a forced newcomer. It was killed, and started with an empty or an old drive.
 It then elected a leader with the original, and a committed disk was gone.
-Found by a helper who attacked [another fix](wiped-voter-forgets-a-boot.md).
+Found by an attack on [another fix](wiped-voter-forgets-a-boot.md).
 
 ## Cause
 

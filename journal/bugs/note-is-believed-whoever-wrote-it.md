@@ -4,7 +4,7 @@
 
 In the first form of the notes, a local user could put back a stale note, forge one, or have the node write through a link. A full tmpfs stopped the node.
 A process with another environment or user left the last note to go stale.
-Found by a helper who attacked the first draft of the rejoin rule.
+Found by an attack on the first draft of the rejoin rule.
 
 ## Cause
 

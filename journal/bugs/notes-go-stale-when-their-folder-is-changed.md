@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in a unit test. With a log that was lost meanwhile, the voter would have voted once it had fetched only as far as the stale note.
-Found by a helper who attacked [another fix](note-is-believed-whoever-wrote-it.md).
+Found by an attack on [another fix](note-is-believed-whoever-wrote-it.md).
 
 ## Cause
 

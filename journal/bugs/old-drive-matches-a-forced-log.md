@@ -4,7 +4,7 @@
 
 In the simulator. A is stopped cleanly, and its drive is copied. A rejoins, and acknowledges a write with B. Then B loses its log, A gets the copy back, and the operator forces a quorum with C's log, which lacks that rejoin.
 A was trusted and proven, so that A and C could answer without the write.
-Found by a helper who attacked [another fix](drives-that-are-put-back-are-not-trusted.md).
+Found by an attack on [another fix](drives-that-are-put-back-are-not-trusted.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 In a consensus test. A voter answered a forced newcomer's survey, and then lost power and got an older drive. It recovered by a survey, which the former host answered. Later those two began a second history.
-Found by a helper who attacked [another fix](candidate-counts-a-replaced-host.md).
+Found by an attack on [another fix](candidate-counts-a-replaced-host.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 A and B were stopped. B started with an empty drive, and A twice with one old image. Then B's own drive was put back, and the slot still waited for `accept-loss`. With the image put back once, it did not.
-Found by a tester on real processes.
+Found by a trial on real processes.
 
 ## Cause
 

@@ -8,7 +8,7 @@ By reading [the dating of heartbeats](late-heartbeat-passes-for-a-fresh-one.md),
 2. A gateway's heartbeats took two leases to reach the leader, and kept arriving.
 3. The liveness thread was held up between gathering a report and sending it.
 
-Found by a helper who attacked [another fix](late-heartbeat-passes-for-a-fresh-one.md).
+Found by an attack on [another fix](late-heartbeat-passes-for-a-fresh-one.md).
 
 ## Cause
 
@@ -39,4 +39,4 @@ That wait now needs a leader too: `a_status_that_no_leader_has_reported_does_not
 
 The arithmetic of the second and third fixes was read, and nothing was found.
 
-A tester ran eight rolls of six real nodes under load, and cut the leader off every few seconds. All ended, and no wave began while a node of another zone was down. Nothing shows that the race itself occurred.
+A trial ran eight rolls of six real nodes under load, and cut the leader off every few seconds. All ended, and no wave began while a node of another zone was down. Nothing shows that the race itself occurred.

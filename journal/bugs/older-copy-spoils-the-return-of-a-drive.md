@@ -4,7 +4,7 @@
 
 A story failed after a change elsewhere had shifted the simulator's random numbers. Two drives of a slot had been replaced. An older copy of the first was put back, and rightly did not count. Then the drive itself was, and the slot still waited for the operator.
 The story had passed only because the simulator takes every second clean stop for a reboot.
-Found by a developer, through that story.
+Found through that story.
 
 ## Cause
 
@@ -34,5 +34,5 @@ passes for a clean stop. Each has a mutant.
 
 ## Attack
 
-On real processes, a tester wiped two replicas that alone had a write, and put older copies of their drives back 32 times: closed ones and ones copied while in use, after stops, kills and the loss of the notes.
+On real processes, a trial wiped two replicas that alone had a write, and put older copies of their drives back 32 times: closed ones and ones copied while in use, after stops, kills and the loss of the notes.
 The read waited each time, and gave the write in all eight rounds once the true drives were back. Forced quorums and reverted hosts were only read.

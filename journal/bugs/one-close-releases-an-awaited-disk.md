@@ -3,7 +3,7 @@
 ## How it showed
 
 A gateway restarted under an idle QEMU, which then opened its disk as a second block device and dropped that. Another host wrote the disk. The first device reconnected, read those data with no error, and wrote.
-Found by a tester of clients.
+Found by a trial of clients.
 
 ## Cause
 
@@ -34,5 +34,5 @@ The stories `a_hypervisor_that_has_lost_a_connection_keeps_its_disk_until_it_end
 
 ## Attack
 
-A tester ran 13 scenarios of the audit, which all passed, and 411 migrations with QEMU under 383 faults, with no wrong read. All 16 VMs that were started again at once got their disks. None of 96 disks was held after its host's shutdown.
-The tester found the cost for snapshots, and that [commands were refused just after a VM had ended](commands-refused-after-a-vm-has-ended.md).
+A trial ran 13 scenarios of the audit, which all passed, and 411 migrations with QEMU under 383 faults, with no wrong read. All 16 VMs that were started again at once got their disks. None of 96 disks was held after its host's shutdown.
+The trial found the cost for snapshots, and that [commands were refused just after a VM had ended](commands-refused-after-a-vm-has-ended.md).

@@ -3,7 +3,7 @@
 ## How it showed
 
 A block was lost, and the operator put the replaced drive back. Its first read of the block failed, and the node emptied the slot, although every later read would have worked.
-Found on real processes by a tester who attacked [the fix that brought this in](drive-that-is-put-back-spreads-an-orphan.md).
+Found on real processes by a trial that attacked [the fix that brought this in](drive-that-is-put-back-spreads-an-orphan.md).
 
 ## Cause
 
@@ -24,5 +24,5 @@ A drive that never reads such a block keeps its node from serving, and from repa
 
 ## Attack
 
-On real processes, while the drive failed its reads, a tester killed, stopped and drained its node, restarted the other two, and let one go `Out`. The blocks came back each time with no orphan write, and overwriting them ended the wait.
-But at 97d92ebb they were lost if the waiting node was itself away beyond the grace period, as it may be while an image is made: its slot was handed over. The tester reported that, and that a snapshot of such a disk can stay pending during the wait.
+On real processes, while the drive failed its reads, a trial killed, stopped and drained its node, restarted the other two, and let one go `Out`. The blocks came back each time with no orphan write, and overwriting them ended the wait.
+But at 97d92ebb they were lost if the waiting node was itself away beyond the grace period, as it may be while an image is made: its slot was handed over. The trial reported that, and that a snapshot of such a disk can stay pending during the wait.

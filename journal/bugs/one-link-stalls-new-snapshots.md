@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A tester of the core found it, on real processes. Two nodes could not reach each other, and both stayed `Up`. A snapshot succeeded. On another host, reads of it, of its clone, and of the disk after a roll-back
+A trial of the core found it, on real processes. Two nodes could not reach each other, and both stayed `Up`. A snapshot succeeded. On another host, reads of it, of its clone, and of the disk after a roll-back
 got no answer until the link was mended. `paddock wait` succeeded meanwhile. With two zones cut off from each other, 8 of 9 such reads hung. No answer was wrong.
 
 ## Cause
@@ -39,11 +39,11 @@ From reading, an inspection also waits for such a link.
 `another_host_reads_a_new_snapshot_although_two_of_its_replicas_cannot_reach_each_other`, which fails without the fix, and `a_stand_in_neither_repairs_nor_passes_a_snapshot_whose_replicas_differ`, with a mutant.
 `a_snapshot_that_needs_a_repair_is_reconciled_although_two_of_its_replicas_cannot_reach_each_other` is expected to fail.
 
-On real processes the tester's reads were answered after ten seconds, with one link broken and with two zones apart. 2,000 fresh seeds had no failure, and nor had 1,318 with snapshots in which the stand-ins began at once.
+On real processes the trial's reads were answered after ten seconds, with one link broken and with two zones apart. 2,000 fresh seeds had no failure, and nor had 1,318 with snapshots in which the stand-ins began at once.
 
 ## Attack
 
-A tester ran eight loads of three minutes with a link broken throughout, and restarted or paused replicas just as the stand-ins began; no read of about 2,200 snapshots, or of their clones, was wrong.
+A trial ran eight loads of three minutes with a link broken throughout, and restarted or paused replicas just as the stand-ins began; no read of about 2,200 snapshots, or of their clones, was wrong.
 The ten seconds are paid for each snapshot in turn, so the last of six could be read after 53 s, and they begin anew if the stand-in restarts.
 The same link still holds up `disk snapshot` itself if the disk's gateway has died, since the background attachment has no stand-in, and neither status nor `wait` shows that.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester who attacked [a sibling's fix](one-link-stalls-new-snapshots.md), on real processes. Two nodes could not reach each other, and both stayed `Up`. A gateway died with its guests.
+Found by an attack on [a sibling's fix](one-link-stalls-new-snapshots.md), on real processes. Two nodes could not reach each other, and both stayed `Up`. A gateway died with its guests.
 `disk snapshot` then did not return for 4 of 12 disks. Status and `paddock wait` showed nothing. The snapshots were taken as soon as the link was mended, or a guest opened the disk.
 
 ## Cause

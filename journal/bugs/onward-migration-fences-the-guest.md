@@ -3,7 +3,7 @@
 ## How it showed
 
 A VM had moved, and had only read one of its disks since. The old host still had its claim: it had died, or the old QEMU had not been ended.
-`paddock disk migrate --to` a third host succeeded, and the guest then got `EIO`. Found by a tester of clients, on real processes.
+`paddock disk migrate --to` a third host succeeded, and the guest then got `EIO`. Found by a trial of clients, on real processes.
 
 ## Cause
 

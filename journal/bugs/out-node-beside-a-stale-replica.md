@@ -3,7 +3,7 @@
 ## How it showed
 
 C rebooted and missed a write. A stopped with the write intact, and B's copy rotted. When A's grace ended, the slot moved away from it, and status was clean. A deleted the only good copy when it returned.
-Found by a tester who attacked [an earlier fix](last-good-copy-is-given-up.md).
+Found by an attack on [an earlier fix](last-good-copy-is-given-up.md).
 
 ## Cause
 

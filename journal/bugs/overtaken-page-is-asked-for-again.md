@@ -23,5 +23,5 @@ A query that really is lost is repeated one round trip later. Both sources may s
 
 ## Attack
 
-A tester let a replica catch up or be rebuilt eight times on real processes: over links that lost packets, were reset or carried 4 Mbit/s, and from sources that paused.
+A trial let a replica catch up or be rebuilt eight times on real processes: over links that lost packets, were reset or carried 4 Mbit/s, and from sources that paused.
 Each resync ended soon after its fault, and the sampled blocks on its drive were right. The bytes on the link were not counted.

@@ -50,4 +50,4 @@ By someone who had not written the fix. The stories are in `waiting_overwrites.r
 - No write landed late or was overtaken: after its `ENOSPC`, after its connection had ended in any of three ways, after a take-over that its gateway had not heard of, or after a destination had read, with or without its source's knowledge.
 - By reading: only a refused reservation leads to the wait, so no data has been sent. A read's repair takes the new refusal for an ordinary one, and a resync never meets it. A new generation starts the 20 s again.
 
-Later, on real processes, a tester made overwrites wait for up to 19 s in six full clusters, and meanwhile dropped connections, killed the gateway or a node, or took a snapshot. Every read was right, and only the run with the snapshot had `ENOSPC`. No wait reached the bound.
+Later, on real processes, a trial made overwrites wait for up to 19 s in six full clusters, and meanwhile dropped connections, killed the gateway or a node, or took a snapshot. Every read was right, and only the run with the snapshot had `ENOSPC`. No wait reached the bound.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. A node's credential came from `credential issue`, and was replaced before the node had started with it. The `revoke --through` line that the command printed was refused with exit code 5. The old key works until `--force` is added, which the refusal advises.
+Found by a trial of the operator's tools, on real processes. A node's credential came from `credential issue`, and was replaced before the node had started with it. The `revoke --through` line that the command printed was refused with exit code 5. The old key works until `--force` is added, which the refusal advises.
 
 ## Cause
 

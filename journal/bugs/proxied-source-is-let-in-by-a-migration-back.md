@@ -3,7 +3,7 @@
 ## How it showed
 
 A VM behind a proxy, with no name, had migrated away, and its old QEMU was still connected. The disk was named for a migration back, and a client opened it through a second proxy.
-The old QEMU was then let in through a restarted proxy, and could write once the other had closed. Suspected by a tester who read the code, and staged by the developer on real processes.
+The old QEMU was then let in through a restarted proxy, and could write once the other had closed. Suspected by a trial that read the code, and staged on real processes.
 
 ## Cause
 
@@ -23,5 +23,5 @@ An unnamed VM behind a proxy can migrate back only once its old QEMU there has c
 
 ## Attack
 
-On real processes, a tester tried a migration back behind a forking `socat` and behind `systemd-socket-proxyd`, with and without a crash of the source's gateway, and then restarted the proxy.
+On real processes, a trial tried a migration back behind a forking `socat` and behind `systemd-socket-proxyd`, with and without a crash of the source's gateway, and then restarted the proxy.
 The old QEMU stayed out each time. Where it had closed first, the guest came back and wrote.

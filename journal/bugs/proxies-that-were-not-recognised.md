@@ -3,7 +3,7 @@
 ## How it showed
 
 A QEMU without a name ran behind `socat` without `fork`, or behind `systemd-socket-proxyd` with `PrivateNetwork=yes`. The proxy was killed, and another host wrote the disk at once.
-The VM then reconnected, read that host's data with no error, and wrote. Found by a tester who attacked [another fix](restarted-proxy-lets-a-replaced-guest-in.md).
+The VM then reconnected, read that host's data with no error, and wrote. Found by an attack on [another fix](restarted-proxy-lets-a-replaced-guest-in.md).
 
 ## Cause
 

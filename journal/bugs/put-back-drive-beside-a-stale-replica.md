@@ -5,7 +5,7 @@
 ## How it showed
 
 C missed a write, B's copy rotted, and A's drive, with the only good copy, was replaced. The old drive was put back before C had copied the damaged stamp. It emptied the slot and saved nothing.
-Found by a tester who attacked [an earlier fix](drive-that-is-put-back-spreads-an-orphan.md). The developer found the same loss where C was untrusted when the drive came back.
+Found by an attack on [an earlier fix](drive-that-is-put-back-spreads-an-orphan.md). The same loss showed where C was untrusted when the drive came back.
 
 ## Cause
 
@@ -17,7 +17,7 @@ The drive saves every version that another replica lists as damaged, whatever th
 
 ## What remains
 
-A tester found that the drive saves only the 64 listed blocks, if more are damaged and the stale replica has yet to list any. The rest are deleted. On real processes that lasted under 25 s, and a `paddock scrub` closes the gap.
+A trial found that the drive saves only the 64 listed blocks, if more are damaged and the stale replica has yet to list any. The rest are deleted. On real processes that lasted under 25 s, and a `paddock scrub` closes the gap.
 It no longer happens to a drive that [has missed no check](put-back-drive-is-emptied-for-nothing.md).
 
 We tried keeping the slot whenever one list is full. That saved the blocks, but a drive that was put back beside one failing drive then spread its orphan write, and a read was wrong with no error.
@@ -39,6 +39,6 @@ Nothing in the state tells a stale replica from a sound one, so one damaged copy
 ## Attack
 
 On real processes the drive now saved one block, or 60, beside a stale replica. The case of an untrusted replica was only read.
-But at 97d92ebb it saved only 64 of 100, if it came back before the stale replica had listed them: one full list does not keep the slot. The tester reported that.
+But at 97d92ebb it saved only 64 of 100, if it came back before the stale replica had listed them: one full list does not keep the slot. The trial reported that.
 
 At dcecb09d a drive that had missed no check kept all 100 good copies while both other replicas were `Out`. The case of a stale replica was not run again.

@@ -4,8 +4,8 @@
 
 ## How it showed
 
-Two known issues, both found by testers: a replaced drive deleted its good copy of a block [whose damage nobody had found](drive-that-is-put-back-spreads-an-orphan.md#cost), and of those that [did not fit one list](put-back-drive-beside-a-stale-replica.md#what-remains).
-A developer saw that neither needed a gateway's crash.
+Two known issues, both found by trials: a replaced drive deleted its good copy of a block [whose damage nobody had found](drive-that-is-put-back-spreads-an-orphan.md#cost), and of those that [did not fit one list](put-back-drive-beside-a-stale-replica.md#what-remains).
+It turned out that neither needed a gateway's crash.
 
 ## Cause
 
@@ -45,5 +45,5 @@ Three earlier stories of an emptied slot [now have a take-over](../changed-tests
 
 ## Attack
 
-On real processes a tester put drives with orphan writes back 30 times, among random gateway crashes, snapshots, roll-backs, drains and losses of power, and once each after an accepted loss and a forced quorum. No read was stale, and no write came back after a read had gone without it, also when the rebuild was held up.
+On real processes a trial put drives with orphan writes back 30 times, among random gateway crashes, snapshots, roll-backs, drains and losses of power, and once each after an accepted loss and a forced quorum. No read was stale, and no write came back after a read had gone without it, also when the rebuild was held up.
 But at dcecb09d a snapshot or a check from *before* the drive left still emptied the slot and cost its good copies, unless some node had left or rejoined in between: only then does a drive record an epoch. That is [fixed for a drive that was stopped cleanly](check-that-saw-the-drive-empties-it.md).

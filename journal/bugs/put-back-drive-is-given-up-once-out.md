@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by the tester who attacked [the wait for a failing drive](one-failed-read-costs-the-last-good-copy.md), on real processes. The drive failed its reads, so the operator stopped the node to make an image, as the guide says.
+Found by the trial that attacked [the wait for a failing drive](one-failed-read-costs-the-last-good-copy.md), on real processes. The drive failed its reads, so the operator stopped the node to make an image, as the guide says.
 The grace ended, and the slot was handed over. When the image was put back, the node deleted the last good copy.
 
 ## Cause
@@ -23,4 +23,4 @@ The state never forgets that, so a slot with a lost block may wait for such a no
 
 ## Attack
 
-On real processes at 7406a7ea, another tester ran both cases that had lost the blocks, once each: the node was stopped for an image, or cut off, for twice the grace period. Every block came back. No new case was tried.
+On real processes at 7406a7ea, another trial ran both cases that had lost the blocks, once each: the node was stopped for an image, or cut off, for twice the grace period. Every block came back. No new case was tried.

@@ -3,7 +3,7 @@
 ## How it showed
 
 A block was damaged on two replicas, and a replaced drive had its last good copy. The drive was put back and failed its reads, so its node waited. Both other nodes then went `Out`, and the node emptied the slot.
-A tester found that by reading. A developer staged it in the simulator, and found that it needs no failed read: a drive that came back while the others were `Out` saved nothing.
+A trial found that by reading. It was staged in the simulator, which showed that it needs no failed read: a drive that came back while the others were `Out` saved nothing.
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 By reading, and then in consensus tests with chosen sessions. Two copies of one drive began the same boot, so neither shut the other out, and the history forked.
 Two quorums that were forced on the same drives began with the same term, so nothing could tell their entries or their stores apart.
-Found by a helper who attacked [another fix](copy-of-a-voter-votes-beside-it.md).
+Found by an attack on [another fix](copy-of-a-voter-votes-beside-it.md).
 
 ## Cause
 

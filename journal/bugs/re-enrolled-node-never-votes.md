@@ -24,5 +24,5 @@ None. Such a node proposes one event fewer.
 
 ## Attack
 
-A tester enrolled nodes again 48 times on real processes, with paused voters and old hosts that returned. 69,993 requests were checked, and every node voted.
+A trial enrolled nodes again 48 times on real processes, with paused voters and old hosts that returned. 69,993 requests were checked, and every node voted.
 But the program without the fix passed 19 rounds too, so these runs did not hit the race.

@@ -4,7 +4,7 @@
 
 By reading the fix for [a bad sector in the event log](bad-sector-in-the-event-log-stops-the-start.md), which brought it in, and then with real nodes. All three voters failed to read one page
 for one start. Within 40 ms each had replaced its log by what came before that page, so the later events were gone although the drives could read them again.
-Found by a helper who attacked [another fix](bad-sector-in-the-event-log-stops-the-start.md).
+Found by an attack on [another fix](bad-sector-in-the-event-log-stops-the-start.md).
 
 ## Cause
 

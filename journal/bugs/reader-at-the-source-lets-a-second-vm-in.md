@@ -3,7 +3,7 @@
 ## How it showed
 
 A VM had moved and had not written yet, and its old QEMU had ended. A backup still read the disk at the source. A second VM that started there was let in as the writer.
-The moved guest then read that VM's data, with no error. Found by a tester of clients, on real processes.
+The moved guest then read that VM's data, with no error. Found by a trial of clients, on real processes.
 
 The fresh seed 400071144 at e61fb9a5 found it too. There the second VM had been waiting to open the disk since before the migration.
 
@@ -19,7 +19,7 @@ The state machine refuses a list that names a new writer then. After the hold, s
 
 ## What remains
 
-A tester who attacked the fix found that an unnamed VM behind a proxy is refused at the source, if it must reconnect while the destination has a client. That was so before too, unless a reader was connected.
+A trial that attacked the fix found that an unnamed VM behind a proxy is refused at the source, if it must reconnect while the destination has a client. That was so before too, unless a reader was connected.
 The gateway sees a new connection from a new process of the proxy. It sees the same if the guest has moved, its old QEMU was killed, and a second VM starts there. To admit that one would be this bug again, so both are refused.
 `a_guest_without_a_name_returns_to_its_migration_s_source_although_its_proxy_was_restarted` is expected to fail.
 
@@ -34,5 +34,5 @@ A writer that closes the disk at the source then, and opens it again, cannot wri
 
 ## Attack
 
-On real processes, a tester ran 111 migrations beside a reader, over the Unix socket, TCP and a forking proxy, while a gateway was killed, stopped or paused, or the proxy restarted. The reader never wrote under a protected guest, and a second VM did only at the address of a killed VM without a name, which is a known issue.
+On real processes, a trial ran 111 migrations beside a reader, over the Unix socket, TCP and a forking proxy, while a gateway was killed, stopped or paused, or the proxy restarted. The reader never wrote under a protected guest, and a second VM did only at the address of a killed VM without a name, which is a known issue.
 But an unnamed VM behind a forking proxy cannot reconnect to the source while the destination has a client, and gets I/O errors: that was so before, except beside a reader.

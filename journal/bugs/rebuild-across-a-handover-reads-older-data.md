@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found on real processes by a tester who attacked [another fix](damage-in-one-block-destroys-another.md#attack). It was there before that fix. During a move, the two replicas that stay acknowledged a write. It rotted on one, and the other got an empty drive.
+Found on real processes by a trial that attacked [another fix](damage-in-one-block-destroys-another.md#attack). It was there before that fix. During a move, the two replicas that stay acknowledged a write. It rotted on one, and the other got an empty drive.
 That one's rebuild heard the outgoing replica, and after the handover the other two. Reads then returned the older data, where `EIO` was due.
 
 ## Cause
@@ -23,4 +23,4 @@ Such a rebuild copies the stamp of a corrupt write that was never answered, [as 
 
 ## Attack
 
-The case now waits and then gives `EIO`, in three runs on real processes. A second tester's ten random rounds with moves and rot had no stale read among 10,240.
+The case now waits and then gives `EIO`, in three runs on real processes. A second trial's ten random rounds with moves and rot had no stale read among 10,240.

@@ -4,7 +4,7 @@
 
 Two replicas got new drives, and the loss was accepted. While their rebuilds were held up, both acknowledged a write. A later write to the block reached only the third replica, its gateway died, and it rotted there.
 When the rebuilds had ended, the block read as `EIO`, and the acknowledged data was gone from both. No read was wrong. This breaks V8 and V15.
-Found on real processes, at b06b7fdd and ff773d91, by the tester who attacked [another fix](stamps-replace-an-acknowledged-write.md#attack).
+Found on real processes, at b06b7fdd and ff773d91, by the trial that attacked [another fix](stamps-replace-an-acknowledged-write.md#attack).
 
 ## Cause
 
@@ -32,7 +32,7 @@ If such a block is damaged on both other replicas, the stamp comes with a later 
 `a_write_that_rebuilding_replicas_acknowledged_outlasts_a_corrupt_orphan`, `a_rebuild_keeps_a_write_of_a_new_generation_beside_a_corrupt_orphan`, `a_rebuild_keeps_a_write_of_an_older_generation_beside_a_corrupt_orphan`,
 and the mutants `rebuild_copies_later_damage` and `rebuild_forgets_its_writes`.
 These show stamps that must still be copied: `a_corrupt_orphan_that_replaced_the_last_copy_of_a_write_reads_as_an_error_after_rebuilds`, `a_write_during_a_rebuild_does_not_let_another_block_go_back_from_a_corrupt_write` and `a_corrupt_write_that_a_rebuilding_replica_acknowledged_and_lost_reads_as_an_error`.
-With the first part of the fix, the tester's case on real processes reads the acknowledged write in all 30 places. The 2,000 seeds from 913,000,000 on had no failure.
+With the first part of the fix, the trial's case on real processes reads the acknowledged write in all 30 places. The 2,000 seeds from 913,000,000 on had no failure.
 With the second part, nor had 4,800 between 610,000,000 and 610,008,000: a third each of `second-losses`, of `late-rollbacks` and without an aim. Of those, 783 were checked only in part.
 
 ## What remains
@@ -49,9 +49,9 @@ Its stamp may be all that shows an acknowledged write beneath it, which is why [
 
 ## Attack
 
-On real processes, the tester's case now read the acknowledged write in all 30 places, where the earlier program gave `EIO` in 11. A tester then let two replicas acknowledge a newer write during a rebuild, and let it rot on both, or on one while the other's drive was wiped or put back, so that the third had only the older data. In eight runs, with further kills, restarts, wipes and forced removals, every read gave `EIO` or waited, and none gave the older data; stamps that become unreadable during a rebuild were not tried. That was before a rebuild noted single blocks.
+On real processes, the trial's case now read the acknowledged write in all 30 places, where the earlier program gave `EIO` in 11. A trial then let two replicas acknowledge a newer write during a rebuild, and let it rot on both, or on one while the other's drive was wiped or put back, so that the third had only the older data. In eight runs, with further kills, restarts, wipes and forced removals, every read gave `EIO` or waited, and none gave the older data; stamps that become unreadable during a rebuild were not tried. That was before a rebuild noted single blocks.
 
-Another tester attacked that on twelve real nodes. The case gave `EIO` in all 96 blocks before, and the right data in all of them after. In 167 held rebuilds with rot, resent writes, old drives and kills, none of 197,764 reads was stale, whereas a build that was broken on purpose gave stale reads in 7 of 17 rounds.
+Another trial attacked that on twelve real nodes. The case gave `EIO` in all 96 blocks before, and the right data in all of them after. In 167 held rebuilds with rot, resent writes, old drives and kills, none of 197,764 reads was stale, whereas a build that was broken on purpose gave stale reads in 7 of 17 rounds.
 
 ## Later
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 With its overflow area used up too, the node was no source for resyncs, so reads waited while another replica was away. Only the first form of [the rejoin rule](../../docs/design.md#the-rejoin-rule) had this.
-Found by a helper who attacked the first draft of the rejoin rule.
+Found by an attack on the first draft of the rejoin rule.
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 A gateway restarted under a QEMU that had a dirty bitmap, and the bitmap's snapshot was removed. The reconnection was refused, and the disk was then free. Another host wrote it, the snapshot was taken again, and QEMU read the new data with no error.
-If the snapshot was replaced while QEMU was idle, a block that had been dirty was reported clean. Both were found by a tester of clients.
+If the snapshot was replaced while QEMU was idle, a block that had been dirty was reported clean. Both were found by a trial of clients.
 
 ## Cause
 
@@ -27,5 +27,5 @@ The bitmap of a snapshot's export is never refused for this, since its base is o
 
 ## Attack
 
-A tester checked 1,529 bitmaps, and found the cost for new programs. A program that reconnected its data connection first still got the later snapshot's bitmap, since that ended the wait for it.
+A trial checked 1,529 bitmaps, and found the cost for new programs. A program that reconnected its data connection first still got the later snapshot's bitmap, since that ended the wait for it.
 The last sentence of the fix answers that, and has not been attacked. A client that [closes that connection first](one-close-releases-an-awaited-disk.md#what-remains) still counts as new.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A disk that was in use was plugged into a second VM of its host, refused, and unplugged. After the first VM had ended, the disk stayed held until the second did. Found by a tester of clients, with a real QEMU.
+A disk that was in use was plugged into a second VM of its host, refused, and unplugged. After the first VM had ended, the disk stayed held until the second did. Found by a trial of clients, with a real QEMU.
 
 ## Cause
 
@@ -22,5 +22,5 @@ None.
 
 ## Attack
 
-On real processes, a tester plugged the disk into a second QEMU again, and it was free once the first VM had ended.
-Only by reading, the tester looked for a way in which the disk's own guest could be refused as not its writer, and so lose its hold, and found none.
+On real processes, a trial plugged the disk into a second QEMU again, and it was free once the first VM had ended.
+Only by reading, the trial looked for a way in which the disk's own guest could be refused as not its writer, and so lose its hold, and found none.

@@ -3,7 +3,7 @@
 ## How it showed
 
 A stopped node had the only good copy of a block. `node remove` was refused, but the same request to the admin API was not. Nor was a `node remove` that was confirmed after the damage had been listed.
-The slot moved on with the damage, the node could not rejoin, and the block read as `EIO`. Found by a tester of the operator's tools.
+The slot moved on with the damage, the node could not rejoin, and the block read as `EIO`. Found by a trial of the operator's tools.
 
 ## Cause
 
@@ -29,5 +29,5 @@ Two stories and the simulated operator [now force their removal](../changed-test
 
 ## Attack
 
-A tester repeated the first four cases, and removed the node without `--force` beside a snapshot, a coalesce, a flattening, a loss of power, a restart of all other nodes, joins, a second removal, a replica that had missed the write, and a forced removal that was cancelled.
+A trial repeated the first four cases, and removed the node without `--force` beside a snapshot, a coalesce, a flattening, a loss of power, a restart of all other nodes, joins, a second removal, a replica that had missed the write, and a forced removal that was cancelled.
 Each time the removal was refused or the slot waited, and the block read right once the node was started.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A node was given such a credential, and was not restarted. Later it was removed, its folder was emptied, and it was started. It joined without a token, and was given slots. Found by a tester of the operator's tools.
+A node was given such a credential, and was not restarted. Later it was removed, its folder was emptied, and it was started. It joined without a token, and was given slots. Found by a trial of the operator's tools.
 
 ## Cause
 

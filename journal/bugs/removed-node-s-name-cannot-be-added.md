@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. The command said that there was such a node already. `token create --name` worked.
+Found by a trial of the operator's tools, on real processes. The command said that there was such a node already. `token create --name` worked.
 
 ## Cause
 
@@ -22,4 +22,4 @@ None.
 
 ## Attack
 
-A second tester added three such names with the old host restarted, and got no wrong answer.
+A second trial added three such names with the old host restarted, and got no wrong answer.

@@ -7,7 +7,7 @@ Meanwhile the first drive failed to read the block, and was repaired from the se
 
 They did so too if the first copy was corrupted instead, and the second drive failed to read its own until the reconciliation was over.
 
-Found by a helper who attacked [another fix](unreadable-copy-escapes-comparison.md).
+Found by an attack on [another fix](unreadable-copy-escapes-comparison.md).
 
 ## Cause
 
@@ -46,7 +46,7 @@ For the move, `a_reconciled_snapshot_has_one_content_although_two_copies_rot_dur
 
 ## Attack
 
-On real processes, a tester used a gateway's credential to give replicas different data under one stamp, corrupted some of the copies, scrubbed, and took a snapshot. In three runs of 48 blocks it read the same with each replica cut off in turn, and in one run of random faults with bit rot every scrub succeeded and every read was right.
+On real processes, a trial used a gateway's credential to give replicas different data under one stamp, corrupted some of the copies, scrubbed, and took a snapshot. In three runs of 48 blocks it read the same with each replica cut off in turn, and in one run of random faults with bit rot every scrub succeeded and every read was right.
 A resync's late answer and the wait for an unreadable copy were only read, and nothing was found. The wait during a move has not been attacked.
 
 On real processes a snapshot with eight lost blocks was taken during a slow move. It was not reconciled until the move ended or was called off, and then at once, and its other blocks read right. Different data under one stamp was not staged during a move.

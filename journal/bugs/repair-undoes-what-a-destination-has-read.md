@@ -4,7 +4,7 @@
 
 By reading, and then in the simulator. A crash left an orphan write on one replica. A read at the source heard the other two, and began to write the older data again under a new stamp. That write was slow, and a resync
 spread the orphan meanwhile. The destination read the orphan from all three replicas, and then the older data, with no write between.
-Found by a helper who attacked [another fix](destination-reads-change-their-mind.md).
+Found by an attack on [another fix](destination-reads-change-their-mind.md).
 
 ## Cause
 

@@ -53,9 +53,9 @@ Without event indices, a queue has at most 255 requests under way. A hypervisor 
 
 ## Attack
 
-The four cases were found by two readers of the first fix. A third attacked the rule that replaced it:
+The four cases were found by two reviews of the first fix. A third attacked the rule that replaced it:
 
-- The queue that is yet to be started had been left open. It is closed as above, and the closing has had no attacker of its own. Without it, its test and the random orders fail.
+- The queue that is yet to be started had been left open. It is closed as above, and the closing has had no attack of its own. Without it, its test and the random orders fail.
 - No lost wake-up was found by reading. The test with a single kick was added. It also passes without the further turn after an answer, since the memory that is freed wakes the worker too.
 - By reading, a stale or hostile `avail_event` makes at most the queued requests pass for repeats, which can misorder only that guest's own overlapping requests. With event indices, the field never passes a request that the guest must still kick for.
 - The tests with a real QEMU guest on two queues pass, through restarts of the gateway and migrations. So do two of the audit's scenarios, whose hypervisor enables its queues one by one.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. A node was moved to another zone, and still shared slots with a node there. It went `Out`, and the other stopped. `replace-drive` went on without `--force`, and the slots stalled. The old drive was kept, so nothing was lost.
+Found by a trial of the operator's tools, on real processes. A node was moved to another zone, and still shared slots with a node there. It went `Out`, and the other stopped. `replace-drive` went on without `--force`, and the slots stalled. The old drive was kept, so nothing was lost.
 
 ## Cause
 
@@ -22,4 +22,4 @@ Until the slots have moved, such a node can refuse the command although it share
 
 ## Attack
 
-A second tester got no wrong answer in four scenes. One lead was not tried: a full list of damage may still be ignored in the node's own zone.
+A second trial got no wrong answer in four scenes. One lead was not tried: a full list of damage may still be ignored in the node's own zone.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A tester of the operator's tools suspected it from reading, and the test below confirmed that the command accepted a token from before the old credential was issued.
+A trial of the operator's tools suspected it from reading, and the test below confirmed that the command accepted a token from before the old credential was issued.
 
 ## Cause
 
@@ -22,5 +22,5 @@ The operator needs a new token then. A credential that was issued by a fast cloc
 
 ## Attack
 
-For a node and a gateway, a tester tried the same token again, an older one, and one from before a `credential issue`; all were refused. After a proper replacement, the printed revocation shut out the old key and left the new one working.
+For a node and a gateway, a trial tried the same token again, an older one, and one from before a `credential issue`; all were refused. After a proper replacement, the printed revocation shut out the old key and left the new one working.
 If the old credential was issued and never used, the printed command is refused, and says that it needs `--force`.

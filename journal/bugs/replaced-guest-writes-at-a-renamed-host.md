@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the clients, on real processes. A gateway died and was evicted, and a successor wrote the disk elsewhere. The host was set up again under a new name, with the same socket. The old QEMU reconnected, and overwrote the successor's data.
+Found by a trial of the clients, on real processes. A gateway died and was evicted, and a successor wrote the disk elsewhere. The host was set up again under a new name, with the same socket. The old QEMU reconnected, and overwrote the successor's data.
 
 ## Cause
 
@@ -12,7 +12,7 @@ A bar belongs to a host's name. Only clients that name themselves were looked fo
 
 A hypervisor's process is looked for there too. It is known by its machine's boot and its process id, so it is the same at every gateway of that machine.
 
-A tester then gave the old name to another machine, whose gateway took the process for ended and so lifted its bar. Now no process's end counts while its whole host is barred from the disk.
+A trial then gave the old name to another machine, whose gateway took the process for ended and so lifted its bar. Now no process's end counts while its whole host is barred from the disk.
 
 That left a machine that is not barred. So half of a process's `boot` is now a hash of `/etc/machine-id`, and a gateway takes only its own machine's earlier boots for ended.
 An id counts only if its file is older than the boot, so a host that makes a new one at each boot still releases its disks. And that half is left out when identities are compared, so a barred process stays barred if its machine gets a new id.
@@ -52,6 +52,6 @@ Nobody has attacked the later use of the machine id yet.
 On real processes, the old QEMU now stayed out at its renamed host although another machine had the old name and was readmitted, in five variants, and a plain reboot still released its disk. But a host whose `/etc/machine-id` is written again in the new boot, even with the same id, keeps its disks until it is evicted, which is new; so does one that crashes under the earlier program and comes back with this one. A gateway that goes back to the earlier program takes its running VMs for ended, so that one went on after another host had written its disk.
 The last two take a program from between two commits that no release had.
 
-We mended the first by comparing with the present id, whatever its file's age, and then undid that. Another tester showed that it let the replaced VM write again, in 3 of 3 runs, if the other machine was a clone that writes its id at each boot.
+We mended the first by comparing with the present id, whatever its file's age, and then undid that. Another trial showed that it let the replaced VM write again, in 3 of 3 runs, if the other machine was a clone that writes its id at each boot.
 The two cases look the same to the gateway. So the wait stays, as a cost. The case that we had added to the test of reboots went with that change.
 Two tests fail if the change is made again: `a_replaced_guest_stays_out_at_its_renamed_host_although_a_machine_that_has_just_written_its_id_has_the_old_name`, and for the wait `a_host_that_writes_its_machine_id_again_as_it_boots_keeps_its_disks_until_it_is_evicted`.

@@ -3,7 +3,7 @@
 ## How it showed
 
 QEMU opened `d/vm-old` through a proxy that led to g1. g1 died, the disk was taken over, and a successor wrote it and closed. The proxy then failed over to g2.
-The old VM was let in, and overwrote its successor's data with no error. Found by a tester who attacked the promises to clients on real processes.
+The old VM was let in, and overwrote its successor's data with no error. Found by an attack on the promises to clients on real processes.
 
 ## Cause
 
@@ -32,5 +32,5 @@ No format changes, but the state refuses a list that it took before.
 
 ## Attack
 
-On real processes, a tester ran six random histories of seven minutes with QEMU's client, in which proxies were restarted or led to another gateway about 440 times, among take-overs, rollbacks, migrations and gateway faults.
+On real processes, a trial ran six random histories of seven minutes with QEMU's client, in which proxies were restarted or led to another gateway about 440 times, among take-overs, rollbacks, migrations and gateway faults.
 No replaced VM was served again, not even at its successor's migration destination, and a VM that kept its name went on through two migrations. A VM that fails over for a second time is refused, as the cost says.

@@ -28,5 +28,5 @@ A rebuild without data may be recorded up to 2 s later, if the leader holds back
 
 ## Attack
 
-A tester changed weights and wiped drives of real nodes under load, while the leader or half the nodes were paused or cut off. Every move and rebuild ended, and 54,000 requests were answered rightly.
+A trial changed weights and wiped drives of real nodes under load, while the leader or half the nodes were paused or cut off. Every move and rebuild ended, and 54,000 requests were answered rightly.
 Rebuilds without data, and whether an unchanged report can be refused for ever, were checked only by reading. Nothing was found.

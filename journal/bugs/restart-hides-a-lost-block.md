@@ -3,7 +3,7 @@
 ## How it showed
 
 A guest got an error from a block with no good copy, and one replica restarted at once. Status showed only `WRITES_MISSED`, and `wait` succeeded after the grace period.
-Found by a tester who attacked [the fix of `wait`](wait-passes-just-after-a-failed-read.md).
+Found by an attack on [the fix of `wait`](wait-passes-just-after-a-failed-read.md).
 
 ## Cause
 
@@ -28,4 +28,4 @@ One read of each listed object's stamps, on each replica, when a list changes.
 
 ## Attack
 
-On real processes, a tester killed or stopped one replica just after the failed read, and also killed two. Each time `wait` failed with `blocks_lost`.
+On real processes, a trial killed or stopped one replica just after the failed read, and also killed two. Each time `wait` failed with `blocks_lost`.

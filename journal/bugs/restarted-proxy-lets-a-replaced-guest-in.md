@@ -3,7 +3,7 @@
 ## How it showed
 
 With `systemd-socket-proxyd`. The proxy was killed under a VM that gave no name, and another host wrote the disk and closed it. The VM then reconnected through a new proxy, and was let in.
-Found by a helper who attacked [another fix](replaced-guest-writes-over-tcp-or-a-proxy.md).
+Found by an attack on [another fix](replaced-guest-writes-over-tcp-or-a-proxy.md).
 
 ## Cause
 
@@ -34,5 +34,5 @@ The same goes for any program that serves a socket of its own, is not named in `
 
 ## Attack
 
-On real processes, a tester ran 169 random histories of a guest behind a recognised proxy, with restarts of the proxy and the gateway, expired holds, take-overs, rollbacks and readmissions. The guest never found its disk changed, and never wrote after another client.
+On real processes, a trial ran 169 random histories of a guest behind a recognised proxy, with restarts of the proxy and the gateway, expired holds, take-overs, rollbacks and readmissions. The guest never found its disk changed, and never wrote after another client.
 But two proxies that hold an accepted TCP connection were not recognised, and showed the old bug in three runs of three: `socat` without `fork`, which closes its listener, and `systemd-socket-proxyd` in a network namespace of its own. [Both are recognised now](proxies-that-were-not-recognised.md).

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester who attacked [another fix](hint-for-a-new-slot-is-dropped.md#attack), on real processes. A gateway reached only two replicas, neither a voter, and was reported gone. Those two then acknowledged a write, and were restarted one after the other.
+Found by an attack on [another fix](hint-for-a-new-slot-is-dropped.md#attack), on real processes. A gateway reached only two replicas, neither a voter, and was reported gone. Those two then acknowledged a write, and were restarted one after the other.
 `paddock wait` succeeded, and the third replica lacked the block. No data was lost, and no read was wrong. Anti-entropy makes the third copy later.
 
 ## Cause

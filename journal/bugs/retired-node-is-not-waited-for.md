@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in a test of the state machine. No host was seen to be served that way.
-Found by a helper who attacked [another fix](old-host-writes-after-take-over.md).
+Found by an attack on [another fix](old-host-writes-after-take-over.md).
 
 ## Cause
 

@@ -102,10 +102,10 @@ A second attack was on the trail.
 - **The write to the note** goes to a page of a tmpfs that the watermark already has. If it fails, the whole note is emptied, which looks like a loss of power.
 - **Echoes, and the boots in heartbeats,** were read beside the trail. They share no state with it, and a reply is checked for a revert before either is used.
 
-A third reader took the saved trail and the logged ids, by reading only, and found no false distrust and no missed revert. A process that has not rejoined saves nothing and does not close the drive, an older file is compared only with its own session,
+A third review took the saved trail and the logged ids, by reading only, and found no false distrust and no missed revert. A process that has not rejoined saves nothing and does not close the drive, an older file is compared only with its own session,
 and a late heartbeat can move a voter's id only to a logged one that is later. If the data folder hangs during a clean stop, the liveness thread waits behind the save. No goodbye is then sent, and the node leaves as after a crash.
 
-A tester attacked the voters' notes with real processes. Two stores were put back to before a write in a blackout 0.8 s after it: the read waited with `DATA_LOST`, and gave older data only in controls that deleted the `heard` files.
+A trial attacked the voters' notes with real processes. Two stores were put back to before a write in a blackout 0.8 s after it: the read waited with `DATA_LOST`, and gave older data only in controls that deleted the `heard` files.
 Old, swapped, truncated and damaged `heard` files got no sound drive distrusted in 56 rounds of restarts under load. No host was reverted with its memory.
 
 ## Later

@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in its test. The node stayed `Up` until another voter led, so its grace period never began.
-Found by a helper who attacked [another fix](node-that-is-behind-obeys-the-revoked.md).
+Found by an attack on [another fix](node-that-is-behind-obeys-the-revoked.md).
 
 ## Cause
 

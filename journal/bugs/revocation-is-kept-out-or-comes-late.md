@@ -4,7 +4,7 @@
 
 By reading, and then in the tests. An admin who gave 4,096 commands while its revocation was on its way had that refused as too old. And a revocation that was held up, after
 the operator had repeated it and let a new host in under that name, revoked the new host. `token withdraw --all` did the same to later tokens.
-Found by a helper who attacked [another fix](late-command-discards-newer-writes.md).
+Found by an attack on [another fix](late-command-discards-newer-writes.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in its test. Asked who was revoked, it named all the others. One who had been away at its revocation saved that list, and then refused the honest nodes.
-Found by a helper who attacked [another fix](revoked-node-is-still-believed.md).
+Found by an attack on [another fix](revoked-node-is-still-believed.md).
 
 ## Cause
 

@@ -51,7 +51,7 @@ The proof was then checked by someone else. It covered less than was left open, 
 - Such a node could show any admin a healthy cluster with a quorum, which no honest node that is alone does: `a_revoked_node_that_answers_alone_cannot_tell_an_admin_that_all_is_well`. Its other figures are still shown, as an outage needs.
 - It could [have a credential issued that no revocation covers](unused-credential-escapes-revocation.md#attack).
 
-A third reader found that a program which embeds Paddock asked for one second only, however many contacts it had, and then followed a revoked node that answered alone. With three contacts it now waits for two nodes, until its timeout:
+A third review found that a program which embeds Paddock asked for one second only, however many contacts it had, and then followed a revoked node that answered alone. With three contacts it now waits for two nodes, until its timeout:
 `a_program_that_embeds_paddock_does_not_follow_a_revoked_node_that_answers_alone`. That reader added the runs for an admin without a list, and for two witnesses.
 
-A tester checked that wait of an embedding program only by reading, and found nothing. With real processes, `credential issue` for a revoked name refused one node's word until it was forced.
+A trial checked that wait of an embedding program only by reading, and found nothing. With real processes, `credential issue` for a revoked name refused one node's word until it was forced.

@@ -4,7 +4,7 @@
 
 In a consensus test. A voter was cut off while a node was revoked. That node then sent it one message, which named the latest possible [boot](copy-of-a-voter-votes-beside-it.md) for every node.
 The voter ignored all the others from then on, and named those boots to them. Nothing was ordered again.
-Found by a helper who attacked [another fix](copy-of-a-voter-votes-beside-it.md).
+Found by an attack on [another fix](copy-of-a-voter-votes-beside-it.md).
 
 ## Cause
 
@@ -80,12 +80,12 @@ What remains is in `a_voter_that_is_behind_installs_no_entry_that_a_revoked_node
 
 ## Attack
 
-The passing on of entries was found by an attack on the first five rules. The four that stop it have been attacked only by their author, with the results above.
+The passing on of entries was found by an attack on the first five rules. The four that stop it have been attacked only as they were written, with the results above.
 
 The first five held otherwise, by reading:
 
 - Refusing a candidate that lacks a revocation cannot stop all elections. Whoever refuses it has committed more, and says so in its own requests for votes and surveys, so the candidate fetches that.
 - An honest cluster reaches the highest credible term only after 256 forced quorums that a node has missed. That node still fetches entries, which have no limit, and its limit rises with them.
 
-A tester then tried to make those four rules stop an honest cluster, with real processes: about 2,800 revocations of unused names and replaced keys under load, while nodes were killed, paused, cut off or lost power. Every answer was right, and the cluster always recovered; no lying node was staged.
+A trial then tried to make those four rules stop an honest cluster, with real processes: about 2,800 revocations of unused names and replaced keys under load, while nodes were killed, paused, cut off or lost power. Every answer was right, and the cluster always recovered; no lying node was staged.
 One flaw showed at e61fb9a5: the record goes by a node's 32-bit id, so revoking another name with the same id silenced an honest voter.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. A roll had stopped in its first wave, and its reservation had run out. Somebody else reserved a node of that wave. The roll was run again, ended that reservation, and went on with the other zones.
+Found by a trial of the operator's tools, on real processes. A roll had stopped in its first wave, and its reservation had run out. Somebody else reserved a node of that wave. The roll was run again, ended that reservation, and went on with the other zones.
 
 ## Cause
 
@@ -12,7 +12,7 @@ A roll ended or renewed whichever reservation its wave's nodes had.
 
 A reservation has an id, which a renewal keeps. A roll notes the ids of its own, and neither ends nor renews any other. That one then refuses the next wave.
 
-At first a roll that had noted none took whichever it found for its own. The tester who attacked the fix showed that with a Ctrl-C while the roll was asking. Now a wave is noted only once it is reserved, and no other reservation counts as the roll's.
+At first a roll that had noted none took whichever it found for its own. The trial that attacked the fix showed that with a Ctrl-C while the roll was asking. Now a wave is noted only once it is reserved, and no other reservation counts as the roll's.
 
 ## Cost
 
@@ -26,5 +26,5 @@ A new encoding of the state, and a new field of a node in the admin API. If a ro
 
 On real processes at 6634b685, a roll whose own reservation had run out was refused by somebody else's, and left it alone.
 But one that was interrupted while it still asked for its reservation later took over another's, ended it, and went on with the other zones. That is mended.
-The tester's script times its Ctrl-C by the progress file, and so can no longer stage this. The second test above writes the file that such a roll left.
-At 75304a6d another tester interrupted 36 real rolls around their first reservation, and none took over or ended another's. Those that had not yet noted their own were refused until it was ended by hand.
+The trial's script times its Ctrl-C by the progress file, and so can no longer stage this. The second test above writes the file that such a roll left.
+At 75304a6d another trial interrupted 36 real rolls around their first reservation, and none took over or ended another's. Those that had not yet noted their own were refused until it was ended by hand.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. An upgrade failed in its second wave. The guide said to install the old package and roll again. That roll reported six nodes, and three still ran the new program.
+Found by a trial of the operator's tools, on real processes. An upgrade failed in its second wave. The guide said to install the old package and roll again. That roll reported six nodes, and three still ran the new program.
 A roll with another command, at any later time, skipped them too.
 
 ## Cause
@@ -12,9 +12,9 @@ The file of a roll's progress did not say which command it was about. A resumed 
 ## Fix
 
 The file holds the command. A roll with another one finishes the interrupted wave, and then reaches every node. With the same command it goes on, as promised, but names the nodes that it skips and does not count them.
-Those include the nodes of the interrupted wave that are back already, which the tester who attacked the fix found to be missing.
+Those include the nodes of the interrupted wave that are back already, which the trial that attacked the fix found to be missing.
 It cannot know that a package has changed in between, so the guide's way back now has `--restart`.
-The tester's script behaves with that flag, or with another command. Without either it still finds the new program running, on the nodes that the roll now names as skipped.
+The trial's script behaves with that flag, or with another command. Without either it still finds the new program running, on the nodes that the roll now names as skipped.
 
 ## Cost
 

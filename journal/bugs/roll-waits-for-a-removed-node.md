@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. A node was being removed, and its last slots moved while it rebooted. It could not come back, so the roll waited for its whole `--timeout`, and failed.
+Found by a trial of the operator's tools, on real processes. A node was being removed, and its last slots moved while it rebooted. It could not come back, so the roll waited for its whole `--timeout`, and failed.
 
 ## Cause
 
@@ -22,4 +22,4 @@ None.
 
 ## Attack
 
-A second tester got no wrong answer from three rolls with a removal.
+A second trial got no wrong answer from three rolls with a removal.

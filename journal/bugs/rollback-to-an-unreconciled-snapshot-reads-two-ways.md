@@ -4,7 +4,7 @@
 
 By reading, and then in the simulator. A broken-into host hides a block on one replica, which reboots. The disk is snapshotted, rolled back and opened on
 another host. The block reads as before, and as the hidden one once the replica is back.
-Found by a helper who attacked [another fix](unreconciled-snapshot-reads-two-ways.md).
+Found by an attack on [another fix](unreconciled-snapshot-reads-two-ways.md).
 
 ## Cause
 

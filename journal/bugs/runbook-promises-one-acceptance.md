@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by the tester who checked every promise. Five of seven voters were replaced, and `accept-loss` followed `force-quorum` before every surviving node had rejoined. Some slots stayed stalled, and status asked for the command again.
+Found by the trial that checked every promise. Five of seven voters were replaced, and `accept-loss` followed `force-quorum` before every surviving node had rejoined. Some slots stayed stalled, and status asked for the command again.
 
 ## Cause
 

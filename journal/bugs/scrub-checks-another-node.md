@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. n4 was stopped, and n9 had joined at its address. `paddock scrub n4` scrubbed n9, and succeeded. So did `epochs --node n4`.
+Found by a trial of the operator's tools, on real processes. n4 was stopped, and n9 had joined at its address. `paddock scrub n4` scrubbed n9, and succeeded. So did `epochs --node n4`.
 
 ## Cause
 
@@ -22,4 +22,4 @@ None.
 
 ## Attack
 
-A tester restarted one member at the address of another, which was stopped. `scrub`, `epochs` and `web` for the stopped one failed and said who answers, and `scrub` and `epochs` for the one that had moved worked. A roll's question about a boot was not tried.
+A trial restarted one member at the address of another, which was stopped. `scrub`, `epochs` and `web` for the stopped one failed and said who answers, and `scrub` and `epochs` for the one that had moved worked. A roll's question about a boot was not tried.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A node with 32 damaged blocks was restarted during `paddock scrub`. The command said "checked 0 B on 1 node, and found no damage", and exited 0. Found by the tester of the operator's tools.
+A node with 32 damaged blocks was restarted during `paddock scrub`. The command said "checked 0 B on 1 node, and found no damage", and exited 0. Found by the trial of the operator's tools.
 
 ## Cause
 
@@ -24,5 +24,5 @@ The operator must scrub again after a restart. `GET /self/scrub` has the new fie
 
 ## Attack
 
-On real processes, a tester paused, cut off and killed a node with 32 rotten blocks during its scrub. The first two runs repaired all 32, and the third failed as it should. Rotten stamps counted as damage, and disks and snapshots that came and went did not.
-But at 6634b685 a second scrub of the same node reset the first one's counts, so both said that they had found no damage, although it had been found and repaired. The tester reported that.
+On real processes, a trial paused, cut off and killed a node with 32 rotten blocks during its scrub. The first two runs repaired all 32, and the third failed as it should. Rotten stamps counted as damage, and disks and snapshots that came and went did not.
+But at 6634b685 a second scrub of the same node reset the first one's counts, so both said that they had found no damage, although it had been found and repaired. The trial reported that.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A suspended `scrub` said that it found no damage. Its node had found 32 damaged blocks, restarted, and been scrubbed again. Found by a tester who attacked [the fix for a second scrub](second-scrub-hides-damage.md).
+A suspended `scrub` said that it found no damage. Its node had found 32 damaged blocks, restarted, and been scrubbed again. Found by an attack on [the fix for a second scrub](second-scrub-hides-damage.md).
 
 ## Cause
 
@@ -22,5 +22,5 @@ At least two more requests for each node.
 
 ## Attack
 
-On real processes, a tester killed the node during a scrub, with and without later scrubs, and the command failed both times.
+On real processes, a trial killed the node during a scrub, with and without later scrubs, and the command failed both times.
 With the node paused, cut off or scrubbed twice at once, it reported all 32 damaged blocks.

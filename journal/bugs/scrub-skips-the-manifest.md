@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. One copy of a page of the manifest was damaged on each of three nodes, and later the other. A scrub after each found nothing. After a clean restart every store was formatted, and the data was lost.
+Found by a trial of the operator's tools, on real processes. One copy of a page of the manifest was damaged on each of three nodes, and later the other. A scrub after each found nothing. After a clean restart every store was formatted, and the data was lost.
 
 ## Cause
 
@@ -35,5 +35,5 @@ But that area has 400 bytes for each object, and a rewrite takes 128. So the rew
 
 ## Attack
 
-A second tester cut the power, killed or stopped all three nodes during scrubs in 206 rounds, with one copy rotten, on a whole device, ext4 and XFS. No acknowledged block was wrong. 1,445 scrubs of full devices all ended.
-That tester found that pause. Not tried: btrfs, slow drives, and a loss of power that garbles one superblock while the other is rotten.
+A second trial cut the power, killed or stopped all three nodes during scrubs in 206 rounds, with one copy rotten, on a whole device, ext4 and XFS. No acknowledged block was wrong. 1,445 scrubs of full devices all ended.
+That trial found that pause. Not tried: btrfs, slow drives, and a loss of power that garbles one superblock while the other is rotten.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Found on real processes by a tester who attacked [another fix](rebuild-s-end-deletes-a-new-write.md#the-second-fix-caused-two-wrong-answers). A replaced drive was put back, and gave its slot up. Before it was rebuilt, it acknowledged a write with a second replica.
+Found on real processes by a trial that attacked [another fix](rebuild-s-end-deletes-a-new-write.md#the-second-fix-caused-two-wrong-answers). A replaced drive was put back, and gave its slot up. Before it was rebuilt, it acknowledged a write with a second replica.
 That one's drive was then replaced and put back too, and the end of its rebuild emptied the first. It died before anyone had copied from it. Status showed `DATA_LOST`, and after `accept-loss` the block read as zeroes.
 
 ## Cause

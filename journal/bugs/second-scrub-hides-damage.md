@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A scrub had found 32 damaged blocks when another of the same node began. Both said that they found no damage, since the blocks had been repaired. Found by a tester who attacked [the fix of `scrub`](scrub-gives-a-false-all-clear.md).
+A scrub had found 32 damaged blocks when another of the same node began. Both said that they found no damage, since the blocks had been repaired. Found by an attack on [the fix of `scrub`](scrub-gives-a-false-all-clear.md).
 
 ## Cause
 
@@ -23,4 +23,4 @@ A running pass that is begun anew keeps its count of damage. One that has ended 
 ## Attack
 
 On real processes at 75304a6d, a scrub reported all 32 damaged blocks when one or six others overlapped it, and when two followed it while its command was suspended.
-If the node also restarted before those two, the suspended command said that it had found no damage, although the blocks had needed repair. The tester reported that.
+If the node also restarted before those two, the suspended command said that it had found no damage, although the blocks had needed repair. The trial reported that.

@@ -3,7 +3,7 @@
 ## How it showed
 
 C missed a write, B's copy rotted, and A, with the only good copy, was `Out`. The slot [waited for A](out-node-beside-a-stale-replica.md). Then a snapshot was taken or removed, and the slot was handed over at once.
-A deleted its copy when it returned. Found by a tester who attacked that fix.
+A deleted its copy when it returned. Found by an attack on that fix.
 
 ## Cause
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 A replaced drive was put back, and [its node waited](one-failed-read-costs-the-last-good-copy.md) because it failed to read a lost block of a snapshot. A new snapshot of that disk stayed pending until the reads worked.
-Found by a tester on real processes. A developer ran the case again, and staged it in the simulator.
+Found by a trial on real processes. The case was run again, and staged in the simulator.
 
 ## Cause
 

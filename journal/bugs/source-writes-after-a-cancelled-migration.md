@@ -13,7 +13,7 @@ Stories then showed the same answer in six more ways:
 - The same, on a connection over TCP that its client had replaced.
 - The write waited at the destination, and the source read. The write then even took the disk from the source's running guest, and overwrote an acknowledged write, with real processes too.
 
-Found by a helper who attacked [another fix](ended-source-writes-behind-the-destination.md).
+Found by an attack on [another fix](ended-source-writes-behind-the-destination.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 In the simulator. A source was cut off with a write under way, and its guest ended. The destination read the old data, and closed the disk. The source returned and made the write, and the destination's next client read that.
-Found by a helper who attacked [another fix](ended-source-writes-behind-the-destination.md).
+Found by an attack on [another fix](ended-source-writes-behind-the-destination.md).
 
 ## Cause
 

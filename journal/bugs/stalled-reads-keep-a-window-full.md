@@ -30,5 +30,5 @@ None. Beside stalled reads a request is still slower, by a ping for each window 
 
 The first part was attacked by reading only, and nothing was found. Only the order of waking has changed, and every operation that waits is still woken.
 
-The second part was tried on real processes: a tester cut the gateways off from two replicas, so that 60 to 100 requests stalled, and made over ten epochs a second.
+The second part was tried on real processes: a trial cut the gateways off from two replicas, so that 60 to 100 requests stalled, and made over ten epochs a second.
 Requests for a sound slot that shared one of those replicas took at most 30 ms, and the stalled ones ended with the right data once the links were back. Reads that wait for a verifier were not staged.

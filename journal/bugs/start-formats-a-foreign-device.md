@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Suspected by a tester of the operator's tools, from reading, and staged by a developer on a loop device. After a reboot a device's name can lead to another drive. One with the signature of an md array's member near its end (metadata 0.90 or 1.0) and zeroes at its start was formatted.
+Suspected by a trial of the operator's tools, from reading, and staged on a loop device. After a reboot a device's name can lead to another drive. One with the signature of an md array's member near its end (metadata 0.90 or 1.0) and zeroes at its start was formatted.
 
 ## Cause
 
@@ -26,8 +26,8 @@ An empty device without the mark is read from end to end at the start. That [can
 
 ## Attack
 
-On real processes, a tester put one byte at five places in the first and last MiB of two loop devices, of odd sizes and with sectors of 512 and 4,096 bytes. Each start refused, and wrote nothing.
+On real processes, a trial put one byte at five places in the first and last MiB of two loop devices, of odd sizes and with sectors of 512 and 4,096 bytes. Each start refused, and wrote nothing.
 A node that was killed within about 10 ms of its first write to a blank device started again, 30 times of 30, and `replace-drive --erase` worked; no power cut was tried. That was before the mark.
 
-Another tester cut the power 30 times during the mark and 58 times during the format. Every node restarted, and every read was right. One foreign byte at 16 boundaries was refused each time.
+Another trial cut the power 30 times during the mark and 58 times during the format. Every node restarted, and every read was right. One foreign byte at 16 boundaries was refused each time.
 A large blank drive [never started under systemd](blank-drive-never-starts.md).

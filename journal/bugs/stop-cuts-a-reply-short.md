@@ -2,7 +2,7 @@
 
 ## How it showed
 
-On SIGTERM, a client that was steadily reading a reply of 32 MiB was hung up on after 4 MB. A client that reconnects repeats the read. Found by a tester of clients, on real processes.
+On SIGTERM, a client that was steadily reading a reply of 32 MiB was hung up on after 4 MB. A client that reconnects repeats the read. Found by a trial of clients, on real processes.
 
 ## Cause
 
@@ -24,5 +24,5 @@ A client that leaves a full socket unread, such as a hypervisor that is suspende
 
 ## Attack
 
-On real processes, a tester stopped the gateway or grew the disk under clients, with and without a name, that read large replies steadily, slowly or never, or that vanished.
+On real processes, a trial stopped the gateway or grew the disk under clients, with and without a name, that read large replies steadily, slowly or never, or that vanished.
 The steady ones got every reply that the gateway had begun, the slow and silent ones were hung up on, and the disk stayed held for each client that could come back. This used the Unix socket only.

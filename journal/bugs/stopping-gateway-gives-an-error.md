@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the clients, on real processes. A VM's write waited at a gateway that had been told to stop. A new process was started within those three seconds, and a client looked at the disk there. The write failed, although nobody had taken the disk.
+Found by a trial of the clients, on real processes. A VM's write waited at a gateway that had been told to stop. A new process was started within those three seconds, and a client looked at the disk there. The write failed, although nobody had taken the disk.
 
 ## Cause
 
@@ -22,4 +22,4 @@ A client that really loses its disk during a stop learns that only when it recon
 
 ## Attack
 
-On real processes, the overlapping restart gave no error in four runs, and still gave one with the earlier program. A tester also took the disk from a VM whose write waited at a stopping gateway, by `take-over`, by `remove --force` and by a migration, each on the Unix socket, over TCP and with a name. In all nine the VM got an error and the successor's data stayed; vhost-user-blk was not tried.
+On real processes, the overlapping restart gave no error in four runs, and still gave one with the earlier program. A trial also took the disk from a VM whose write waited at a stopping gateway, by `take-over`, by `remove --force` and by a migration, each on the Unix socket, over TCP and with a name. In all nine the VM got an error and the successor's data stayed; vhost-user-blk was not tried.

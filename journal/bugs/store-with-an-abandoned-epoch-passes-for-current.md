@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in a story. The store had served under entries that a forced quorum gave up, and status showed no loss.
-Found by a helper who attacked [another fix](forced-quorum-ignores-later-writes.md).
+Found by an attack on [another fix](forced-quorum-ignores-later-writes.md).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 In a consensus test. After a blackout, four of six voters returned. One lacked the last entry, and two took 150 ms longer for each write. No leader was elected.
-Found by a helper who attacked [another fix](copy-of-a-voter-votes-beside-it.md).
+Found by an attack on [another fix](copy-of-a-voter-votes-beside-it.md).
 
 ## Cause
 

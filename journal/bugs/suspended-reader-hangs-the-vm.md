@@ -3,7 +3,7 @@
 ## How it showed
 
 `nbdcopy -C 8` read a disk beside its running VM, and was suspended. Every request of the VM waited for as long as that lasted, while status said that every disk was served.
-Found by a tester of clients, on real processes.
+Found by a trial of clients, on real processes.
 
 ## Cause
 
@@ -25,5 +25,5 @@ The VM waits for five seconds, and again if further connections of the reader th
 
 ## Attack
 
-On real processes, a tester stalled readers on 2 to 60 connections, with replies of 1 or 32 MiB, beside a writer over NBD, and on eight beside one over vhost-user-blk. No write waited for six seconds or failed, and a suspended `nbdcopy` alone on a snapshot went on afterwards.
+On real processes, a trial stalled readers on 2 to 60 connections, with replies of 1 or 32 MiB, beside a writer over NBD, and on eight beside one over vhost-user-blk. No write waited for six seconds or failed, and a suspended `nbdcopy` alone on a snapshot went on afterwards.
 A reader that takes only 1 MiB every three seconds from each of eight connections counts as stalled too, and was hung up on.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. An admin's token was made while one node was stopped. The other two lost their drives, and the quorum was forced. `token withdraw --all` succeeded, and the token still made an admin.
+Found by a trial of the operator's tools, on real processes. An admin's token was made while one node was stopped. The other two lost their drives, and the quorum was forced. `token withdraw --all` succeeded, and the token still made an admin.
 
 ## Cause
 

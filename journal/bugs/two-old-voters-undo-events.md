@@ -3,7 +3,7 @@
 ## How it showed
 
 In a consensus test. Of three voters, one was off while the other two committed a new disk. Both lost power, and came back with earlier copies of their drives. The three elected a leader, and the disk was gone.
-The design stated the limit, and a developer staged it for the README's known issues.
+The design stated the limit, and it was staged for the README's known issues.
 
 ## Cause
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 In the simulator. Two replicas of a slot each failed to read a table page for ten seconds. Both pages then became readable, and the slot stayed `DATA_LOST`. After `accept-loss` the data was whole.
-Found by a helper who attacked [another fix](unreadable-table-page-is-given-up.md).
+Found by an attack on [another fix](unreadable-table-page-is-given-up.md).
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 By reading, and then in a story. The three replicas of a slot lost power, and the voters ran on. Once the first was reported gone, a hostile gateway logged its exclusion.
 The other two came back intact and were not trusted, so the slot needed `accept-loss`. That would have cut off other hosts' guests.
-Found by a helper who attacked [another fix](exclusion-rules-out-the-last-copy.md).
+Found by an attack on [another fix](exclusion-rules-out-the-last-copy.md).
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 By reading, and then in a story. A replica was left out of a snapshot. A block was damaged on both others, and the left-out drive failed to read it when they tried it. Both other drives were replaced, and the left-out one read the block again.
 The inspection then outranked that copy, and the block read as `EIO` for good.
-Found by a helper who attacked [another fix](left-out-copy-is-accepted-unchecked.md).
+Found by an attack on [another fix](left-out-copy-is-accepted-unchecked.md).
 
 ## Cause
 

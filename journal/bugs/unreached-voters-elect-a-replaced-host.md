@@ -39,6 +39,6 @@ None.
 The proof holds, but its claim about the command was too wide. A newcomer with a current copy of the drive counts as a whole log, so the command calls itself safe, and the original can still go on with the silent voters.
 With the same credential such a copy looks just like a reboot. The command now warns of it. `a_voter_that_a_forced_copy_never_reached_does_not_elect_the_original` is a second expected failure.
 
-A second reader checked both points of the proof, and found no gap. The first also holds for a copy: `an_original_cannot_tell_that_its_copy_was_forced_from_a_crash_that_it_must_survive`.
+A second review checked both points of the proof, and found no gap. The first also holds for a copy: `an_original_cannot_tell_that_its_copy_was_forced_from_a_crash_that_it_must_survive`.
 But a warning was not enough, and the command was also wrong beside a change of voters. [It now never calls itself safe](forced-quorum-is-called-safe.md).
 "Every majority has a voter that has answered the newcomer" helps only while that voter remembers it. It forgot [with a note and a lost file](note-forgets-a-boot.md), and [with an old drive](old-drive-recovers-beside-a-replaced-host.md).

@@ -4,7 +4,7 @@
 
 In two stories. A gateway gave one replica other data under the same stamp. That drive failed to read the block during the reconciliation, or during its inspection, and read it again before a repair had replaced it.
 The replicas then differed for good.
-Found by a helper who attacked [another fix](left-out-copy-is-accepted-unchecked.md).
+Found by an attack on [another fix](left-out-copy-is-accepted-unchecked.md).
 
 ## Cause
 

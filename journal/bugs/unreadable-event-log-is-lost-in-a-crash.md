@@ -4,7 +4,7 @@
 
 By reading [the fix for read errors at a start](read-errors-at-a-start-erase-the-event-log.md), and then in a unit test. After the crash the old log was the spare file, and the next snapshot overwrote it.
 On a file system that cannot exchange names it was lost without a crash.
-Found by a helper who attacked [another fix](read-errors-at-a-start-erase-the-event-log.md).
+Found by an attack on [another fix](read-errors-at-a-start-erase-the-event-log.md).
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 In the store alone. A start could not read a table page that its replay needed, although the drive read others. The page's 168 blocks were given up and their slot was listed as lost, even if the page could be read later.
 A running store did the same after ten seconds of tries. The slot was rebuilt, so data was lost only if this was its last good copy, and never silently.
-Found by a helper who attacked [another fix](failed-read-destroys-good-blocks.md).
+Found by an attack on [another fix](failed-read-destroys-good-blocks.md).
 
 ## Cause
 

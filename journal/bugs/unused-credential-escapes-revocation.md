@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading, and then in the tests. `credential issue` made a credential under a fast clock. `credential revoke` printed "revoked", and did not cover its serial.
-Found by a helper who attacked [another fix](revoked-node-is-still-believed.md).
+Found by an attack on [another fix](revoked-node-is-still-believed.md).
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. A server never answered one of the last reads of the read-back, and `--timeout` had no effect.
+Found by a trial of the operator's tools, on real processes. A server never answered one of the last reads of the read-back, and `--timeout` had no effect.
 
 ## Cause
 
@@ -22,4 +22,4 @@ None.
 
 ## Attack
 
-A tester ran the real program against the server that drops requests, with and without `--reconnect`. Both runs ended by themselves and failed, as they should. Nothing else was tried.
+A trial ran the real program against the server that drops requests, with and without `--reconnect`. Both runs ended by themselves and failed, as they should. Nothing else was tried.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Found by a tester of the clients, with QEMU 10.0.2, first under a random load. The source's gateway was stopped or killed while QEMU copied the memory. The migration succeeded, but the buffer of an answered read
+Found by a trial of the clients, with QEMU 10.0.2, first under a random load. The source's gateway was stopped or killed while QEMU copied the memory. The migration succeeded, but the buffer of an answered read
 held at the destination what it had held before the read. A guest would use that, and could write it to its disk.
 
 ## Cause
@@ -35,16 +35,16 @@ Since a queue answers in order, that would freeze every migrating guest's disk f
 
 `a_gateway_that_is_restarted_during_a_migration_has_every_page_sent_again` and `a_guest_that_is_migrated_while_its_gateway_is_away_writes_no_stale_page_to_its_disk` fail without the fix.
 `a_guest_that_is_migrated_while_its_gateway_is_away_has_all_that_it_has_read` is expected to fail. They use the tests' own hypervisor.
-With QEMU, the tester's case now has the right data if the gateway is started again, after SIGTERM and SIGKILL. If it stays away, the guest is served only after a reset.
+With QEMU, the trial's case now has the right data if the gateway is started again, after SIGTERM and SIGKILL. If it stays away, the guest is served only after a reset.
 
 ## Attack
 
-A second tester compared the guest's memory after 203 migrations with QEMU whose gateway came back in time, and found no difference and no refusal. Of 446 whose gateway ended near the switch-over, 16 lost pages unnoticed: 12 had no event indices, and in two, probably four, the hypervisors had the same note.
-The tester found the two refusals of intact guests above, and two gaps:
+A second trial compared the guest's memory after 203 migrations with QEMU whose gateway came back in time, and found no difference and no refusal. Of 446 whose gateway ended near the switch-over, 16 lost pages unnoticed: 12 had no event indices, and in two, probably four, the hypervisors had the same note.
+The trial found the two refusals of intact guests above, and two gaps:
 
-- A second disk took the stale pages. With QEMU it is now refused if the guest had read before the migration, as one that has booted has. The tester's own case had not, and still fails. Test: `a_guest_s_second_disk_is_protected_from_the_stale_pages_of_the_first`.
+- A second disk took the stale pages. With QEMU it is now refused if the guest had read before the migration, as one that has booted has. The trial's own case had not, and still fails. Test: `a_guest_s_second_disk_is_protected_from_the_stale_pages_of_the_first`.
 - A gateway that died between the stops of two queues left the first without a note. One note now stops the whole device. Test: `a_guest_whose_gateway_ends_between_the_stops_of_two_queues_writes_no_stale_page_to_its_disk`.
 
 One older fault showed too. QEMU starts the queues of a paused VM when it reconnects, and if the gateway then answers a request, that VM's migration fails with an error from QEMU. Resume the VM before you migrate it.
 
-A third tester migrated a VM with two disks 292 times without a fault, also paused, cancelled and reset, and 84 times with restarts of the gateway. None was refused, and no read was wrong.
+A third trial migrated a VM with two disks 292 times without a fault, also paused, cancelled and reset, and 84 times with restarts of the gateway. None was refused, and no read was wrong.

@@ -3,7 +3,7 @@
 ## How it showed
 
 A gateway hung, and the operator gave QEMU a `yank` and took the disk over. When the gateway had resumed and was readmitted without `--force`, the old VM read its successor's data, and wrote.
-Found by a tester of clients, with a real QEMU.
+Found by a trial of clients, with a real QEMU.
 
 ## Cause
 
@@ -27,4 +27,4 @@ Nor does its bar ever lift there, so a VM that has migrated away can come back o
 
 ## Attack
 
-It was attacked together with [the fix for awaited hypervisors](one-close-releases-an-awaited-disk.md#attack), with no wrong answer. The tester found the refused migration back, and [refused commands](commands-refused-after-a-vm-has-ended.md).
+It was attacked together with [the fix for awaited hypervisors](one-close-releases-an-awaited-disk.md#attack), with no wrong answer. The trial found the refused migration back, and [refused commands](commands-refused-after-a-vm-has-ended.md).

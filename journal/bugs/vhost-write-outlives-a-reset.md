@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the clients, with QEMU 10.0.2. A gateway was cut off with a write waiting, and the guest reset its device. The VM then migrated and read the block, or a snapshot was taken.
+Found by a trial of the clients, with QEMU 10.0.2. A gateway was cut off with a write waiting, and the guest reset its device. The VM then migrated and read the block, or a snapshot was taken.
 When the network was back, the write landed. The block changed between two reads, or the disk had a write that the snapshot lacked.
 
 ## Cause
@@ -20,8 +20,8 @@ The gateway's statistics count such a write as failed.
 ## Test
 
 `a_write_that_a_guest_has_given_up_by_a_reset_does_not_appear_at_the_destination` and `a_write_that_a_guest_has_given_up_by_a_reset_does_not_land_after_a_snapshot` fail without the fix.
-`a_guest_that_was_only_paused_for_a_snapshot_has_its_write_repeated_on_the_same_connection` guards the other side. Both of the tester's cases now pass with QEMU.
+`a_guest_that_was_only_paused_for_a_snapshot_has_its_write_repeated_on_the_same_connection` guards the other side. Both of the trial's cases now pass with QEMU.
 
 ## Attack
 
-A second tester ran 305 rounds with QEMU of held writes, a reset or a pause, and then a snapshot or a migration. All were right. The earlier program failed within three rounds.
+A second trial ran 305 rounds with QEMU of held writes, a reset or a pause, and then a snapshot or a migration. All were right. The earlier program failed within three rounds.

@@ -36,7 +36,7 @@ None.
 By reading. The proof needs the second run to go on without an operator. Giving that up would not help either: a revert can be as short as one commit, so n3 would have to refuse n2 after every failure of n1.
 The test compares only the case of a killed process. That of a paused one rests on the argument.
 
-A second reader found no gap either. "Only n1 knows more" is a choice of the run, which is all that the proof needs: other nodes and gateways may have those entries, and be cut off as n3 is.
+A second review found no gap either. "Only n1 knows more" is a choice of the run, which is all that the proof needs: other nodes and gateways may have those entries, and be cut off as n3 is.
 
 An outside script plays this with real processes. It once did not fork, although it should. The cause is in the script: it kills the voters that have the new entries, and then heals the network. Their kernel goes on sending
 what their sockets held, and that can be those very entries. In 1 of 24 runs with added output, the cut-off voter had the new disk in its file before the reverted one had even started, and the two went on with it.

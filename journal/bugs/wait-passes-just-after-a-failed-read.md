@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A guest got an error from a block with no good copy. A `wait` that began 0.3 s later exited 0, and `BLOCKS_LOST` showed after it. Found by a tester who attacked [the fix of `wait`](wait-passes-with-lost-blocks.md).
+A guest got an error from a block with no good copy. A `wait` that began 0.3 s later exited 0, and `BLOCKS_LOST` showed after it. Found by an attack on [the fix of `wait`](wait-passes-with-lost-blocks.md).
 
 ## Cause
 
@@ -25,4 +25,4 @@ Heartbeats have one more field. Status shows a degraded slot for a second or two
 
 On six real nodes at 75304a6d, `wait` failed just after an `EIO` from a disk, a snapshot, a clone or a partial write, and a guest that kept trying did not hold up a roll.
 But if one replica restarted before the block was listed, status showed only `WRITES_MISSED`, and `wait` succeeded after the grace period; if all three did, it succeeded at once.
-The next read brought `BLOCKS_LOST`, and the tester reported that.
+The next read brought `BLOCKS_LOST`, and the trial reported that.

@@ -2,9 +2,9 @@
 
 ## How it showed
 
-A block was damaged on all three replicas, and status showed `BLOCKS_LOST`. `paddock wait` exited 0, and status said `settled` and `warning`, which stands for three good copies. Found by the tester of the operator's tools.
+A block was damaged on all three replicas, and status showed `BLOCKS_LOST`. `paddock wait` exited 0, and status said `settled` and `warning`, which stands for three good copies. Found by the trial of the operator's tools.
 
-The developer of the fix found that `BLOCKS_LOST` also went away when one of the replicas had been `Out` and returned.
+The work on the fix found that `BLOCKS_LOST` also went away when one of the replicas had been `Out` and returned.
 
 ## Cause
 
@@ -23,7 +23,7 @@ The health did not look at the lists of damaged blocks. And a node's list is dro
 A script that goes on only after `wait` stops while a block is lost, unless it accepts `blocks_lost`. A hostile host can cause that by writing a block of its own disk as damaged, which nothing can tell
 from a loss that a coalesce has carried along. `wait` then ends and names that disk, and succeeds again once the block is overwritten or the disk removed.
 
-A tester found that a drain's `--wait` still succeeded if it had moved the lost block, since the new replica had yet to list it. So at its end such a wait now goes on for up to 30 s while status shows `WRITES_MISSED`, whatever the reason for that.
+A trial found that a drain's `--wait` still succeeded if it had moved the lost block, since the new replica had yet to list it. So at its end such a wait now goes on for up to 30 s while status shows `WRITES_MISSED`, whatever the reason for that.
 
 ## What remains
 
@@ -48,14 +48,14 @@ No wait hangs: it ends after ten seconds and names the disk. `roll` and `mainten
 
 ## Attack
 
-On six real nodes, a tester lost one block, or 200, and then drained or wiped each replica in turn, let one go `Out`, killed all nodes, rolled, coalesced and flattened. `wait` failed after each of those, and succeeded once the last block was overwritten.
-But a node lists damage only after a delay, so at 6634b685 a `wait` that began just after a guest's first `EIO` succeeded. Three seconds later it failed. The tester reported that.
-At 97d92ebb, on real processes, `node drain --wait` failed as it should for a node without the lost block. But it succeeded for one of the block's replicas, since the new replica had not listed the block yet, and so did `recovery watch` just after the first `EIO`. The tester reported that.
-With a developer's build of the cure, those cases failed as they should. Once, just after the first `EIO` and while snapshots came and went, a drain still succeeded, and the cause was not found.
-At 7406a7ea another tester found the same on real processes: those three cases failed as they should, but while snapshots came and went, a drain succeeded in 3 of 4 runs.
+On six real nodes, a trial lost one block, or 200, and then drained or wiped each replica in turn, let one go `Out`, killed all nodes, rolled, coalesced and flattened. `wait` failed after each of those, and succeeded once the last block was overwritten.
+But a node lists damage only after a delay, so at 6634b685 a `wait` that began just after a guest's first `EIO` succeeded. Three seconds later it failed. The trial reported that.
+At 97d92ebb, on real processes, `node drain --wait` failed as it should for a node without the lost block. But it succeeded for one of the block's replicas, since the new replica had not listed the block yet, and so did `recovery watch` just after the first `EIO`. The trial reported that.
+With a draft of the cure, those cases failed as they should. Once, just after the first `EIO` and while snapshots came and went, a drain still succeeded, and the cause was not found.
+At 7406a7ea another trial found the same on real processes: those three cases failed as they should, but while snapshots came and went, a drain succeeded in 3 of 4 runs.
 Status then shows neither `BLOCKS_LOST` nor `WRITES_MISSED` for about half a second, and the wait ends at its first such look. That is [fixed](coalesce-hides-a-lost-block-from-status.md).
 
-At dcecb09d the earlier tester's drain among snapshots failed with `blocks_lost`, as it should, in one run on real processes.
+At dcecb09d the earlier trial's drain among snapshots failed with `blocks_lost`, as it should, in one run on real processes.
 
 ## Later
 

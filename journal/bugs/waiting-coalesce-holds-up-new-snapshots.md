@@ -3,7 +3,7 @@
 ## How it showed
 
 In the simulator. No drive could read one block of a layer that was being coalesced. A clone of a later snapshot could not be read on another host until a drive read that block again.
-Found by a helper who attacked [another fix](coalesce-gives-up-a-block-that-no-drive-can-read.md).
+Found by an attack on [another fix](coalesce-gives-up-a-block-that-no-drive-can-read.md).
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by a tester of the operator's tools, on real processes. A snapshot was taken while some slots were lost, and its export waited for the reconciliation. After `accept-loss` the export went on and reported success. Four of 16 written blocks were zeroes in its file.
+Found by a trial of the operator's tools, on real processes. A snapshot was taken while some slots were lost, and its export waited for the reconciliation. After `accept-loss` the export went on and reported success. Four of 16 written blocks were zeroes in its file.
 
 ## Cause
 
@@ -22,4 +22,4 @@ An export that waits now fails if its gateway stops. It counts among the snapsho
 
 ## Attack
 
-A second tester's five waiting exports all failed after the loss, with gateways paused, restarted or evicted. 553 rounds of export and apply through 138 faults matched a model.
+A second trial's five waiting exports all failed after the loss, with gateways paused, restarted or evicted. 553 rounds of export and apply through 138 faults matched a model.

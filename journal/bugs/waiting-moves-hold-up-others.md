@@ -5,7 +5,7 @@
 ## How it showed
 
 A node was gone for good, and two of its slots [waited for it](last-good-copy-is-given-up.md), since they had lost blocks. A third slot had no damage, and stayed at two copies too.
-Found by a developer with seed 234 of `second-losses`, after [tightening the simulator's operator](../changed-tests/simulator.md#after-a-slot-began-to-wait-for-its-last-good-copy).
+Found with seed 234 of `second-losses`, after [tightening the simulator's operator](../changed-tests/simulator.md#after-a-slot-began-to-wait-for-its-last-good-copy).
 
 ## Cause
 
@@ -35,5 +35,5 @@ With the fix, none of 1,000 fresh seeds failed: 400 of `second-losses` from 620,
 
 ## Attack
 
-A tester put 330 damaged and 124 sound objects on an `Out` node of 15. The earlier program moved 92 of the sound ones, and this one 123, in all three runs. The last probably shared a slot with damage.
+A trial put 330 damaged and 124 sound objects on an `Out` node of 15. The earlier program moved 92 of the sound ones, and this one 123, in all three runs. The last probably shared a slot with damage.
 With the node back, all 330 had three good copies after 32 s. After `node remove --force`, every move ended within 10 s.

@@ -22,5 +22,5 @@ Such a write gets `ENOSPC` at once, as before that fix. After the snapshot it wo
 
 ## Attack
 
-In one run on real processes, a tester took a snapshot in a full cluster while a stream of overwrites waited for a coalesce. It was taken, and held one moment of the disk, and writes got `ENOSPC` as the cost says.
+In one run on real processes, a trial took a snapshot in a full cluster while a stream of overwrites waited for a coalesce. It was taken, and held one moment of the disk, and writes got `ENOSPC` as the cost says.
 That coalesce was only slow, so one that is held up for good was not tried.

@@ -4,7 +4,7 @@
 
 In a consensus test. After a blackout, a copy of a voter's drive recovered by a survey, and its proposal of its boot was lost. One of the two voters that had answered was then wiped, and recovered
 while it could not hear the leader. The copy helped to commit more. The original then elected a leader with the wiped voter, and a committed disk was gone.
-Found by a helper who attacked [another fix](copy-of-a-voter-votes-beside-it.md).
+Found by an attack on [another fix](copy-of-a-voter-votes-beside-it.md).
 
 ## Cause
 
