@@ -231,9 +231,7 @@ impl Cluster {
     pub fn fail_drive(&self, name: &str, fault: Option<Fault>) -> Result<(), Error> {
         let manifest = self.manifest()?;
         let node = name.split_once('/').and_then(|(node, _)| manifest.node(node));
-        let found =
-            node.and_then(|node| node.configured_drives()?.into_iter().find(|drive| drive.name == name));
-        let path = found.ok_or_else(|| self.unknown("drive", name))?.path;
+        let path = node.and_then(|node| node.find_drive(name)).ok_or_else(|| self.unknown("drive", name))?;
         Fault::set(&path, fault).map_err(cannot("fail", &path))
     }
 

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use paddock_admin_types::nbd_uri;
 use paddock_daemon::Config;
+use paddock_device::StoreFile;
+use paddock_page_store::format::Superblock;
 use serde::{Deserialize, Serialize};
 
 use crate::error::cannot;
@@ -53,6 +55,18 @@ impl Node {
                 .map(|it| Drive { name: format!("{}/{}", self.process.name, it.number), path: it.path })
                 .collect(),
         )
+    }
+
+    /// The configured path at which a drive's store lies now. That is another drive's after a swap of bays.
+    pub(crate) fn find_drive(&self, name: &str) -> Option<PathBuf> {
+        let drives = self.configured_drives()?;
+        let own = drives.iter().find(|drive| drive.name == name)?;
+        let name_at = |path: &Path| {
+            let superblock = Superblock::find(&mut StoreFile::peek(path).ok()?).ok()?;
+            Some(format!("{}/{}", self.process.name, superblock.identity.drive.number()))
+        };
+        let found = [own].into_iter().chain(&drives).find(|it| name_at(&it.path).as_deref() == Some(name));
+        Some(found.unwrap_or(own).path.clone())
     }
 
     /// Brings `drives` up to date.

@@ -28,6 +28,25 @@ fn drives_that_have_changed_bays_keep_their_names_and_their_data() {
 }
 
 #[test]
+fn dev_fails_and_mends_the_named_drive_although_it_has_changed_bays() {
+    let rig = hosts(3, false);
+    rig.stop(&["n2"]).unwrap();
+    rig.shell("n2", "cd data; mv store spare; mv store-2 store; mv spare store-2");
+    rig.start(&["n2"]).unwrap();
+    rig.settle();
+    let fail = |how| rig.run(&format!("dev fail-drive --dir {} n2/1 --how {how}", rig.dir().display()));
+
+    fail("errors");
+    until("a drive has failed", || rig.status().drives.failed > 0);
+    assert_eq!(["n2/1", "n2/2"].map(|name| rig.drive(name).failed), [true, false]);
+
+    rig.stop(&["n2"]).unwrap();
+    fail("none");
+    rig.start(&["n2"]).unwrap();
+    until("every drive is up", || rig.status().drives.up == 12);
+}
+
+#[test]
 fn drives_that_are_swapped_between_hosts_are_refused_untouched_and_serve_once_they_are_back() {
     let rig = hosts(3, false);
     let swap = "mv data/store-2 spare; mv ../n3/data/store-2 data/store-2; mv spare ../n3/data/store-2";
