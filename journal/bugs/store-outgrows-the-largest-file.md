@@ -25,3 +25,10 @@ On ext4 a store holds about 4.1 million objects with data, however large its cap
 ## Attack
 
 The search for the largest file and the limit on extents were read, with no finding.
+
+## It came back
+
+The page store was built without that search, and the test went, since its file system has no `fallocate`. By reading, a store of over 16 TiB on ext4 would then have failed its drive with `EFBIG`, with no warning before.
+A file's capacity is now at most fifteen sixteenths of the largest file, so its share of the data and `NEAR_FULL` follow. Taking `EFBIG` for a full file system was rejected: the drive would have kept too large a share.
+
+`a_store_s_capacity_stays_below_the_largest_file_of_its_file_system_as_root` checks the capacity. No test fills such a store, since the lowest limit of an ext4 that has `fallocate` is 2 TiB.

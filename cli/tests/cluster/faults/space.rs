@@ -78,6 +78,21 @@ fn a_node_refuses_a_file_system_that_cannot_allocate_ahead_as_root() {
     until("it says why", || fs::read_to_string(&log).unwrap().contains("cannot allocate space ahead"));
 }
 
+/// This ext4's files end at 2 TiB, and an ordinary one's at 16 TiB.
+#[test]
+fn a_store_s_capacity_stays_below_the_largest_file_of_its_file_system_as_root() {
+    const TIB: u64 = 1 << 40;
+    let arguments = ["-q", "-F", "-b", "4096", "-O", "^huge_file"];
+    let mount = Mount::formatted_by(Command::new("mkfs.ext4").args(arguments), 512 * MIB);
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 3 * TIB, ..options() });
+    start_empty_on(&mount, &rig, "n1");
+    rig.settle();
+
+    let size = || rig.admin().drives().unwrap()[0].size_bytes;
+    until("the drive has a smaller share", || size() < 3 * TIB);
+    assert!((TIB..2 * TIB).contains(&(size() + size() / 32)), "it has {} bytes", size());
+}
+
 /// Writes one MiB after another from here on, until the cluster is full. Returns where that was.
 fn write_until_full(guest: &mut Client, from: u64) -> u64 {
     let (end, refusal) =

@@ -1,6 +1,7 @@
 //! A node's drives, as its configuration lists them.
 
 use std::collections::BTreeSet;
+use std::io::{Seek, SeekFrom};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::{fs, io, mem};
@@ -178,9 +179,18 @@ pub(super) fn capacity_of(
     path: &Path,
     device_bytes: Option<u64>,
 ) -> io::Result<u64> {
-    if let Some(bytes) = configured.into_iter().chain(device_bytes).min() {
-        return Ok(bytes);
+    if let Some(bytes) = device_bytes {
+        return Ok(configured.map_or(bytes, |it| it.min(bytes)));
     }
     let space = rustix::fs::statvfs(path)?;
-    Ok(space.f_blocks * space.f_frsize / 100 * FILE_SYSTEM_PERCENT)
+    let bytes = configured.unwrap_or(space.f_blocks * space.f_frsize / 100 * FILE_SYSTEM_PERCENT);
+    // A folder that is only offered has no file yet. A file needs its last sixteenth for metadata.
+    Ok(if path.is_dir() { bytes } else { bytes.min(max_file_bytes(path)? / 16 * 15) })
+}
+
+/// How long its file system lets this file become. Found by bisection, since `lseek` refuses an offset beyond that.
+fn max_file_bytes(path: &Path) -> io::Result<u64> {
+    let file = fs::File::open(path)?;
+    let is_allowed = |&offset: &u64| (&file).seek(SeekFrom::Start(offset)).is_ok();
+    Ok((0..63).rev().fold(0, |found, bit| Some(found | 1 << bit).filter(is_allowed).unwrap_or(found)))
 }
