@@ -27,3 +27,8 @@ For `remove`, `a_disk_can_be_removed_as_soon_as_its_awaited_guest_has_ended` is 
 ## Attack
 
 A second trial found the loss above. Without it, none of the 15 cases hit anything. The waits that stay were right in 24 of 24 cases with a namesake, a newer client or a newer decision. So were 21 of 21 dirty bitmaps of clients that had reconnected.
+
+## Since then
+
+The gateway now waits on the process itself, so a command must arrive within the one commit that frees the disk. On a busy machine, QEMU on vhost-user-blk was ended 60 times, half of them by `SIGKILL`, and `disk remove` followed at once. None was refused.
+The story still stages the race, so the known issue stays.

@@ -25,3 +25,13 @@ The gateway's statistics count such a write as failed.
 ## Attack
 
 A second trial ran 305 rounds with QEMU of held writes, a reset or a pause, and then a snapshot or a migration. All were right. The earlier program failed within three rounds.
+
+## Why a queue may stop with a write in flight
+
+The gateway answers `GET_VRING_BASE` after 200 ms at most, since QEMU stands still until then. The write may land afterwards. That gives no wrong answer:
+
+| What follows the stop | Why it is safe | Test |
+| --- | --- | --- |
+| The guest uses the buffer for something else. | The data was copied when its part of the write began, and no further part begins. | `a_write_that_a_guest_has_given_up_by_a_reset_stores_nothing_that_its_buffer_gets_later` |
+| It reads or writes those bytes on the same host. | Overlapping requests take effect in the order of their submission. | `a_write_that_a_guest_has_given_up_by_a_reset_does_not_land_on_its_next` |
+| It writes them at a migration's destination. | That begins a generation, which fences the old write. | `a_write_that_a_stopped_queue_has_left_at_a_migration_s_source_does_not_land_on_the_destination_s` |

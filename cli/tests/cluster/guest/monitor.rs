@@ -41,14 +41,15 @@ impl Monitor {
     #[track_caller]
     pub(crate) fn ask(&mut self, command: &str, arguments: &Value) -> Value {
         let request = json!({ "execute": command, "arguments": arguments }).to_string();
-        self.0.get_mut().write_all(request.as_bytes()).unwrap();
+        let unanswered = format!("QEMU did not answer {command}");
+        self.0.get_mut().write_all(request.as_bytes()).expect(&unanswered);
         for line in (&mut self.0).lines() {
-            let mut message: Value = serde_json::from_str(&line.unwrap()).unwrap();
+            let mut message: Value = serde_json::from_str(&line.expect(&unanswered)).unwrap();
             assert!(message.get("error").is_none(), "{command}: {message}");
             if let Some(answer) = message.get_mut("return") {
                 return answer.take();
             }
         }
-        panic!("QEMU ended during {command}");
+        panic!("{unanswered}, and has ended");
     }
 }

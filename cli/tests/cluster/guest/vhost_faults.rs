@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use paddock_known_issue::expect_failure;
 use serde_json::json;
 
 use super::reader::Reader;
@@ -78,6 +79,32 @@ fn a_guest_whose_migration_is_cancelled_after_its_gateway_was_killed_is_served_a
 
     source.reader.tell("migrate_cancel");
 
+    source.reader.keeps_reading();
+}
+
+#[test]
+fn a_paused_guest_is_migrated_although_its_gateway_has_restarted_and_answered_a_request() {
+    let rig = cluster();
+    let mut source = Vm::start(&rig, "g1", &DISKS[..1], "");
+    source.reader.keeps_reading();
+    rig.kill(&["g1"]).unwrap();
+    until("the guest waits for a read", || source.reader.reads() == source.reader.reads());
+    source.reader.tell("stop");
+    rig.start(&["g1"]).unwrap();
+    rig.await_service().unwrap();
+    until("the read is answered", || {
+        rig.metric("g1", r#"paddock_gateway_request_seconds_count{kind="read"}"#) > 0
+    });
+
+    rig.run("disk migrate vm --to g2");
+    let mut destination = Vm::start(&rig, "g2", &DISKS[..1], "-S -incoming unix:migration");
+    source.reader.begin_migration();
+
+    // The destination ends, since the state that it is sent is older than the queue in the guest's memory.
+    expect_failure("did not answer query-status", || {
+        source.reader.arrives_intact_at(&mut destination.reader)
+    });
+    source.reader.tell("cont");
     source.reader.keeps_reading();
 }
 

@@ -10,6 +10,7 @@ use crate::rig::{self, Rig, WAIT_TIMEOUT};
 
 const OLD: [u8; 512] = [0; 512];
 const NEW: [u8; 512] = [7; 512];
+const NEWEST: [u8; 512] = [9; 512];
 
 #[test]
 fn a_write_that_a_guest_has_given_up_by_a_reset_does_not_appear_at_the_destination() {
@@ -44,6 +45,58 @@ fn a_guest_that_was_only_paused_for_a_snapshot_has_its_write_repeated_on_the_sam
     assert_eq!(read_after_a_reset(&mut guest), NEW);
 }
 
+/// The guest has its buffer back once its queues are stopped, while the write is still on its way.
+#[test]
+fn a_write_that_a_guest_has_given_up_by_a_reset_stores_nothing_that_its_buffer_gets_later() {
+    let (rig, mut guest) = guest_on_the_first_of_two_hosts();
+    let partition = rig.cut_off(&["g1".to_owned()]);
+    write_and_stop_the_queues(&mut guest);
+
+    guest.memory.write_all_at(&NEWEST, DATA).unwrap();
+    drop(partition);
+
+    let found = read_after_a_reset(&mut guest);
+    assert!(found == OLD || found == NEW, "the disk has data that nobody wrote");
+    rig.settle();
+    assert!(read_after_a_reset(&mut guest) == found, "the write has landed after a read");
+}
+
+#[test]
+fn a_write_that_a_guest_has_given_up_by_a_reset_does_not_land_on_its_next() {
+    let (rig, mut guest) = guest_on_the_first_of_two_hosts();
+    let partition = rig.cut_off(&["g1".to_owned()]);
+    write_and_stop_the_queues(&mut guest);
+
+    guest.memory.write_all_at(&NEWEST, DATA).unwrap();
+    begin_after_a_reset(&mut guest, true);
+    guest.await_turn().unwrap();
+    drop(partition);
+    guest.await_success();
+
+    rig.settle();
+    assert_eq!(read_after_a_reset(&mut guest), NEWEST);
+}
+
+#[test]
+fn a_write_that_a_stopped_queue_has_left_at_a_migration_s_source_does_not_land_on_the_destination_s() {
+    let (rig, mut guest) = guest_on_the_first_of_two_hosts();
+    rig.run("disk migrate vm --to g2");
+    let mut destination = Client::open(&Uri::unix(rig.process("g2").socket, "vm"), WAIT_TIMEOUT).unwrap();
+    let partition = rig.cut_off(&["g1".to_owned()]);
+    write_and_stop_the_queues(&mut guest);
+
+    for data in [NEW, NEWEST] {
+        destination.write(0, &data).unwrap();
+    }
+    drop(partition);
+
+    // The source is known to be back once it serves another disk.
+    rig.run("disk create witness 4M");
+    rig.client("witness").write(0, &NEW).unwrap();
+    rig.settle();
+    assert_eq!(destination.read(0, 512).unwrap(), NEWEST);
+}
+
 fn guest_on_the_first_of_two_hosts() -> (Rig, Hypervisor) {
     let rig = Rig::with(&paddock_dev::Options { gateways: 2, ..rig::options() });
     rig.offer_vhost("g1", "");
@@ -66,13 +119,17 @@ fn write_and_stop_the_queues(guest: &mut Hypervisor) {
     guest.stop_queues();
 }
 
-/// The read takes effect after any earlier write of its sector.
-fn read_after_a_reset(guest: &mut Hypervisor) -> Vec<u8> {
+fn begin_after_a_reset(guest: &mut Hypervisor, writes: bool) {
     guest.stop_queues();
     guest.clear_queues();
     guest.start_queues().unwrap();
-    guest.queue(false);
+    guest.queue(writes);
     guest.kick();
+}
+
+/// The read takes effect after any earlier write of its sector.
+fn read_after_a_reset(guest: &mut Hypervisor) -> Vec<u8> {
+    begin_after_a_reset(guest, false);
     guest.await_success();
     guest.bytes_at(DATA, 512)
 }

@@ -1,9 +1,12 @@
 //! Clones of disks in use, removed origins, reused names, and snapshots of several disks at one moment.
 
+use std::time::Duration;
+
 use paddock_gateway::OpenError;
 use paddock_membership::{Command, Removal, State};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 
+use crate::full_cluster::{SMALL_BYTES, fill};
 use crate::ownership::order;
 use crate::{MOMENT, minutes, monday};
 
@@ -158,4 +161,33 @@ fn no_disk_of_a_group_is_paused_or_sealed_while_another_awaits_its_consistency_c
 
     cluster.release(checks);
     cluster.wait_until(|cluster| has_snapshot(cluster, data) && has_snapshot(cluster, log));
+}
+
+#[test]
+fn a_guest_that_fills_the_drives_before_the_trash_is_purged_is_refused_until_then_and_loses_nothing() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(3));
+    for node in cluster.nodes() {
+        cluster.set_capacity(node, SMALL_BYTES);
+        cluster.settle();
+    }
+    let old = cluster.create_disk("old");
+    let writer = cluster.open(cluster.gateway(2), old);
+    (0..32).for_each(|number| cluster.write(writer, old.plus(number), "sunday"));
+    cluster.close(writer);
+    cluster.wait_until(|cluster| cluster.disk(old).ownership.is_free());
+    order(&mut cluster, Command::RemoveDisk { disk: old.disk, how: Removal::default() });
+    cluster.run_for(minutes(1));
+    assert_eq!(cluster.state().trash().count(), 1, "the trash was purged with room to spare");
+
+    let refused = fill(&mut cluster, guest, block);
+    assert_eq!(cluster.state().trash().count(), 1, "the trash was purged in time");
+    assert_eq!(cluster.read(guest, refused), "");
+
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.state().trash().count(), 0);
+    cluster.write(guest, refused, "tuesday");
+    let earlier = (1..).map(|number| block.plus(number)).take_while(|&it| it != refused);
+    for written in earlier.chain([refused]) {
+        assert_eq!(cluster.read(guest, written), "tuesday");
+    }
 }

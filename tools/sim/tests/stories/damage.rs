@@ -9,6 +9,7 @@ use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, Content, GatewayId, OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::{Refusal, ReplyBody};
 
+use crate::full_cluster::SMALL_BYTES;
 use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, seven_nodes};
 
 #[test]
@@ -30,6 +31,39 @@ fn a_coalesce_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() 
     assert_eq!(cluster.read(guest, block), "wednesday");
     cluster.wait_until(|cluster| lost_blocks(cluster).is_empty());
     cluster.settle();
+}
+
+/// Seed 581008652 once hung here, since the read waited for that replica.
+#[test]
+fn a_snapshot_s_block_with_no_good_copy_fails_although_a_replica_is_too_full_ever_to_catch_up() {
+    for ending in [Ending::Goodbye, Ending::PowerLoss] {
+        let (mut cluster, guest, block) = monday(Sim::new());
+        let [first, second, full] = cluster.replicas(block);
+        cluster.settle();
+        cluster.stop(full, Ending::Goodbye);
+        cluster.start(full);
+        cluster.stop(full, ending);
+        cluster.corrupt_block_unnoticed(full, block);
+        (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+        take_snapshot(&mut cluster, block);
+        cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
+        let clone = cluster.clone_disk(block, "daily", "web-2");
+        let reader = cluster.open(cluster.gateway(2), clone);
+        for node in [first, second] {
+            cluster.stop(node, Ending::Goodbye);
+            cluster.corrupt_block_unnoticed(node, block);
+            cluster.start(node);
+        }
+        cluster.launch_with_capacity(full, SMALL_BYTES);
+        cluster.run_for(minutes(1));
+        assert_eq!(cluster.member(full).state, MemberState::CatchingUp);
+
+        let whole = cluster.await_clone(block.plus(100), "web-2");
+        assert_eq!(cluster.read(reader, whole), "tuesday");
+        for (guest, block) in [(guest, block), (reader, clone)] {
+            assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged), "{ending:?}");
+        }
+    }
 }
 
 #[test]
