@@ -27,3 +27,10 @@ The cut drops what the kernel has not synced. It keeps direct writes and tears n
 | the same, with the founder | 44 ms | 25 ms |
 | the same, a second before the first returns | **108 ms** | 34 ms |
 | another host sends 200 ms late, and its drive does 50 operations a second | 63 ms | 32 ms |
+
+## A third question: 600 nodes
+
+**Is the stall of a wave at 600 nodes a fault of the product, or of 600 processes on 32 cores?** [One machine](six-hundred-nodes.md) shows 4 to 24 s, while all nodes dial at once and starve the gateways. It cannot show what happens when they do not share cores.
+The same goes for founding, `maintenance begin` and a blackout.
+
+Sixty storage hosts of 4 cores with ten nodes each, and four hosts for the load, give a node eight times the processor that it has on one machine. That is still far less than a real host, so a pass would carry over.
