@@ -4,8 +4,10 @@
 //! story and which seed notice. No broken code is ever part of the real build.
 
 use std::error::Error;
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::process::ExitCode;
+use std::thread;
 
 use clap::Parser;
 use regex::{NoExpand, Regex};
@@ -14,7 +16,7 @@ use xshell::{Shell, cmd};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
-type Result<T> = std::result::Result<T, Box<dyn Error>>;
+type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
 /// Breaks a copy of the code in known ways, and shows that the simulator catches each.
 #[derive(Parser)]
@@ -22,10 +24,15 @@ type Result<T> = std::result::Result<T, Box<dyn Error>>;
 struct Arguments {
     /// The mutants to try. Defaults to all of them.
     names: Vec<String>,
-    /// How many seeds to try on each.
-    #[arg(long, default_value_t = 2000)]
-    seeds: u64,
-    /// Where to keep the copy and its build.
+    // Off by default, because seeds need an optimised build of each mutant, which makes a whole run take hours. It
+    // shows whether random runs find what a story stages. Use it on the mutants of a new rule. See journal/long-checks.md.
+    /// Also try this many seeds on each.
+    #[arg(long)]
+    seeds: Option<u64>,
+    /// How many copies to break side by side. Each takes about 2 GB.
+    #[arg(long, default_value = "4")]
+    jobs: NonZeroUsize,
+    /// Where to keep the copies and their builds.
     #[arg(long, default_value = "target/mutants")]
     scratch: String,
 }
@@ -74,38 +81,60 @@ impl Suite {
 }
 
 fn main() -> Result<ExitCode> {
-    let arguments = Arguments::parse();
-    let shell = Shell::new()?;
-    shell.change_dir(ROOT);
-    copy_sources(&shell, &arguments.scratch)?;
-    shell.change_dir(&arguments.scratch);
-    shell.set_var("RUSTFLAGS", "--allow warnings");
-    shell.set_var("CARGO_TARGET_DIR", "target");
-    shell.set_var("CARGO_PROFILE_SIM_LTO", "off");
-    shell.set_var("CARGO_PROFILE_SIM_DEBUG", "false");
-    shell.set_var("CARGO_PROFILE_SIM_INCREMENTAL", "true");
-    if let (Some(failure), _) | (_, Some(failure)) =
-        (failed_story(&shell, Suite::Stories, "")?, failed_seed(&shell, 100)?)
-    {
-        return Err(format!("the code fails before it is broken: {failure}").into());
+    let Arguments { names, seeds, jobs, scratch } = Arguments::parse();
+    let mut chosen = mutants()?;
+    if let Some(name) = names.iter().find(|&name| chosen.iter().all(|mutant| mutant.name != *name)) {
+        return Err(format!("mutants.toml has no mutant named {name}").into());
     }
+    chosen.retain(|mutant| names.is_empty() || names.contains(&mutant.name));
+    // Neighbours then break the same crate, so less is built again.
+    chosen.sort_by(|one, other| one.edits.cmp(&other.edits));
 
     println!("| Mutant | Breaks | What its story says | First seed to fail |\n| --- | --- | --- | --- |");
+    let survivors: usize = thread::scope(|scope| {
+        let start = |job| {
+            let share: Vec<_> = chosen.iter().skip(job).step_by(jobs.get()).collect();
+            let folder = format!("{scratch}/{job}");
+            scope.spawn(move || survivors_among(&share, &folder, seeds))
+        };
+        let jobs: Vec<_> = (0..jobs.get().min(chosen.len())).map(start).collect();
+        jobs.into_iter().map(|job| job.join().expect("a job returns its errors")).sum::<Result<_>>()
+    })?;
+    eprintln!("{survivors} of {} survived", chosen.len());
+    Ok(if survivors == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Tries each mutant on a copy of the tree in `scratch`, and prints its row.
+fn survivors_among(mutants: &[&Mutant], scratch: &str, seeds: Option<u64>) -> Result<usize> {
+    let shell = Shell::new()?;
+    shell.change_dir(ROOT);
+    copy_sources(&shell, scratch)?;
+    shell.change_dir(scratch);
+    shell.set_var("RUSTFLAGS", "--allow warnings");
+    shell.set_var("CARGO_TARGET_DIR", "target");
+    shell.set_var("CARGO_PROFILE_DEV_DEBUG", "false");
+    shell.set_var("CARGO_PROFILE_DEV_OPT_LEVEL", if seeds.is_some() { "3" } else { "0" });
+    let failed_seed = |count: Option<u64>| count.map_or(Ok(None), |count| failed_seed(&shell, count));
+    let stories = mutants.iter().map(|mutant| failed_story(&shell, mutant));
+    for failure in stories.chain([failed_seed(seeds.map(|_| 100))]) {
+        if let Some(failure) = failure? {
+            return Err(format!("the code fails before it is broken: {failure}").into());
+        }
+    }
+
     let mut survivors = 0;
-    for mutant in mutants()?
-        .iter()
-        .filter(|mutant| arguments.names.is_empty() || arguments.names.contains(&mutant.name))
-    {
-        let (story, seed) = mutant.applied(&shell, || {
-            Ok((failed_story(&shell, mutant.suite, &mutant.story)?, failed_seed(&shell, arguments.seeds)?))
-        })?;
+    for mutant in mutants {
+        let (story, seed) = mutant
+            .applied(&shell, || Ok((failed_story(&shell, mutant)?, failed_seed(seeds)?)))
+            .unwrap_or_else(|error| {
+                eprintln!("{} was not tried: {error}", mutant.name);
+                (None, None)
+            });
         survivors += usize::from(story.is_none());
-        let (story, seed) =
-            (story.unwrap_or_else(|| "SURVIVED".into()), seed.unwrap_or_else(|| "none".into()));
+        let (story, seed) = (story.unwrap_or_else(|| "SURVIVED".into()), seed.unwrap_or_default());
         println!("| `{}` | {} | {story} | {seed} |", mutant.name, mutant.breaks);
     }
-    eprintln!("{survivors} survived");
-    Ok(if survivors == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(survivors)
 }
 
 fn mutants() -> Result<Vec<Mutant>> {
@@ -125,23 +154,20 @@ fn copy_sources(shell: &Shell, scratch: &str) -> Result<()> {
     Ok(())
 }
 
-/// Builds the copy, and runs the stories whose names contain `filter`. Returns the first panic message, if any.
-fn failed_story(shell: &Shell, suite: Suite, filter: &str) -> Result<Option<String>> {
-    let (profile, suite) = (["--quiet", "--profile", "sim"], suite.cargo_arguments());
-    cmd!(shell, "cargo build {profile...} --package paddock-sim --test stories --bin paddock-sim")
-        .quiet()
-        .run()?;
-    let report = cmd!(shell, "cargo test {profile...} {suite...} -- {filter}")
-        .ignore_status()
-        .ignore_stderr()
-        .read()?;
+/// Builds the copy, and runs the mutant's story. Returns its panic message, if any.
+fn failed_story(shell: &Shell, Mutant { suite, story, .. }: &Mutant) -> Result<Option<String>> {
+    let suite = suite.cargo_arguments();
+    cmd!(shell, "cargo test --quiet --no-run {suite...}").quiet().run()?;
+    let report =
+        cmd!(shell, "cargo test --quiet {suite...} -- {story}").ignore_status().ignore_stderr().read()?;
     Ok(report.lines().skip_while(|line| !line.contains(" panicked at ")).nth(1).map(str::to_owned))
 }
 
 /// Runs the first `count` seeds on the copy. Returns the lowest that failed, with its violation.
 fn failed_seed(shell: &Shell, count: u64) -> Result<Option<String>> {
     let seeds = format!("0..{count}");
-    let report = cmd!(shell, "target/sim/paddock-sim --max-failures 1 --seeds {seeds}")
+    cmd!(shell, "cargo build --quiet --package paddock-sim --bin paddock-sim").quiet().run()?;
+    let report = cmd!(shell, "target/debug/paddock-sim --max-failures 1 --seeds {seeds}")
         .ignore_status()
         .ignore_stdout()
         .read_stderr()?;
