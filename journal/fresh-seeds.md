@@ -540,3 +540,7 @@ Of the seeds from 3,000,000, 18,394 passed, 1,603 were checked in part, and one 
 
 Of the seeds from 3,100,000, none gave a wrong answer, and one failed. In 3117850 a node returned to vacant and unverified seats while another hung, and requests waited for the hung one.
 That looks like two of the waits by design at once. It has not been traced further.
+
+**That guess was wrong.** The vacant seat could have been filled from the other replica alone. But eight verifications that waited for the hung node had taken every place among the running tasks, so the fill never began.
+Tasks for a waiting request already had the right rule: once the places are full, a task may still begin if it needs no late source. Now every task has it, and the special case is gone.
+The test is `verifications_that_wait_for_a_silent_drive_hold_up_no_fill`.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paddock_gateway::{IoError, Need, WaitReason};
-use paddock_membership::{Command, Event};
+use paddock_membership::{Command, Event, Standing};
 use paddock_placement::Stripes;
 use paddock_sim::story::{
     Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Thread, Traffic,
@@ -125,6 +125,30 @@ fn frequent_epochs_do_not_put_the_reads_that_wait_for_a_verification_first_again
     assert!(cluster.state().epoch().0 > before.0 + 150);
     assert!(cluster.has_ended(write), "a write to a sound slot waits for the stalled ones");
     assert!(reads.iter().all(|&read| !cluster.has_ended(read)));
+}
+
+/// The case of seed 3117850.
+#[test]
+fn verifications_that_wait_for_a_silent_drive_hold_up_no_fill() {
+    let mut cluster = seven_nodes().tune(|tuning| tuning.replica.max_tasks = 1).start();
+    let disks = Vec::from_iter(
+        (0..16).map(|it| cluster.create_disk_of(&format!("web-{it}"), OBJECTS * OBJECT_BYTES)),
+    );
+    let [returning, silent, _] = cluster.replicas(disks[0]);
+    let drive = cluster.drive(returning);
+    let seats = |cluster: &Cluster, standing| {
+        let slots = cluster.state().slots_of(drive).into_iter().filter_map(|id| cluster.state().slot(id));
+        slots.filter(|slot| slot.standing_of(drive) == Some(standing)).count()
+    };
+    cluster.intercept(Traffic::Resyncs, &cluster.nodes(), &[silent]);
+    cluster.stop(returning, Ending::PowerLoss);
+    cluster.run_for(cluster.lease() * 4);
+    assert!(seats(&cluster, Standing::Vacant) > 16);
+
+    cluster.launch(returning);
+    let is_filled = cluster.comes_within(cluster.lease() * 4, |it| seats(it, Standing::Vacant) == 0);
+    assert!(is_filled, "fills wait behind verifications");
+    assert!(seats(&cluster, Standing::Unverified) > 16);
 }
 
 #[test]
