@@ -34,3 +34,15 @@ The cut drops what the kernel has not synced. It keeps direct writes and tears n
 The same goes for founding, `maintenance begin` and a blackout.
 
 Sixty storage hosts of 4 cores with ten nodes each, and four hosts for the load, give a node eight times the processor that it has on one machine. That is still far less than a real host, so a pass would carry over.
+
+**The stall comes from the shared cores.** At a744c78a, 600 nodes in 20 zones were founded at the first try, and made 40,000 disks in 3.7 s. Four gateways put 10,000 operations a second of 4 KiB on 256 of those disks.
+None of 1,980,729 reads was wrong, and no request failed. The network went through tunnels in user space, so the median request took 2 to 6 ms.
+
+| Trial | Longest stall | p99.9, worst gateway | |
+| --- | --- | --- | --- |
+| calm | 68 ms | 36 ms | |
+| three waves of 30 nodes, away for 15 s, each with a crash in another zone | 257, 294 and 378 ms | 76 to 89 ms | `maintenance begin` took 7.5, 8.4 and 7.9 s |
+| all nodes are killed for 5 s, and lose their notes | 8.4 s | | all slots were verified 63 s after the start |
+| 60 nodes join | 89 ms in the first 42 s | 49 ms | settled after 86 s |
+
+Each wave's longest stall fell within `maintenance begin`, while the hosts were about 60% busy with new links. The stop and the crash cost at most 84 ms, and the return at most 292.
