@@ -115,6 +115,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The simulator](simulator.md) | What did it find, and where was it wrong? |
 | [Guests that reconnect](reconnecting-guests.md) | Why did a million seeds miss that a reconnecting guest could overwrite its successor? |
 | [Seeds that nobody had run](fresh-seeds.md) | Was the simulator clean, or only used up? |
+| [The long checks before format 2](long-checks.md) | What did all mutants and many fresh seeds find? |
 | [The mutants that survived](mutants.md) | Do the stories still catch the broken code that they were written for? |
 | [The simulator's earlier samples](earlier-samples.md) | How many seeds failed at each earlier commit? |
 | [Stalls after the faults had stopped](stalls-after-faults.md) | Why did some fresh seeds never finish? |

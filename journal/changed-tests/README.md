@@ -69,3 +69,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Tests that changed with the voter-recovery rule](voters.md)
 - [Two audit scenarios that changed after their first failure](waves.md)
 - [Tests that changed when the drives began to decide who goes first](who-goes-first.md)
+- [A long discard in a full cluster](long-discard-in-a-full-cluster.md)
