@@ -137,7 +137,7 @@ fn verifications_that_wait_for_a_silent_drive_hold_up_no_fill() {
     let [returning, silent, _] = cluster.replicas(disks[0]);
     let drive = cluster.drive(returning);
     let seats = |cluster: &Cluster, standing| {
-        let slots = cluster.state().slots_of(drive).into_iter().filter_map(|id| cluster.state().slot(id));
+        let slots = cluster.state().slots_of(drive).filter_map(|id| cluster.state().slot(id));
         slots.filter(|slot| slot.standing_of(drive) == Some(standing)).count()
     };
     cluster.intercept(Traffic::Resyncs, &cluster.nodes(), &[silent]);
