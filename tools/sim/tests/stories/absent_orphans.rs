@@ -1,6 +1,8 @@
 //! While a replica is absent, the reads of an unclean disk copy nothing, and still never change their mind about an
 //! orphan write on that replica (levelling and unclean-disk rules).
 
+use std::time::Duration;
+
 use paddock_health::Code;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent, MemberState, Standing};
@@ -81,6 +83,28 @@ fn a_node_that_reboots_while_a_gateway_crashes_does_not_fetch_what_guests_only_r
     for number in 0..BLOCKS {
         assert_eq!(cluster.read(guest, block.plus(number)), "tuesday");
     }
+    cluster.start(rebooting);
+    cluster.settle();
+
+    let fetched = cluster.counters(rebooting).resync_received_bytes.total();
+    assert!(fetched < BLOCKS * 4096 / 4, "it missed no write, and fetched {fetched}");
+}
+
+#[test]
+fn the_repairs_after_a_gateway_s_crash_do_not_keep_a_levelling_from_being_reported() {
+    const BLOCKS: u64 = 64;
+    let (mut cluster, guest, block) = monday(Sim::new());
+    write_blocks(&mut cluster, guest, block, BLOCKS);
+    let [.., rebooting] = cluster.replicas(block);
+    let levellings = cluster.intercept_all(Traffic::Resyncs);
+    cluster.stop(rebooting, Ending::Goodbye);
+    cluster.stop(guest.gateway, Ending::Kill);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let read = cluster.begin_long_read(guest, block, BLOCKS);
+    cluster.run_for(Duration::from_millis(20));
+    assert!(cluster.has_intercepted(levellings) && !is_levelled(&cluster, block));
+    cluster.release(levellings);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
     cluster.start(rebooting);
     cluster.settle();
 
