@@ -511,3 +511,22 @@ fn a_gateway_that_never_said_hello_is_fenced_when_the_disk_is_attached_to_anothe
     cluster.command(Command::SetAccess { disk, access: Access::Only(rightful.gateway) }).unwrap();
     assert_eq!(cluster.disk("d1").attachment, None, "the stranger can still write");
 }
+
+#[test]
+fn a_process_from_before_an_upgrade_is_readmitted_without_force_only_if_it_is_no_hypervisor() {
+    let (mut cluster, disk, [host, ..]) = running_guest();
+    let process = Process { boot: 0xaaaa_1234, pid: 7, started: 99 };
+    let (program, hypervisor) = (Key::Program(process, 1), Key::Vm(process));
+    cluster.close(host).unwrap();
+    cluster.connect(host, program.shortened()).unwrap();
+    cluster.command(Command::TakeOver { disk }).unwrap();
+    let other = cluster.hello("g4", 1);
+    assert!(cluster.connect(other, program).is_err());
+
+    cluster.command(Command::Readmit { host: host.gateway, disk: None, force: false }).unwrap();
+    assert!([host, other].into_iter().all(|at| cluster.connect(at, hypervisor).is_err()));
+    cluster.connect(host, program).unwrap();
+
+    cluster.command(Command::TakeOver { disk }).unwrap();
+    assert!(cluster.connect(other, program).is_err());
+}

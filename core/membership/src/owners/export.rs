@@ -5,8 +5,7 @@
 use paddock_types::{DiskId, GatewayId, Position};
 
 use crate::{
-    Attachment, Disk, GatewayProcess, Hold, Key, KeyState, Revocation, Role, SnapshotId, State, Token,
-    Unfinished,
+    Attachment, Disk, GatewayProcess, Hold, Key, Revocation, Role, SnapshotId, State, Token, Unfinished,
 };
 
 /// How one export stands for one host.
@@ -133,11 +132,11 @@ impl<'a> ExportStatus<'a> {
         let is_moving_here = self.snapshot.is_none()
             && ownership.is_destination(self.host)
             && ownership.writer().is_some_and(|writer| writer.key == key);
-        let mut revoked = self.revocations().iter().filter(|it| it.state == KeyState::Revoked);
+        let revoked = self.revocations().iter().find(|it| it.keeps_out(key));
         let is_first_reader = self.snapshot.is_some() && self.records.is_empty();
         if self.state.owners.is_barred(self.name, self.host) {
             Err(Obstacle::HostBarred)
-        } else if let Some(it) = revoked.find(|it| it.key.is_same_client(key) && !is_moving_here) {
+        } else if let Some(it) = revoked.filter(|_| !is_moving_here) {
             Err(Obstacle::Revoked(it.host))
         } else if self.is_full_of(key) && !is_moving_here {
             Err(Obstacle::TooManyKeys)

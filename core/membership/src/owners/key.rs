@@ -92,6 +92,11 @@ impl Key {
         }
     }
 
+    /// A shortened key does not say whether its process is a hypervisor.
+    pub(crate) fn may_be_program(self) -> bool {
+        matches!(self, Self::Program(..)) || matches!(self, Self::Vm(_)) && self == self.shortened()
+    }
+
     /// Whether a record with this key is that of the client that shows the other.
     pub(crate) fn stands_for(self, shown: Self) -> bool {
         self == shown || self == shown.shortened()

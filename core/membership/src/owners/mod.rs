@@ -81,6 +81,14 @@ pub struct Revocation {
     pub session: Option<Session>,
 }
 
+impl Revocation {
+    /// A readmitted key that was [shortened](Key::shortened) still keeps its process out if that is a hypervisor.
+    fn keeps_out(&self, shown: Key) -> bool {
+        let is_hypervisor = matches!((self.key, shown), (Key::Vm(_), Key::Vm(_)));
+        self.key.is_same_client(shown) && (self.state == KeyState::Revoked || is_hypervisor)
+    }
+}
+
 /// One host's readers of snapshots. They keep nobody out, and are recorded only so that a snapshot's removal can
 /// revoke them. A reader could otherwise reconnect to the next snapshot of that name, and mix two moments in a backup.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -63,7 +63,7 @@ impl KeyState {
             (Connected | Awaited, Break) => Unreachable,
             (Connected | Awaited | Unreachable, Lapse) => Lapsed,
             (Connected | Awaited | Unreachable | Lapsed, Revoke) => Revoked,
-            (Revoked, Readmit) if matches!(key, Key::Program(..)) => Readmitted,
+            (Revoked, Readmit) if key.may_be_program() => Readmitted,
             (_, Forget) if key.is_token() => self,
             (_, End) | (Awaited | Unreachable | Lapsed | Revoked | Readmitted, Forget) => Unknown,
             _ => self,
