@@ -32,3 +32,12 @@ The guard on pruning and the backfill's wait now have stories.
 
 Reading found nothing in old drives and wipes of the other two replicas, layers with a replica left out, moves, seals, roll-backs or slow restamps. A false exclusion changes only its own disk's top layer, which is sealed only once the exclusion has ended, and is then reconciled.
 An exclusion of 30 nodes takes about 170 bytes, so a wave of 2,100 disks adds about 350 KB to the state until the nodes are back. That was computed, and not run.
+
+## It came back, with levellings
+
+The outside check of `8930e4e8` failed once in the same way: a node fetched 20 MB. 24 further runs held. Its record showed that the levellings had opened at once, and had ended 1.0 s later, just after the reads had given up waiting.
+
+A drive holds the report of a move back for up to a second while other tasks of its queue are left, so that one epoch serves them all. The gateway's crash had queued repairs there, for its lost hints. A repair's end sends no report, so the whole second passed.
+Now only fills and levellings count. Test: `the_repairs_after_a_gateway_s_crash_do_not_keep_a_levelling_from_being_reported`, which fetched 529 KB before.
+
+A levelling that really takes over a second still has the reads copy their blocks until it has ended. Waiting for longer would stall the guest instead.
