@@ -22,3 +22,29 @@ The list no longer says how to check each entry. `git show 19ad37d0:tools/audit/
 V51 has lost its exception, and is stronger. `maintenance begin` could approve a wave while a gateway was cut off from another zone, and [probes have cured that](bugs/maintenance-approves-beside-a-cut.md#the-second-case).
 
 V77 to V80 are new, for the upgrade and for who goes first at a drive. No other entry has changed.
+
+## All changes since `d397aac3`
+
+A second independent review compared the 64 entries of `d397aac3` with today's documents and changelog. The list had fallen behind those in ten entries, and now follows them. The verdicts are model-labelled.
+The words of V1 to V11 are unchanged. These 20 entries have changed, and the other 44 at most in the wording or the extent of an exception.
+
+| Id | Change | Why | Verdict |
+| --- | --- | --- | --- |
+| V5 | A new exception: after a gateway's crash, reads can copy their blocks. | It was a known issue before, and [remains one](bugs/reads-copy-beside-a-silent-replica.md). | As strong. |
+| V6, V23 | A new exception: a bad drive beside a loss of power can need the operator, and guests can then get `EIO`. | The wait existed before. The error is [a cost of seats](seats.md), which replaced rules that lost data. | **Weaker.** |
+| V17 | New exceptions: connections that overwrite each other are hung up on, and a store's file never shrinks. | The first was a known issue. The second is a cost of [the page store](page-store.md). | **Weaker** by the second. |
+| V20, V39, V51 | Their exceptions are gone. | Their bugs are cured. | Stronger. |
+| V21, V29 | Other words. | Seats and fills. | As strong. |
+| V22 | A new exception: a node with broken links can count as absent, although gateways reach it. | Snapshots would otherwise wait for it. One more failure then stalls guests that `d397aac3` would have served. | **Weaker.** |
+| V30 | A node no longer stops for a failed drive. The list now also names its replacement, and a revert of its machine. | Drives fail alone, and the clock guard is new. | Stronger. |
+| V31 | Only purging frees a disk's space. | The trash. | **Weaker** by design. |
+| V34 | A store has three limits, and not four. | The page store has no extents. | As strong. |
+| V35 | One client at a time, and not one gateway. | Keys. | Stronger. `qemu-img info` beside a VM is now refused. |
+| V40 | A clone outlives its origin, whose removal was refused. | Drivers must delete such volumes. | Another promise, and a harder one. |
+| V42 | A restore that fails or is killed is undone. A bad diff was refused before any change. | A pipe cannot be checked first. | Stronger, but a refused diff may leave its disk larger. |
+| V38 | A new exception, for two known issues. | The list had not named them. | As strong. |
+| V49 | A new exception: without a quorum, `status` needs a node's credential. | Such a node cannot know who was revoked. | **Weaker.** |
+| V55 | The history without a quorum stops, and not the shorter. A new exception: `accept-loss` after `force-quorum` cuts guests off. | A forced quorum may have given up an earlier acceptance without a trace. | **Weaker** by the second. |
+| V58 | A new exception: NBD takes TLS 1.2. | That is between a guest's host and a gateway. The cluster's own traffic is as before. | **Weaker.** |
+
+V81 to V86 are new. They name what other pages already promised, and [the evidence](../tools/audit/evidence.md) now has tests for all of V65 to V86.

@@ -1,6 +1,22 @@
 # The promises in detail
 
-[The promises](../docs/promises.md) state their limits briefly. These are the conditions and timings behind two of them, as they stood when that page was cut.
+[The promises](../docs/promises.md) state their limits briefly. These are the conditions and timings behind them, as they stood when that page was cut.
+
+## A write that was acknowledged is on two drives
+
+`accept-loss` covers no later loss. The clients of every disk, clone and snapshot that it may change get an error.
+
+## There is one history of the cluster
+
+An epoch is *stale* if it is older than the newest that the node has installed. A node that is cut off cannot know of a newer one.
+
+## A reboot copies only what was missed
+
+Each absence has a grace period of its own, but the slots of a node that rejoins six times without catching up move away until it has. A rejoin after half a grace period counts twice.
+A node with no space to catch up says so with its answer, which then counts only if the third replica is heard too, or is silent.
+
+If one more node fails during a wave, a new snapshot cannot be read on another host until that node or the wave is back, and a migration's destination may wait to read.
+If the stand-in and another replica both lose their data, the slot waits for `accept-loss`, even once the rebooted node is back.
 
 ## One copy is never enough
 
@@ -40,7 +56,7 @@ After `accept-loss`, a slot's reads wait for each of its remaining drives, until
 
 - An old drive can give a stale read in these three cases only:
   1. **Both drives that acknowledged a write lose it, and neither loss is noticed.** No drive then shows that the write existed. A loss is noticed if the drive is behind its note, or behind a watermark
-     that the voters have heard (every 0.6 s; up to 1.9 s at 800 processes). Voters that lose power forget what they heard in the last 0.1 s or so, and a new voter knows only the logged watermarks (every 5 s for each 100 nodes). Corruption of a store's very last commit can [look like such a loss](store.md#torn-or-rotten).
+     that the voters have heard (every 0.6 s; up to 1.9 s at 800 processes). Voters that lose power forget what they heard in the last 0.1 s or so, and a new voter knows only the logged watermarks (every 5 s for each 100 nodes). Corruption of a store's last commits, before their seal has followed within 20 ms, can [look like such a loss](store.md#torn-or-rotten).
      A third copy on a replica that [hands the slot over](bugs/both-drives-lose-a-write.md#during-a-move) before either has rejoined does not help.
   2. **One drive loses it unnoticed, and the operator gives up the other** with `accept-loss`, or has set `recovery whole-copies accept`. What that one has left still counts if it is running, and has gone back no further than its last start and its last move or verification.
   3. **A host is reverted together with its memory, its [hardware clock](../docs/operating.md#nodes-in-virtual-machines) does not show that,** and it does not find out in time. It finds out before it serves if the voters that heard it between the write and the revert include one of every majority, not counting itself.

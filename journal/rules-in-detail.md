@@ -276,7 +276,7 @@ Losing S and B stalls the slot, even with A back. While B is down, checks and re
 
 ### The culprit rule
 
-Heartbeats show that a process runs, and not that it carries data. So links and drives are judged by data too. Status, `wait`, maintenance and background jobs share that judgement. No quorum depends on it, and it moves no slot.
+Heartbeats show that a process runs, and not that it carries data. So links and drives are judged by data too. Status, `wait`, maintenance and background jobs share that judgement. No answer depends on it, and it moves no slot.
 
 - **A link is broken** after four unanswered probes, which takes ten seconds, or two leases if that is longer. A probe and its echo exceed a jumbo frame. Each node, and each worker with a client, probes 12 nodes from all zones, and up to four that are late with a request.
   The end with more broken links is blamed, or else both.

@@ -15,7 +15,7 @@ pub struct Probed {
     reaches_another_zone: bool,
 }
 
-/// How well a node exchanges data with the other nodes, best first. It steers background work, and no quorum depends on it.
+/// How well a node exchanges data with the other nodes, best first. It steers background work, and no answer depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Reach {
     #[default]
