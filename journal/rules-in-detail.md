@@ -189,11 +189,11 @@ A resync [picks](../docs/design.md#the-damage-rule) each block's version as a re
 A fill or a verification then stores a lost mark, over its own data or else over a source's. A catch-up or repair does so only if it has heard every seat and none is in doubt. A levelling fails.
 
 Each drive has [one pacer](pacing.md) for its resyncs, which has no highest rate but the operator's cap. It slows down whenever answers queue: beside guests, to 24 MiB a second for a slot that lacks a copy, and 12 for a rebalance.
-A drive's own missing writes come first, then copies that are gone, and then rebalancing. The fill of a stalled slot is not paced. Reads turn to a node that is catching up only when the other replicas have not sufficed for 10 ms.
+A drive's own missing writes come first, then copies that are gone, and then rebalancing. The fill of a stalled slot is not paced, nor is a home drive's beside a holder that seems dead or hung. Reads turn to a node that is catching up only when the other replicas have not sufficed for 10 ms.
 
 Gateways and resyncs repeat a request only once its replica has answered a later one, and send pings until then. For a resync that must be one that it sent when the first was overdue. Both drop the answers of older epochs. If an epoch overtakes a long queue, a gateway lets that
 drain, and begins again with one request. A resync keeps fewer queries in flight, and it begins with one for data. Gateways, and resyncs that are down to one query or keep having to repeat one,
-report the round trips that were wasted, and the leader leaves twice that time before each epoch that can wait.
+report the round trips that were wasted for work that is still under way, and the leader leaves twice that time before each epoch that can wait.
 A gateway may lie, so it gets a gap of over two leases only after it has done without for as long, and none beyond the grace period. The end of a stalled slot's fill waits for two leases at most.
 
 ### The fill rule

@@ -92,3 +92,22 @@ These ran at 8930e4e8 on 32 cores, without link-time optimisation, beside a few 
 
 Two drives that hung during a reboot stalled guests for 29 ms in one run. On a contended host, that had once taken 4.4 s.
 `maintenance begin` took longest in each run's first wave: 1.3 to 2.3 s.
+
+## Three zones: why a second failure cost two seconds
+
+The leader logged each batch with the gap that it had left, and the load logged every operation. The runs are of `paddock-bench maintenance --nodes 9 --zones 3 --disks 16 --failures kill,limp --moments catch-up --loop`, on eight cores.
+A returning drive lacked about 30 MiB of the stalled slots, which it can copy in 0.1 to 0.2 s.
+
+| Cause | Evidence | Cure |
+| --- | --- | --- |
+| A fill dropped its pace only when the view showed the slot stalled. A killed host is reported gone after a lease, and one that limps never. | Fills ended at their calm rate, and in the order of slots, whether or not guests waited for them. | A source that loses queries with its link, or is silent for 150 ms, *seems down* for two seconds. The fills that guests then wait for go first, unpaced. |
+| Reads asked the returning drive, whose answer no quorum can use. It held each for a resync of the object. Epochs overtook those, so gateways asked for longer gaps. | Finished fills waited 250 ms at the leader, three times in a row. | Reads leave such a drive out, as they do one in its first pass. |
+| A limping host's late answers counted as wasted round trips, although the reads had long ended without them. | Gateways asked for gaps of 1.8 s. On five hosts, a return beside a limp took 10 s. | Only an operation that is still under way counts. |
+
+| Longest stall, ms | a wave alone | kill | limp |
+| --- | --- | --- | --- |
+| before, three runs | 268; 38; 30 | 3,441; 1,352; 1,427 | 1,314; 1,216; 912 |
+| with the first two cures | 19 | 334 | 495 |
+
+A task used to begin anew when its priority changed. It now goes on, or a source that flaps could keep a long fill from ever ending.
+We thought of letting gateways raise the priority, by their repeated writes. But a gateway could then switch every fill's pace off.

@@ -6,6 +6,7 @@ use paddock_types::{DriveId, Epoch, ReserveAccess, SlotId};
 use paddock_wire::Class;
 use paddock_wire::WholeObject;
 
+use super::sources::Sources;
 use crate::context::Context;
 use crate::reclaim;
 
@@ -145,15 +146,25 @@ impl Reason {
 
 impl Goal {
     /// `None` if the drive has nothing to do with the slot, or only stands in.
-    pub(super) fn new(cx: &Context<impl BlockStore>, scope: Scope, reason: Reason) -> Option<Self> {
+    pub(super) fn new(
+        cx: &Context<impl BlockStore>,
+        sources: &Sources,
+        scope: Scope,
+        reason: Reason,
+    ) -> Option<Self> {
         let slot = Some(scope.slot()).filter(|&slot| !cx.stands_in(slot))?;
         let lacks_a_copy =
             || cx.view.slot(slot).and_then(|it| it.outgoing()).is_none_or(|it| !cx.view.is_present(it));
+        // The view shows a dead holder late, and one that limps never.
+        let answers = |drive| cx.view.is_present(drive) && !sources.seems_down(drive);
+        let seems_stalled =
+            || cx.view.slot(slot).is_some_and(|it| !it.replica_set().has_enough_copies(answers));
         let priority = match (scope, reason) {
             (Scope::Object(..), _) => Priority::Request,
             (_, Reason::Fill { .. }) if cx.view.is_stalled(slot) => Priority::Stalled,
             (_, Reason::Fill { kind: FillKind::Move, .. }) if lacks_a_copy() => Priority::Restore,
             (_, Reason::Fill { kind: FillKind::Move, .. }) => Priority::Move,
+            (_, Reason::Fill { .. }) if seems_stalled() => Priority::Stalled,
             _ => Priority::Repair,
         };
         let assignment = if reason.is_offer() { cx.store.assignment(slot) } else { cx.assignment(slot) }?;

@@ -225,14 +225,14 @@ impl Hearing {
     fn rank(&self, cx: &Context<impl BlockStore>, sources: &Sources, goal: Goal, drive: DriveId) -> Rank {
         let is_late = sources.is_late(cx, drive);
         // Behind a slow link every source is late, and a second one would send everything over that link again.
-        let has_failed = sources.has_stalled(cx, drive) || sources.is_backing_off(cx, drive);
+        let has_failed =
+            sources.has_stalled(cx, drive) || sources.is_backing_off(cx, drive) || sources.seems_down(drive);
         let is_first_choice = match &self.audience {
             Audience::Alike(drives, _) | Audience::Anyone(drives) => drives.contains(&drive),
             Audience::Enough | Audience::Everyone | Audience::Only(_) => true,
         };
         Rank {
-            is_given_up: has_failed
-                || (is_late && (goal.priority == Priority::Request || sources.is_link_fast)),
+            is_given_up: has_failed || (is_late && goal.priority == Priority::Request),
             is_unasked: !self.asked.contains(&drive),
             is_second_choice: !is_first_choice,
             is_stand_in: cx.view.stand_in_of(goal.scope.slot()) == Some(drive),

@@ -149,3 +149,50 @@ fn without_a_spare_zone_a_host_that_hangs_during_a_catch_up_stalls_a_slot_only_u
     cluster.finish(write).unwrap();
     assert!(cluster.age() - began < 800 * MILLISECOND, "{:?}", cluster.age() - began);
 }
+
+#[test]
+fn without_a_spare_zone_a_fill_drops_its_pace_once_a_holder_dies_or_hangs() {
+    for hangs in [false, true] {
+        // At its pace, the fill would take five seconds.
+        let sim = Sim::new().nodes(6).zones(3).tune(|it| it.replica.min_bytes_per_second = 256 << 10);
+        let (mut cluster, guest, block) = monday(sim);
+        let [home, first, second] = cluster.replicas(block);
+        cluster.stop(home, Ending::Goodbye);
+        cluster.wait_until(|cluster| cluster.standing(home, block) == Some(Standing::Vacant));
+        let missed = cluster.begin_long_write(guest, block, OBJECT_BLOCKS.into(), "tuesday");
+        cluster.finish(missed).unwrap();
+        cluster.start(home);
+        cluster.wait_until(|cluster| cluster.counters(home).resync_received_bytes.catch_up > 256 << 10);
+
+        let failing = if cluster.leader() == Some(first) { second } else { first };
+        if hangs {
+            for traffic in [Traffic::Io, Traffic::Resyncs] {
+                cluster.intercept(traffic, &cluster.everyone(), &[failing]);
+            }
+        } else {
+            cluster.intercept(Traffic::Heartbeats, &cluster.everyone(), &[failing]);
+            cluster.stop(failing, Ending::Kill);
+        }
+        let (began, write) = (cluster.age(), cluster.begin_write(guest, block, "wednesday"));
+        cluster.finish(write).unwrap();
+        assert!(cluster.age() - began < 800 * MILLISECOND, "{:?}, hangs: {hangs}", cluster.age() - began);
+        assert_eq!(cluster.member(failing).state, MemberState::Up);
+    }
+}
+
+#[test]
+fn a_limping_replica_that_no_request_waits_for_lengthens_no_gap_between_epochs() {
+    for nth in 0..3 {
+        let (mut cluster, guest, block) = monday(Sim::new());
+        let late = cluster.intercept(Traffic::Io, &cluster.everyone(), &[cluster.replicas(block)[nth]]);
+        let read = cluster.begin_read(guest, block);
+        cluster.finish(read).unwrap();
+        cluster.ask_for_epoch();
+        cluster.run_for(900 * MILLISECOND);
+        cluster.release(late);
+        cluster.run_for(1500 * MILLISECOND);
+
+        let reports = cluster.reports(cluster.nodes()[0]);
+        assert!(reports.values().all(|it| it.report.gateway.overtaken_round_trip.is_zero()));
+    }
+}

@@ -68,6 +68,7 @@ impl ReplicaTracker {
         cx: &Context,
         drive: DriveId,
         reply: &Reply,
+        is_under_way: impl Fn(OperationId) -> bool,
     ) -> Option<OperationId> {
         // Behind a link so slow that every ping is taken for lost, nothing else shows that the replica is up.
         if let Some(replica) = self.replicas.get_mut(&drive)
@@ -81,7 +82,7 @@ impl ReplicaTracker {
             return None;
         }
         let Lost { at, epoch, operation, .. } = self.lost.remove(&reply.id)?;
-        if operation.is_some() && epoch < cx.view.epoch() {
+        if operation.is_some_and(is_under_way) && epoch < cx.view.epoch() {
             self.overtaken.observe(cx.now, cx.view.epoch(), cx.now - at);
         }
         self.replicas.entry(drive).or_default().hear(cx, at, reply);

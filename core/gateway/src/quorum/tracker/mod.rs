@@ -303,14 +303,23 @@ impl ReplicaTracker {
     }
 
     /// Accounts for a reply, and names the operation that it is for.
-    pub(crate) fn receive(&mut self, cx: &mut Context, drive: DriveId, reply: &Reply) -> Option<OperationId> {
+    ///
+    /// An epoch has wasted the reply only if that operation still `is_under_way`. Otherwise a replica that limps would hold
+    /// back the very epochs that let the guests do without it.
+    pub(crate) fn receive(
+        &mut self,
+        cx: &mut Context,
+        drive: DriveId,
+        reply: &Reply,
+        is_under_way: impl Fn(OperationId) -> bool,
+    ) -> Option<OperationId> {
         if let Some(replica) = self.replicas.get_mut(&drive)
             && reply.id < self.next_id
         {
             replica.transit.note_delivered_before(RequestId(reply.id.0 + 1));
         }
         if self.sent.get(reply.id.0).is_none_or(|sent| sent.drive != drive) {
-            return self.receive_late(cx, drive, reply);
+            return self.receive_late(cx, drive, reply, is_under_way);
         }
         let sent = self.take(reply.id)?;
         let replica = self.replicas.entry(drive).or_default();
@@ -347,7 +356,7 @@ impl ReplicaTracker {
         }
         match sent.purpose {
             RequestPurpose::Operation(operation) => {
-                if sent.epoch < cx.view.epoch() {
+                if sent.epoch < cx.view.epoch() && is_under_way(operation) {
                     self.overtaken.observe(cx.now, cx.view.epoch(), took);
                 }
                 return Some(operation);
