@@ -24,6 +24,9 @@ const LARGE_BYTES: usize = 32 << 10;
 const PATIENCE: Duration = Duration::from_millis(500);
 /// A worker has a deep queue if its requests hold this much memory on average, in two periods in a row.
 const DEEP_BYTES: u128 = 96 << 10;
+/// No moment counts for more than this. A large request now and then would otherwise keep workers changing threads, each
+/// of which must dial the drives that have started since it last had work.
+const MAX_COUNTED_BYTES: u128 = DEEP_BYTES * 3 / 2;
 /// How long a worker still counts as active, or its queue as deep.
 const ACTIVE_FOR: Duration = Duration::from_millis(250);
 const DEEP_FOR: Duration = Duration::from_secs(1);
@@ -81,7 +84,8 @@ struct Placed {
 impl Demand {
     /// Notes how many requests the worker has from now on, and how much memory they hold.
     pub(crate) fn note(&mut self, now: Time, requests: usize, held_bytes: usize) {
-        self.byte_micros += self.held_bytes as u128 * (now - self.held_since).as_micros();
+        self.byte_micros +=
+            MAX_COUNTED_BYTES.min(self.held_bytes as u128) * (now - self.held_since).as_micros();
         (self.held_bytes, self.held_since) = (held_bytes, now);
         if held_bytes > 0 {
             self.active_until = now + ACTIVE_FOR;
@@ -354,6 +358,19 @@ mod tests {
             assert_eq!(host.run(8, asks), expected, "{asks:?}");
             assert_eq!(host.run(100, asks), expected, "{asks:?} does not stay put");
             assert_eq!(host.run(150, [LIGHT; 4]), ([0; 4], 0), "after {asks:?}");
+        }
+    }
+
+    #[test]
+    fn large_requests_make_a_deep_queue_only_if_one_is_outstanding_most_of_the_time() {
+        for (milliseconds, is_deep) in [(3, false), (8, true)] {
+            let (mut demand, mut now) = (Demand::default(), Time::ZERO);
+            for _ in 0..20 {
+                demand.note(now, 1, DEEP);
+                demand.note(now + Duration::from_millis(milliseconds), 0, 0);
+                now += Duration::from_millis(10);
+            }
+            assert_eq!(demand.is_deep(now), is_deep);
         }
     }
 
