@@ -4,7 +4,7 @@
 //! the next diff reads only the blocks that have changed: the new ones to copy them, and the old ones to take them out of
 //! the checksum.
 
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::thread;
@@ -17,6 +17,9 @@ use super::files::{Output, file_error};
 use super::{Copier, check_still_open, checksum_of_ranges, copy, recorded_checksum, snapshot_of};
 use crate::commands::snapshots::{SnapshotName, await_reconciliation};
 use crate::context::Outcome;
+
+/// Gathers small runs into one write.
+const BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(clap::Args)]
 pub(crate) struct ExportOptions {
@@ -161,7 +164,7 @@ fn write_backup(
 ) -> Outcome<u64> {
     let (failed, is_full) = (file_error(output.path), matches!(header, Header::Full(_)));
     let mut backup =
-        Writer::new(output.stream(), header).map_err(failed)?;
+        Writer::new(BufWriter::with_capacity(BUFFER_BYTES, &output.file), header).map_err(failed)?;
     let bytes = copy(source, ranges, checksum, |run| match run {
         Record::Zeroes { .. } if is_full => Ok(()),
         _ => backup.push(run).map_err(failed),
@@ -190,7 +193,7 @@ fn write_dense_image(
     output: &Output,
 ) -> Outcome<u64> {
     let (failed, mut pipe, mut end) =
-        (file_error(output.path), output.stream(), 0);
+        (file_error(output.path), BufWriter::with_capacity(BUFFER_BYTES, &output.file), 0);
     let mut write_at = |offset: u64, data: &[u8]| {
         io::copy(&mut io::Read::take(io::repeat(0), offset - end), &mut pipe).map_err(failed)?;
         end = offset + data.len() as u64;

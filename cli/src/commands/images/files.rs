@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, IsTerminal, Seek, SeekFrom, Write};
+use std::io::{self, IsTerminal, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileTypeExt;
@@ -15,11 +15,7 @@ use tempfile::{NamedTempFile, TempPath};
 
 use super::formats::misleading_extension;
 use super::interrupt;
-use super::pipe::PipeWriter;
 use crate::context::Outcome;
-
-/// Gathers small runs into one write.
-const BUFFER_BYTES: usize = 64 << 10;
 
 /// A path, or `-` for standard input or output.
 #[derive(Clone)]
@@ -157,15 +153,6 @@ impl<'a> Output<'a> {
 
     pub(super) fn is_pipe(&self) -> bool {
         matches!(self.naming, Naming::Pipe)
-    }
-
-    /// For writing from start to end. It must be flushed.
-    pub(super) fn stream(&self) -> Box<dyn Write + '_> {
-        if self.file.metadata().is_ok_and(|it| it.file_type().is_fifo()) {
-            Box::new(PipeWriter::new(&self.file))
-        } else {
-            Box::new(BufWriter::with_capacity(BUFFER_BYTES, &self.file))
-        }
     }
 
     pub(super) fn finish(self) -> io::Result<()> {
