@@ -45,6 +45,17 @@ impl Client {
     pub fn read_ranges<E>(
         &mut self,
         ranges: &[Range<u64>],
+        consume: impl FnMut(u64, &[u8]) -> Result<(), E>,
+    ) -> Result<Result<(), E>, Error> {
+        self.read_and_inspect(ranges, |_, _| {}, consume)
+    }
+
+    /// As [`Self::read_ranges`], but `inspect` first sees each reply as it arrives, in any order. It runs on the thread that
+    /// reads the socket, which has the data in its cache, and must not block.
+    pub fn read_and_inspect<E>(
+        &mut self,
+        ranges: &[Range<u64>],
+        inspect: impl FnMut(u64, &[u8]) + Send,
         mut consume: impl FnMut(u64, &[u8]) -> Result<(), E>,
     ) -> Result<Result<(), E>, Error> {
         thread::scope(|scope| {
@@ -52,7 +63,7 @@ impl Client {
             for _ in 0..BATCHES_IN_FLIGHT {
                 give_back.send(Batch::default()).expect("its receiver is here");
             }
-            let reader = scope.spawn(move || self.fill_batches(ranges, &empty, &hand_over));
+            let reader = scope.spawn(move || self.fill_batches(ranges, inspect, &empty, &hand_over));
             for batch in filled {
                 let mut rest = &batch.data[..];
                 for request in &batch.requests {
@@ -72,6 +83,7 @@ impl Client {
     fn fill_batches(
         &mut self,
         ranges: &[Range<u64>],
+        mut inspect: impl FnMut(u64, &[u8]),
         empty: &Receiver<Batch>,
         filled: &Sender<Batch>,
     ) -> Result<(), Error> {
@@ -85,7 +97,10 @@ impl Client {
                 window.batches.push_back(batch);
             }
             self.connection.flush()?;
-            self.drive(&mut window, Window::record, |window, _| {
+            let record = |window: &mut Window, request: Request, place, answer: Result<&[u8], _>| {
+                window.record(place, answer.inspect(|data| inspect(request.offset, data)));
+            };
+            self.drive(&mut window, record, |window, _| {
                 window.failure.is_some() || window.batches.front().is_none_or(|batch| batch.unanswered == 0)
             })?;
             if let Some(errno) = window.failure {
@@ -127,7 +142,7 @@ fn reads_of(&Range { start, end }: &Range<u64>) -> impl Iterator<Item = Request>
 }
 
 impl Window {
-    fn record(&mut self, _: Request, place: Place, answer: Result<&[u8], Errno>) {
+    fn record(&mut self, place: Place, answer: Result<&[u8], Errno>) {
         let batch = &mut self.batches[place.batch - self.first];
         batch.unanswered -= 1;
         match answer {
