@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use paddock_types::BLOCK_BYTES;
 use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_128;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// The sum of a hash of each block that is not all zeroes, seeded with its offset. So it does not depend on how the
 /// data was cut, or on whether zeroes are stored or are holes. And one snapshot's follows from another's and the blocks
@@ -19,7 +19,7 @@ impl Checksum {
     pub fn include(&mut self, start: u64, data: &[u8]) {
         for (block, offset) in data.chunks(BLOCK_BYTES).zip((start..).step_by(BLOCK_BYTES)) {
             if block != &[0; BLOCK_BYTES][..block.len()] {
-                self.0 = self.0.wrapping_add(XxHash3_128::oneshot_with_seed(offset, block));
+                self.0 = self.0.wrapping_add(xxh3_128_with_seed(block, offset));
             }
         }
     }

@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use paddock_types::{BLOCK_BYTES, is_plain_name};
 use serde::{Deserialize, Serialize, Serializer};
-use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::checksum::Checksum;
 
@@ -178,7 +178,7 @@ impl<W: Write> Writer<W> {
         self.body.clear();
         postcard::to_io(record, &mut self.body).expect("records are plain data");
         self.file.write_all(&(self.body.len() as u64).to_le_bytes())?;
-        self.checksum = XxHash3_64::oneshot_with_seed(self.checksum, &self.body);
+        self.checksum = xxh3_64_with_seed(&self.body, self.checksum);
         self.file.write_all(&self.checksum.to_le_bytes())?;
         self.file.write_all(&self.body)
     }
@@ -254,11 +254,7 @@ fn read_record(file: &mut impl Read, body: &mut Vec<u8>, previous: u64) -> Resul
     let length = usize::try_from(length).ok().filter(|&length| length <= 2 * MAX_RECORD_BYTES as usize);
     body.resize(length.ok_or(DiffError::Damaged)?, 0);
     file.read_exact(body)?;
-    if XxHash3_64::oneshot_with_seed(previous, body) == checksum {
-        Ok(checksum)
-    } else {
-        Err(DiffError::Damaged)
-    }
+    if xxh3_64_with_seed(body, previous) == checksum { Ok(checksum) } else { Err(DiffError::Damaged) }
 }
 
 fn read_array<const BYTES: usize>(file: &mut impl Read) -> io::Result<[u8; BYTES]> {

@@ -45,17 +45,6 @@ impl Client {
     pub fn read_ranges<E>(
         &mut self,
         ranges: &[Range<u64>],
-        consume: impl FnMut(u64, &[u8]) -> Result<(), E>,
-    ) -> Result<Result<(), E>, Error> {
-        self.read_and_inspect(ranges, |_, _| {}, consume)
-    }
-
-    /// As [`Self::read_ranges`], but `inspect` first sees each reply as it arrives, in any order. It runs on the thread that
-    /// reads the socket, which has the data in its cache, and must not block.
-    pub fn read_and_inspect<E>(
-        &mut self,
-        ranges: &[Range<u64>],
-        inspect: impl FnMut(u64, &[u8]) + Send,
         mut consume: impl FnMut(u64, &[u8]) -> Result<(), E>,
     ) -> Result<Result<(), E>, Error> {
         thread::scope(|scope| {
@@ -63,7 +52,7 @@ impl Client {
             for _ in 0..BATCHES_IN_FLIGHT {
                 give_back.send(Batch::default()).expect("its receiver is here");
             }
-            let reader = scope.spawn(move || self.fill_batches(ranges, inspect, &empty, &hand_over));
+            let reader = scope.spawn(move || self.fill_batches(ranges, &empty, &hand_over));
             for batch in filled {
                 let mut rest = &batch.data[..];
                 for request in &batch.requests {
@@ -83,7 +72,6 @@ impl Client {
     fn fill_batches(
         &mut self,
         ranges: &[Range<u64>],
-        mut inspect: impl FnMut(u64, &[u8]),
         empty: &Receiver<Batch>,
         filled: &Sender<Batch>,
     ) -> Result<(), Error> {
@@ -97,10 +85,7 @@ impl Client {
                 window.batches.push_back(batch);
             }
             self.connection.flush()?;
-            let record = |window: &mut Window, request: Request, place, answer: Result<&[u8], _>| {
-                window.record(place, answer.inspect(|data| inspect(request.offset, data)));
-            };
-            self.drive(&mut window, record, |window, _| {
+            self.drive(&mut window, Window::record, |window, _| {
                 window.failure.is_some() || window.batches.front().is_none_or(|batch| batch.unanswered == 0)
             })?;
             if let Some(errno) = window.failure {
@@ -142,7 +127,7 @@ fn reads_of(&Range { start, end }: &Range<u64>) -> impl Iterator<Item = Request>
 }
 
 impl Window {
-    fn record(&mut self, place: Place, answer: Result<&[u8], Errno>) {
+    fn record(&mut self, _: Request, place: Place, answer: Result<&[u8], Errno>) {
         let batch = &mut self.batches[place.batch - self.first];
         batch.unanswered -= 1;
         match answer {

@@ -63,7 +63,7 @@ impl Client {
     pub(crate) fn drive<S>(
         &mut self,
         state: &mut S,
-        mut answered: impl FnMut(&mut S, Request, Place, Result<&[u8], Errno>),
+        answered: impl Fn(&mut S, Request, Place, Result<&[u8], Errno>),
         is_done: impl Fn(&S, &Connection<Place>) -> bool,
     ) -> Result<(), Error> {
         let deadline = Instant::now() + self.timeout;
