@@ -13,8 +13,13 @@ use crate::{Client, Command, Errno, Error, Request};
 /// The most data that one request carries.
 pub const BULK_REQUEST_BYTES: u32 = 1 << 20;
 /// Requests are sent in batches of up to this many, or of as much data as the largest request has.
-const BATCH_REQUESTS: usize = 64;
-const BATCHES_IN_FLIGHT: usize = 8;
+const BATCH_WRITES: usize = 64;
+/// Longer bursts queue up at the replicas, so that the gateway takes those for late and asks for the data twice.
+const BATCH_READS: usize = 16;
+const WRITES_IN_FLIGHT: usize = 512;
+const READ_BATCHES_IN_FLIGHT: usize = 12;
+/// Those that are not in flight wait for the consumer, so that a pause of one side does not stop the other.
+const READ_BATCHES: usize = 32;
 
 /// Where a read's data belongs.
 #[derive(Clone, Copy, Default)]
@@ -49,7 +54,7 @@ impl Client {
     ) -> Result<Result<(), E>, Error> {
         thread::scope(|scope| {
             let ((give_back, empty), (hand_over, filled)) = (mpsc::channel(), mpsc::channel::<Batch>());
-            for _ in 0..BATCHES_IN_FLIGHT {
+            for _ in 0..READ_BATCHES {
                 give_back.send(Batch::default()).expect("its receiver is here");
             }
             let reader = scope.spawn(move || self.fill_batches(ranges, &empty, &hand_over));
@@ -77,7 +82,7 @@ impl Client {
     ) -> Result<(), Error> {
         let (mut reads, mut window) = (ranges.iter().flat_map(reads_of).peekable(), Window::default());
         while reads.peek().is_some() || !window.batches.is_empty() {
-            while reads.peek().is_some() {
+            while reads.peek().is_some() && window.batches.len() < READ_BATCHES_IN_FLIGHT {
                 // This waits for the consumer only while no reply can come.
                 let batch = if window.batches.is_empty() { empty.recv().ok() } else { empty.try_recv().ok() };
                 let Some(mut batch) = batch else { break };
@@ -102,7 +107,7 @@ impl Client {
     fn send_batch(&mut self, number: usize, batch: &mut Batch, reads: &mut impl Iterator<Item = Request>) {
         let mut at = 0;
         batch.requests.clear();
-        while batch.requests.len() < BATCH_REQUESTS
+        while batch.requests.len() < BATCH_READS
             && at < BULK_REQUEST_BYTES as usize
             && let Some(request) = reads.next()
         {
@@ -168,8 +173,8 @@ impl BulkWriter<'_> {
             (Request { command, offset, length, force_unit_access: false }, &mut self.client.connection);
         connection.send(request, Place::default(), |payload| payload.copy_from_slice(data));
         self.queued += 1;
-        if self.queued >= BATCH_REQUESTS || connection.unsent_bytes() >= BULK_REQUEST_BYTES as usize {
-            self.send(BATCH_REQUESTS * BATCHES_IN_FLIGHT)?;
+        if self.queued >= BATCH_WRITES || connection.unsent_bytes() >= BULK_REQUEST_BYTES as usize {
+            self.send(WRITES_IN_FLIGHT)?;
         }
         Ok(())
     }
