@@ -49,10 +49,10 @@ pub(crate) struct ExportOptions {
 /// Each of these returns the bytes of data that it copied.
 impl Copier<'_> {
     pub(super) fn export(&self, name: &str, output: Output, options: &ExportOptions) -> Outcome<u64> {
-        let bytes = match &options.since {
-            Some(since) => self.export_diff(name, since, &output, options)?,
-            None => self.export_whole(name, &output, options)?,
-        };
+        let bytes = output.writing_back(|| match &options.since {
+            Some(since) => self.export_diff(name, since, &output, options),
+            None => self.export_whole(name, &output, options),
+        })?;
         let failed = file_error(output.path);
         output.finish().map(|()| bytes).map_err(failed)
     }

@@ -7,15 +7,19 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, SystemTime};
 
 use paddock_admin_types::{Kind, Problem};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags};
 use tempfile::{NamedTempFile, TempPath};
 
 use super::formats::misleading_extension;
 use super::interrupt;
 use crate::context::Outcome;
+
+const WRITE_BACK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A path, or `-` for standard input or output.
 #[derive(Clone)]
@@ -153,6 +157,21 @@ impl<'a> Output<'a> {
 
     pub(super) fn is_pipe(&self) -> bool {
         matches!(self.naming, Naming::Pipe)
+    }
+
+    /// Runs `write`, and meanwhile has the kernel write the file to its drive and drop it from the cache. It would otherwise
+    /// begin with that only once a tenth of the host's memory is dirty, or at the last sync.
+    pub(super) fn writing_back<T>(&self, write: impl FnOnce() -> T) -> T {
+        thread::scope(|scope| {
+            let (_running, ended) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                // This fails for a pipe. A drive's error is reported by the last sync.
+                while ended.recv_timeout(WRITE_BACK_INTERVAL) == Err(RecvTimeoutError::Timeout)
+                    && rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed).is_ok()
+                {}
+            });
+            write()
+        })
     }
 
     pub(super) fn finish(self) -> io::Result<()> {
