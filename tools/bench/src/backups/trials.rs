@@ -60,6 +60,13 @@ impl<'a> Trials<'a> {
         );
 
         self.time_copy("export to a file", "paddock disk export vm@sunday vm.raw", peak.read)?;
+        let zeroes = format!(
+            "dd if=/dev/zero of=zeroes bs=1M iflag=count_bytes count={} conv=fsync",
+            self.args.disk_size
+        );
+        let rate = self.args.disk_size as f64 / MIB / self.cost(&zeroes)?.0;
+        self.results.add("dd of zeroes to such a file, % of the peak", 100.0 * rate / peak.read, None);
+        self.paddock.shell("rm zeroes")?;
         self.time_copy("import from a file", "paddock disk import vm.raw copy", peak.write)?;
         self.paddock
             .shell("rm vm.raw; paddock disk snapshot copy sunday; paddock disk apply first.diff copy")?;
