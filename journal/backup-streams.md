@@ -84,3 +84,25 @@ The next thing to try is the export's own thread, which hashes each byte twice a
 **A base that was never exported** is still read once. Only hashing at the nodes would keep the check exact. We estimate that it would send about 2.5 times the change, while the drives still read everything. It was not built.
 
 The scattered diff sent 2.12 times its change at 127 MiB/s in the old build, and 2.31 at 98 in the new, in one run each. The cause was not looked for.
+
+## A third try
+
+Each pair ran in turn against one cluster, on 8 cores of a busy machine, with a full disk of 1 GiB. Every output was compared with the old program's or with the image. The figures are medians of 7 runs in MiB/s, unless said otherwise. Single runs differ by 15%.
+
+| Change | Before | After | Verdict |
+| --- | --- | --- | --- |
+| 12 reads in flight and 32 buffers, in place of 8 for both: to a reader that stores nothing; to a file in memory; to `cat` into such a file | 1,124; 1,164; 873 | 1,491; 1,282; 902 | Kept. It takes 24 MiB more. |
+| Start the write-back every 20 ms: to ext4; to XFS, both on a loop device in memory; to a file in memory | 1,159; 1,281; 1,290 | 1,416; 1,542; 1,256 | Kept. On ext4 the command takes 0.26 s more of processor time. |
+| 12 bursts of 16 small reads, in place of 8 of 64: a diff's bytes against its change; its rate (15 runs) | 2.26, at most 2.42; 121 | 2.19, at most 2.32; 125 | Kept. |
+| Hash with AVX2; and also on the receiving thread ("Hash an export's data with AVX2, on the thread that receives it"): to a file | 1,218 | 1,165; 1,081 | Dropped. The hash waits for memory, and not for arithmetic. |
+| `vmsplice` of fresh huge pages; of small ones ("Hand an export's pipe fresh huge pages"): to `cat` (4 runs) | 895 | 865; 691 | Dropped. `cat` saved 0.25 s, and zeroing the pages took up to 0.75 s. |
+
+The second try's guess was wrong: the export's own hashing was never the limit. The gateway ran dry, because a buffer that waited for the output could not be in flight.
+Splicing the same pages again would need no zeroing. But a reader such as `pv` passes pages on without copying them, so a backup could change after it was written.
+
+A diff's bytes beyond 2.07 times its change grow with the burst: 2.07 with bursts of 8, 2.34 with 64 and 2.64 with 128. Its bitmap is only 0.013. We take the rest for hedged reads, which no metric counts.
+
+**The benchmark's two exports still miss 80% of the peak,** the more so because the deeper reads also serve the benchmark's own measure of that peak. Both write to memory, of which one thread allocates every page under the file's lock.
+`dd` of zeroes alone takes 0.52 s for the GiB, where the peak takes 0.56. And `cat` to `cat` reaches only 45 to 64% of the peak, so no writer to that pipe can meet the goal by plain writes.
+Filling a mapping of the file from several threads might meet it for a file in memory, which nobody backs up to, so it was not built.
+What is left in the export itself is its map, which takes 40 ms for each GiB before the first read, and 40 ms for the start and the admin API.
