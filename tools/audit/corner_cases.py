@@ -146,6 +146,10 @@ def lost_blocks_outlast_a_coalesce(t):
             invert(file.fileno(), copy["file_offset"] + 100, 64)
     t.dev("up", "--detach")
     t.load("g1")
+    # A coalesce reads no data. So it meets one loss that is known, and one that is not.
+    with probe(t) as client:
+        t.may_fail([client])
+        require(client.ask("read", under, 1) == nbd.EIO, "a block with no good copy gave no error")
     with zone_absent(t, "kill"):
         t.run("disk", "remove", "hot-1@coalesced", "--yes")
         t.serves(2)
@@ -157,7 +161,7 @@ def lost_blocks_outlast_a_coalesce(t):
             steps = (("read", cell), ("read", cell + 1), ("write", cell), ("read", cell))
             errors = [client.ask(kind, place, 1) for kind, place in steps]
             require(errors == [nbd.EIO, 0, 0, 0], f"{steps} gave {errors}")
-    require(t.history().errors()[nbd.EIO] == len(lost), "a guest got an error for a block that was not lost")
+    require(t.history().errors()[nbd.EIO] == len(lost) + 1, "a guest got an error for a block that was not lost")
     until("status names no lost block", lambda: "BLOCKS_LOST" not in t.attempt("status").stdout)
 
 

@@ -306,7 +306,7 @@ class ModelledDisks:
     def release(self, disk):
         """Ends the hold for a guest that was ended while its gateway was away, by opening the disk on that host."""
         info = self.info(disk)
-        if info and info["held"]:
+        if info and info["held"] and disk not in self.connections:
             leave(self.connect(self.cluster.socket(info["attached_to"] or info["migrating_to"]), disk))
 
     def run_command(self, *words, gateway=False, done=lambda: False, undo=lambda: None):
