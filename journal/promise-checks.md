@@ -597,6 +597,25 @@ Nothing checked V44, V45, V54 to V57, V61, V62, V72, V75, V76, V79 or V80, and o
 
 Four earlier runs near `40237e59` tried the port: `stale_epochs`, `reboots`, `damage_and_loss` and `upgrade`. All held.
 
+## At `8930e4e8`, "Name the client in tests whose process also plays an impostor"
+
+The checker was unchanged, and each run had seed 1. 39 of 44 plain runs held, and 7 of 8 with loss of power. None of 299,913 reads was wrong, and none of 292,898 acknowledged writes was found lost.
+Each failure was traced from its record. The diagnoses are model-labelled.
+
+| Promise | Scenario | Cause | Who was wrong |
+| --- | --- | --- | --- |
+| V3, V17 | `minority_with_two_replicas`, `many_connections` | As before. | Stated limits. |
+| V5 | `reads_while_a_zone_reboots` | A levelling's report waited a second for repairs, and the reads copied their blocks. | **Paddock.** [Fixed](bugs/reads-cause-a-bulk-catch-up.md#it-came-back-with-levellings). |
+| V23 | `upgrade` | A process from before the upgrade needed `readmit --force`. The last check had made that a stated limit. But `d397aac3` promised a plain `readmit` to programs that are no hypervisors, and judged that when they connect, which still works. | **Paddock.** Fixed: the key that the process shows now decides. |
+| V23 | `mix_with_failing_drives` | The checker took over a new clone at 32.81 s. Its first guest's gateway could reach no node until 32.99 s, and sent its first request at 33.22 s. So there was nothing to take. That guest got the free disk, and its successor was rightly refused. | The checker, in a race that is known. It is unchanged. |
+| V6, V7, V23 | `mix_with_old_drives`, with loss of power | One node had been levelled away from 12 slots. All nodes then lost power, and a second came back with an old folder. `accept-loss` cut three guests off, and the checker does not readmit those. **There was no `force-quorum`,** unlike in the earlier checks. | **Paddock,** in [a known issue](../docs/known-issues.md#hangs-and-crashes) that stays open. |
+
+The last row's cure would let the operator vouch for the one holder that is left, as is done for two. The risk is the same: that holder may have lost a write unnoticed. But its drive would become the only copy, and the other two would be filled from it and not merged.
+That is a new rule of replication, which needs the model, seeds and an attack. It was not begun.
+
+`unnoticed_old_drive` fails with loss of power whenever its old drive is noticed, as at `5e20e5e0`. The checker allows that slot to need `accept-loss`, but waits for the guest before it gives the command. So there it is the checker's order that is wrong.
+It is unchanged. A copy that gives the command first held with seeds 1 to 16. One of those needed `accept-loss`, and its guest got the right data and no error.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.

@@ -51,6 +51,7 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [A story about returning drives that depended on chance](returning-drives.md)
 - [A review of the tests that changed after `19ad37d0`](review-after-19ad37d0.md)
 - [A review of the changes from 81323db2 to e61fb9a5](review-after-81323db2.md)
+- [Review of the changed tests that had none at `a744c78a`, and of later ones](review-after-a744c78a.md)
 - [Review of the tests that changed after `f77e60a8`](review-after-f77e60a8.md)
 - [Revocations](revocations.md)
 - [Resumed rolls and long writes](rolls-and-long-writes.md)
