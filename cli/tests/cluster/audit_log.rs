@@ -52,6 +52,29 @@ fn each_command_is_listed_once_with_its_time_caller_and_outcome() {
 }
 
 #[test]
+fn a_batch_of_snapshots_is_listed_as_refused_for_the_disks_that_got_none() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    for line in ["disk create a 16M", "disk create b 16M", "disk snapshot a monday"] {
+        rig.run(line);
+    }
+    for disks in ["a b monday", "a mistyped tuesday", "a b tuesday"] {
+        rig.attempt(&format!("disk snapshot {disks}"));
+    }
+
+    let log: Vec<AuditEntry> = rig.json("audit snapshot");
+
+    assert_eq!(
+        Vec::from_iter(log.iter().map(|it| it.outcome.as_str())),
+        [
+            "ok",
+            "refused: for a and b: a@monday already exists",
+            "refused: there is no disk named mistyped",
+            "ok"
+        ]
+    );
+}
+
+#[test]
 fn every_node_gives_the_same_log_although_it_was_wiped_or_joined_late() {
     let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
     // These fill several segments, and the event log is compacted meanwhile.

@@ -8,8 +8,8 @@ use std::fmt::Write;
 use paddock_types::{DiskId, Generation, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::words::span;
-use crate::{Access, Command, Era, Intent, Labels, NewDisk, Outcome, Provenance, Role, SnapshotsFate, State};
+use crate::words::{list, span};
+use crate::{Access, Command, Era, Intent, Labels, NewDisk, Provenance, Refusal, Role, SnapshotsFate, State};
 
 /// Bounds a record, and so the files. A longer text is cut.
 const MAX_TEXT_BYTES: usize = 8 << 10;
@@ -39,7 +39,12 @@ impl State {
         position <= self.position && self.era_at(position) == era
     }
 
-    pub(crate) fn audit(&mut self, mut command: String, from: &Provenance, outcome: &Outcome) -> AuditRecord {
+    pub(crate) fn audit(
+        &mut self,
+        mut command: String,
+        from: &Provenance,
+        refusal: Option<String>,
+    ) -> AuditRecord {
         self.audited += 1;
         command.truncate(command.floor_char_boundary(MAX_TEXT_BYTES));
         AuditRecord {
@@ -48,8 +53,19 @@ impl State {
             time: from.time,
             who: from.caller.as_ref().map_or("the cluster".to_owned(), |it| it.subject.replace('/', " ")),
             command,
-            refusal: outcome.as_ref().err().map(ToString::to_string),
+            refusal,
         }
+    }
+
+    /// Names the disks that a batch has passed over, with the first reason.
+    pub(crate) fn partial_refusal(&self, groups: &[(Vec<DiskId>, Refusal)]) -> Option<String> {
+        let (_, reason) = groups.first()?;
+        let names = groups.iter().flat_map(|(disks, _)| disks).map(|&disk| self.words_for_disk(disk));
+        Some(format!("for {}: {reason}", list(&Vec::from_iter(names))))
+    }
+
+    fn words_for_disk(&self, id: DiskId) -> String {
+        self.disk(id).map_or_else(|| format!(":{}", id.0), |it| it.name.clone())
     }
 
     /// The text of each of the command's records. A batch has one for each new disk, so that no name is cut off.
@@ -62,7 +78,7 @@ impl State {
     /// that nobody has asked for.
     #[expect(clippy::too_many_lines, reason = "it is a table with a row for each command")]
     fn words_for(&self, command: &Command) -> Option<String> {
-        let named = |id: &DiskId| self.disk(*id).map_or_else(|| format!(":{}", id.0), |it| it.name.clone());
+        let named = |id: &DiskId| self.words_for_disk(*id);
         let node_named = |node: &NodeId| self.name_of(*node);
         let all_named = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().map(node_named)).join(" ");
         let forced = |force: &bool| if *force { " --force" } else { "" };
@@ -86,6 +102,7 @@ impl State {
             Command::RestoreDisk { disk, name } => format!("trash restore {} --as {name}", named(disk)),
             Command::PurgeDisk { disk } => format!("trash purge {}", named(disk)),
             Command::SetTrash(stay) => format!("trash keep {}", span(*stay)),
+            Command::SnapshotDisks { groups, .. } if groups.is_empty() => return None,
             Command::SnapshotDisks { name, retention, .. } => {
                 let text =
                     with(format!("disk snapshot {name}"), "--keep", retention.as_ref().map(|it| it.keep));

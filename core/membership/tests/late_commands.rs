@@ -206,6 +206,21 @@ fn a_repeat_is_answered_with_its_own_disk_after_that_was_removed_and_its_name_re
 }
 
 #[test]
+fn a_removal_is_answered_although_the_trash_was_emptied_at_once() {
+    let mut cluster = Cluster::new(3, 3);
+    let creation = cluster.give(Command::create_disk("d1", GIB));
+    cluster.deliver(&creation).unwrap();
+    let disk = cluster.disk("d1").clone();
+    let removal = cluster.give(Command::RemoveDisk { disk: disk.id, how: Default::default() });
+    cluster.deliver(&removal).unwrap();
+
+    cluster.order(Event::EmptyTrash(vec![(cluster.state.position(), disk.id)])).unwrap();
+
+    assert_eq!(cluster.state.disk(disk.id), None);
+    assert_eq!([creation, removal].map(|it| cluster.state.disk_of_command(it.id)), [Some(&disk); 2]);
+}
+
+#[test]
 fn a_command_is_refused_if_its_caller_is_revoked_before_it_is_applied() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let caller =

@@ -82,6 +82,9 @@ super::json! {
 
     pub struct RemovedAttachment {
         pub token: String,
+        /// No disk had the token, so it had ended already or is mistyped.
+        #[serde(default)]
+        pub was_unknown: bool,
     }
 }
 

@@ -21,7 +21,9 @@ impl Change<'_> {
         let words =
             if self.state.outcome_of(id).is_none() { self.state.records_for(command) } else { Vec::new() };
         let outcome = self.command_once(id, command, from);
-        self.audited.extend(words.into_iter().map(|words| self.state.audit(words, from, &outcome)));
+        let in_part = self.state.partial_refusal(&std::mem::take(&mut self.passed_over));
+        let refusal = outcome.as_ref().err().map(ToString::to_string).or(in_part);
+        self.audited.extend(words.into_iter().map(|words| self.state.audit(words, from, refusal.clone())));
         outcome
     }
 
@@ -35,7 +37,11 @@ impl Change<'_> {
             self.state.credentials.record_with(&caller.subject, caller.serial, &caller.scope);
         }
         self.time = from.time;
-        let before = command.disk().and_then(|disk| self.state.disks.share(disk));
+        let subject = match *command {
+            Command::RemoveToken(token) => self.state.owners.token(token).map(|it| it.disk),
+            _ => command.disk(),
+        };
+        let before = subject.and_then(|disk| self.state.disks.share(disk));
         let outcome = if self.state.has_overtaken(command, from.seen) {
             Err(Refusal::Overtaken)
         } else {
@@ -130,6 +136,8 @@ impl State {
                 _,
             ) => self.disk_named(name).map_or(Product::None, |disk| Product::Disk(disk.id)),
             (Command::MakeToken { .. }, _) => Product::Serial(self.highest_serial()),
+            // The trash may be emptied at any moment, by an event that leaves no record.
+            (Command::RemoveDisk { .. }, Some(disk)) => Product::RemovedDisk(Box::new(disk.clone())),
             (_, Some(disk)) if self.disk(disk.id).is_some() => Product::Disk(disk.id),
             (_, Some(disk)) => Product::RemovedDisk(Box::new(disk.clone())),
             (_, None) => Product::None,

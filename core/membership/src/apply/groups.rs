@@ -24,9 +24,9 @@ impl Change<'_> {
     ) -> Outcome {
         check_name(name)?;
         for members in groups {
-            if self.ensure_snapshot(members, name).is_ok()
-                && let Some(retention) = retention
-            {
+            if let Err(refusal) = self.ensure_snapshot(members, name) {
+                self.passed_over.push((members.clone(), refusal));
+            } else if let Some(retention) = retention {
                 for &id in members {
                     self.remove_surplus(id, name, retention);
                 }

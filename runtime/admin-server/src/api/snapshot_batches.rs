@@ -35,6 +35,10 @@ pub(super) async fn create(
         })
     };
     let committed = cluster.command(key.with(&batch), command).await?;
+    if let Some(unknown) = batch.groups.iter().find_map(|names| find_group(&committed, names).err()) {
+        // The command has only the disks that exist, so this refusal is entered in the audit log by itself.
+        _ = cluster.command(key.with(&(&batch, "unknown")), |_| Err(unknown.into())).await;
+    }
     let disks = known(&committed).concat();
     let is_pending =
         |view: &View| disks.iter().filter_map(|&id| view.disk(id)).any(|it| it.history.pending.is_some());

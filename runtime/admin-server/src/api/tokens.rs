@@ -88,7 +88,9 @@ pub(super) async fn create(
     let token = Box::new(NewToken { snapshot: snapshot.map(str::to_owned), host, role, label, random });
     let committed = cluster
         .command(key.with(&wanted), |view| {
-            Ok(Command::CreateToken { disk: find_disk(view, disk)?.id, token })
+            let disk = find_disk(view, disk)?.id;
+            find_gateway(view, &wanted.host)?;
+            Ok(Command::CreateToken { disk, token })
         })
         .await?;
     let name = committed.disk()?.name.clone() + &snapshot.map(|it| format!("@{it}")).unwrap_or_default();
@@ -116,7 +118,7 @@ pub(super) async fn remove(
     let parsed = token.parse::<Token>().map_err(|error| Problem::new(Kind::Invalid, "bad_token", error))?;
     let committed = cluster.command(key, |_| Ok(Command::RemoveToken(parsed))).await?;
     cluster.await_fence(&committed).await?;
-    Ok(Json(RemovedAttachment { token }))
+    Ok(Json(RemovedAttachment { token, was_unknown: committed.disk().is_err() }))
 }
 
 fn attachments_of(view: &View, disk: &Disk) -> Vec<DiskAttachment> {
