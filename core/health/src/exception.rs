@@ -245,6 +245,14 @@ impl ExceptionList<'_> {
             });
             self.described(code, prefix, drives.collect());
         }
+        let waits = |(drive, it): (DriveId, &Drive)| {
+            it.is_failed() && it.state == MemberState::Away && state.are_most_drives_away(drive.host())
+        };
+        if state.drives_needing_care().any(waits) {
+            let next = "most of a node's drives are down, so check its controller; their copies are made anew only \
+                        after the grace period, or at once with paddock drive replace or paddock drive remove";
+            self.advise(Code::DrivesFailed, next);
+        }
     }
 
     fn in_culprits(&mut self, culprits: &Culprits) {

@@ -33,7 +33,7 @@ const DRAWS_WORTH_REMEMBERING: usize = 2_000_000;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
     pub epoch: Epoch,
-    /// The gravest among the exceptions.
+    /// The gravest among the exceptions, and at least `Degraded` while a slot is.
     pub level: Level,
     /// One sentence.
     pub verdict: String,
@@ -188,7 +188,9 @@ impl Health {
         health.has_culprits =
             !culprits.slow_drives.is_empty() || culprits.links_after(state, waited).next().is_some();
         health.exceptions = exception::find(state, reports, &space, &health, &findings, &culprits);
-        health.level = health.exceptions.iter().map(|each| each.code.level()).max().unwrap_or_default();
+        let levels = health.exceptions.iter().map(|each| each.code.level());
+        health.level =
+            levels.chain((health.slots.degraded > 0).then_some(Level::Degraded)).max().unwrap_or_default();
         health.verdict = health.verdict();
         health
     }

@@ -206,9 +206,7 @@ impl State {
     /// If most of a node's drives are away, the likely cause is a cable or a controller, and copying them all would
     /// cost as much as the loss of the node. They then get the node's grace period, as a missing drive does.
     pub fn grace_of_drive(&self, drive: DriveId) -> Duration {
-        let states = || self.drives_of(drive.host()).map(|(_, record)| record.state);
-        let are_most_away = states().filter(|&it| it == MemberState::Away).count()
-            > states().filter(|it| it.is_present()).count();
+        let are_most_away = self.are_most_drives_away(drive.host());
         let of_host = self.grace_of(self.host_of(drive));
         match self.expect_drive(drive).outage.as_ref().map(|outage| outage.trouble).filter(|_| !are_most_away)
         {
@@ -216,6 +214,11 @@ impl State {
             Some(Trouble::Hung) => of_host.min(self.settings.lease * LEASES_AFTER_HANG),
             Some(Trouble::Missing) | None => of_host,
         }
+    }
+
+    pub fn are_most_drives_away(&self, node: NodeId) -> bool {
+        let states = || self.drives_of(node).map(|(_, record)| record.state);
+        states().filter(|&it| it == MemberState::Away).count() > states().filter(|it| it.is_present()).count()
     }
 
     /// The last epoch in which a drive left or rejoined. Every drive records that epoch.

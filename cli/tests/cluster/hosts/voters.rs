@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Status, VoterState};
@@ -74,8 +75,7 @@ fn put_the_founder_back_to_before_its_first_start(site: Site) {
     assert!(!site.command("disk create other 4M").output().unwrap().status.success());
 }
 
-#[test]
-fn a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says() {
+fn with_two_of_three_voters_replaced() -> Site {
     let mut site = Site::with_nodes(3);
     site.run("disk create vm 4M");
     site.client("n1", "vm").write(0, b"monday").unwrap();
@@ -92,6 +92,23 @@ fn a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says() 
         site.start("node", lost);
     }
     site.until_voters_wait(2);
+    site
+}
+
+#[test]
+fn the_old_addresses_of_replaced_voters_are_not_called_broken_links() {
+    let (site, began) = (with_two_of_three_voters_replaced(), Instant::now());
+    // A link is named after ten seconds.
+    until("a broken link would have been named", || {
+        let exceptions = site.status().exceptions;
+        assert!(exceptions.iter().all(|it| it.code != "LINKS_BROKEN"), "{exceptions:?}");
+        began.elapsed() > Duration::from_secs(20)
+    });
+}
+
+#[test]
+fn a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says() {
+    let site = with_two_of_three_voters_replaced();
     site.run("force-quorum --yes");
     until("all three are back", || site.status().quorum && site.status().nodes.away == 0);
 

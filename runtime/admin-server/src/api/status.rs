@@ -173,6 +173,10 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
         exceptions.extend(of_voters);
         (health.level, health.verdict.clone())
     } else {
+        // A voter that has replaced a lost one is probed at the old address, until a quorum has recorded its own.
+        if of_voters.as_ref().is_some_and(|it| it.code == Exception::AWAITING_FORCE_QUORUM) {
+            exceptions.retain(|it| it.code != paddock_health::Code::LinksBroken.name());
+        }
         exceptions.splice(..0, of_voters);
         (
             Level::Stalled,

@@ -43,6 +43,7 @@ const MAX_DEFAULT_MEMORY_BYTES: u64 = 8 * DEFAULT_STORE_MEMORY_BYTES;
 const MIN_STORE_MEMORY_BYTES: u64 = 5 << 20;
 /// How often the main thread looks whether a drive has opened, or let go of its device.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+const SLOW_OPENING: Duration = Duration::from_secs(10);
 
 pub(crate) struct Drives {
     host: Host,
@@ -95,7 +96,8 @@ impl Drives {
     }
 
     /// Waits until one drive is open. Fails if none can be, since such a node would be of no use.
-    pub(crate) async fn until_one_is_open(&self) -> Result<(), DaemonError> {
+    pub(crate) async fn until_one_is_open(self: &Arc<Self>) -> Result<(), DaemonError> {
+        tokio::spawn(Arc::clone(self).log_slow_openings());
         let mut notified_at = None;
         loop {
             let phases = Vec::from_iter(self.all().iter().map(|drive| drive.state().phase.clone()));
@@ -118,6 +120,13 @@ impl Drives {
         self.handle.get_or_init(|| handle.clone());
         tokio::spawn(Arc::clone(self).follow_removals());
         tokio::spawn(Arc::clone(self).log_hangs());
+    }
+
+    async fn log_slow_openings(self: Arc<Self>) {
+        sleep(SLOW_OPENING).await;
+        for drive in self.all().iter().filter(|it| matches!(it.state().phase, Phase::Opening)) {
+            warn!("{} has not opened yet; it hangs, or is blank and being read", self.describe(drive));
+        }
     }
 
     /// The threads of a drive that hangs cannot say so themselves.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use paddock_health::Code;
+use paddock_health::{Code, Level};
 use paddock_membership::{Command, MemberState, Refusal, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 use paddock_store_api::MemoryDevice;
@@ -170,6 +170,21 @@ fn an_only_drive_most_of_a_nodes_drives_and_one_that_is_missing_get_the_nodes_gr
         cluster.wait_until(|it| it.state().slot_count(first) == 0);
         assert_eq!(cluster.read(guest, block), "monday");
     }
+}
+
+#[test]
+fn status_is_degraded_and_promises_no_copying_while_most_of_a_nodes_drives_have_failed() {
+    let (mut cluster, guest, block, drive) = monday_on(4, &[3]);
+    let other = drive.host().drive(drive.number() % 3 + 1);
+    [drive, other].into_iter().for_each(|it| cluster.fail(it));
+    cluster.write(guest, block, "tuesday");
+    cluster.run_for(Duration::from_secs(30));
+
+    let health = cluster.health(cluster.leader().unwrap());
+
+    assert_eq!((health.drives.failed, health.slots.moving, health.level), (2, 0, Level::Degraded));
+    let failed = health.exceptions.iter().find(|it| it.code == Code::DrivesFailed).unwrap();
+    assert!(failed.next.contains("only after the grace period"), "{health:?}");
 }
 
 #[test]
