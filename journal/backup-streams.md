@@ -34,7 +34,10 @@ An accepted loss drops a snapshot's checksum.
 A copy never reconnects, so the end of its key already proves that it will never finish. The event that ends the key now undoes the copy. It rolls back to the base's id, and does not just drop the top layer:
 if the base is removed meanwhile, that layer holds the base's data too.
 
-A diff's growth is not undone, since nothing else ever shrinks a disk. A diff in a file is still checked first, for that reason alone.
+A diff's growth cannot be undone, since nothing else ever shrinks a disk. A diff in a file is still checked first, for that reason alone.
+
+At first a damaged diff from a pipe left its disk grown, which moves the end of a disk away from its partition table's spare copy. Shrinking it in the undoing event would have to release slots under replicas that still hold their objects, for one rare case.
+So only a diff that would grow its disk is spooled, to `TMPDIR` or `/var/tmp`. If that has no room, the error asks for `disk grow` first, after which the diff needs no scratch space.
 
 ## Raw images in pipes
 

@@ -78,7 +78,7 @@ impl Confirmation {
         if !io::stdin().is_terminal() {
             return Err(refused.because(risk).next("repeat the command with --yes"));
         }
-        eprint!("{risk}\nType {word} to go on: ");
+        _ = write!(io::stderr(), "{risk}\nType {word} to go on: ");
         let answer = io::stdin().lines().next().and_then(Result::ok).unwrap_or_default();
         if answer.trim() == word { Ok(()) } else { Err(refused) }
     }

@@ -1,12 +1,20 @@
 //! The `paddock` command: a node, a gateway and the operator's tools, in one binary.
 
+#![warn(clippy::print_stderr, reason = "it panics if nobody reads; use `remark!`")]
+
+/// Writes a line to stderr. A command goes on although that is a closed pipe, a full file or a terminal that has gone.
+macro_rules! remark {
+    ($($text:tt)*) => {{
+        _ = std::io::Write::write_all(&mut std::io::stderr(), (format!($($text)*) + "\n").as_bytes());
+    }};
+}
+
 mod commands;
 mod context;
 mod examples;
 mod format;
 mod paths;
 
-use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -57,8 +65,7 @@ fn main() -> ExitCode {
         Err(help_or_misuse) => help_or_misuse.exit(),
     };
     let Err(problem) = outcome else { return ExitCode::SUCCESS };
-    // A reader such as `head` may have left, and the exit code must still be the problem's.
-    _ = writeln!(io::stderr(), "{} {problem}", console::style("error:").for_stderr().red().bold());
+    remark!("{} {problem}", console::style("error:").for_stderr().red().bold());
     if json {
         context::print_json(&serde_json::json!({ "error": problem }));
     }

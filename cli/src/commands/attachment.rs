@@ -70,7 +70,15 @@ impl Command {
                 context.show(&issued, describe(&issued));
             }
             Self::Remove { token } => {
-                context.show(&client.remove_attachment(&token)?, format!("removed {token}"))
+                let removed = client.remove_attachment(&token)?;
+                let text = if removed.was_unknown {
+                    format!(
+                        "no disk has the token {token}; `paddock attachment list` shows those that remain"
+                    )
+                } else {
+                    format!("removed {token}")
+                };
+                context.show(&removed, text);
             }
             Self::List { disk, host } => {
                 let all = client.attachments(disk.as_deref(), host.as_deref())?;

@@ -1,13 +1,11 @@
 //! `paddock audit`.
 
 use std::fmt::Write;
-use std::time::{Duration, SystemTime};
 
-use humantime::format_rfc3339_seconds;
 use paddock_admin_types::{AuditEntry, AuditFilter, Kind, Problem};
 
 use crate::context::{Context, Outcome};
-use crate::format::count;
+use crate::format::{count, date};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -50,9 +48,9 @@ impl Args {
 fn lines(entries: &[AuditEntry]) -> String {
     let mut text = String::new();
     for AuditEntry { number, time, who, command, outcome } in entries {
-        let time = format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(*time));
+        let time = if *time == 0 { "-".to_owned() } else { date(*time) };
         // A refused command may hold any text, which must neither fake a line nor steer the terminal.
-        let line = format!("{number:<5} {time}  {who}  {command}  [{outcome}]")
+        let line = format!("{number:<5} {time:<20}  {who}  {command}  [{outcome}]")
             .replace(char::is_control, "\u{fffd}");
         _ = writeln!(text, "{line}");
     }

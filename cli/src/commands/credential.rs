@@ -181,7 +181,7 @@ impl TokenCommand {
                 })?;
                 context.show(&token, &token.token);
                 let (lasts, serial) = (format_duration(expires), token.serial);
-                eprintln!(
+                remark!(
                     "this token lets hosts in for {lasts}, or until `paddock token withdraw {serial}`\n  \
                      next:  paddock join {role} --help"
                 );
@@ -245,7 +245,7 @@ impl Command {
                 }
                 save(context, &new, &file)?;
                 let old = old.identity();
-                eprintln!("  next:  paddock credential revoke {old} --through {}", old.serial.0);
+                remark!("  next:  paddock credential revoke {old} --through {}", old.serial.0);
             }
             Self::Revoke { role, name, through, force, confirmation } => {
                 let risk = format!(
@@ -256,7 +256,7 @@ impl Command {
                     context.client()?.revoke(&Revocation { role: role.into(), name, through }, force)?;
                 context.show(&revocation, format!("revoked {role} {}", revocation.name));
                 if !revocation.unaware_nodes.is_empty() {
-                    eprintln!(
+                    remark!(
                         "these nodes have not heard of that, so the revoked credential can still mislead them: {}\n  \
                          next:  keep its holder off the cluster's network until `paddock wait` has returned",
                         crate::format::list(&revocation.unaware_nodes)
@@ -283,7 +283,7 @@ impl Command {
                 check_replaceable(&file, &credential)?;
                 save(context, &credential, &file)?;
                 if known.is_none() {
-                    eprintln!(
+                    remark!(
                         "no node answered, so this credential does not work if {role} {name} was ever revoked\n  \
                          next:  in that case, issue it again with PADDOCK_CONFIG set, while a node runs"
                     );
@@ -332,7 +332,7 @@ impl TokenSource {
         match &self.token_file {
             Some(file) => secret::read(file).map_err(failed("bad_token")),
             None if io::stdin().is_terminal() => {
-                eprint!("Paste the token (it is not shown): ");
+                _ = io::Write::write_all(&mut io::stderr(), b"Paste the token (it is not shown): ");
                 console::Term::stderr().read_secure_line().map_err(failed("bad_token"))
             }
             None => io::read_to_string(io::stdin()).map_err(failed("bad_token")),

@@ -244,7 +244,7 @@ impl Moves {
     ) -> Outcome {
         let amount = recovery::amount(preview);
         if !preview.fits {
-            eprintln!(
+            remark!(
                 "warning: the drives left in service could not hold all the data, so recovery would be held"
             );
         }
@@ -262,6 +262,10 @@ impl Moves {
         } else {
             format!("{added}moving {amount}; `paddock recovery watch` shows the progress")
         };
+        // A cluster of `paddock dev` lists its drives in a file beside its admin's configuration.
+        if let Ok(cluster) = paddock_dev::Cluster::open(context.config().with_file_name(".")) {
+            _ = cluster.refresh();
+        }
         let Preview { copies, bytes, fits } = preview;
         let name = goal.whole.or(goal.gone);
         context.show(&json!({ "name": name, "copies": copies, "bytes": bytes, "fits": fits, "applied": !self.preview }), text);

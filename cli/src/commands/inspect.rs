@@ -93,7 +93,7 @@ impl Args {
         // A dead drive is a common reason to look at the others.
         let shown = if nodes.is_empty() { Ok(()) } else { self.show(context, nodes) };
         let last = unreadable.pop();
-        unreadable.iter().for_each(|problem| eprintln!("error: {problem}"));
+        unreadable.iter().for_each(|problem| remark!("error: {problem}"));
         last.map_or(shown, Err)
     }
 

@@ -133,7 +133,7 @@ impl Add {
         })?;
         let zone = zone.map(|zone| format!(" --zone {zone}")).unwrap_or_default();
         let join = format!("paddock join node --name {name}{zone} --weight {weight} --address ITS_IP");
-        eprintln!(
+        remark!(
             "{name} will be given {amount}. Within an hour, run this on its host, and paste the token:\n  {join}"
         );
         result["token"] = token.token.clone().into();
@@ -141,7 +141,7 @@ impl Add {
         if wait {
             recovery::await_node(&client, |node| node.name == name && node.intent != Intent::Remove)?;
             recovery::follow_node(&client, &name, Goal::Whole)?;
-            eprintln!("{name} has joined, and holds its share");
+            remark!("{name} has joined, and holds its share");
         }
         Ok(())
     }
@@ -158,7 +158,7 @@ impl Change {
             remark_on_new_zone(&client, zone)?;
         }
         if !preview.fits {
-            eprintln!(
+            remark!(
                 "warning: the nodes left in service could not hold all the data, so recovery would be held"
             );
         }
@@ -193,7 +193,7 @@ impl Change {
 fn remark_on_new_zone(client: &Client, zone: &str) -> Outcome {
     let zones = BTreeSet::from_iter(client.nodes()?.into_iter().map(|node| node.zone));
     if !zones.contains(zone) {
-        eprintln!("{zone} is a new zone, beside {}", list(&Vec::from_iter(zones)));
+        remark!("{zone} is a new zone, beside {}", list(&Vec::from_iter(zones)));
     }
     Ok(())
 }

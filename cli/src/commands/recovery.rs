@@ -1,5 +1,6 @@
 //! `paddock recovery`: the settings and the progress of bulk moves. Other commands show that progress too.
 
+use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -81,6 +82,9 @@ impl Command {
                 change(SettingsChange::TrustsWholeCopies(policy == WholeCopies::Accept))
             }
             Self::Cap { rate } => {
+                if (1..1 << 20).contains(&rate) {
+                    remark!("warning: {} a second all but stops recovery; a usual cap is 100M", size(rate));
+                }
                 change(SettingsChange::RecoveryCapBytesPerSecond((rate > 0).then_some(rate)))
             }
             Self::Grace { time, preview, wait } => return set_grace(context, &client, time, preview, wait),
@@ -100,7 +104,7 @@ fn set_grace(context: &Context, client: &Client, time: Duration, only_preview: b
     let out = client.status()?.nodes.out;
     let settings = client.change_settings(&change)?;
     if preview.copies > 0 {
-        eprintln!("absent nodes have used that much grace already, so this moves {}", amount(&preview));
+        remark!("absent nodes have used that much grace already, so this moves {}", amount(&preview));
     }
     if preview.copies > 0 && wait {
         client.wait_for(Duration::MAX, |status| status.nodes.out > out || status.nodes.away == 0, |_| {})?;
@@ -137,7 +141,7 @@ pub(super) fn follow_until(
     client: &Client,
     is_reached: impl Fn(&[Node]) -> Outcome<bool>,
 ) -> Outcome<Status> {
-    let (bar, mut finished_at) = (progress_bar(0), None);
+    let (bar, mut finished_at, mut explained) = (progress_bar(0), None, BTreeSet::new());
     loop {
         let status = client.wait_for(Duration::MAX, |_| true, |_| {})?;
         let nodes = client.nodes()?;
@@ -158,6 +162,12 @@ pub(super) fn follow_until(
                 Some(_) => {}
                 None if shown(Code::WritesMissed).is_some() && waited < LISTING_PATIENCE => {}
                 None => return Ok(status),
+            }
+        }
+        for Exception { code, message, next, .. } in &status.exceptions {
+            let holds_up = [Code::RecoveryHeld.name(), Code::RecoveryPaused.name()].contains(&code.as_str());
+            if holds_up && status.slots.moving > 0 && explained.insert(code.clone()) {
+                bar.suspend(|| remark!("waiting, since {message}\n  next:  {next}"));
             }
         }
         let total = bar.length().unwrap_or_default().max(status.bytes_to_move);

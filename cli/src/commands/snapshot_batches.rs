@@ -95,7 +95,7 @@ impl Snapshot {
         let (mut groups, mut by_value) = (Vec::new(), BTreeMap::<String, Vec<String>>::new());
         for mut disk in client.find_disks(&DiskFilter { label, ..DiskFilter::default() })? {
             if let Some(unfinished) = &disk.unfinished {
-                eprintln!("leaving out {}: its {} has not finished", disk.name, unfinished.command);
+                remark!("leaving out {}: its {} has not finished", disk.name, unfinished.command);
             } else if let Some(value) = self.group_by.as_ref().and_then(|key| disk.labels.remove(key)) {
                 by_value.entry(value).or_default().push(disk.exact_name());
             } else {
@@ -127,7 +127,7 @@ impl Snapshot {
             let is_gone =
                 |group: &mut RefusedGroup| group.disks.len() == 1 && group.problem.kind == Kind::NotFound;
             for gone in progress.refused.extract_if(.., is_gone) {
-                eprintln!("leaving out {}: it has just been removed or renamed", list(&gone.disks));
+                remark!("leaving out {}: it has just been removed or renamed", list(&gone.disks));
             }
         }
         failure(&progress, &batch.name).map_or(Ok(progress.taken), Err)
@@ -147,7 +147,7 @@ fn failure(BatchProgress { taken, pending, refused }: &BatchProgress, name: &str
         return Some(problem.next("paddock status, and then run the command again"));
     };
     for group in others {
-        eprintln!("{}: {}", list(&group.disks), group.problem.message);
+        remark!("{}: {}", list(&group.disks), group.problem.message);
     }
     Some(Problem { message, ..first.problem.clone() }.because(&first.problem.message))
 }

@@ -174,7 +174,7 @@ fn make_clone(client: &Client, source: &str, new: &NewClone) -> Outcome<Disk> {
     let (disk, snapshot) = source.split_once('@').map_or((source, None), |(disk, it)| (disk, Some(it)));
     let clone = client.create_clone(disk, snapshot, new)?;
     if clone.unfinished.is_some() {
-        eprintln!(
+        remark!(
             "waiting for {disk} to be quiesced and clean\n  to give up: paddock disk remove {}",
             new.name
         );
@@ -219,7 +219,7 @@ pub(super) fn await_snapshot(client: &Client, disk: Disk, name: &SnapshotName) -
         } else {
             "its gateway has to finish the writes in flight"
         };
-        eprintln!("waiting to take {name}: {cause}\n  to give up: paddock disk remove {name}");
+        remark!("waiting to take {name}: {cause}\n  to give up: paddock disk remove {name}");
     }
     if poll_while(client, disk, is_pending)?.snapshots.iter().all(|taken| taken.name != name.snapshot) {
         return Err(Problem::new(
@@ -238,7 +238,7 @@ pub(super) fn await_reconciliation(client: &Client, name: &SnapshotName) -> Outc
     let (disk, began) = (client.disk(&name.disk)?, Instant::now());
     let disk = poll_while(client, disk, |disk| is_unreconciled(disk) && began.elapsed() < QUIET_WAIT)?;
     if is_unreconciled(&disk) {
-        eprintln!(
+        remark!(
             "waiting to export {name}: its replicas are being compared\n  \
              to take its host's word instead: run this there, with --unreconciled"
         );

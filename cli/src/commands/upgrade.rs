@@ -118,10 +118,10 @@ fn reporter(prefix: String) -> impl Fn(Phase, u64, u64) {
             Phase::Packing => "packing the file",
         };
         if began == now {
-            eprintln!("{prefix}{doing}");
+            remark!("{prefix}{doing}");
         } else if now - shown >= REPORT_INTERVAL && done > 0 {
             let left = (now - began).mul_f64(total.saturating_sub(done) as f64 / done as f64);
-            eprintln!("{prefix}{doing}: {}%, about {} s left", done * 100 / total.max(done), left.as_secs());
+            remark!("{prefix}{doing}: {}%, about {} s left", done * 100 / total.max(done), left.as_secs());
         } else {
             return;
         }
@@ -132,7 +132,7 @@ fn reporter(prefix: String) -> impl Fn(Phase, u64, u64) {
 fn prepare(node: &mut Node, options: &Options, folder: &Path) -> Result<(), Error> {
     if let damaged @ 1.. = node.prepare(options)? {
         let (name, blocks) = (node.summary().name(), count(damaged, "damaged block"));
-        eprintln!("{name}: found {blocks}, for the other replicas to repair");
+        remark!("{name}: found {blocks}, for the other replicas to repair");
     }
     node.summary().save_in(folder)
 }

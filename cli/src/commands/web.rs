@@ -55,9 +55,9 @@ impl Web {
         let is_direct = client.is_local() && address.ip().is_loopback();
         let site = if is_direct { address.to_string() } else { format!("localhost:{}", address.port()) };
         self.show(context, &format!("http://{site}/#{}", client.web_token(self.end())?), &page.node);
-        eprintln!("for {}, this link shows the cluster to whoever has it", format_duration(self.expires));
+        remark!("for {}, this link shows the cluster to whoever has it", format_duration(self.expires));
         if !is_direct {
-            eprintln!("  next:  where your browser is, ssh -N -L {}:{address} {}", address.port(), page.node);
+            remark!("  next:  where your browser is, ssh -N -L {}:{address} {}", address.port(), page.node);
         }
         Ok(())
     }
@@ -69,7 +69,7 @@ impl Web {
         )?;
         self.show(context, &relay.link(), &node);
         let address = relay.address();
-        eprintln!(
+        remark!(
             "relaying the page for {}, or until Ctrl-C\n  \
              next:  open the link; if your browser is elsewhere, first ssh -N -L {}:{address} to this host",
             format_duration(self.expires),

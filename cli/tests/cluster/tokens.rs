@@ -161,6 +161,10 @@ fn a_token_works_over_tcp_and_a_mistyped_one_is_refused_and_removes_nothing() {
         rig.attempt(&format!("attachment remove {}", &cut_short["vm~".len()..])).status.code(),
         Some(2)
     );
+    let last = if issued.export.ends_with('0') { '1' } else { '0' };
+    assert!(
+        rig.run(&format!("attachment remove {}{last}", &cut_short["vm~".len()..])).starts_with("no disk has")
+    );
     for arguments in ["vm --host nowhere", "other --host g1", "vm@never --host g1"] {
         assert_eq!(
             rig.attempt(&format!("attachment create {arguments}")).status.code(),
@@ -168,8 +172,12 @@ fn a_token_works_over_tcp_and_a_mistyped_one_is_refused_and_removes_nothing() {
             "{arguments}"
         );
     }
+    assert!(rig.run("audit nowhere").contains("there is no gateway named nowhere"));
 
     succeed(tool(&format!("qemu-io -f raw nbd://{address}/{} -c", issued.export)).arg("write 0 4k"));
+    assert!(
+        rig.run(&format!("attachment remove {}", issued.attachment.token.unwrap())).starts_with("removed")
+    );
 }
 
 #[test]

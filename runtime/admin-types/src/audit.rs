@@ -12,7 +12,8 @@ super::json! {
     pub struct AuditEntry {
         /// Consecutive, from 1.
         pub number: u64,
-        /// In seconds since 1970, by the clock of the node that took the command.
+        /// In seconds since 1970, by the clock of the node that took the command. It is 0 for a command that the cluster
+        /// gave itself.
         pub time: u64,
         /// The role and the name of the credential that was used.
         pub who: String,

@@ -125,6 +125,11 @@ impl Cluster {
         Manifest::load(&self.dir)
     }
 
+    /// Brings `cluster.json` up to date with what has changed behind this handle's back.
+    pub fn refresh(&self) -> Result<(), Error> {
+        self.update(|_| Ok(()))
+    }
+
     /// Adds to the configurations of an upgraded cluster what the program that made it did not know of.
     pub fn modernize(&self) -> Result<(), Error> {
         self.update(|manifest| provision::modernize(&self.dir, manifest))

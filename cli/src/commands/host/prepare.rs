@@ -57,7 +57,7 @@ impl Prepare {
         // A path with another serial number may be the system's drive by now. And the node starts without a dead drive.
         for path in node.all_drives().iter().filter_map(DriveConfig::locate).filter(|path| path.exists()) {
             if let Err(problem) = give(&path) {
-                eprintln!("warning: {problem}");
+                remark!("warning: {problem}");
             }
         }
         for path in paddock_daemon::data_files(node).filter(|path| path.symlink_metadata().is_ok()) {

@@ -127,7 +127,7 @@ impl ReplaceDrive {
         Config::move_store(&file, &data, drive, &contacts).map_err(failed("cannot_write"))?;
         match &service {
             Some(service) => service.start()?,
-            None => eprintln!("start it now: paddock node run {}", file.display()),
+            None => remark!("start it now: paddock node run {}", file.display()),
         }
         match cluster.filter(|_| self.wait) {
             Some(cluster) => {

@@ -3,13 +3,15 @@
 //! Both write as they read, into a disk that is unfinished until the input has turned out to be whole. Otherwise the copy
 //! is undone: by this command, or by the cluster if the command is killed.
 
-use std::io::{self, BufReader, ErrorKind, Read, Seek};
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::slice;
+use std::path::PathBuf;
+use std::{env, slice};
 
 use paddock_admin_types::{Kind, NewDiff, NewImport, Problem, Snapshot};
-use paddock_diff::{Check, Checksum, Diff, DiffError, Header, Reader, Record};
+use paddock_diff::{Check, Checksum, Diff, DiffError, Header, Reader, Record, Writer};
 use paddock_nbd_client::{self as nbd, BULK_REQUEST_BYTES, Map, Uri};
 
 use super::files::{Input, file_error};
@@ -160,10 +162,13 @@ impl Copier<'_> {
             while backup.next_change().map_err(bad_backup)?.is_some() {}
             (&input.file).rewind().map_err(file_error(input.path))?;
         }
-        let (diff, backup) = read_diff(input)?;
+        let (diff, mut backup) = read_diff(input)?;
         self.await_unused(name, "stop its VM first")?;
         let mut held = self.open(name)?;
         let base = self.check_base(name, &mut held, &diff)?;
+        if input.length.is_none() && diff.size > held.export().size {
+            backup = spool(backup, name)?;
+        }
         input.catch_signals()?;
         self.admin.begin_apply(
             name,
@@ -313,8 +318,29 @@ fn write_backup(disk: &mut nbd::Client, backup: &mut Reader<impl Read>) -> Outco
     interrupt::check().map(|()| written)
 }
 
-fn read_diff<'a>(input: &'a Input) -> Outcome<(Diff, Reader<impl Read + use<'a>>)> {
-    let backup = Reader::new(BufReader::new(&input.file)).map_err(bad_backup)?;
+/// Checks a pipe's diff to its end, and keeps it in an unnamed file meanwhile. Nothing can undo the growth of a disk.
+fn spool(mut backup: Reader<impl Read>, disk: &str) -> Outcome<Reader<BufReader<File>>> {
+    // The usual folder is often in memory.
+    let folder = PathBuf::from(env::var_os("TMPDIR").unwrap_or_else(|| "/var/tmp".into()));
+    let size = backup.header().size();
+    let failed = |error| {
+        file_error(&folder)(error)
+            .because("a diff that grows its disk is kept there until it has turned out to be whole")
+            .next(format!("name another folder in TMPDIR, or first run paddock disk grow {disk} {size}"))
+    };
+    let mut file = tempfile::tempfile_in(&folder).map_err(failed)?;
+    let mut writer = Writer::new(BufWriter::new(&file), backup.header().clone()).map_err(failed)?;
+    while let Some(change) = backup.next_change().map_err(bad_backup)? {
+        writer.push(&change).map_err(failed)?;
+    }
+    writer.finish().map_err(failed)?;
+    file.rewind().map_err(failed)?;
+    Reader::new(BufReader::new(file)).map_err(bad_backup)
+}
+
+fn read_diff(input: &Input) -> Outcome<(Diff, Reader<BufReader<File>>)> {
+    let file = input.file.try_clone().map_err(file_error(input.path))?;
+    let backup = Reader::new(BufReader::new(file)).map_err(bad_backup)?;
     match backup.header().clone() {
         Header::Diff(diff) => Ok((diff, backup)),
         Header::Full(_) => Err(Problem::new(

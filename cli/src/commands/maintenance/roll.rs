@@ -75,9 +75,7 @@ impl Roll {
         skipped.retain(|name| !commanded.contains(name));
         if !skipped.is_empty() {
             let skipped = list(&skipped);
-            bar.suspend(|| {
-                eprintln!("skipping {skipped}, which an interrupted roll rebooted; see --restart")
-            });
+            bar.suspend(|| remark!("skipping {skipped}, which an interrupted roll rebooted; see --restart"));
         }
 
         for (number, wave) in (1..).zip(&waves) {
@@ -85,9 +83,9 @@ impl Roll {
             let label = format!("wave {number} of {}", waves.len());
             let left = Vec::from_iter(wave.iter().filter(|name| !progress.is_done(name)).cloned());
             if !left.is_empty() {
-                bar.suspend(|| eprintln!("{label}: rebooting {}", list(&left)));
+                bar.suspend(|| remark!("{label}: rebooting {}", list(&left)));
                 self.roll_wave(client, &left, &mut progress, &bar)?;
-                bar.suspend(|| eprintln!("{label}: back and caught up after {:.1?}", began.elapsed()));
+                bar.suspend(|| remark!("{label}: back and caught up after {:.1?}", began.elapsed()));
             }
             bar.inc(1);
         }
@@ -123,7 +121,7 @@ impl Roll {
         let stand_ins = self.reserve(client, &self.reservation.for_nodes(&names), began)?;
         progress.begin_wave(&nodes, &boot_ids)?;
         if let Some(text) = describe(&stand_ins) {
-            bar.suspend(|| eprintln!("  stand-ins: {text}"));
+            bar.suspend(|| remark!("  stand-ins: {text}"));
         }
         progress.note_reservations(&client.nodes()?)?;
         self.reboot(client, &nodes, progress)?;
@@ -147,7 +145,7 @@ impl Roll {
             nodes.into_iter().filter(|node| progress.is_yet_to_reboot(node, || boot_id_of(client, node))),
         );
         if !left.is_empty() {
-            bar.suspend(|| eprintln!("going on with the interrupted wave"));
+            bar.suspend(|| remark!("going on with the interrupted wave"));
             let renewal = MaintenanceReservation { renew, ..self.reservation.for_nodes(&progress.wave()) };
             self.reserve(client, &renewal, Instant::now())?;
             progress.note_reservations(&client.nodes()?)?;
@@ -155,10 +153,7 @@ impl Roll {
                 Vec::from_iter(left.iter().map(|it| it.name.clone()).filter(|it| progress.has_succeeded(it)));
             if !queued.is_empty() {
                 bar.suspend(|| {
-                    eprintln!(
-                        "the command has run for {}, and is not repeated; {NOT_REPEATED}",
-                        list(&queued)
-                    )
+                    remark!("the command has run for {}, and is not repeated; {NOT_REPEATED}", list(&queued))
                 });
             }
             bar.suspend(|| self.confirm_repeats(&left, progress))?;

@@ -229,22 +229,41 @@ fn a_restore_that_is_killed_is_undone_by_the_cluster() {
 }
 
 #[test]
-fn a_diff_that_is_cut_short_leaves_its_disk_at_the_old_size_only_if_it_is_a_file() {
+fn a_diff_that_is_cut_short_leaves_its_disk_at_the_old_size() {
     let rig = small_cluster(1);
     let (mut guest, file) = (Guest::new(&rig, MIB), rig.dir().join("short"));
     feed(&rig, "import - copy", &guest.back_up("monday", "")).unwrap();
     guest.grow(4 * MIB);
     guest.write(0, 5 * MIB);
-    let short = &guest.back_up("tuesday", "--since monday")[..4 * MIB];
+    let whole = guest.back_up("tuesday", "--since monday");
+    let short = &whole[..4 * MIB];
 
     fs::write(&file, short).unwrap();
     feed(&rig, &format!("apply {} copy", file.display()), &[]).unwrap_err();
     assert!(contents(&rig, "copy") == vec![0; MIB]);
 
     feed(&rig, "apply - copy", short).unwrap_err();
-    let left = contents(&rig, "copy");
-    assert!(left.iter().all(|&byte| byte == 0));
-    paddock_known_issue::assert_limit("has grown", || assert!(left.len() == MIB, "the disk has grown"));
+    assert!(contents(&rig, "copy") == vec![0; MIB]);
+
+    // Without room to check the diff, the command asks for the growth first.
+    fs::write(rig.dir().join("whole"), whole).unwrap();
+    let apply = || bash(&rig, "cat whole | TMPDIR=missing paddock disk apply - copy").output().unwrap();
+    let remedy = format!("disk grow copy {}", 5 * MIB);
+    assert!(String::from_utf8(apply().stderr).unwrap().contains(&remedy));
+    rig.run(&remedy);
+    assert!(apply().status.success() && contents(&rig, "copy") == guest.image);
+}
+
+#[test]
+fn an_export_succeeds_although_its_remarks_cannot_be_written_and_names_a_missing_socket() {
+    let rig = small_cluster(1);
+    let backup = Guest::new(&rig, MIB).back_up("monday", "");
+
+    let export = bash(&rig, "paddock disk export vm@monday - 2> /dev/full").output().unwrap();
+
+    assert!(export.status.success() && export.stdout == backup);
+    let refusal = feed(&rig, "export vm@monday - --socket /missing.sock", &[]).unwrap_err();
+    assert!(refusal.contains("cannot connect to /missing.sock"), "{refusal}");
 }
 
 #[test]

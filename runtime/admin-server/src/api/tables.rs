@@ -158,5 +158,8 @@ fn word(state: &impl Serialize) -> String {
 }
 
 fn date(seconds: u64) -> String {
+    if seconds == 0 {
+        return "-".to_owned();
+    }
     humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
 }

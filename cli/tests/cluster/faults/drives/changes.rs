@@ -1,7 +1,9 @@
 //! `paddock drive add`, `remove` and `replace` on running nodes, under a checked load.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::process::Command;
+use std::process::Stdio;
 
 use paddock_admin_types::{NewDrive, NodeState};
 use paddock_dev::Fault;
@@ -43,6 +45,7 @@ fn drives_are_added_removed_and_replaced_with_no_restart_and_stay_so_after_one()
             assert_eq!(rig.json::<Value>(&format!("{add} --wait"))["name"], "n2/5");
         }
         assert!(rig.drive("n2/5").slots > 0);
+        assert_eq!(rig.manifest().unwrap().nodes[1].drives.last().unwrap().name, "n2/5");
 
         rig.assert_refused("drive remove n2/1", "not confirmed");
         for line in ["recovery pause", "drive remove n2/4 --yes", "drive keep n2/4", "recovery resume"] {
@@ -161,4 +164,30 @@ fn as_root_a_failed_drive_that_may_be_needed_is_not_erased() {
         assert!(superblock() == before, "`drive {command}` has erased it");
     }
     rig.fail_drive("n1/1", None).unwrap();
+}
+
+#[test]
+fn a_command_that_waits_for_paused_recovery_says_so_and_goes_on() {
+    let rig = hosts(3, false);
+    rig.run("disk create vm 100G");
+    rig.run("recovery pause");
+    let mut command = rig.command("drive remove n2/1 --yes --wait");
+    let mut removal = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+
+    let said = BufReader::new(removal.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+
+    rig.run("recovery resume");
+    assert!(removal.wait().unwrap().success());
+    assert_eq!(said, "waiting, since recovery is paused");
+}
+
+#[test]
+fn the_log_names_a_drive_that_hangs_from_the_start() {
+    let rig = hosts(3, false);
+    rig.stop(&["n2"]).unwrap();
+    rig.fail_drive("n2/3", Some(Fault::Hang)).unwrap();
+
+    rig.start(&["n2"]).unwrap();
+
+    until("the log names it", || rig.log_of("n2").contains("store-3) has not opened yet"));
 }
