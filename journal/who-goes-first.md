@@ -97,6 +97,30 @@ A lost node's 3 GiB, on 5 nodes of 8 drives with 32 cores, in one run each:
 The p99 itself was 5.6, 5.1 and 5.6 ms, so this shows no clear gain. The stall counts from the node's death, and we did not find out when it happens.
 The resync's rests, the transfers' pacer and the pause between merges all remain. They spare the processor, which the queue does not see.
 
+## Floods that passed for ordinary
+
+We logged each worker's class and window five times a second. Beside large writes, the busy disks had often kept nine tenths of their rate.
+
+- **A stream stayed ordinary for seconds.** A gateway that is short of processor time sees one request of 1 MiB at a time, and the rest wait in the socket. The average then needed 330 of them to reach the threshold.
+  A large request that follows another now counts 32 times. In the usual mixed load, one request in 40,000 does.
+- **Throttling hides a flood.** A throttled disk's further requests stay in its socket too. So its average falls until it is no longer busy, and then hovers at that threshold.
+  The commit "Keep a throttled disk's average from falling" cures that. **We took it out again.** A guest that went from a flood to a steady 16 requests would stay throttled for as long as it kept those up.
+
+These are runs of 1.5 to 2 s on three nodes and eight cores, with twelve busy disks on other hosts. The quiet disk's p99 alone was 0.2 to 0.6 ms. Each cell has its p99 in ms, and the share of their rate that the busy disks kept.
+
+| | Runs | 4 KiB writes | 1 MiB writes |
+| --- | --- | --- | --- |
+| before | 5 | 2.7 to 5.3; 32 to 57% | 4.0 to 6.5; 38 to 99% |
+| **a stream counts 32 times** | 1 | 5.9; 52% | 2.1; 24% |
+| and the average does not fall | 2 | 1.6 to 2.0; 27 to 35% | 1.9 to 2.1; 27 to 30% |
+| before, with slices of 32 KiB | 1 | 4.8; 40% | 8.2; 91% |
+| before, with a slack of 0.4 ms, and 0.5 ms at the drive | 1 | 3.7; 39% | 8.0; 89% |
+| before, with a hundred times the bound on waiting writes | 1 | 1.7; 30% | 6.8; 53% |
+| before, without polling | 1 | 3.1; 44% | 8.2; 91% |
+| before, with time slices of 0.2 ms for the data threads | 3 | 2.4 to 2.6; 36 to 61% | 1.6 to 13; 23 to 93% |
+
+Polling cuts the p99 alone to a third, and leaves the p99 beside a flood as it was. So it triples the ratio without harming anybody.
+
 ## A night of snapshots is no matter of drives
 
 We expected merges and reconciliations to be in the guests' way. A profile of `paddock-bench night` on 10 nodes showed otherwise. The drives' threads did about a tenth more work.

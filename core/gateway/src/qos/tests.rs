@@ -115,6 +115,15 @@ fn a_huge_request_makes_a_quiet_disk_busy_at_once_and_light_use_makes_it_quiet_a
 }
 
 #[test]
+fn a_stream_is_busy_after_thirty_large_writes_although_they_come_one_at_a_time() {
+    let (mut usage, fairness) = (Usage::default(), Fairness::default());
+    for nth in 1..=30 {
+        usage.note(Time::from_micros(2000 * nth), 172, 172, &fairness);
+    }
+    assert!(usage.is_busy(&fairness));
+}
+
+#[test]
 fn a_popular_disk_with_a_few_large_requests_is_not_bulk_even_in_a_hiccup() {
     let (mut usage, fairness) = (Usage::default(), Fairness::default());
     let weight = |nth: u64| {

@@ -11,6 +11,8 @@ use paddock_wire::Class;
 
 use super::Fairness;
 
+/// A large request that follows another counts as this many. A stream would otherwise be ordinary for hundreds of MiB.
+const STREAM_FACTOR: u64 = 32;
 /// An idle disk may make this many requests at once.
 const IDLE_BURST: u32 = 16;
 /// The usual rate is an average over about this long, in which one pause counts for a part at most.
@@ -22,8 +24,9 @@ const CREDIT_FACTOR: f64 = 2.0;
 #[derive(Debug, Default)]
 pub(super) struct Usage {
     /// The work that was outstanding, averaged over the latest [`Fairness::memory`] requests, and multiplied by that.
-    /// Neither time nor size gives a request more say, so a few large requests do not make a disk busy.
+    /// Only a stream gives a request more say, so a few large requests do not make a disk busy.
     load_sum: u64,
+    was_large: bool,
     /// When the latest requests would have ended, had they come [`Fairness::idle_gap`] apart.
     active_until: Time,
     /// Work a second, while the disk has had little outstanding.
@@ -39,7 +42,10 @@ impl Usage {
         let most = 2 * fairness.busy_load.max(fairness.bulk_load) * fairness.memory;
         // A request larger than the whole shared window needs no average.
         let added = if load > fairness.shared_window.max(fairness.window) { most } else { load };
-        self.load_sum = (self.load_sum - self.load_sum / fairness.memory + added).min(most);
+        let is_large = weight > fairness.bulk_load;
+        let is_streaming = mem::replace(&mut self.was_large, is_large) && is_large;
+        let say = if is_streaming { STREAM_FACTOR.min(fairness.memory) } else { 1 };
+        self.load_sum = (self.load_sum - say * (self.load_sum / fairness.memory) + say * added).min(most);
 
         let (pause, work) = (now - mem::replace(&mut self.noted_at, now), weight as f64);
         let credit = self.credit + CREDIT_FACTOR * self.usual_rate * pause.as_secs_f64();
