@@ -202,7 +202,6 @@ impl<T> Scheduler<T> {
     pub(crate) fn pop(&mut self, now: Time, id: FlowId) -> Option<T> {
         let charged_bytes = self.flows.get(id.0)?.waiting.front()?.charged_bytes;
         if self.is_window_full(now, id) {
-            self.flows[id.0].usage.held_until = now + Duration::from_millis(20);
             return None;
         }
         if let Some(Err(ready_at)) = charged_bytes.map(|bytes| self.flows[id.0].rate_limiter.pass(now, bytes))

@@ -27,8 +27,6 @@ pub(super) struct Usage {
     /// Only a stream gives a request more say, so a few large requests do not make a disk busy.
     load_sum: u64,
     was_large: bool,
-    /// Until then further requests may wait unseen, in the disk's socket or ring.
-    pub(super) held_until: Time,
     /// When the latest requests would have ended, had they come [`Fairness::idle_gap`] apart.
     active_until: Time,
     /// Work a second, while the disk has had little outstanding.
@@ -44,7 +42,6 @@ impl Usage {
         let most = 2 * fairness.busy_load.max(fairness.bulk_load) * fairness.memory;
         // A request larger than the whole shared window needs no average.
         let added = if load > fairness.shared_window.max(fairness.window) { most } else { load };
-        let added = if now < self.held_until { added.max(self.load_sum / fairness.memory) } else { added };
         let is_large = weight > fairness.bulk_load;
         let is_streaming = mem::replace(&mut self.was_large, is_large) && is_large;
         let say = if is_streaming { STREAM_FACTOR.min(fairness.memory) } else { 1 };
