@@ -75,3 +75,16 @@ fn a_node_that_reaches_no_contact_says_why() {
         site.log("n2").lines().any(|line| line.contains("WARN") && line.contains("Connection refused"))
     });
 }
+
+#[test]
+fn a_node_that_joins_with_a_mistyped_zone_is_told_that_it_is_new() {
+    let site = Site::with_nodes(3);
+    let join = format!("join node --zone rakc-1 {}", node_arguments("n4", free_address()));
+
+    let output = site.feed(&site.run("token create"), &join);
+
+    assert!(output.status.success());
+    paddock_known_issue::expect_failure("no remark", || {
+        assert!(String::from_utf8_lossy(&output.stderr).contains("is a new zone"), "no remark");
+    });
+}

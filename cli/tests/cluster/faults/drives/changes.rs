@@ -182,7 +182,7 @@ fn a_command_that_waits_for_paused_recovery_says_so_and_goes_on() {
 }
 
 #[test]
-fn the_log_names_a_drive_that_hangs_from_the_start() {
+fn a_drive_that_hangs_from_the_start_is_named_as_hanging() {
     let rig = hosts(3, false);
     rig.stop(&["n2"]).unwrap();
     rig.fail_drive("n2/3", Some(Fault::Hang)).unwrap();
@@ -190,4 +190,9 @@ fn the_log_names_a_drive_that_hangs_from_the_start() {
     rig.start(&["n2"]).unwrap();
 
     until("the log names it", || rig.log_of("n2").contains("store-3) has not opened yet"));
+    until("status names it", || rig.run("status").contains("n2/3 ("));
+    paddock_known_issue::expect_failure("store-3, missing)", || {
+        let status = rig.run("status");
+        assert!(status.contains("store-3, hangs)"), "{status}");
+    });
 }
