@@ -127,6 +127,30 @@ fn frequent_epochs_do_not_put_the_reads_that_wait_for_a_verification_first_again
     assert!(reads.iter().all(|&read| !cluster.has_ended(read)));
 }
 
+/// A fast link carries all the stalled reads between two epochs, so only a slow one shows who goes first.
+#[test]
+fn frequent_epochs_starve_no_write_behind_stalled_reads_on_a_slow_link() {
+    let (Scene { mut cluster, guest, sound, partner, .. }, reads) = with_windows_of_stalled_reads();
+    let (node, leader) = (cluster.id(partner), cluster.leader().unwrap());
+    cluster.command(Command::PauseRecovery(true));
+    cluster.limit_link_of(cluster.gateway(1), 2 << 20);
+
+    let (mut write, mut began) = (cluster.begin_write(guest, sound, "tuesday"), cluster.age());
+    for zone in ["east", "west"].map(String::from).into_iter().cycle().take(400) {
+        let command = Event::command(Command::SetZone { node, zone }, cluster.state().position());
+        cluster.propose_as_node(leader, command);
+        cluster.run_for(Duration::from_millis(50));
+        assert!(
+            cluster.age() - began < Duration::from_secs(2),
+            "a write to a sound slot waits for the stalled ones"
+        );
+        if cluster.has_ended(write) {
+            (write, began) = (cluster.begin_write(guest, sound, "tuesday"), cluster.age());
+        }
+    }
+    assert!(reads.iter().all(|&read| !cluster.has_ended(read)));
+}
+
 /// The case of seed 3117850.
 #[test]
 fn verifications_that_wait_for_a_silent_drive_hold_up_no_fill() {
