@@ -6,48 +6,58 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open
 
-- [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
-- [If both drives that acknowledged a write lose it, the older data is read (open)](both-drives-lose-a-write.md)
-- [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
-- [An exclusion that never ends holds up the drain of a node with a lost block](exclusion-holds-up-a-drain.md)
-- [The loans of many coalesces can take all of a store's reserve (open)](loans-of-many-coalesces-have-no-bound.md)
-- [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)
-- [One broken link keeps a snapshot pending, if the disk's gateway has died](one-link-stalls-snapshots-of-unclean-disks.md)
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
 - [In a full cluster, the first overwrite of a block that a snapshot holds gets ENOSPC (open)](overwrite-of-a-snapshot-s-block-needs-space.md)
-- [In a full cluster, overwrites that get ahead of a coalesce get ENOSPC (open if it takes over 20 s)](overwrites-get-ahead-of-a-coalesce.md)
-- [A read beneath an excluded replica's orphan write waits for a hung third replica](read-beneath-an-orphan-needs-both-others.md)
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
-- [Restarts forget the write of a gateway that was reported gone, and `wait` passes with two copies](restarts-forget-an-unheard-writer.md)
-- [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
-- [On a whole device, each object that a disk, snapshot or clone touches takes 4 MiB](small-writes-fill-a-whole-device.md)
-- [Two voters with old drives at once undo events (open)](two-old-voters-undo-events.md)
-- [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
-- [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)
 - [With one replica full and one away, a write gets ENOSPC although the absent one has space (open)](write-fails-while-a-replica-with-space-is-away.md)
 
 ## Fixed in part
 
 - [Commands were refused as "in use" just after a VM had ended](commands-refused-after-a-vm-has-ended.md)
 - [A destination's request for the disk outlived the guest whose write made it](ended-guest-s-switch-over-is-not-withdrawn.md)
+- [A node did not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
+- [A restart just after a failed read hid the lost block](restart-hides-a-lost-block.md)
+- [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
+- [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
+
+## Stated limits
+
+What remains of these lies outside [the faults that Paddock survives](../../docs/promises.md#what-paddock-survives), or is another limit in the manual.
+
+- [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
+- [If both drives that acknowledged a write lose it, the older data is read](both-drives-lose-a-write.md)
+- [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
 - [A gateway that kept opening a disk for new clients kept its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
+- [A reader that had named itself got another snapshot after its proxy restarted](named-reader-gets-another-snapshot.md)
+- [A voter with an old drive recovered on the word of a host that had been replaced](old-drive-recovers-beside-a-replaced-host.md)
+- [Ordinary proxies were not recognised, so that their restart let a VM's disk change under it](proxies-that-were-not-recognised.md)
+- [A replaced VM that had named itself wrote again through another gateway](replaced-name-writes-through-another-gateway.md)
+- [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
+- [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
+- [A revoked node can stop the cluster by way of a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md)
+- [Two voters with old drives at once undo events](two-old-voters-undo-events.md)
+- [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
+- [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
+- [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)
+
+## Cured by later designs
+
+These files still tell of an open case, whose test now passes.
+
+- [An exclusion that never ends holds up the drain of a node with a lost block](exclusion-holds-up-a-drain.md)
+- [The loans of many coalesces can take all of a store's reserve](loans-of-many-coalesces-have-no-bound.md)
 - [`maintenance begin` approved a stop beside a partial partition that no write had shown](maintenance-approves-beside-a-cut.md)
 - [A migration outlived its VM, and later let a second VM take the disk](migration-outlives-its-guest.md)
-- [A reader that had named itself got another snapshot after its proxy restarted](named-reader-gets-another-snapshot.md)
-- [A node did not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
-- [A voter with an old drive recovered on the word of a host that had been replaced](old-drive-recovers-beside-a-replaced-host.md)
+- [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)
 - [One close released the disk of a VM that had another connection to come back](one-close-releases-an-awaited-disk.md)
-- [Ordinary proxies were not recognised, so that their restart let a VM's disk change under it](proxies-that-were-not-recognised.md)
+- [One broken link keeps a snapshot pending, if the disk's gateway has died](one-link-stalls-snapshots-of-unclean-disks.md)
+- [In a full cluster, overwrites that get ahead of a coalesce get ENOSPC](overwrites-get-ahead-of-a-coalesce.md)
+- [A read beneath an excluded replica's orphan write waits for a hung third replica](read-beneath-an-orphan-needs-both-others.md)
 - [A reader at a migration's source let a second VM write under the moved guest](reader-at-the-source-lets-a-second-vm-in.md)
 - [A repair hid other data from a reconciliation, and the snapshot then read two ways](repair-hides-other-data.md)
 - [A replaced VM wrote again once its host had joined under another name](replaced-guest-writes-at-a-renamed-host.md)
-- [A replaced VM that had named itself wrote again through another gateway](replaced-name-writes-through-another-gateway.md)
-- [A restart just after a failed read hid the lost block](restart-hides-a-lost-block.md)
-- [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
-- [A revoked node can stop the cluster by way of a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md)
-- [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
-- [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
-- [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
+- [Restarts forget the write of a gateway that was reported gone, and `wait` passes with two copies](restarts-forget-an-unheard-writer.md)
+- [On a whole device, each object that a disk, snapshot or clone touches takes 4 MiB](small-writes-fill-a-whole-device.md)
 - [`wait` succeeds while a block has no good copy](wait-passes-with-lost-blocks.md)
 
 ## Fixed
@@ -372,3 +382,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A voter that was wiped forgot the boot of a copy, and helped the original](wiped-voter-forgets-a-boot.md)
 - [A worker dropped a job from a view that it had not seen](worker-drops-a-job.md)
 - [After a clock had been wrong, a revocation revoked nothing, or no host could join](wrong-clock-defeats-revocation.md)
+- [A node held up udev](a-node-holds-up-udev.md)
+- [A dead gateway's disk was not called unclean](dead-gateway-s-disk-is-not-called-unclean.md)
+- [`wait` hung on a rebooted node's reservation](wait-hangs-on-a-rebooted-node-s-reservation.md)
