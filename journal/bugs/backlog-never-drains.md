@@ -24,3 +24,27 @@ A disk that turns greedy is throttled only down to a quarter above its earlier r
 ## Attack
 
 Only read. Arrears had [no bound](arrears-have-no-bound.md).
+
+## It came back
+
+[A later design](../who-goes-first.md) learned a disk's usual rate only while little was outstanding. One request of 1 MiB is more than that, so such a disk had no usual rate, and no credit.
+The unit test used small requests, and the scene above had not been run again, since it needs block devices.
+
+A disk with large requests now also learns its rate in each 100 ms in which it has nothing outstanding for a quarter of the time. While it rests that much it still gives way, as before.
+Two simpler rules lost on paper:
+
+- Learn from each request that finds nothing ahead of it. A greedy stream with one request at a time would then never give way.
+- Judge each gap by itself. A greedy disk's chance gaps would then teach it a rate, and each higher rate a higher one.
+
+These are single runs on 8 cores, with three nodes. The guest writes 1 MiB at a time, at 40% of its peak.
+
+| How far it is behind, 34 s after a stall of 3 s | Before | After |
+| --- | --- | --- |
+| on loop devices | 1.9 s, and growing | 0.0 s |
+| on drives that take 20 ms | 29 s, and growing | 0.2 s |
+
+Greedy disks with such requests are throttled as before: 99% of the requests or more, for one or twelve disks that write and for one that reads 16 at a time. For a reader with one request at a time it fell to 82%.
+`paddock-bench neighbours` showed no difference beyond its noise, which was large. In two runs each, the quiet disk's p99 beside large writes was 1.1 to 2.6 ms before and 1.4 to 1.5 after on the same host,
+and 7.6 to 9.4 ms before and 5.5 to 17 after on other hosts. The cost is that a disk which turns greedy after steady large requests keeps twice its earlier rate, as one with small requests does.
+
+Test: `a_disk_with_large_requests_gives_way_except_while_it_works_off_a_stall`.

@@ -157,6 +157,29 @@ fn a_disk_gives_way_neither_while_it_works_off_a_stall_nor_below_its_usual_rate(
 }
 
 #[test]
+fn a_disk_with_large_requests_gives_way_except_while_it_works_off_a_stall() {
+    const WEIGHT: u64 = 172;
+    let (mut usage, fairness, mut now) = (Usage::default(), Fairness::default(), Time::ZERO);
+    let mut is_busy_after = |requests, working_micros, resting_micros| {
+        for _ in 0..requests {
+            now += Duration::from_micros(working_micros);
+            if resting_micros > 0 {
+                usage.note_last_answer(now);
+                now += Duration::from_micros(resting_micros);
+            }
+            usage.note(now, WEIGHT, WEIGHT * if resting_micros > 0 { 1 } else { 6 }, &fairness);
+        }
+        usage.is_busy(&fairness)
+    };
+    assert!(is_busy_after(10_000, 2000, 400), "it never rests for long, so it has no usual rate");
+    assert!(is_busy_after(2500, 2000, 2000), "it keeps up, and has nothing to make up for");
+    assert!(!is_busy_after(1, 3 * SECOND, 0));
+    assert!(!is_busy_after(1200, 1500, 0), "it is throttled before it has caught up");
+    assert!(is_busy_after(4000, 1500, 0), "it wants more than the stall explains");
+    assert!(!is_busy_after(10, 4000, 0), "it is throttled so far that a backlog never shrinks");
+}
+
+#[test]
 fn a_disk_whose_answers_are_slow_is_not_taken_for_idle() {
     for (wait_micros, expected) in [(1000, Class::Ordinary), (SECOND - 1000, Class::Quiet)] {
         let mut scheduler = Scheduler::new(Fairness::default());
