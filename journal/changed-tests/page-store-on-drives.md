@@ -21,3 +21,8 @@ The page store has no overflow area and no ballast. Its file is allocated a litt
 
 These verdicts are model-labelled. The tests of a full copy-on-write file system and of one without `fallocate` are weaker by design, and the changelog says so. The warning's test has an easier workload, as the table admits.
 The rest are as strict about data, judged by reading.
+
+## Loop devices that pass no flush on
+
+A run of power cuts lost whole stores, down to a superblock that had been synced at the format. Two of the machine's loop devices had kept the mode `write through` from a benchmark, so the kernel sent the drive beneath no flush.
+With `write back` set after each attachment, 127 cuts lost nothing. The tests of power cuts now set that too. Their faults, loads and assertions are the same.

@@ -77,7 +77,9 @@ impl Drive {
         self.detach();
         let image = self.folder.join(format!("image-{}", self.medium().cuts));
         fuse::mount(self.medium.clone(), &image);
+        // A loop device keeps the mode of a benchmark that was killed, and would then pass no flush on to the medium.
         let script = r#"device=$(losetup --find --show "$0") && exec 3<"$device" && losetup --detach "$device" &&
+            echo write back >"/sys/block/${device#/dev/}/queue/write_cache" &&
             umount --lazy "$0" && ln -sf "$device" device && echo attached && exec cat"#;
         let mut command = Command::new("sh");
         command.args(["-c", script]).arg(&image).current_dir(&self.folder);
