@@ -52,7 +52,8 @@ struct State {
 fn a_loss_of_power_at_any_change_leaves_the_old_store_or_a_switch_that_can_be_finished() {
     let cluster = OldCluster::new("varied");
     for is_raw in [false, true] {
-        cut_power(&Drive::load(&cluster, "n2/data/store", is_raw), |_, _| true);
+        let cuts = cut_power(&Drive::load(&cluster, "n2/data/store", is_raw), |_, _| true);
+        assert!(cuts.0 > 5 && cuts.1 > 3, "{cuts:?} cuts");
     }
 }
 
@@ -164,8 +165,9 @@ fn a_bad_page_of_stamps_makes_the_new_store_report_its_slot_as_lost() {
     }
 }
 
-/// Cuts the power at each chosen change of the upgrade, and then repeats that.
-fn cut_power(original: &Drive, is_chosen: impl Fn(usize, &[usize]) -> bool) {
+/// Cuts the power at each chosen change of the upgrade, and then repeats that. Returns how many cuts came before
+/// the switch, and how many within it.
+fn cut_power(original: &Drive, is_chosen: impl Fn(usize, &[usize]) -> bool) -> (usize, usize) {
     let (expected, options, whole) = (original.old_contents(), Options::default(), original.copy());
     whole.upgrade(&options).unwrap();
     let State { mut device, changes, barriers, .. } = whole.state();
@@ -195,6 +197,7 @@ fn cut_power(original: &Drive, is_chosen: impl Fn(usize, &[usize]) -> bool) {
         assert!(new_contents(drive.state().device) == expected, "cut at {cut_at}");
     }
     assert!(before_switch > 1 && within_switch > 1, "{before_switch} and {within_switch} cuts");
+    (before_switch, within_switch)
 }
 
 impl Drive {
