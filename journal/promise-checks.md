@@ -616,6 +616,11 @@ That is a new rule of replication, which needs the model, seeds and an attack. I
 `unnoticed_old_drive` fails with loss of power whenever its old drive is noticed, as at `5e20e5e0`. The checker allows that slot to need `accept-loss`, but waits for the guest before it gives the command. So there it is the checker's order that is wrong.
 It is unchanged. A copy that gives the command first held with seeds 1 to 16. One of those needed `accept-loss`, and its guest got the right data and no error.
 
+### The audit, at `a744c78a`
+
+All 142 scenarios ran once, with data in memory and seeds from 49000. 138 passed, with 7,751,815 requests. None found a wrong answer.
+The other four [had outlived a mechanism](changed-tests/audit.md#four-scenarios-that-had-outlived-their-mechanisms), and passed once they were mended. The soak was not run.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.

@@ -54,11 +54,13 @@ A review that had no part in the change to `hostile_gateway` tried its pattern, 
 Its first run failed because its 16 clients were hung up on. The scenario had stopped their gateway, and had not allowed for that.
 It now allows hang-ups, as `backups_in_a_random_mix` does. Its faults and its checks of data are the same.
 
-## Two scenarios that had outlived their mechanisms
+## Four scenarios that had outlived their mechanisms
 
-Both failed in the first whole run of the audit since local coalesces and keys, at `a744c78a`.
+They failed in a whole run of the audit at `a744c78a`. Each has passed once since its change.
 
 | Scenario | What was wrong | Now |
 | --- | --- | --- |
 | `lost_blocks_outlast_a_coalesce` | It waited for status to name blocks that nobody had read. A coalesce used to read them, and now reads no data. | It reads the snapshot's lost block before the coalesce, and demands `EIO`. So the coalesce meets one loss that is known and one that is not. Every assertion stays, and the count of errors is higher by that read. |
 | `stale_guests_on_the_nodes_own_gateways`, seed 49067 | After a refused command, the model opens a held disk from a new process, to end the hold of a guest that it has ended. Here that guest still ran, and its gateway had just restarted. A second process is now rightly refused, so the model never got to see that its command had nothing left to do. | It does that only if it has no guest of the disk. No fault or check has changed. |
+| `hostile_gateway` | It spoke version 1 of the data messages, so no node understood any of them. Its own check of that failed. | It speaks version 4, whose header has two more numbers, and so also draws longer messages. No check has changed. |
+| `cloned_gateway` | Its clone listened at another path. A program is another client there, so the clone rightly refused its guests. | The clone's folder is mounted in the original's place, as on a cloned host. That holds for `cloned_node` too. No fault or check has changed. |

@@ -28,12 +28,13 @@ from trial import DISKS
 from vhost_scenarios import machines
 
 EXTREMES = [2**bits + step for bits in (7, 8, 10, 16, 22, 31, 32, 63) for step in (-1, 0)] + [2**64 - 2] + [2**64 - 1] * 8
+DATA_VERSION = 4
 CONTROL_VERSION = 9  # under an earlier one, a node reads only requests without a provenance
 SECRET = b"another tenant's secret".ljust(4096, b"!")
 
 
 def frame(lane, numbers):
-    body = bytearray([CONTROL_VERSION if lane == "control" else 1])
+    body = bytearray([CONTROL_VERSION if lane == "control" else DATA_VERSION])
     for number in numbers:
         while number > 127:
             body.append(number & 127 | 128)
@@ -57,7 +58,7 @@ def draw(known, epoch):
         return random.choice((0, 0, 1, random.randrange(8), random.randrange(32), epoch, random.choice(EXTREMES)))
 
     if not known or random.random() < 0.3:
-        return [number() for _ in range(random.choice((2, 3, 4, 4, 4, random.randint(5, 18))))]
+        return [number() for _ in range(random.choice((2, 3, 4, 4, 4, 6, 6, random.randint(5, 22))))]
     numbers = list(random.choice(known))
     numbers[random.randrange(len(numbers))] = random.choice((number(), random.choice(EXTREMES)))
     return numbers + [number() for _ in range(random.choice((0, 0, 0, 1, 3)))]

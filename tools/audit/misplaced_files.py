@@ -67,17 +67,17 @@ scenario("--nodes 3 --lease 2s", "mixed_up_events")(mixed_up([word for word in M
 
 @contextmanager
 def clone_of(t, name):
-    """Runs a copy of a process, with the same credential, at an address of its own. Yields its folder."""
+    """Runs a copy of a process, with the same credential and paths, at an address of its own. Yields its folder."""
     original, folder = t[name], t.dir / "clone"
     subprocess.run(["cp", "-a", "--sparse=always", t.dir / name, folder], check=True)
     configuration = folder / Path(original["command"][-1]).name
-    text = configuration.read_text().replace(f"{t.dir / name}/", f"{folder}/")
-    text = text.replace("/paddock-notes-", "/paddock-notes-of-clone-")  # It is on another host.
+    text = configuration.read_text().replace("/paddock-notes-", "/paddock-notes-of-clone-")  # It is on another host.
     address = original["address"].rsplit(".", 1)[0] + ".200"
     configuration.write_text(text.replace(f'= "{original["address"]}', f'= "{address}'))
     t.say("clone of", name)
     with open(t.dir / "clone.log", "a") as log:
-        clone = subprocess.Popen([*original["command"][:-1], configuration], stderr=log)
+        in_its_place = ["unshare", "--mount", "sh", "-ec", 'mount --bind "$0" "$1"; shift; exec "$@"', folder, t.dir / name]
+        clone = subprocess.Popen([*in_its_place, *original["command"]], stderr=log)
     try:
         yield folder
     finally:
