@@ -544,3 +544,10 @@ That looks like two of the waits by design at once. It has not been traced furth
 **That guess was wrong.** The vacant seat could have been filled from the other replica alone. But eight verifications that waited for the hung node had taken every place among the running tasks, so the fill never began.
 Tasks for a waiting request already had the right rule: once the places are full, a task may still begin if it needs no late source. Now every task has it, and the special case is gone.
 The test is `verifications_that_wait_for_a_silent_drive_hold_up_no_fill`.
+
+## 18,000 seeds at a744c78a
+
+Of the seeds from 4,000,000, none gave a wrong answer, and two failed.
+
+- 4010782 is the long discard again, so [that check is now mended](changed-tests/long-discard-in-a-full-cluster.md).
+- In 4016170 a gateway sent two proposals to a voter that was paused, and a snapshot's guest waited for the second. The first one's repeat doubled the timeout. Its success reset the timeout, but not the timer, so the second waited 300 ms instead of 150. The timer now follows the timeout.

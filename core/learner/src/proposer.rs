@@ -84,7 +84,9 @@ impl Proposer {
         if was_open {
             self.sent.remove(id);
             self.open.remove(&checksum(event));
-            self.retry_timeout = MIN_RETRY_TIMEOUT;
+            if std::mem::replace(&mut self.retry_timeout, MIN_RETRY_TIMEOUT) != MIN_RETRY_TIMEOUT {
+                self.plan_retry();
+            }
         }
         if self.sent.is_empty() {
             (self.retry_at, self.retries) = (Time::NEVER, 0);
@@ -156,8 +158,7 @@ impl Proposer {
                 (self.retry_timeout, self.retries) =
                     (MAX_RETRY_TIMEOUT.min(self.retry_timeout * 2), self.retries + 1);
             }
-            self.retry_at =
-                self.sent.values().map(|(at, _)| *at + self.retry_timeout).min().unwrap_or(Time::NEVER);
+            self.plan_retry();
         }
         let new = self.take_sendable();
         for Proposal { id, event } in &new {
@@ -178,6 +179,11 @@ impl Proposer {
             self.sent.is_empty() || self.retry_at != Time::NEVER,
             "a lost proposal would never be sent again"
         );
+    }
+
+    fn plan_retry(&mut self) {
+        self.retry_at =
+            self.sent.values().map(|(at, _)| *at + self.retry_timeout).min().unwrap_or(Time::NEVER);
     }
 
     /// Takes the oldest of the unsent proposals that there is room for in flight. The others overtake those that may be
@@ -272,6 +278,20 @@ mod tests {
         assert_eq!(first.len(), IN_FLIGHT_AFTER_SNAPSHOT);
         assert!(first.iter().all(|proposal| proposer.ordered(proposal)));
         assert_eq!(poll(&mut proposer).len(), 300 - first.len());
+    }
+
+    /// The case of seed 4016170: both went to a voter that was paused.
+    #[test]
+    fn a_proposal_does_not_inherit_the_longer_timeout_of_one_that_has_got_through() {
+        let (mut proposer, mut ids) = (Proposer::new(usize::MAX), ProposalIds::new(Session(1)));
+        let later = Time::ZERO + Duration::from_millis(20);
+        for now in [Time::ZERO, later] {
+            proposer.propose(Proposal { id: ids.draw(), event: Event::Barrier });
+            proposer.poll(now);
+        }
+        let repeat = proposer.poll(proposer.deadline()).remove(0).proposals.remove(0);
+        assert!(proposer.ordered(&repeat));
+        assert_eq!(proposer.deadline(), later + MIN_RETRY_TIMEOUT);
     }
 
     #[test]
