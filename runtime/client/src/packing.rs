@@ -114,7 +114,7 @@ impl Demand {
         self.is_active(now) && !self.is_deep(now) && !self.has_backlog()
     }
 
-    pub(crate) fn has_backlog(&self) -> bool {
+    fn has_backlog(&self) -> bool {
         self.was_deep || self.held_bytes as u128 >= DEEP_BYTES
     }
 }
@@ -237,7 +237,7 @@ impl Packing {
     /// The load from which the thread should hand workers on.
     fn limit(&self, now: Time, thread: usize) -> u32 {
         let all_are_deep = self.workers_of(thread, |it| it.is_active(now) && !it.has_backlog()).is_empty();
-        if all_are_deep { SATURATED_PERCENT + paddock_event_loop::knob(10) as u32 } else { BUSY_PERCENT }
+        if all_are_deep { SATURATED_PERCENT } else { BUSY_PERCENT }
     }
 
     /// Whether the first thread has a worker with a deep queue, and the second one with a shallow queue.

@@ -42,9 +42,6 @@ impl Rhythm {
         } else if self.in_flight > MAX_TOGETHER {
             self.streak = 0;
         }
-        if paddock_event_loop::knob(4) > 0 && self.in_flight == 1 {
-            return now + 2 * self.usual_latency;
-        }
         self.poll_for(2 * self.usual_latency)
     }
 

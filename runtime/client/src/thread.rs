@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
-use paddock_event_loop::{Clock, Mailbox, Poller, Stopwatch, count, knob, micros};
+use paddock_event_loop::{Clock, Mailbox, Poller, Stopwatch};
 use paddock_net::{Lane, Links};
 use paddock_types::Time;
 
@@ -98,11 +98,6 @@ impl Thread {
         let links = self.router.links.timeout().map_or(Time::NEVER, |timeout| began + timeout);
         let deadline = workers().map(|worker| worker.due_at).fold(links, Time::min);
         let poll_until = workers().map(|worker| worker.poll_until()).fold(Time::ZERO, Time::max);
-        count(3, 1);
-        if knob(5) > 0 && deadline > began && workers().any(|it| it.demand.has_backlog()) {
-            std::thread::sleep(micros(5));
-        }
-        let poll_until = if knob(7) > 0 { poll_until.max(began + micros(7)) } else { poll_until };
         let polled = self.poller.poll(&mut self.poll, events, self.clock, poll_until.min(deadline));
         polled.expect("cannot poll for events");
         if events.is_empty() {

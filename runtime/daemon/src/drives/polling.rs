@@ -53,7 +53,6 @@ impl Polling {
         let Some((last_request, _)) = self.last_request else { return Time::ZERO };
         let worthwhile = match self.spell_began {
             _ if self.usual_spell >= SHORT_SPELL => Time::ZERO,
-            _ if paddock_event_loop::knob(1) > 0 && self.chain < MIN_CHAIN => Time::ZERO,
             Some(began) => began + SHORT_SPELL,
             None if self.chain >= MIN_CHAIN => last_request + MAX_GAP,
             None => Time::ZERO,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use mio::Token;
 use paddock_client::Environment;
 use paddock_device::Driver;
-use paddock_event_loop::{EventLoop, Subscription, count, knob, micros};
+use paddock_event_loop::{EventLoop, Subscription};
 use paddock_membership::Session;
 use paddock_net::{Lane, LinkEvent, LinkId, Links};
 use paddock_page_store::Store;
@@ -55,8 +55,6 @@ pub(super) struct DriveThread {
     inputs: Vec<ToReplica>,
     unsent: Unsent<Outgoing>,
     sendable: Vec<Outgoing>,
-    held_since: Option<Time>,
-    batch: usize,
 }
 
 enum Outgoing {
@@ -99,8 +97,6 @@ impl DriveThread {
             inputs,
             unsent,
             sendable,
-            held_since: None,
-            batch: 0,
         })
     }
 
@@ -115,12 +111,6 @@ impl DriveThread {
             let deadline = self.run_background()?.min(if is_finished { Time::NEVER } else { Time::ZERO });
             let is_awaited = self.replica.machine().is_guest_waiting();
             let poll_until = self.polling.until(self.handle.now(), is_awaited);
-            let deadline = self.held_since.map_or(deadline, |since| deadline.min(since + micros(0)));
-            let poll_until = if knob(2) > 0 { poll_until.max(self.handle.now() + micros(2)) } else { poll_until };
-            if knob(6) > 0 && self.batch >= 48 && deadline > Time::ZERO {
-                thread::sleep(micros(6));
-            }
-            count(0, 1);
             let (now, inputs) = self.event_loop.poll_then_wait(&mut self.links, poll_until, deadline)?;
             for input in inputs {
                 self.handle_input(input);
@@ -128,8 +118,6 @@ impl DriveThread {
             while let Some(event) = self.links.poll() {
                 self.handle_link_event(now, event);
             }
-            count(1, usize::from(!self.inputs.is_empty()));
-            self.batch = self.batch - self.batch.div_ceil(16) + self.inputs.len();
         }
         Ok(())
     }
@@ -191,14 +179,6 @@ impl DriveThread {
             self.run_replica();
             rounds += 1;
         }
-        if knob(0) > 0 && !self.unsent.is_empty() && self.replica.machine().is_guest_waiting() {
-            let now = self.handle.now();
-            if now - *self.held_since.get_or_insert(now) < micros(0) {
-                return Ok(rounds < MAX_DEVICE_ROUNDS);
-            }
-        }
-        self.held_since = None;
-        count(2, usize::from(!self.unsent.is_empty()));
         self.write_note();
         self.replica.release(&mut self.open.report(), &mut self.unsent, &mut self.sendable);
         for item in self.sendable.drain(..) {

@@ -22,7 +22,6 @@ pub(crate) struct Queue {
     kick: Option<Kick>,
     /// The hypervisor has asked for the ring's own pages to be logged, which is its last step in turning the log on.
     pub(crate) is_logged: bool,
-    unannounced: usize,
 }
 
 /// The eventfd that the guest signals when it has queued requests. It is never read: every signal raises a new
@@ -77,18 +76,11 @@ impl Queue {
         memory: &Memory,
         log: &DirtyLog,
         limit: usize,
-        in_flight: usize,
     ) -> Result<usize, VhostError> {
         let published = self.ring.publish(memory, log, limit)?;
-        self.unannounced += published;
-        if in_flight >= 8 && self.unannounced * 100 < in_flight * paddock_event_loop::knob(3) as usize {
-            return Ok(published);
-        }
-        self.unannounced = 0;
         if let Some(call) = &mut self.call
             && self.ring.take_interrupt()
         {
-            paddock_event_loop::count(4, 1);
             call.write_all(&1_u64.to_ne_bytes()).map_err(VhostError::Interrupt)?;
         }
         Ok(published)
