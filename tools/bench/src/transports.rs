@@ -64,6 +64,8 @@ enum Job {
     ReadCold,
     /// As write-small, but of 512 bytes
     WriteSectors,
+    /// As write-small, but shifted by 512 bytes
+    WriteMisaligned,
     /// Sequential 4 KiB writes, 32 at a time
     Append,
     /// The same, shifted by 512 bytes
@@ -187,6 +189,7 @@ impl Job {
             Self::Skewed => Load::SKEWED,
             Self::WriteCold => Load { order: Order::RandomSteps(COLD_STEP), ..small },
             Self::WriteSectors => Load { lengths: &[(512, 1)], ..small },
+            Self::WriteMisaligned => Load { shift: 512, ..small },
             Self::Append => append,
             Self::AppendMisaligned => Load { shift: 512, ..append },
             Self::AppendSectors => Load { lengths: &[(512, 1)], ..append },

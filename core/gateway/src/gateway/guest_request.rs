@@ -83,13 +83,14 @@ impl GuestRequest {
     }
 
     /// Cuts the request into pieces, none of which carries the data of more than `max_blocks`. Returns each with the number
-    /// of its part.
+    /// of its part. `is_in_use` says whether other requests may be at work on some blocks.
     pub(crate) fn split(
         &mut self,
         cx: &mut Context,
         io: &Io,
         max_blocks: u16,
         may_use_maps: bool,
+        is_in_use: impl Fn(ObjectIndex, BlockRange) -> bool,
     ) -> Result<SmallVec<[(usize, Piece); 1]>, IoError> {
         let (offset, size) = (io.offset(), self.io_target.size(&cx.view).ok_or(IoError::Fenced)?);
         let end =
@@ -100,8 +101,13 @@ impl GuestRequest {
             (may_use_maps && io.data_bytes() == 0).then(|| Coverage::of(cx, self.io_target, since)).flatten();
         let mapped = coverage.and_then(|coverage| Some((coverage, cx.view.disk(self.io_target.disk())?)));
         let (mut pieces, mut at, mut looked_at, mut slots) = (SmallVec::new(), offset, 0, BTreeSet::new());
+        // Writes that follow each other would overlap as pairs, and run one at a time. Their halves can merge instead.
+        let is_pair = max_blocks > 1
+            && end < size
+            && as_pair(io).is_some_and(|Piece { index, range, .. }| !is_in_use(index, range));
         while at < end && (looked_at < horizon || at == offset) {
-            let (mut bytes, index) = (at..piece_end(io, at..end, max_blocks), ObjectIndex::containing(at));
+            let mut bytes = at..if is_pair { end } else { piece_end(io, at..end, max_blocks) };
+            let index = ObjectIndex::containing(at);
             let (mut map_use, mut is_absent) = (MapUse::default(), false);
             if let Some((coverage, disk)) = &mapped {
                 // Only a slot's replicas can tell that another gateway has taken the disk, and written there.
@@ -209,6 +215,17 @@ fn piece_end(io: &Io, Range { start, end }: Range<u64>, max_blocks: u16) -> u64 
         limit = limit.min(end - end % BLOCK);
     }
     limit.min(end)
+}
+
+/// One piece for a write to parts of two blocks of an object, which halves its requests. Zeroes are left alone, since
+/// they may need no space.
+fn as_pair(io: &Io) -> Option<Piece> {
+    let &Io::Write { offset, ref data } = io else { return None };
+    let (first, second) = data.split_at_checked(usize::try_from(BLOCK - offset % BLOCK).ok()?)?;
+    let is_part = |half: &[u8]| half.len() < BLOCK_BYTES && half.iter().any(|&byte| byte != 0);
+    let end = offset + data.len() as u64;
+    (is_part(first) && is_part(second) && ObjectIndex::containing(offset) == ObjectIndex::containing(end))
+        .then(|| piece(io, offset, offset..end, MapUse::default()).0)
 }
 
 fn piece(io: &Io, request_offset: u64, bytes: Range<u64>, map_use: MapUse) -> (Piece, Range<usize>) {

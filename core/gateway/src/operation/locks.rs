@@ -96,6 +96,11 @@ impl Locks {
         later.find(|lock| lock.range.overlaps(range)).map(|lock| lock.operation)
     }
 
+    /// Whether an operation holds or awaits a lock on any of these blocks.
+    pub(crate) fn is_wanted(&self, object: (DiskId, ObjectIndex), range: BlockRange) -> bool {
+        self.queues.get(&object).is_some_and(|queue| queue.iter().any(|lock| lock.range.overlaps(range)))
+    }
+
     /// Whether no operation holds or awaits a lock on the disk.
     pub(crate) fn is_idle(&self, disk: DiskId) -> bool {
         self.queues.range((disk, ObjectIndex(0))..=(disk, ObjectIndex(u32::MAX))).next().is_none()

@@ -21,7 +21,7 @@ pub(crate) struct Merged {
 }
 
 impl Operation {
-    /// Which bytes of its block a partial write changes: where they begin, and their data.
+    /// Which bytes of its blocks a partial write changes: where they begin, and their data.
     pub(super) fn patch(&self) -> Option<(usize, &Bytes)> {
         match (&self.merged, &self.piece.purpose) {
             (Some(merged), _) => Some((merged.at, &merged.data)),
@@ -35,7 +35,8 @@ impl Operation {
         matches!(
             (&self.piece.purpose, &self.phase),
             (Purpose::Patch { .. }, Phase::Locking | Phase::Reading(_))
-        ) && !self.piece.purpose.zeroes()
+        ) && self.piece.range.count() == 1
+ && !self.piece.purpose.zeroes()
     }
 
     pub(super) fn merged_others(&self) -> &[OperationId] {

@@ -29,7 +29,7 @@ pub(crate) enum Purpose {
     Write(Bytes),
     /// Reads the versions, and writes zeroes where the blocks may hold anything else.
     Zero(MapUse),
-    /// Changes part of one block: a read, then a write.
+    /// Changes part of one block, or of two in a row: a read, then a write.
     Patch {
         at: usize,
         data: Bytes,

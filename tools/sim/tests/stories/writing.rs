@@ -212,3 +212,24 @@ fn partial_writes_that_wait_for_one_block_are_stored_together_but_pass_no_read()
     assert_eq!(cluster.counters(node).writes - writes_before, 3);
     assert_eq!([first, second].map(|half| cluster.read(guest, half)), ["thursday", "friday"]);
 }
+
+#[test]
+fn a_write_to_parts_of_two_blocks_is_stored_at_once_and_keeps_the_rest_of_both() {
+    let (mut cluster, guest, first) = monday(Sim::new().half_blocks());
+    let node = cluster.replicas(first)[0];
+    cluster.write(guest, first.plus(5), "tuesday");
+    cluster.run_for(MOMENT);
+    let writes_before = cluster.counters(node).writes;
+
+    for (half, word) in [(3, "wednesday"), (1, "thursday")] {
+        let write = cluster.begin_long_write(guest, first.plus(half), 2, word);
+        cluster.finish(write).unwrap();
+    }
+
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.counters(node).writes - writes_before, 2);
+    assert_eq!(
+        [0, 1, 2, 3, 4, 5].map(|half| cluster.read(guest, first.plus(half))),
+        ["monday", "thursday", "thursday", "wednesday", "wednesday", "tuesday"]
+    );
+}
