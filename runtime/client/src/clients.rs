@@ -46,9 +46,6 @@ pub(crate) struct Clients {
     resources: WorkerResources,
     to_receive: RunQueue,
     to_send: RunQueue,
-    /// The clients whose [batch](crate::batch) waits, and when the first of those is due.
-    gathering: RunQueue,
-    batch_due: Time,
     /// When to hang up on a dismissed client at the latest.
     to_hang_up: BTreeSet<(Time, ClientId)>,
     /// False if every client in `to_receive` was deferred and no capacity has come back since, so that the
@@ -84,8 +81,6 @@ impl Clients {
             resources: WorkerResources::new(registry, stats),
             to_receive: RunQueue::default(),
             to_send: RunQueue::default(),
-            gathering: RunQueue::default(),
-            batch_due: Time::NEVER,
             to_hang_up: BTreeSet::new(),
             may_receive: false,
             stopping: false,
@@ -102,11 +97,11 @@ impl Clients {
         if !self.to_send.is_empty() || (self.may_receive && !self.to_receive.is_empty()) {
             return now;
         }
-        let due = self.to_hang_up.first().map_or(Time::NEVER, |&(due, _)| due).min(self.batch_due);
+        let hang_up_at = self.to_hang_up.first().map_or(Time::NEVER, |&(due, _)| due);
         if self.resources.budget.is_exhausted() || self.short_of_memory().next().is_some() {
-            due.min(now + STALL_CHECK_INTERVAL)
+            hang_up_at.min(now + STALL_CHECK_INTERVAL)
         } else {
-            due
+            hang_up_at
         }
     }
 
@@ -323,22 +318,11 @@ impl Clients {
     /// Calls [`Frontend::send`] once for each client that may have replies.
     pub(crate) fn send(&mut self, now: Time, core: &mut Gateway) {
         let held_before = self.resources.budget.held_bytes();
-        self.batch_due = Time::NEVER;
-        while let Some(key) = self.gathering.pop() {
-            self.to_send.push(key);
-        }
         for _ in 0..self.to_send.len() {
             let key = self.to_send.pop().expect("serving a client takes no other out of the queue");
-            let Client { is_dismissed, ref usage, .. } = self.clients[key];
-            if let Some(due) = usage.batch.waits_until(now, usage.in_flight).filter(|_| !is_dismissed) {
-                self.batch_due = self.batch_due.min(due);
-                self.gathering.push(key);
-                continue;
-            }
+            let is_dismissed = self.clients[key].is_dismissed;
             let (Stage::Open(frontend), mut context) = self.context(now, core, key) else { continue };
-            let sent = frontend.send(&mut context);
-            context.usage.batch.note_sent(matches!(sent, Ok(true)) || frontend.is_congested());
-            match sent {
+            match frontend.send(&mut context) {
                 Ok(false) if is_dismissed && context.usage.is_idle() => {
                     if frontend.is_congested() {
                         // The earliest of a client's times counts.
@@ -478,7 +462,6 @@ impl Clients {
         self.disks.remove_client(self.clients.remove(key).usage.disk, key);
         self.to_receive.remove(key);
         self.to_send.remove(key);
-        self.gathering.remove(key);
         self.may_receive = true;
     }
 

@@ -7,7 +7,6 @@ use mio::Registry;
 use paddock_gateway::{ClientId, Gateway};
 use slab::Slab;
 
-use crate::batch::Batch;
 use crate::budget::{Budgets, ClientBudget, WorkerBudget};
 use crate::open_disks::OpenDisk;
 use crate::stats::{IoKind, WorkerStats};
@@ -39,8 +38,7 @@ pub(crate) struct ClientUsage {
     /// The disk's key in [`OpenDisks`](crate::open_disks::OpenDisks).
     pub(crate) disk: usize,
     pub(crate) budget: ClientBudget,
-    pub(crate) batch: Batch,
-    pub(crate) in_flight: u32,
+    in_flight: u32,
 }
 
 struct InFlight {
@@ -74,7 +72,7 @@ impl WorkerResources {
 
 impl ClientUsage {
     pub(crate) fn new(id: ClientId, disk: usize) -> Self {
-        Self { id, disk, budget: ClientBudget::default(), batch: Batch::default(), in_flight: 0 }
+        Self { id, disk, budget: ClientBudget::default(), in_flight: 0 }
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -140,7 +138,6 @@ impl ClientContext<'_> {
         let InFlight { tag, kind, bytes, started, .. } = self.take(ticket);
         self.worker.stats.record(kind, bytes, self.now - started, succeeded);
         self.disk.operations += 1;
-        self.usage.batch.add(self.now, bytes);
         tag
     }
 

@@ -14,7 +14,6 @@
 //! The library knows no guest protocol, and changes no process-wide state: it installs no signal handler,
 //! raises no limit and never ends the process. What it needs from its process is listed in [`Environment`].
 
-mod batch;
 mod budget;
 mod clients;
 mod context;
