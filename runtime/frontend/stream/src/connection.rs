@@ -16,8 +16,8 @@ use smallvec::SmallVec;
 use crate::{Protocol, Socket, Step};
 
 /// In one turn a connection gets one read of this size, or one of [`MAX_PAYLOAD_READ_BYTES`] for the rest of a
-/// large write.
-const READ_BYTES: usize = 64 << 10;
+/// large write. The small writes of one read reach the nodes together, and share their commits.
+const READ_BYTES: usize = 256 << 10;
 const MAX_PAYLOAD_READ_BYTES: usize = 512 << 10;
 /// The rest of a write is read straight into its own allocation if at least this much is missing. For less, it is
 /// cheaper to copy from the shared buffer, and get the next requests in the same system call.
@@ -74,7 +74,7 @@ impl<P: Protocol> Connection<P> {
             return self.decode(&mut &[][..], context);
         }
         BUFFER.with_borrow_mut(|buffer| {
-            let bytes = self.socket.read(buffer)?;
+            let bytes = self.socket.read(&mut buffer[..READ_BYTES.min(context.max_copy_bytes())])?;
             let mut input = &buffer[..bytes];
             self.decode(&mut input, context)?;
             self.backlog = Bytes::copy_from_slice(input);
