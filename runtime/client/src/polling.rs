@@ -3,9 +3,6 @@
 //! A guest that waits for each answer before it asks again pays for every wake-up with its rate. So the thread polls for
 //! such a guest: for the nodes' replies, up to twice their usual time, and then briefly for the next request. It
 //! sleeps if requests come at random or many at once, or if the nodes are so slow that a wake-up hardly counts.
-//!
-//! For any guest, the replicas answer one request at about the same time. So a thread that one reply has woken polls briefly
-//! for the next, unless replies have lately been far apart.
 
 use std::time::Duration;
 
@@ -20,10 +17,6 @@ const PENALTY: u32 = 8;
 /// A guest may wait for a few requests together, such as a record and its commit.
 const MAX_TOGETHER: u32 = 4;
 const MAX_USUAL_LATENCY: Duration = Duration::from_millis(1);
-/// How long a thread polls for the next reply.
-const SHORT_GAP: Duration = Duration::from_micros(60);
-/// More than that, because a gap that the thread sleeps through includes its wake-up.
-const MAX_USUAL_GAP: Duration = Duration::from_micros(100);
 
 /// How one disk's requests follow each other.
 #[derive(Default)]
@@ -69,30 +62,6 @@ impl Rhythm {
     }
 }
 
-/// How long a thread waits after a reply, while further ones are due.
-#[derive(Default)]
-pub(crate) struct Gaps {
-    began: Option<Time>,
-    usual: Duration,
-}
-
-impl Gaps {
-    pub(crate) fn begin(&mut self, now: Time) {
-        self.began = Some(now);
-    }
-
-    /// Notes that the thread has work again.
-    pub(crate) fn end(&mut self, now: Time) {
-        if let Some(began) = self.began.take() {
-            self.usual = (self.usual * 15 + (now - began).min(2 * MAX_USUAL_GAP)) / 16;
-        }
-    }
-
-    pub(crate) fn poll_until(&self) -> Time {
-        self.began.filter(|_| self.usual <= MAX_USUAL_GAP).map_or(Time::ZERO, |began| began + SHORT_GAP)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -125,21 +94,5 @@ mod tests {
         assert_eq!(polled(8, [(20, 150); 1000]), 0);
         let mut random = fastrand::Rng::with_seed(1);
         assert_eq!(polled(1, (0..1000).map(|_| (random.u64(..1000), 150))), 0);
-    }
-
-    #[test]
-    fn it_polls_between_replies_only_while_they_come_close_together() {
-        let (mut gaps, mut now) = (Gaps::default(), Time::ZERO);
-        for (micros, expected) in [(30, 100), (5000, 9), (80, 72)] {
-            let is_polled = |_: &_| {
-                gaps.begin(now);
-                let polls = gaps.poll_until() > now;
-                now += Duration::from_micros(micros);
-                gaps.end(now);
-                assert_eq!(gaps.poll_until(), Time::ZERO, "an idle thread would poll");
-                polls
-            };
-            assert_eq!((0..100).filter(is_polled).count(), expected, "gaps of {micros} µs");
-        }
     }
 }

@@ -14,7 +14,6 @@ use paddock_net::{Lane, Links};
 use paddock_types::Time;
 
 use crate::packing::{Orders, PERIOD};
-use crate::polling::Gaps;
 use crate::router::Router;
 use crate::threads::{Delivery, Threads};
 use crate::worker::Worker;
@@ -35,7 +34,6 @@ pub(crate) struct Thread {
     workers: Vec<Option<Box<Worker>>>,
     period: Period,
     poller: Poller,
-    gaps: Gaps,
     has_ended: bool,
 }
 
@@ -62,7 +60,6 @@ impl Thread {
             workers: threads.workers.iter().map(|_| None).collect(),
             period: Period { began: clock.now(), worked: Duration::ZERO },
             poller: Poller::default(),
-            gaps: Gaps::default(),
             has_ended: false,
             threads,
         };
@@ -77,7 +74,6 @@ impl Thread {
             let began = self.clock.now();
             let mut now = began;
             stopwatch.start(now);
-            self.gaps.end(now);
             // This comes first, so that a request after a pause goes through no carrier that is no longer needed.
             if now - self.period.began >= PERIOD {
                 self.report(now);
@@ -90,12 +86,8 @@ impl Thread {
                 now = self.clock.now();
             }
             self.take_events(now, &events);
-            let is_between_replies = self.turn(now);
-            let ended = self.clock.now();
-            if is_between_replies {
-                self.gaps.begin(ended);
-            }
-            self.period.worked += ended - began;
+            self.turn(now);
+            self.period.worked += self.clock.now() - began;
             stopwatch.stop();
         }
     }
@@ -105,7 +97,7 @@ impl Thread {
         let workers = || self.workers.iter().flatten();
         let links = self.router.links.timeout().map_or(Time::NEVER, |timeout| began + timeout);
         let deadline = workers().map(|worker| worker.due_at).fold(links, Time::min);
-        let poll_until = workers().map(|worker| worker.poll_until()).fold(self.gaps.poll_until(), Time::max);
+        let poll_until = workers().map(|worker| worker.poll_until()).fold(Time::ZERO, Time::max);
         let polled = self.poller.poll(&mut self.poll, events, self.clock, poll_until.min(deadline));
         polled.expect("cannot poll for events");
         if events.is_empty() {
@@ -140,16 +132,13 @@ impl Thread {
         }
     }
 
-    /// Returns whether a worker has had a reply, and awaits another.
-    fn turn(&mut self, now: Time) -> bool {
+    fn turn(&mut self, now: Time) {
         let Self { router, workers, .. } = self;
-        let mut last_to_hear = None;
         // Replies are read before the cores' timers run. Otherwise a thread that was descheduled for a while
         // would time out nodes whose replies are waiting in its sockets.
-        router.read(now, |index, arrival| {
-            let Some(worker) = &mut workers[index] else { return Some(arrival) };
+        router.read(now, |worker, arrival| {
+            let Some(worker) = &mut workers[worker] else { return Some(arrival) };
             worker.hear(now, arrival);
-            last_to_hear = Some(index);
             None
         });
         for worker in workers.iter_mut().flatten().filter(|worker| worker.due_at <= now) {
@@ -167,7 +156,6 @@ impl Thread {
                 self.threads.end();
             }
         }
-        last_to_hear.and_then(|index| workers[index].as_ref()).is_some_and(|worker| worker.awaits_replies())
     }
 
     /// Tells the [`Packing`](crate::packing::Packing) of the thread's load, and follows its orders.

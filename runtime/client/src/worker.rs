@@ -112,10 +112,6 @@ impl Worker {
         self.clients.poll_until()
     }
 
-    pub(crate) fn awaits_replies(&self) -> bool {
-        self.core.awaits_replies()
-    }
-
     pub(crate) fn take_events(&mut self, now: Time) {
         self.due_at = now;
         paddock_event_loop::wait(&mut self.poll, &mut self.events, Some(Duration::ZERO))

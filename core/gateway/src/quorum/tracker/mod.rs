@@ -302,10 +302,6 @@ impl ReplicaTracker {
         self.next_id
     }
 
-    pub(crate) fn has_unanswered(&self) -> bool {
-        self.unanswered_bytes > 0
-    }
-
     /// Accounts for a reply, and names the operation that it is for.
     ///
     /// An epoch has wasted the reply only if that operation still `is_under_way`. Otherwise a replica that limps would hold
