@@ -36,7 +36,7 @@ impl Operation {
             (&self.piece.purpose, &self.phase),
             (Purpose::Patch { .. }, Phase::Locking | Phase::Reading(_))
         ) && self.piece.range.count() == 1
- && !self.piece.purpose.zeroes()
+            && !self.piece.purpose.zeroes()
     }
 
     pub(super) fn merged_others(&self) -> &[OperationId] {
