@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use super::rows::Fields;
-use super::run::{self, Run, Runs};
+use super::run::{self, Patch, Run, Runs};
 use crate::format::Page;
 
 /// As many as fit a leaf, whatever their entries are.
@@ -136,7 +136,7 @@ pub(crate) type Entries = [Option<Entry>; GROUP_BLOCKS as usize];
 pub(crate) const NO_ENTRIES: Entries = [None; GROUP_BLOCKS as usize];
 
 /// A group as [`run`]s encode it. That of a single block needs no allocation.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct Group(SmallVec<[u8; 24]>);
 
 impl Group {
@@ -153,7 +153,7 @@ impl Group {
             }
             at += entries.len();
         }
-        run::encode(&runs, Self::from_bytes)
+        Self::from_bytes(&run::encode(&runs))
     }
 
     /// As a leaf has it, which is empty if no block is written.
@@ -175,19 +175,37 @@ impl Group {
         entries
     }
 
-    /// This group's entries, and those of an older one where this leaves blocks out.
-    pub(crate) fn over(&self, older: &[u8]) -> Self {
-        run::merge(&self.0, older, |_| true, Self::from_bytes)
+    /// Takes the entries that a newer group has, and keeps its own for the blocks which that leaves out.
+    pub(crate) fn update(&mut self, newer: &Self) {
+        let Patch { replaced, bytes } = run::merge(&newer.0, &self.0, |_| true);
+        let (old_length, end) = (self.0.len(), replaced.start + bytes.len());
+        if end != replaced.end {
+            let length = old_length + end - replaced.end;
+            self.0.reserve_exact(length.saturating_sub(old_length));
+            self.0.resize(length.max(old_length), 0);
+            self.0.copy_within(replaced.end..old_length, end);
+            self.0.truncate(length);
+            self.0.shrink_to_fit();
+        }
+        self.0[replaced.start..end].copy_from_slice(&bytes);
     }
 
-    /// Like [`Self::over`], where the older group and the result are as a leaf has them.
+    /// The older group once it has been [updated](Self::update) with this one. It and the result are as a leaf has them.
     pub(crate) fn written_over(&self, older: &[u8]) -> Self {
-        run::merge(&self.0, older, |run| run.is_written(), Self::from_bytes)
+        let Patch { replaced, bytes } = run::merge(&self.0, older, |run| run.is_written());
+        Self([&older[..replaced.start], &bytes, &older[replaced.end..]].concat().into())
     }
 
     /// Whether no block is left out.
     pub(crate) fn is_complete(&self) -> bool {
         Runs::of(&self.0).map(|run| run.blocks().len()).sum::<usize>() == usize::from(GROUP_BLOCKS)
+    }
+}
+
+/// The derived one would copy byte by byte.
+impl Clone for Group {
+    fn clone(&self) -> Self {
+        Self::from_bytes(&self.0)
     }
 }
 
@@ -268,6 +286,12 @@ pub(crate) mod tests {
         })
     }
 
+    fn updated(older: &Group, newer: &Group) -> Entries {
+        let mut group = older.clone();
+        group.update(newer);
+        group.entries()
+    }
+
     #[test]
     fn any_part_of_a_group_reads_as_it_was_written() {
         let mut random = Rng::with_seed(1);
@@ -276,7 +300,7 @@ pub(crate) mod tests {
             let groups = [older, newer].map(|entries| Group::encode(0, &entries));
             assert!(is_valid(groups[0].bytes(), 1 << 31));
             let both = std::array::from_fn(|at| newer[at].or(older[at]));
-            assert_eq!(groups[1].over(groups[0].bytes()).entries(), both);
+            assert_eq!(updated(&groups[0], &groups[1]), both);
             assert_eq!(
                 groups[1].written_over(Group::encode_written(&older).bytes()).entries(),
                 Group::encode_written(&both).entries()
@@ -292,7 +316,7 @@ pub(crate) mod tests {
             let (mut both, source) = (older, if random.bool() { &newer } else { &older });
             let part = &source[..part.len().min(random.usize(1..5))];
             (first..).zip(part).for_each(|(at, entry)| both[at] = entry.or(older[at]));
-            assert_eq!(Group::encode(first, part).over(groups[0].bytes()).entries(), both);
+            assert_eq!(updated(&groups[0], &Group::encode(first, part)), both);
         }
     }
 
@@ -306,7 +330,7 @@ pub(crate) mod tests {
             }
             if is_valid(group.bytes(), MAX_PAGES) {
                 assert_eq!(Group::encode(0, &group.entries()).entries(), group.entries());
-                assert_eq!(group.over(group.bytes()).entries(), group.entries());
+                assert_eq!(updated(&group, &group), group.entries());
             }
         }
     }

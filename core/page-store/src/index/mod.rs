@@ -261,7 +261,7 @@ impl Index {
             Change::Delta(key, ref newer) => {
                 let delta = self.deltas.entry(key).and_modify(|older| {
                     self.totals.delta_bytes -= delta_bytes(older);
-                    *older = newer.over(older.bytes());
+                    older.update(newer);
                 });
                 self.totals.delta_bytes += delta_bytes(delta.or_insert_with(|| newer.clone()));
             }

@@ -11,9 +11,8 @@
 use std::iter;
 use std::ops::Range;
 
-use paddock_store_api::PAGE_BYTES;
 use paddock_types::{Content, Generation, Stamp, Tag, Version};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::column::{Column, Survey, Writer};
 use super::group::{Entry, GROUP_BLOCKS};
@@ -26,12 +25,16 @@ const LEFT_OUT: u8 = 0;
 const ZERO: u8 = 1;
 const DATA: u8 = 2;
 const DAMAGED: u8 = 3;
+/// The first byte of a run that is one block of data.
+const LONE_DATA: u8 = DATA * BLOCKS;
 /// It would leave all blocks out. The next byte says which of the rare things follows, and has room for new ones.
 const ESCAPE: u8 = BLOCKS - 1;
 /// The run that follows lies beneath a mark, whose generation, sequence and tag have eight bytes each.
 const MARK: u8 = 0;
 /// Unwritten blocks, whose number less one is in the next byte.
 const UNWRITTEN: u8 = 1;
+/// The most that a run takes beside its tags: a gap, a mark, its first byte and three numbers.
+const MAX_RUN_BYTES: usize = 1 + 26 + 1 + 24;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Run<'a> {
@@ -44,6 +47,15 @@ pub(super) struct Run<'a> {
     tags: &'a [[u8; 8]],
     /// Its stamp is the default one if there is no mark.
     mark: (Stamp, Tag),
+}
+
+/// A lone block's need no allocation.
+pub(super) type Encoded = SmallVec<[u8; 96]>;
+
+/// New bytes for a stretch of a group's.
+pub(super) struct Patch {
+    pub(super) replaced: Range<usize>,
+    pub(super) bytes: Encoded,
 }
 
 /// The runs of a group. They end early if it is malformed.
@@ -117,7 +129,12 @@ impl<'a> Runs<'a> {
     /// Passes quickly over most of the runs that end before this block. The group must be valid.
     pub(super) fn skip_to(mut self, block: usize) -> Self {
         let [generation, sequence, page] = self.columns.unwrap_or_default().map(Column::width);
+        let lone_bytes = 1 + generation + sequence + page + 8;
         loop {
+            // An aged group has little else. The processor can guess this length, and need not wait for each first byte.
+            while usize::from(self.block) < block && self.rest.first() == Some(&LONE_DATA) {
+                (self.rest, self.block) = (&self.rest[lone_bytes..], self.block + 1);
+            }
             let (count, bytes) = match *self.rest {
                 [ESCAPE, UNWRITTEN, count, ..] => (count % BLOCKS + 1, 3),
                 [] | [ESCAPE, ..] => break,
@@ -213,35 +230,37 @@ impl<'a> Iterator for Runs<'a> {
     }
 }
 
-/// Shows `keep` a group with the `wanted` runs of one, and those parts of an older one's that it leaves out.
-pub(super) fn merge<T>(newer: &[u8], older: &[u8], wanted: fn(&Run) -> bool, keep: impl Fn(&[u8]) -> T) -> T {
+/// Puts the `wanted` runs of a group in the place of an older one's, which stay where it leaves blocks out.
+pub(super) fn merge(newer: &[u8], older: &[u8], wanted: fn(&Run) -> bool) -> Patch {
     let newer = SmallVec::<[_; 2]>::from_iter(Runs::of(newer));
-    newer.iter().all(wanted).then(|| patch(&newer, older, &keep)).flatten().unwrap_or_else(|| {
-        let mut runs = overlay(&newer, Runs::of(older));
+    newer.iter().all(wanted).then(|| patch(&newer, older)).flatten().unwrap_or_else(|| {
+        let mut runs = overlay(&newer, Runs::of(older), SmallVec::with_capacity(BLOCKS.into()));
         runs.retain(|run| wanted(run));
-        encode(&runs, keep)
+        Patch { replaced: 0..older.len(), bytes: encode(&runs) }
     })
 }
 
-/// Merges by encoding only the stretch that changes, and copying the rest. That needs its runs to fit the old
-/// columns. It is no use if no rest is left, and the columns could then be narrower.
-fn patch<T>(newer: &[Run], older: &[u8], keep: impl FnOnce(&[u8]) -> T) -> Option<T> {
+/// Merges by encoding only the stretch that changes. That needs its runs to fit the old columns. It is no use if
+/// nothing else is left, and the columns could then be narrower.
+fn patch(newer: &[Run], older: &[u8]) -> Option<Patch> {
     let (mut old, end) = (Runs::of(older).skip_to(newer.first()?.start.into()), newer.last()?.end);
-    let (before, start, columns) = (&older[..older.len() - old.rest.len()], old.block, old.columns?);
-    let changed = overlay(newer, iter::from_fn(|| if old.block < end { old.next() } else { None }));
+    let (bytes_before, start, columns) = (older.len() - old.rest.len(), old.block, old.columns?);
+    let covered = iter::from_fn(|| if old.block < end { old.next() } else { None });
+    let changed = overlay(newer, covered, SmallVec::new());
     changed.iter().all(|run| run.fits(columns)).then_some(())?;
-    (start > 0 || !old.rest.is_empty()).then(|| {
-        let mut buffer = [0; PAGE_BYTES];
-        let mut writer = Writer::new(&mut buffer);
-        writer.bytes(before);
-        write_runs(&mut writer, columns, start, &changed);
-        writer.bytes(old.rest);
-        keep(writer.finish())
+    (start > 0 || !old.rest.is_empty()).then(|| Patch {
+        replaced: bytes_before..older.len() - old.rest.len(),
+        bytes: written(&changed, |writer| write_runs(writer, columns, start, &changed)),
     })
 }
 
-fn overlay<'a>(newer: &[Run<'a>], older: impl Iterator<Item = Run<'a>>) -> SmallVec<[Run<'a>; 4]> {
-    let (mut runs, mut newer) = (SmallVec::new(), newer.iter().copied().peekable());
+/// Adds the result to `runs`.
+fn overlay<'a>(
+    newer: &[Run<'a>],
+    older: impl Iterator<Item = Run<'a>>,
+    mut runs: SmallVec<[Run<'a>; 4]>,
+) -> SmallVec<[Run<'a>; 4]> {
+    let mut newer = newer.iter().copied().peekable();
     // The blocks before this one are settled.
     let mut settled = 0;
     for old in older {
@@ -262,10 +281,10 @@ fn overlay<'a>(newer: &[Run<'a>], older: impl Iterator<Item = Run<'a>>) -> Small
     runs
 }
 
-/// Shows `keep` the bytes of a group with these runs, which must be in order.
-pub(super) fn encode<T>(runs: &[Run], keep: impl FnOnce(&[u8]) -> T) -> T {
+/// The bytes of a group with these runs, which must be in order.
+pub(super) fn encode(runs: &[Run]) -> Encoded {
     if runs.is_empty() {
-        return keep(&[]);
+        return Encoded::new();
     }
     let [mut generations, mut sequences, mut pages] = [Survey::EMPTY; 3];
     for run in runs.iter().filter(|run| run.content != Content::Unwritten) {
@@ -276,11 +295,21 @@ pub(super) fn encode<T>(runs: &[Run], keep: impl FnOnce(&[u8]) -> T) -> T {
         }
     }
     let columns = [generations, sequences, pages].map(Survey::column);
-    let mut buffer = [0; PAGE_BYTES];
-    let mut writer = Writer::new(&mut buffer);
-    columns.into_iter().for_each(|column| writer.describe(column));
-    write_runs(&mut writer, columns, 0, runs);
-    keep(writer.finish())
+    written(runs, |writer| {
+        columns.into_iter().for_each(|column| writer.describe(column));
+        write_runs(writer, columns, 0, runs);
+    })
+}
+
+/// Gives `write` room for these runs, and for their columns.
+fn written(runs: &[Run], write: impl FnOnce(&mut Writer)) -> Encoded {
+    let most = runs.iter().map(|run| MAX_RUN_BYTES + size_of_val(run.tags)).sum::<usize>();
+    let mut bytes = smallvec![0; 3 * Column::MAX_DESCRIPTION_BYTES + most + 8];
+    let mut writer = Writer::new(&mut bytes);
+    write(&mut writer);
+    let length = writer.finish().len();
+    bytes.truncate(length);
+    bytes
 }
 
 /// `block` is the end of the runs that have been written before.
