@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use paddock_store_api::{Action, Outcome, PAGE_BYTES, Requester};
 use paddock_types::{
-    BlockRange, Blocks, BlocksBuilder, Content, DigestKey, LayerId, ObjectId, ObjectIndex, SlotId, Version,
+    BlockRange, Blocks, BlocksBuilder, Content, DigestKey, LayerId, ObjectId, ObjectIndex, SlotId, Stamp, Tag, Version,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -240,21 +240,25 @@ impl Reads {
 }
 
 impl Read {
+    /// The place, stamp and bytes of each block that has been fetched. The pieces must be sorted.
+    fn fetched(&self) -> impl Iterator<Item = (ObjectIndex, u16, Stamp, &[u8])> {
+        let blocks = self.resolved.range.iter().zip(&self.resolved.winners);
+        let blocks = blocks.filter(|&(_, &(_, entry))| self.resolved.page_to_fetch(entry).is_some());
+        let pages = self.pieces.iter().flat_map(|(_, bytes)| bytes.chunks(PAGE_BYTES));
+        blocks.zip(pages).map(|((block, (object, entry)), bytes)| (object.index, block, entry.stored.stamp, bytes))
+    }
+
     fn finish(mut self, key: DigestKey) -> Finished {
         self.pieces.sort_unstable_by_key(|&(pages_before, _)| pages_before);
         let resolved = &self.resolved;
-        let mut fetched = self.pieces.iter().flat_map(|(_, bytes)| bytes.chunks(PAGE_BYTES));
+        let mut fetched = self.fetched().zip(Tag::of_each(key, self.fetched()));
         let (mut answer, mut verdicts) = (BlocksBuilder::new(resolved.range.start), Vec::new());
         let mut sound = SmallVec::<[_; 4]>::new();
         for (block, &(object, entry)) in resolved.range.iter().zip(&resolved.winners) {
             let mut version = entry.version();
             if resolved.page_to_fetch(entry).is_some() {
-                let bytes = fetched.next().expect("every page was fetched");
-                let found = if version.names(key, object.index, block, bytes) {
-                    Content::Data
-                } else {
-                    Content::Damaged
-                };
+                let ((.., bytes), tag) = fetched.next().expect("every page was fetched");
+                let found = if tag == version.tag { Content::Data } else { Content::Damaged };
                 sound.extend((found == Content::Data).then_some(bytes));
                 if found != version.content && resolved.wanted != Wanted::Beneath {
                     verdicts.push(Verdict { object, block, entry, found });
