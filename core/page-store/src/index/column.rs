@@ -1,6 +1,10 @@
 //! A column stores several numbers in the fewest bytes that all of them fit: their common high bytes once, and then
 //! only the low bytes of each. Unlike numbers of varying length, any one can be found without reading the others.
 
+use std::hint::black_box;
+
+const CACHE_LINE_BYTES: usize = 64;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C, packed)]
 pub(crate) struct Column {
@@ -98,6 +102,16 @@ impl<'a> Writer<'a> {
     pub(crate) fn finish(self) -> &'a [u8] {
         &self.buffer[..self.length]
     }
+}
+
+/// Has the processor begin to fetch the memory at each `step` of these bytes.
+#[inline]
+pub(super) fn touch(bytes: &[u8], step: usize) {
+    let (mut sum, mut at) = (0, 0);
+    while let Some(byte) = bytes.get(at) {
+        (sum, at) = (sum ^ byte, at + step.max(CACHE_LINE_BYTES));
+    }
+    black_box(sum);
 }
 
 fn width_of(number: u64) -> u8 {

@@ -2,7 +2,6 @@
 //!
 //! A group may leave blocks out. In a leaf those are unwritten. In a delta they are as the leaf has them.
 
-use std::hint::black_box;
 use std::ops::Range;
 
 use paddock_types::{
@@ -11,6 +10,7 @@ use paddock_types::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use super::column::touch;
 use super::rows::Fields;
 use super::run::{self, Patch, Run, Runs};
 use crate::format::Page;
@@ -230,7 +230,7 @@ impl<'de> Deserialize<'de> for Group {
 /// Sets those `entries` that are `None` and that a valid group has. They begin at the group's block `first`.
 pub(crate) fn fill(group: &[u8], first: usize, entries: &mut [Option<Entry>]) {
     // Each run's place depends on the one before. Touching them all first has the processor fetch them side by side.
-    black_box(group.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
+    touch(group, 1);
     let end = first + entries.len();
     for run in Runs::of(group).skip_to(first) {
         let blocks = run.blocks();

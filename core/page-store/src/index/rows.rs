@@ -7,7 +7,7 @@ use std::{array, iter};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::column::{Column, Survey, Writer};
+use super::column::{Column, Survey, Writer, touch};
 
 const KEY_FIELDS: usize = 3;
 const VALUE_FIELDS: usize = 4;
@@ -15,6 +15,7 @@ const FIELDS: usize = KEY_FIELDS + VALUE_FIELDS;
 const MAX_ROW_BYTES: usize = 8 * FIELDS;
 /// The rows' memory grows by this many at a time.
 const SPARE_ROWS: usize = 8;
+const STEPS_PER_TOUCH: usize = 4;
 
 pub(crate) type Row = [u64; FIELDS];
 /// Tuples compare faster than arrays.
@@ -125,8 +126,13 @@ impl Rows {
     pub(crate) fn partition_point(&self, is_before: impl Fn(RowKey) -> bool) -> usize {
         let (mut low, mut high) = (0, self.len);
         while low < high {
-            let middle = usize::midpoint(low, high);
-            if is_before(self.key(middle)) { low = middle + 1 } else { high = middle }
+            // Each step waits for the memory of its row. So the rows that the next few may need are fetched side by side.
+            let rows = &self.bytes[low * self.row_bytes()..high * self.row_bytes()];
+            touch(rows, rows.len() >> STEPS_PER_TOUCH);
+            for _ in 0..STEPS_PER_TOUCH {
+                let middle = usize::midpoint(low, high);
+                if middle < high && is_before(self.key(middle)) { low = middle + 1 } else { high = middle }
+            }
         }
         low
     }
@@ -171,7 +177,7 @@ impl Rows {
         self.offsets[FIELDS].into()
     }
 
-    #[inline]
+    #[inline(always)]
     fn first_fields<const N: usize>(&self, at: usize) -> [u64; N] {
         let (row, mut fields) = (&self.bytes[at * self.row_bytes()..], [0; N]);
         for (nth, field) in fields.iter_mut().enumerate() {
