@@ -34,13 +34,15 @@ pub fn bypass_page_cache(file: &File) -> io::Result<()> {
 /// A long part that is aligned stays where it is. The others are copied together, which takes the kernel less time than
 /// many short pieces would.
 pub(crate) fn aligned(parts: &[Bytes]) -> SmallVec<[Bytes; 1]> {
-    let stays =
-        |part: &Bytes| part.len() >= MIN_UNCOPIED_BYTES && part.as_ptr().addr().is_multiple_of(ALIGNMENT);
     let piece = |parts: &[Bytes]| match parts {
-        [part] if stays(part) => part.clone(),
+        [part] if needs_no_copy(part) => part.clone(),
         _ => AlignedBuffer::concat(parts).into(),
     };
-    parts.chunk_by(|one, next| !stays(one) && !stays(next)).map(piece).collect()
+    parts.chunk_by(|one, next| !needs_no_copy(one) && !needs_no_copy(next)).map(piece).collect()
+}
+
+pub(crate) fn needs_no_copy(part: &Bytes) -> bool {
+    part.len() >= MIN_UNCOPIED_BYTES && part.as_ptr().addr().is_multiple_of(ALIGNMENT)
 }
 
 /// A buffer that direct I/O accepts.

@@ -1,5 +1,6 @@
 //! Device operations through io_uring, past the page cache.
 
+mod arena;
 mod request;
 
 use std::collections::VecDeque;
@@ -13,6 +14,7 @@ use paddock_store_api::{Io, IoId, Outcome};
 use rustix::io::Errno;
 use slab::Slab;
 
+use self::arena::Arena;
 use self::request::Request;
 use crate::queue::Queue;
 use crate::{Fault, StoreFile};
@@ -22,6 +24,7 @@ const DEPTH: u32 = 256;
 pub(crate) struct Ring {
     ring: IoUring,
     file: Arc<StoreFile>,
+    arena: Arc<Arena>,
     requests: Slab<Request>,
     /// Requests that the kernel has yet to be given, or to be given again.
     waiting: VecDeque<usize>,
@@ -39,13 +42,14 @@ impl Ring {
         if !needed.into_iter().all(|code| probe.is_supported(code)) {
             return Err(io::ErrorKind::Unsupported.into());
         }
-        Ok(Self { ring, file, requests: Slab::new(), waiting: VecDeque::new(), in_kernel: 0 })
+        let arena = Arena::new();
+        Ok(Self { ring, file, arena, requests: Slab::new(), waiting: VecDeque::new(), in_kernel: 0 })
     }
 }
 
 impl Queue for Ring {
     fn push(&mut self, io: Io) {
-        self.waiting.push_back(self.requests.insert(Request::new(io)));
+        self.waiting.push_back(self.requests.insert(Request::new(io, &self.arena)));
     }
 
     fn flush(&mut self) -> io::Result<()> {

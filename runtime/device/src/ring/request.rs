@@ -2,14 +2,16 @@
 
 use std::io::{self, IoSlice};
 use std::mem;
+use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use io_uring::types::{Fd, FsyncFlags};
 use io_uring::{opcode, squeue};
 use paddock_store_api::{Action, Io, IoId, Outcome};
 use rustix::io::Errno;
 use smallvec::SmallVec;
 
+use super::arena::{Arena, Lease};
 use crate::StoreFile;
 use crate::direct::{self, ALIGNMENT, AlignedBuffer};
 use crate::file::{failed_read, write_flags};
@@ -24,6 +26,8 @@ pub(super) struct Request {
 
 /// What is left to do. A short read or write goes on where it has ended.
 enum Work {
+    /// A read or write in the arena's memory. If it ends early, it begins anew as one of the others.
+    Lent(Action, Lease),
     Read { offset: u64, length: usize, buffer: AlignedBuffer },
     Write { offset: u64, is_durable: bool, pieces: SmallVec<[Bytes; 1]>, vectors: Vec<Vector> },
     Sync,
@@ -38,17 +42,40 @@ struct Vector {
 
 const _: () = assert!(size_of::<Vector>() == size_of::<IoSlice>());
 
-impl Request {
-    pub(super) fn new(Io { id, action }: Io) -> Self {
-        let work = match action {
+impl Work {
+    fn new(action: Action) -> Self {
+        match action {
             Action::Read { offset, length } => {
-                Work::Read { offset, length, buffer: AlignedBuffer::with_capacity(length) }
+                Self::Read { offset, length, buffer: AlignedBuffer::with_capacity(length) }
             }
             Action::Write { offset, parts, is_durable } => {
-                Work::Write { offset, is_durable, pieces: direct::aligned(&parts), vectors: Vec::new() }
+                Self::Write { offset, is_durable, pieces: direct::aligned(&parts), vectors: Vec::new() }
             }
-            Action::Sync => Work::Sync,
+            Action::Sync => Self::Sync,
             Action::Grow { .. } | Action::Discard { .. } => unreachable!("a thread does these"),
+        }
+    }
+}
+
+/// Memory for a read, or with a write's data.
+fn lease_for(action: &Action, arena: &Arc<Arena>) -> Option<Lease> {
+    match action {
+        Action::Read { length, .. } => arena.lend(*length),
+        Action::Write { parts, .. } if !parts.iter().any(direct::needs_no_copy) => {
+            let mut lease = arena.lend(parts.iter().map(Bytes::len).sum())?;
+            let mut rest = &mut lease[..];
+            parts.iter().for_each(|part| rest.put_slice(part));
+            Some(lease)
+        }
+        _ => None,
+    }
+}
+
+impl Request {
+    pub(super) fn new(Io { id, action }: Io, arena: &Arc<Arena>) -> Self {
+        let work = match lease_for(&action, arena) {
+            Some(lease) => Work::Lent(action, lease),
+            None => Work::new(action),
         };
         Self { id, work }
     }
@@ -57,7 +84,16 @@ impl Request {
     pub(super) fn entry(&mut self, fd: Fd) -> squeue::Entry {
         let small =
             |count: usize| u32::try_from(count).expect("the store's operations are a few MiB at most");
+        let flags = |is_durable| write_flags(is_durable).bits().cast_signed();
+        let write = |offset, is_durable, bytes: &[u8]| {
+            opcode::Write::new(fd, bytes.as_ptr(), small(bytes.len())).offset(offset).rw_flags(flags(is_durable)).build()
+        };
         match &mut self.work {
+            Work::Lent(Action::Read { offset, .. }, lease) => {
+                opcode::Read::new(fd, lease.as_mut_ptr(), small(lease.len())).offset(*offset).build()
+            }
+            Work::Lent(Action::Write { offset, is_durable, .. }, lease) => write(*offset, *is_durable, lease),
+            Work::Lent(..) => unreachable!("nothing else needs memory"),
             Work::Read { offset, length, buffer } => {
                 let done = buffer.len();
                 opcode::Read::new(fd, buffer.end(), small(*length - done))
@@ -65,19 +101,15 @@ impl Request {
                     .build()
             }
             Work::Write { offset, is_durable, pieces, vectors } => {
-                let flags = write_flags(*is_durable).bits().cast_signed();
                 if let [piece] = &pieces[..] {
-                    return opcode::Write::new(fd, piece.as_ptr(), small(piece.len()))
-                        .offset(*offset)
-                        .rw_flags(flags)
-                        .build();
+                    return write(*offset, *is_durable, piece);
                 }
                 let vector =
                     |it: &Bytes| Vector { address: it.as_ptr().expose_provenance(), length: it.len() };
                 *vectors = pieces.iter().take(MAX_PIECES).map(vector).collect();
                 opcode::Writev::new(fd, vectors.as_ptr().cast(), small(vectors.len()))
                     .offset(*offset)
-                    .rw_flags(flags)
+                    .rw_flags(flags(*is_durable))
                     .build()
             }
             Work::Sync => opcode::Fsync::new(fd).flags(FsyncFlags::DATASYNC).build(),
@@ -92,9 +124,20 @@ impl Request {
     ) -> io::Result<Option<Outcome>> {
         match (&mut self.work, result) {
             (_, Err(Errno::INTR | Errno::AGAIN)) => Ok(None),
-            (Work::Read { .. }, Err(errno)) => failed_read(errno).map(Some),
-            (Work::Write { .. }, Err(errno)) => Err(file.failed_write(errno.into())),
+            (Work::Read { .. } | Work::Lent(Action::Read { .. }, _), Err(errno)) => failed_read(errno).map(Some),
+            (Work::Write { .. } | Work::Lent(..), Err(errno)) => Err(file.failed_write(errno.into())),
             (Work::Sync, Err(errno)) => Err(errno.into()),
+            (Work::Lent(..), Ok(count)) => {
+                let Work::Lent(action, lease) = mem::replace(&mut self.work, Work::Sync) else { unreachable!() };
+                Ok(match action {
+                    _ if count < lease.len() => {
+                        self.work = Work::new(action);
+                        None
+                    }
+                    Action::Read { .. } => Some(Outcome::Read(Bytes::from_owner(lease))),
+                    _ => Some(Outcome::Done),
+                })
+            }
             (Work::Read { length, buffer, .. }, Ok(count)) => {
                 #[expect(unsafe_code, reason = "the kernel has written to the buffer")]
                 // SAFETY: the entry had the kernel read to the buffer's end, and it has read this much.
