@@ -1,12 +1,14 @@
 //! Memory that short requests use again and again.
 //!
-//! The allocator is slow for pieces of this size, and gives out ever different ones. The kernel pins pages faster if it
-//! has lately pinned them.
+//! The allocator is slow for pieces of this size. The kernel also pins each request's pages, unless they are registered.
 
 use std::ops::{Deref, DerefMut};
-use std::slice;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::{ptr, slice};
+
+use io_uring::IoUring;
+use rustix::process::{Resource, geteuid, getrlimit};
 
 use crate::direct::ALIGNMENT;
 
@@ -18,9 +20,10 @@ pub(super) struct Arena {
     /// Only leases touch it.
     _memory: Vec<u8>,
     /// Of its first whole page.
-    pub(super) address: usize,
+    address: usize,
     /// A bit for each page that is lent.
     lent: [AtomicU64; WORDS],
+    is_registered: AtomicBool,
 }
 
 /// Consecutive pages of an arena, which still have the bytes of their last use. Any thread may drop it.
@@ -34,7 +37,23 @@ impl Arena {
     pub(super) fn new() -> Arc<Self> {
         let mut memory = vec![0_u8; WORDS * WORD_BYTES + ALIGNMENT];
         let address = memory.as_mut_ptr().expose_provenance().next_multiple_of(ALIGNMENT);
-        Arc::new(Self { _memory: memory, address, lent: Default::default() })
+        Arc::new(Self { _memory: memory, address, lent: Default::default(), is_registered: false.into() })
+    }
+
+    /// Makes the arena the ring's buffer number zero, which keeps all of it in memory. Call it once at most.
+    ///
+    /// It does nothing under a limit on locked memory. Rings count against that too, so another drive might get none.
+    pub(super) fn register(&self, ring: &IoUring) {
+        if geteuid().is_root() || getrlimit(Resource::Memlock).current.is_none() {
+            let all = libc::iovec {
+                iov_base: ptr::with_exposed_provenance_mut(self.address),
+                iov_len: WORDS * WORD_BYTES,
+            };
+            #[expect(unsafe_code, reason = "the kernel pins the memory")]
+            // SAFETY: the kernel touches it only for a request, which has a lease until its completion has been seen.
+            let result = unsafe { ring.submitter().register_buffers(&[all]) };
+            self.is_registered.store(result.is_ok(), Ordering::Relaxed);
+        }
     }
 
     /// The lowest pages that are free. `None` if there are none, or the length is not that of a few pages.
@@ -54,9 +73,13 @@ impl Arena {
 }
 
 impl Lease {
+    pub(super) fn is_registered(&self) -> bool {
+        self.arena.is_registered.load(Ordering::Relaxed)
+    }
+
     fn start(&self) -> *mut u8 {
         let offset = self.word * WORD_BYTES + self.bits.trailing_zeros() as usize * ALIGNMENT;
-        std::ptr::with_exposed_provenance_mut(self.arena.address + offset)
+        ptr::with_exposed_provenance_mut(self.arena.address + offset)
     }
 
     fn length(&self) -> usize {

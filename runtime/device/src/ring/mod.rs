@@ -20,11 +20,14 @@ use crate::queue::Queue;
 use crate::{Fault, StoreFile};
 
 const DEPTH: u32 = 256;
+/// The arena is registered once there are this many requests. A drive that is never so busy needs little of it.
+const BUSY_REQUESTS: usize = 64;
 
 pub(crate) struct Ring {
     ring: IoUring,
     file: Arc<StoreFile>,
     arena: Arc<Arena>,
+    has_been_busy: bool,
     requests: Slab<Request>,
     /// Requests that the kernel has yet to be given, or to be given again.
     waiting: VecDeque<usize>,
@@ -43,13 +46,24 @@ impl Ring {
             return Err(io::ErrorKind::Unsupported.into());
         }
         let arena = Arena::new();
-        Ok(Self { ring, file, arena, requests: Slab::new(), waiting: VecDeque::new(), in_kernel: 0 })
+        Ok(Self {
+            ring,
+            file,
+            arena,
+            has_been_busy: false,
+            requests: Slab::new(),
+            waiting: VecDeque::new(),
+            in_kernel: 0,
+        })
     }
 }
 
 impl Queue for Ring {
     fn push(&mut self, io: Io) {
         self.waiting.push_back(self.requests.insert(Request::new(io, &self.arena)));
+        if self.requests.len() >= BUSY_REQUESTS && !std::mem::replace(&mut self.has_been_busy, true) {
+            self.arena.register(&self.ring);
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {

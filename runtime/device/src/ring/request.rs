@@ -28,8 +28,17 @@ pub(super) struct Request {
 enum Work {
     /// A read or write in the arena's memory. If it ends early, it begins anew as one of the others.
     Lent(Action, Lease),
-    Read { offset: u64, length: usize, buffer: AlignedBuffer },
-    Write { offset: u64, is_durable: bool, pieces: SmallVec<[Bytes; 1]>, vectors: Vec<Vector> },
+    Read {
+        offset: u64,
+        length: usize,
+        buffer: AlignedBuffer,
+    },
+    Write {
+        offset: u64,
+        is_durable: bool,
+        pieces: SmallVec<[Bytes; 1]>,
+        vectors: Vec<Vector>,
+    },
     Sync,
 }
 
@@ -86,9 +95,19 @@ impl Request {
             |count: usize| u32::try_from(count).expect("the store's operations are a few MiB at most");
         let flags = |is_durable| write_flags(is_durable).bits().cast_signed();
         let write = |offset, is_durable, bytes: &[u8]| {
-            opcode::Write::new(fd, bytes.as_ptr(), small(bytes.len())).offset(offset).rw_flags(flags(is_durable)).build()
+            opcode::Write::new(fd, bytes.as_ptr(), small(bytes.len()))
+                .offset(offset)
+                .rw_flags(flags(is_durable))
+                .build()
         };
         match &mut self.work {
+            Work::Lent(Action::Read { offset, .. }, lease) if lease.is_registered() => {
+                opcode::ReadFixed::new(fd, lease.as_mut_ptr(), small(lease.len()), 0).offset(*offset).build()
+            }
+            Work::Lent(Action::Write { offset, is_durable, .. }, lease) if lease.is_registered() => {
+                let write = opcode::WriteFixed::new(fd, lease.as_ptr(), small(lease.len()), 0);
+                write.offset(*offset).rw_flags(flags(*is_durable)).build()
+            }
             Work::Lent(Action::Read { offset, .. }, lease) => {
                 opcode::Read::new(fd, lease.as_mut_ptr(), small(lease.len())).offset(*offset).build()
             }
@@ -124,11 +143,15 @@ impl Request {
     ) -> io::Result<Option<Outcome>> {
         match (&mut self.work, result) {
             (_, Err(Errno::INTR | Errno::AGAIN)) => Ok(None),
-            (Work::Read { .. } | Work::Lent(Action::Read { .. }, _), Err(errno)) => failed_read(errno).map(Some),
+            (Work::Read { .. } | Work::Lent(Action::Read { .. }, _), Err(errno)) => {
+                failed_read(errno).map(Some)
+            }
             (Work::Write { .. } | Work::Lent(..), Err(errno)) => Err(file.failed_write(errno.into())),
             (Work::Sync, Err(errno)) => Err(errno.into()),
             (Work::Lent(..), Ok(count)) => {
-                let Work::Lent(action, lease) = mem::replace(&mut self.work, Work::Sync) else { unreachable!() };
+                let Work::Lent(action, lease) = mem::replace(&mut self.work, Work::Sync) else {
+                    unreachable!()
+                };
                 Ok(match action {
                     _ if count < lease.len() => {
                         self.work = Work::new(action);
