@@ -133,9 +133,16 @@ impl Store {
         }
     }
 
+    fn check_reads(&mut self) {
+        for read in self.reads.check() {
+            self.answer(read);
+        }
+    }
+
     /// One pass over the waiting jobs and the background work.
     fn advance(&mut self) {
         while std::mem::take(&mut self.should_retry) | std::mem::take(&mut self.should_advance) {
+            self.check_reads();
             self.state.map.cache.begin_pass();
             self.state.is_starved = false;
             self.upkeep.collect(&mut self.state, self.reads.oldest());
@@ -218,11 +225,12 @@ impl BlockStore for Store {
     }
 
     fn poll_done(&mut self) -> Option<(u64, Result<Done, OpError>)> {
+        self.check_reads();
         self.replies.pop()
     }
 
     fn has_done(&self) -> bool {
-        self.replies.has_ready()
+        self.replies.has_ready() || self.reads.has_unchecked()
     }
 
     fn expire(&mut self, now: Time) {
@@ -366,9 +374,7 @@ impl BlockStore for Store {
                     self.reads.catch_up(durable).into_iter().for_each(|read| self.answer(read));
                 }
             }
-            Purpose::Data(piece) => {
-                self.reads.complete(piece, outcome).into_iter().for_each(|read| self.answer(read))
-            }
+            Purpose::Data(piece) => self.reads.complete(piece, outcome),
             Purpose::Leaf(read) => self.state.map.finish_read(read, outcome),
             Purpose::Probe => self.state.map.cache.finish_probe(matches!(outcome, Outcome::Read(_))),
             Purpose::Growth => self.space.complete_growth(&mut self.state, &outcome),

@@ -4,11 +4,13 @@
 //! and they may be the last copy.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
 
 use bytes::Bytes;
 use paddock_store_api::{Action, Outcome, PAGE_BYTES, Requester};
 use paddock_types::{
-    BlockRange, Blocks, BlocksBuilder, Content, DigestKey, LayerId, ObjectId, ObjectIndex, SlotId, Stamp, Tag, Version,
+    BlockRange, Blocks, BlocksBuilder, Content, DigestKey, LayerId, ObjectId, ObjectIndex, SlotId, Stamp,
+    Tag, Version,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -71,7 +73,9 @@ pub(super) struct Finished {
 pub(super) struct Reads {
     key: DigestKey,
     depth_pages: u64,
-    open: BTreeMap<ReadId, Read>,
+    open: BTreeMap<ReadId, Box<Read>>,
+    /// Those whose data has come. They are checked together, which takes half the time.
+    unchecked: Vec<Read>,
     count: u64,
     /// Those that wait for a commit, whose data may not be on the device yet.
     waiting: BTreeSet<(u64, ReadId)>,
@@ -147,6 +151,7 @@ impl Reads {
             key,
             depth_pages: depth_bytes.div_ceil(PAGE),
             open: BTreeMap::new(),
+            unchecked: Vec::new(),
             count: 0,
             waiting: BTreeSet::new(),
             queue: ReadQueue::new(),
@@ -168,8 +173,14 @@ impl Reads {
         self.count += 1;
         let (id, commit, missing_pages) =
             ((state.log.position(), self.count), resolved.commit, resolved.pages().count());
-        let read =
-            Read { token, reader, resolved, pieces: SmallVec::new(), missing_pages, has_unreadable: false };
+        let read = Box::new(Read {
+            token,
+            reader,
+            resolved,
+            pieces: SmallVec::new(),
+            missing_pages,
+            has_unreadable: false,
+        });
         if commit <= state.log.durable() {
             return self.fetch(id, read);
         }
@@ -195,7 +206,7 @@ impl Reads {
     }
 
     /// A piece that fails is read again page by page, so that one bad page does not cost its neighbours.
-    pub(super) fn complete(&mut self, piece: Piece, outcome: Outcome) -> Option<Finished> {
+    pub(super) fn complete(&mut self, piece: Piece, outcome: Outcome) {
         let read = self.open.get_mut(&piece.read).expect("a piece belongs to an open read");
         self.queue.finish(read.reader, piece.count, self.depth_pages);
         let bytes = match outcome {
@@ -209,7 +220,7 @@ impl Reads {
                         self.depth_pages,
                     );
                 }
-                return None;
+                return;
             }
             _ => {
                 read.has_unreadable = true;
@@ -218,15 +229,30 @@ impl Reads {
         };
         read.pieces.push((piece.pages_before, bytes));
         read.missing_pages -= piece.count;
-        if read.missing_pages > 0 {
-            return None;
+        if read.missing_pages == 0 {
+            read.pieces.sort_unstable_by_key(|&(pages_before, _)| pages_before);
+            self.unchecked.extend(self.open.remove(&piece.read).map(|read| *read));
         }
-        self.open.remove(&piece.read).map(|read| read.finish(self.key))
     }
 
-    fn fetch(&mut self, id: ReadId, read: Read) -> Option<Finished> {
+    pub(super) fn has_unchecked(&self) -> bool {
+        !self.unchecked.is_empty()
+    }
+
+    /// Finishes the reads whose data has come.
+    pub(super) fn check(&mut self) -> Vec<Finished> {
+        if self.unchecked.is_empty() {
+            return Vec::new();
+        }
+        let mut tags = Tag::of_each(self.key, self.unchecked.iter().flat_map(Read::fetched)).into_iter();
+        let finished = self.unchecked.iter().map(|read| read.finish(&mut tags)).collect();
+        self.unchecked.clear();
+        finished
+    }
+
+    fn fetch(&mut self, id: ReadId, read: Box<Read>) -> Option<Finished> {
         if read.missing_pages == 0 {
-            return Some(read.finish(self.key));
+            return Some(read.finish(iter::empty()));
         }
         let (pages, mut pages_before) = (SmallVec::<[_; 4]>::from_iter(read.resolved.pages()), 0);
         for run in pages.chunk_by(|a, b| a + 1 == *b) {
@@ -245,13 +271,14 @@ impl Read {
         let blocks = self.resolved.range.iter().zip(&self.resolved.winners);
         let blocks = blocks.filter(|&(_, &(_, entry))| self.resolved.page_to_fetch(entry).is_some());
         let pages = self.pieces.iter().flat_map(|(_, bytes)| bytes.chunks(PAGE_BYTES));
-        blocks.zip(pages).map(|((block, (object, entry)), bytes)| (object.index, block, entry.stored.stamp, bytes))
+        blocks
+            .zip(pages)
+            .map(|((block, (object, entry)), bytes)| (object.index, block, entry.stored.stamp, bytes))
     }
 
-    fn finish(mut self, key: DigestKey) -> Finished {
-        self.pieces.sort_unstable_by_key(|&(pages_before, _)| pages_before);
-        let resolved = &self.resolved;
-        let mut fetched = self.fetched().zip(Tag::of_each(key, self.fetched()));
+    /// Takes as many tags as it has [fetched](Self::fetched) blocks.
+    fn finish(&self, tags: impl Iterator<Item = Tag>) -> Finished {
+        let (resolved, mut fetched) = (&self.resolved, self.fetched().zip(tags));
         let (mut answer, mut verdicts) = (BlocksBuilder::new(resolved.range.start), Vec::new());
         let mut sound = SmallVec::<[_; 4]>::new();
         for (block, &(object, entry)) in resolved.range.iter().zip(&resolved.winners) {
