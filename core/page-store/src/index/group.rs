@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::column::touch;
 use super::rows::Fields;
-use super::run::{self, Patch, Run, Runs};
+use super::run::{self, Buffer, Run, Runs};
 use crate::format::Page;
 
 /// As many as fit a leaf, whatever their entries are.
@@ -153,7 +153,9 @@ impl Group {
             }
             at += entries.len();
         }
-        Self::from_bytes(&run::encode(&runs))
+        let mut bytes = Buffer::new();
+        run::encode(&runs, &mut bytes);
+        Self::from_bytes(&bytes)
     }
 
     /// As a leaf has it, which is empty if no block is written.
@@ -177,7 +179,8 @@ impl Group {
 
     /// Takes the entries that a newer group has, and keeps its own for the blocks which that leaves out.
     pub(crate) fn update(&mut self, newer: &Self) {
-        let Patch { replaced, bytes } = run::merge(&newer.0, &self.0, |_| true);
+        let mut bytes = Buffer::new();
+        let replaced = run::merge(&newer.0, &self.0, |_| true, &mut bytes);
         let (old_length, end) = (self.0.len(), replaced.start + bytes.len());
         if end != replaced.end {
             let length = old_length + end - replaced.end;
@@ -192,7 +195,8 @@ impl Group {
 
     /// The older group once it has been [updated](Self::update) with this one. It and the result are as a leaf has them.
     pub(crate) fn written_over(&self, older: &[u8]) -> Self {
-        let Patch { replaced, bytes } = run::merge(&self.0, older, |run| run.is_written());
+        let mut bytes = Buffer::new();
+        let replaced = run::merge(&self.0, older, |run| run.is_written(), &mut bytes);
         Self([&older[..replaced.start], &bytes, &older[replaced.end..]].concat().into())
     }
 

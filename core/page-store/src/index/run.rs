@@ -11,8 +11,9 @@
 use std::iter;
 use std::ops::Range;
 
+use paddock_store_api::PAGE_BYTES;
 use paddock_types::{Content, Generation, Stamp, Tag, Version};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use super::column::{Column, Survey, Writer};
 use super::group::{Entry, GROUP_BLOCKS};
@@ -35,6 +36,8 @@ const MARK: u8 = 0;
 const UNWRITTEN: u8 = 1;
 /// The most that a run takes beside its tags: a gap, a mark, its first byte and three numbers.
 const MAX_RUN_BYTES: usize = 1 + 26 + 1 + 24;
+const _: () =
+    assert!(3 * Column::MAX_DESCRIPTION_BYTES + BLOCKS as usize * (MAX_RUN_BYTES + 8) + 8 <= PAGE_BYTES);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Run<'a> {
@@ -49,14 +52,8 @@ pub(super) struct Run<'a> {
     mark: (Stamp, Tag),
 }
 
-/// A lone block's need no allocation.
-pub(super) type Encoded = SmallVec<[u8; 96]>;
-
-/// New bytes for a stretch of a group's.
-pub(super) struct Patch {
-    pub(super) replaced: Range<usize>,
-    pub(super) bytes: Encoded,
-}
+/// Room for any group. Only as much of it is zeroed as the runs may need.
+pub(super) type Buffer = SmallVec<[u8; PAGE_BYTES]>;
 
 /// The runs of a group. They end early if it is malformed.
 pub(super) struct Runs<'a> {
@@ -230,36 +227,42 @@ impl<'a> Iterator for Runs<'a> {
     }
 }
 
-/// Puts the `wanted` runs of a group in the place of an older one's, which stay where it leaves blocks out.
-pub(super) fn merge(newer: &[u8], older: &[u8], wanted: fn(&Run) -> bool) -> Patch {
+/// Puts the `wanted` runs of a group in the place of an older one's, which stay where it leaves blocks out. Returns which of
+/// the older bytes to replace with the buffer's.
+pub(super) fn merge(
+    newer: &[u8],
+    older: &[u8],
+    wanted: impl Fn(&Run) -> bool,
+    buffer: &mut Buffer,
+) -> Range<usize> {
     let newer = SmallVec::<[_; 2]>::from_iter(Runs::of(newer));
-    newer.iter().all(wanted).then(|| patch(&newer, older)).flatten().unwrap_or_else(|| {
-        let mut runs = overlay(&newer, Runs::of(older), SmallVec::with_capacity(BLOCKS.into()));
+    newer.iter().all(&wanted).then(|| patch(&newer, older, buffer)).flatten().unwrap_or_else(|| {
+        let mut runs = SmallVec::new();
+        overlay(&newer, Runs::of(older), &mut runs);
         runs.retain(|run| wanted(run));
-        Patch { replaced: 0..older.len(), bytes: encode(&runs) }
+        encode(&runs, buffer);
+        0..older.len()
     })
 }
 
 /// Merges by encoding only the stretch that changes. That needs its runs to fit the old columns. It is no use if
 /// nothing else is left, and the columns could then be narrower.
-fn patch(newer: &[Run], older: &[u8]) -> Option<Patch> {
+fn patch(newer: &[Run], older: &[u8], buffer: &mut Buffer) -> Option<Range<usize>> {
     let (mut old, end) = (Runs::of(older).skip_to(newer.first()?.start.into()), newer.last()?.end);
     let (bytes_before, start, columns) = (older.len() - old.rest.len(), old.block, old.columns?);
-    let covered = iter::from_fn(|| if old.block < end { old.next() } else { None });
-    let changed = overlay(newer, covered, SmallVec::new());
+    let mut changed = SmallVec::new();
+    overlay(newer, iter::from_fn(|| if old.block < end { old.next() } else { None }), &mut changed);
     changed.iter().all(|run| run.fits(columns)).then_some(())?;
-    (start > 0 || !old.rest.is_empty()).then(|| Patch {
-        replaced: bytes_before..older.len() - old.rest.len(),
-        bytes: written(&changed, |writer| write_runs(writer, columns, start, &changed)),
-    })
+    (start > 0 || !old.rest.is_empty()).then_some(())?;
+    write_into(buffer, &changed, |writer| write_runs(writer, columns, start, &changed));
+    Some(bytes_before..older.len() - old.rest.len())
 }
 
-/// Adds the result to `runs`.
 fn overlay<'a>(
     newer: &[Run<'a>],
     older: impl Iterator<Item = Run<'a>>,
-    mut runs: SmallVec<[Run<'a>; 4]>,
-) -> SmallVec<[Run<'a>; 4]> {
+    runs: &mut SmallVec<[Run<'a>; BLOCKS as usize]>,
+) {
     let mut newer = newer.iter().copied().peekable();
     // The blocks before this one are settled.
     let mut settled = 0;
@@ -278,13 +281,12 @@ fn overlay<'a>(
         }
     }
     runs.extend(newer);
-    runs
 }
 
-/// The bytes of a group with these runs, which must be in order.
-pub(super) fn encode(runs: &[Run]) -> Encoded {
+/// Gives an empty buffer the bytes of a group with these runs, which must be in order.
+pub(super) fn encode(runs: &[Run], buffer: &mut Buffer) {
     if runs.is_empty() {
-        return Encoded::new();
+        return;
     }
     let [mut generations, mut sequences, mut pages] = [Survey::EMPTY; 3];
     for run in runs.iter().filter(|run| run.content != Content::Unwritten) {
@@ -295,21 +297,20 @@ pub(super) fn encode(runs: &[Run]) -> Encoded {
         }
     }
     let columns = [generations, sequences, pages].map(Survey::column);
-    written(runs, |writer| {
+    write_into(buffer, runs, |writer| {
         columns.into_iter().for_each(|column| writer.describe(column));
         write_runs(writer, columns, 0, runs);
     })
 }
 
 /// Gives `write` room for these runs, and for their columns.
-fn written(runs: &[Run], write: impl FnOnce(&mut Writer)) -> Encoded {
+fn write_into(buffer: &mut Buffer, runs: &[Run], write: impl FnOnce(&mut Writer)) {
     let most = runs.iter().map(|run| MAX_RUN_BYTES + size_of_val(run.tags)).sum::<usize>();
-    let mut bytes = smallvec![0; 3 * Column::MAX_DESCRIPTION_BYTES + most + 8];
-    let mut writer = Writer::new(&mut bytes);
+    buffer.extend_from_slice(&[0; PAGE_BYTES][..3 * Column::MAX_DESCRIPTION_BYTES + most + 8]);
+    let mut writer = Writer::new(buffer);
     write(&mut writer);
     let length = writer.finish().len();
-    bytes.truncate(length);
-    bytes
+    buffer.truncate(length);
 }
 
 /// `block` is the end of the runs that have been written before.
