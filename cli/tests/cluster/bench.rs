@@ -91,7 +91,8 @@ fn a_host_s_drives_are_measured_against_one_and_a_dead_one_s_data_is_counted_as_
     let results = bench(&Scratch::new(), line);
 
     let peaks = results["peaks"].as_array().unwrap();
-    assert_eq!(Vec::from_iter(peaks.iter().map(|peak| peak["drives"].as_u64().unwrap())), [1, 1, 3, 3]);
+    let column = |name| Vec::from_iter(peaks.iter().map(|peak| peak[name].as_u64().unwrap()));
+    assert_eq!(["drives", "hosts"].map(column), [[1, 1, 1, 1, 3, 3, 3, 3], [3, 3, 2, 2, 3, 3, 2, 2]]);
     assert!(peaks.iter().all(|peak| peak["operations_per_second"].as_f64() > Some(1.0)), "{peaks:?}");
     let [held, moved] =
         ["held_bytes", "moved_bytes"].map(|name| results["failures"][0][name].as_u64().unwrap());

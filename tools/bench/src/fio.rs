@@ -141,16 +141,27 @@ impl Job {
     }
 
     pub(crate) fn measure(self, subject: &Subject, duration: Duration) -> Result<Figures, Error> {
+        self.measure_at(self.load().depth, subject, duration)
+    }
+
+    /// With this many requests at a time on each disk, instead of the job's own number.
+    pub(crate) fn measure_at(
+        self,
+        depth: u16,
+        subject: &Subject,
+        duration: Duration,
+    ) -> Result<Figures, Error> {
+        let load = Load { depth, ..self.load() };
         let cpu_time = || subject.pids.iter().copied().map(process::cpu_time).sum::<Duration>();
         let (workers, device_before) = (KernelWorkers::now(), DeviceWork::of(&subject.storage));
         let before = cpu_time();
         let (totals, held_percent) = match &subject.disks {
             Disks::Fio(targets) => {
-                let (totals, held_percent) = run_fio(self.load(), self.used(targets), duration)?;
+                let (totals, held_percent) = run_fio(load, self.used(targets), duration)?;
                 (totals, Some(held_percent))
             }
             Disks::Native { addresses, bytes } => {
-                (self.load().run(self.used(addresses), *bytes, duration).map_err(Error::Transport)?, None)
+                (load.run(self.used(addresses), *bytes, duration).map_err(Error::Transport)?, None)
             }
         };
         let native::Totals { operations, operations_per_second, p50_us, p99_us, longest_ms, cpu } = totals;

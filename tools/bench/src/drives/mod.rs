@@ -4,7 +4,6 @@ mod failures;
 mod peak;
 
 use std::fmt;
-use std::num::NonZeroU16;
 use std::path::Path;
 use std::time::Duration;
 
@@ -24,8 +23,8 @@ use crate::{Error, Findings, interrupt, trace};
 #[command(mut_arg("drives", |drives| drives.default_value("8")))]
 #[command(after_help = "\
 Examples:
-  paddock-bench drives --loop                 About ten minutes; needs 32 cores, 16 GiB and root
-  paddock-bench drives --loop --cases         Only the peak
+  paddock-bench drives --loop --drive-size 768M            About 20 minutes; needs 32 cores, 32 GiB and root
+  paddock-bench drives --loop --drive-size 768M --cases    Only the peak
   paddock-bench drives --peak-time 0s --cases hang --runs 1")]
 pub(crate) struct Args {
     /// How drives die, on 5 hosts in 5 zones
@@ -34,7 +33,7 @@ pub(crate) struct Args {
         default_value = "errors,hang,errors-in-reboot,hang-in-reboot"
     )]
     cases: Vec<Case>,
-    /// How long each peak is measured, on 3 hosts; 0s leaves that out
+    /// How long each peak is measured, on 3 hosts and on 2 of them; 0s leaves that out
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     peak_time: Duration,
     /// Repeat everything this often, each time on a new cluster
@@ -67,7 +66,7 @@ pub(crate) struct Results {
 pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     interrupt::catch()?;
     let (mut results, many) = (Results::default(), &args.environment);
-    let one = &many.with_drives(NonZeroU16::MIN);
+    let one = &many.with_one_drive();
     for _ in 0..args.runs {
         for environment in [one, many].into_iter().filter(|_| !args.peak_time.is_zero()) {
             results.peaks.extend(environment.with_scratch(|dir| peak::measure(args, environment, dir))?);

@@ -165,8 +165,10 @@ impl Environment {
         })
     }
 
-    pub(crate) fn with_drives(&self, drives: NonZeroU16) -> Self {
-        Self { drives, ..self.clone() }
+    /// Each node has one drive, which is as large as all of its drives here.
+    pub(crate) fn with_one_drive(&self) -> Self {
+        let capacity_bytes = self.capacity_bytes.saturating_mul(self.drives.get().into());
+        Self { drives: NonZeroU16::MIN, capacity_bytes, ..self.clone() }
     }
 
     pub(crate) fn with_program(&self, program: &Path) -> Self {
