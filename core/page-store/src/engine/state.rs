@@ -13,6 +13,7 @@ use crate::format::Superblock;
 use crate::index::Status;
 use crate::index::change::{self, Change, run};
 use crate::index::edit::Edit;
+use crate::index::group::Key;
 use crate::index::map::Map;
 use crate::log::{Log, Position};
 
@@ -29,6 +30,8 @@ pub(super) struct State {
     pub(super) retired_pages: u64,
     /// A note has been made since the last checkpoint began.
     pub(super) has_notes: bool,
+    /// The groups that were changed last, and whose leaves are thus likely to be in memory.
+    pub(super) last_changed: VecDeque<Key>,
     /// Something waits for pages to become free.
     pub(super) is_starved: bool,
     uncommitted: Uncommitted,
@@ -58,6 +61,7 @@ pub(super) enum Need {
     Record,
 }
 
+const MAX_LAST_CHANGED: usize = 64;
 /// Twice what the largest record takes in the journal.
 const MARGIN_PAGES: u64 = 128;
 /// The most that is ever left free for others.
@@ -75,6 +79,7 @@ impl State {
             recorded_bytes: 0,
             retired_pages: 0,
             has_notes: false,
+            last_changed: VecDeque::new(),
             is_starved: false,
             uncommitted: Uncommitted::default(),
             awaited: 0,
@@ -225,6 +230,10 @@ impl State {
             if let Change::Free(first, count) = *change {
                 self.allocator.retire(position, run(first, count));
                 self.retired_pages += u64::from(count);
+            }
+            if let Change::Delta(key, _) = *change {
+                self.last_changed.truncate(MAX_LAST_CHANGED - 1);
+                self.last_changed.push_front(key);
             }
             if let Some(suspects) = &mut self.suspects {
                 suspects.observe(change);

@@ -159,6 +159,11 @@ impl Cache {
             .is_some_and(|it| it.copies.contains(&Copy::Reading) && !it.copies.contains(&Copy::Sound))
     }
 
+    /// Whether the leaf has been used, and is still in memory.
+    pub(crate) fn has(&self, first: Key) -> bool {
+        self.pages.contains(&first)
+    }
+
     /// Whether the leaf is in memory. It then probably stays for a while.
     pub(crate) fn touch(&mut self, first: Key) -> bool {
         self.unused.get(&first).is_some() || self.get(first).is_some()

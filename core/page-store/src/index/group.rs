@@ -200,6 +200,11 @@ impl Group {
         Self([&older[..replaced.start], &bytes, &older[replaced.end..]].concat().into())
     }
 
+    /// Whether it has only one run, as after one write.
+    pub(crate) fn is_one_run(&self) -> bool {
+        Runs::of(&self.0).nth(1).is_none()
+    }
+
     /// Whether no block is left out.
     pub(crate) fn is_complete(&self) -> bool {
         Runs::of(&self.0).map(|run| run.blocks().len()).sum::<usize>() == usize::from(GROUP_BLOCKS)

@@ -1,5 +1,6 @@
 //! What the engine takes of its device, and writes to it. Run these with `--nocapture` to see the figures.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -7,9 +8,9 @@ use fastrand::Rng;
 use paddock_page_store::{Settings, Store, write_dummy};
 use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, Outcome};
 use paddock_store_conformance::bench::{MIB, read, version, write};
-use paddock_store_conformance::model::object;
-use paddock_types::BlockRange;
-use paddock_types::Content::Data;
+use paddock_store_conformance::model::{build_at, object};
+use paddock_types::Content::{Data, Zero};
+use paddock_types::{BlockRange, ReserveAccess};
 
 use crate::{Bench, checkpoint, settings};
 
@@ -114,6 +115,40 @@ fn a_cold_read_through_eight_layers_mostly_reads_one_leaf() {
     let reads = perform(&mut bench, 1, ops).reads;
     println!("{reads} device reads for 1,000 blocks");
     assert!((1900..2400).contains(&reads), "{reads}");
+}
+
+#[test]
+fn a_write_anywhere_in_a_large_map_mostly_reads_its_leaf_once_and_outlasts_a_loss_of_power() {
+    let mut bench =
+        Bench::new(Settings { delta_bytes: 4 << 10, cache_bytes: 256 << 10, ..settings(64 << 30) });
+    let scattered = |index| {
+        let (object, zero) = (object(index % 8, 0, index), |block| {
+            version(u64::from(block + 1) << 52 | u64::from(block), Zero)
+        });
+        Op::Write {
+            object,
+            blocks: build_at(object.index, BlockRange::OBJECT, true, zero),
+            reserve_access: ReserveAccess::Ordinary,
+        }
+    };
+    perform(&mut bench, 1, (0..400).map(scattered));
+    let (mut random, mut written) = (Rng::with_seed(1), BTreeMap::new());
+    let mut ops = (1 << 63..).map(|sequence| {
+        let (index, block) = (random.u32(..400), random.u16(..1024));
+        written.insert((index, block), version(sequence, Data));
+        write(object(index % 8, 0, index), block..block + 1, version(sequence, Data))
+    });
+    let [_, reads] = [(); 2].map(|()| perform(&mut bench, 16, ops.by_ref().take(2000)).reads);
+    println!("{reads} device reads for 2,000 writes");
+    assert!((1800..2800).contains(&reads), "{reads}");
+
+    bench.lose_power();
+    bench.store.check_index();
+    for ((index, block), version) in written {
+        let (object, range) = (object(index % 8, 0, index), BlockRange::new(block, block + 1));
+        assert!(bench.read(object, range) == Ok(build_at(object.index, range, true, |_| version)));
+    }
+    assert_eq!(bench.store.leaked_bytes(), 0);
 }
 
 #[test]

@@ -3,6 +3,10 @@
 //! A flush changes no entry. So the journal alone records it, and a crash before the next checkpoint only undoes it.
 //! Flushes go round the keys while the deltas take too much memory. They also replace worn leaves, and clear away
 //! what dropped objects have left in a slot's leaves.
+//!
+//! Where guests write all over a large drive, most deltas are still *lone* when the lap comes: their leaf has had no other
+//! write. Waiting has then gained nothing, and the leaf must be read a second time. So most flushes there are *early*: they
+//! take a new lone delta, whose leaf is still in memory. The other deltas wait, and so the hot ones come to stay.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -30,6 +34,12 @@ const MIN_LEAF_BYTES: usize = PAGE_BYTES / 3;
 /// Where guests write all over a large drive, nearly each write needs a flush of its own. To keep up with them, this many
 /// flushes are written side by side, and the leaves of as many more are read.
 const LAP_DEPTH: usize = 64;
+/// For each flush of the lap.
+const EARLY_FLUSHES: u8 = 7;
+/// A leaf with a lone delta raises the loneliness by one, and any other that the lap flushes lowers it by the penalty.
+/// Flushes are early while it is over half of its maximum, which takes four lone deltas in five.
+const MAX_LONELINESS: usize = 256;
+const PENALTY: usize = 4;
 
 #[derive(Debug)]
 pub(crate) struct Flusher {
@@ -41,6 +51,8 @@ pub(crate) struct Flusher {
     cursor: Key,
     /// The memory of the deltas that this lap, and the last, could not flush or found not worth a leaf.
     skipped_bytes: [u64; 2],
+    loneliness: usize,
+    early_left: u8,
     /// For each slot that is to be flushed whole, where that goes on.
     requests: BTreeSet<Key>,
     /// The ends of the leaves that have been read ahead of the lap.
@@ -89,6 +101,8 @@ impl Flusher {
             first_leaf_bytes: settings.first_leaf_bytes,
             cursor: Key::default(),
             skipped_bytes: [0; 2],
+            loneliness: 0,
+            early_left: 0,
             requests: BTreeSet::new(),
             read_ahead: VecDeque::new(),
             writing: BTreeMap::new(),
@@ -122,11 +136,16 @@ impl Flusher {
             }
             let first_delta = |keys| state.map.index.deltas().range(keys).next().map(|(&key, _)| key);
             if let Some(&worn) = state.map.cache.worn.first() {
-                let Step::Done { .. } = self.step(state, worn, space) else { return };
+                let Step::Done { .. } = self.step(state, Batch::around(state, worn), worn, space) else {
+                    return;
+                };
                 state.map.cache.worn.remove(&worn);
             } else if let Some(&from) = self.requests.first() {
                 if let Some(key) = first_delta(from..Key::end_of(from.slot())) {
-                    let Step::Done { next, .. } = self.step(state, key, space) else { return };
+                    let Step::Done { next, .. } = self.step(state, Batch::around(state, key), key, space)
+                    else {
+                        return;
+                    };
                     self.requests.remove(&from);
                     self.requests.insert(next);
                 } else {
@@ -134,11 +153,17 @@ impl Flusher {
                 }
             } else if !is_due {
                 return;
+            } else if self.early_left > 0 && !state.last_changed.is_empty() {
+                self.flush_early(state, space);
             } else if let Some(key) = first_delta(self.cursor..Key::end_of(SlotId(u32::MAX))) {
-                let step = self.step(state, key, space);
+                let batch = Batch::around(state, key);
+                let loneliness = self.loneliness_after(&batch);
+                let step = self.step(state, batch, key, space);
                 self.read_ahead(state);
                 let Step::Done { next, skipped_bytes } = step else { return };
                 (self.cursor, self.skipped_bytes[0]) = (next, self.skipped_bytes[0] + skipped_bytes);
+                self.loneliness = loneliness;
+                self.early_left = if loneliness > MAX_LONELINESS / 2 { EARLY_FLUSHES } else { 0 };
             } else {
                 (self.cursor, self.skipped_bytes) = (Key::default(), [0, self.skipped_bytes[0]]);
                 self.read_ahead.clear();
@@ -166,6 +191,25 @@ impl Flusher {
         }
     }
 
+    /// Begins to flush the delta that was changed last, if it is lone and its leaf is in memory.
+    fn flush_early(&mut self, state: &mut State, space: &Space) {
+        let leaf = state.last_changed.pop_front().and_then(|key| state.map.index.leaf_of(key));
+        if let Some(leaf @ (first, _)) = leaf.filter(|&(first, _)| state.map.cache.has(first)) {
+            let batch = Batch::of(&state.map.index, state.map.index.keys_of_leaf(first), vec![leaf]);
+            if batch.is_lone() && matches!(self.step(state, batch, first, space), Step::Done { .. }) {
+                self.early_left -= 1;
+            }
+        }
+    }
+
+    fn loneliness_after(&self, batch: &Batch) -> usize {
+        if batch.is_lone() {
+            (self.loneliness + batch.leaves.len()).min(MAX_LONELINESS)
+        } else {
+            self.loneliness.saturating_sub(PENALTY * batch.leaves.len())
+        }
+    }
+
     fn read_ahead(&mut self, state: &mut State) {
         while self.read_ahead.pop_front_if(|end| *end <= self.cursor).is_some() {}
         while self.read_ahead.len() < LAP_DEPTH
@@ -187,8 +231,7 @@ impl Flusher {
         index.totals().delta_bytes.saturating_sub(self.skipped_bytes[0].max(self.skipped_bytes[1]))
     }
 
-    fn step(&mut self, state: &mut State, key: Key, space: &Space) -> Step {
-        let mut batch = Batch::around(state, key);
+    fn step(&mut self, state: &mut State, mut batch: Batch, key: Key, space: &Space) -> Step {
         if self.is_in_the_way_of(&batch) {
             return Step::Wait;
         }
@@ -273,6 +316,11 @@ impl Batch {
 
     fn delta_bytes(&self) -> u64 {
         self.deltas.iter().map(|(_, delta)| delta_bytes(delta)).sum()
+    }
+
+    /// Whether each of its leaves has had one write.
+    fn is_lone(&self) -> bool {
+        self.deltas.len() == self.leaves.len() && self.deltas.iter().all(|(_, delta)| delta.is_one_run())
     }
 
     fn is_whole(&self) -> bool {
