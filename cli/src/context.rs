@@ -3,12 +3,12 @@
 //! Results go to stdout, as text or as one JSON value. Remarks, questions and progress go to stderr, so that they
 //! never mix with what a script parses.
 
-use std::fmt::Display;
+use std::fmt::{self, Display};
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{HumanDuration, ProgressBar, ProgressState, ProgressStyle};
 use paddock_admin_client::Client;
 use paddock_admin_types::{Kind, Problem};
 use serde::Serialize;
@@ -100,11 +100,18 @@ pub(crate) fn spinner(message: &'static str) -> ProgressBar {
 
 /// Like [`spinner`], for work of a known size.
 pub(crate) fn progress_bar(length: u64) -> ProgressBar {
-    animate(ProgressBar::new(length), "[{bar:30}] {percent}%, about {eta} left  {wide_msg}")
+    animate(ProgressBar::new(length), "[{bar:30}] {percent}%{left}  {wide_msg}")
 }
 
 fn animate(bar: ProgressBar, template: &str) -> ProgressBar {
-    bar.set_style(ProgressStyle::with_template(template).expect("a fixed template").progress_chars("=> "));
+    // Until something is done, the estimate would be zero.
+    let left = |state: &ProgressState, out: &mut dyn fmt::Write| {
+        if state.pos() > 0 {
+            let _ = write!(out, ", about {:#} left", HumanDuration(state.eta()));
+        }
+    };
+    let style = ProgressStyle::with_template(template).expect("a fixed template");
+    bar.set_style(style.progress_chars("=> ").with_key("left", left));
     if !bar.is_hidden() {
         bar.enable_steady_tick(Duration::from_millis(120));
     }
