@@ -36,6 +36,9 @@ pub(crate) struct Args {
     /// How long each peak is measured, on 3 hosts and on 2 of them; 0s leaves that out
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     peak_time: Duration,
+    /// The most threads of each of the two gateways at a peak [default: theirs]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    workers: Option<u16>,
     /// Repeat everything this often, each time on a new cluster
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     runs: u16,

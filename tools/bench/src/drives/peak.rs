@@ -43,6 +43,9 @@ pub(super) struct Peak {
 
 pub(super) fn measure(args: &Args, environment: &Environment, dir: &Path) -> Result<Vec<Peak>, Error> {
     let mut paddock = Paddock::up(dir, environment, args.shape(HOSTS[0]))?;
+    if let Some(workers) = args.workers {
+        paddock.set_workers(workers)?;
+    }
     let subject = Subject::over_vhost(&mut paddock, dir)?;
     let _caches = WriteThrough::set_all(&paddock.loop_devices()?)?;
     subject.fill()?;
