@@ -19,3 +19,14 @@ The last four rows were checked by a review that had a part in neither a7e5dcf2 
 - **The three stories that delete the voters' notes** no longer reached their cases, so they were wrong. Their assertions are the same, with less evidence for the system. Their runs with the notes are gone, but the notes have stories and mutants of their own.
 - **The other three** only gain assertions.
 - **Two mutants now prove less than they did.** `hidden_copy_makes_an_orphan` is caught by a needless write, and not by a wrong answer. The old edit of `repair_takes_unconfirmed_copy` is tried only with the store's guard removed too. In both, a second guard hides the first, and a new mutant removes both.
+
+## Before format 2
+
+These too had [passed with their mutants](../long-checks.md#the-survivors). Each still makes its earlier run and assertions, but for the first, whose run gains three epochs.
+
+| Story | What has changed |
+| --- | --- |
+| `pages_that_were_lost_for_long_do_not_slow_down_the_moves_after_them` | It asks for the epochs that a disk's growth once made. |
+| `an_open_that_a_rename_overtakes_does_not_keep_the_disk_under_its_new_name`, `two_connections_to_a_disk_on_a_host_with_several_workers_see_each_others_writes`, `a_read_of_a_new_generation_does_not_overtake_a_write_that_a_slow_drive_has_yet_to_store`, `writes_end_although_their_queue_on_a_slow_link_is_longer_than_any_gap_between_epochs`, `reports_of_verified_slots_do_not_pile_up_while_the_log_stands_still` | Each has further cases. |
+| `a_resync_stores_no_flipped_bit`, `a_destination_waits_for_the_last_write_of_a_guest_that_joined_a_background_attachment`, `a_stalled_read_at_the_source_does_not_hold_up_the_switch_over`, `a_coalesce_carries_a_lost_block_along_and_never_uncovers_the_one_before_it` | Each has a further assertion. |
+| `a_node_that_is_killed_while_its_drive_records_its_rejoin_stays_verified` | It shares its steps with a new story. |

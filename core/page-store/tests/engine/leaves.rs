@@ -109,6 +109,22 @@ fn a_write_that_no_leaf_has_yet_outlasts_the_loss_of_its_leaf() {
     assert_eq!(bench.contents(SLOT).unwrap().version(victim(), 3).stamp.sequence, 2);
 }
 
+/// The unreadable leaves would keep the store from summing up anew an object that still seemed to need them.
+#[test]
+fn blocks_that_a_lost_leaf_has_emptied_need_no_other_leaf() {
+    let (mut bench, _) = flushed();
+    let (lost, inspection) = (copies(&bench), Inspection::open(bench.device.clone()).unwrap());
+    let unwritten = bench.read(object(0, 0, OBJECTS), FIRST).unwrap();
+    let before = (0..OBJECTS / 2).filter_map(|index| inspection.leaf_offsets(object(0, 0, index), 0));
+    before.filter(|&leaf| leaf != lost).flatten().for_each(|page| bench.device.fail_reads_of(page));
+    lost.iter().for_each(|&page| bench.device.damage(page, &[1]));
+    assert_eq!(bench.read(victim(), FIRST), Err(OpError::LostStamps));
+
+    bench.apply(Op::Boot { epoch: Epoch(1) });
+    checkpoint(&mut bench);
+    assert_eq!(bench.read(victim(), FIRST), Ok(unwritten));
+}
+
 fn unreadable(bench: &Bench) -> Vec<ObjectId> {
     bench.store.unreadable(SLOT).map(|(object, _)| object).collect()
 }

@@ -33,8 +33,8 @@ impl Sectors {
         Self { starts: vec![0] }
     }
 
-    pub(crate) fn half_blocks() -> Self {
-        Self { starts: vec![0, BLOCK_BYTES / 2] }
+    pub(crate) fn equal(in_a_block: usize) -> Self {
+        Self { starts: (0..in_a_block).map(|sector| sector * BLOCK_BYTES / in_a_block).collect() }
     }
 
     pub(crate) fn draw(rng: &mut Rng) -> Self {

@@ -116,7 +116,13 @@ impl Sim {
     /// Guests read and write halves of blocks. A [`Block`] then stands for a half, so only the first also names its block.
     #[must_use]
     pub fn half_blocks(self) -> Self {
-        Self(Setup { sectors: Sectors::half_blocks(), ..self.0 })
+        Self(Setup { sectors: Sectors::equal(2), ..self.0 })
+    }
+
+    /// The same with quarters.
+    #[must_use]
+    pub fn quarter_blocks(self) -> Self {
+        Self(Setup { sectors: Sectors::equal(4), ..self.0 })
     }
 
     /// Stores that reach their checkpoints, and evict their tables, within a few writes.

@@ -234,10 +234,28 @@ fn repeats_leave_most_of_a_slow_link_to_the_guest_while_epochs_follow_each_other
     assert!(ended > 150, "only {ended} writes have ended");
 }
 
+/// With several writes under way, the answers to the earlier ones would show that the later ones are only queued.
+#[test]
+fn a_lone_write_is_not_repeated_while_it_is_still_on_a_slow_link() {
+    let (mut cluster, guest, block) =
+        monday(Sim::new().tune(|it| it.gateway.resend = Duration::from_millis(50)));
+    cluster.limit_link_of(guest.gateway, 480 << 10);
+    let began = cluster.age();
+    // The link needs five seconds for these.
+    for _ in 0..50 {
+        let write = cluster.begin_long_write(guest, block, 4, "tuesday");
+        cluster.finish(write).unwrap();
+    }
+    let took = cluster.age() - began;
+    assert!(took < Duration::from_millis(5500), "the writes took {took:?}");
+}
+
 #[test]
 fn writes_end_although_their_queue_on_a_slow_link_is_longer_than_any_gap_between_epochs() {
-    let ended = writes_over_a_slow_link(100, false);
-    assert!(ended > 75, "only {ended} writes have ended");
+    for (depth, least) in [(100, 75), (200, 25)] {
+        let ended = writes_over_a_slow_link(depth, false);
+        assert!(ended > least, "only {ended} writes have ended at depth {depth}");
+    }
 }
 
 #[test]

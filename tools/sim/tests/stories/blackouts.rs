@@ -38,21 +38,23 @@ fn growth(cluster: &mut Cluster, count: impl Fn(&Cluster) -> u64) -> u64 {
 
 #[test]
 fn reports_of_verified_slots_do_not_pile_up_while_the_log_stands_still() {
+    // Here the first measurement ends before a second report is due.
+    verify_slowly_while_the_log_stands_still(200, SECOND);
     for (later_rate, patience) in [(400, 120 * SECOND), (1 << 20, 20 * SECOND)] {
-        let mut cluster = verify_slowly_while_the_log_stands_still();
+        let mut cluster = verify_slowly_while_the_log_stands_still(400, 5 * SECOND);
         cluster.nodes().into_iter().for_each(|node| cluster.limit_resyncs_to(node, later_rate));
         assert!(cluster.comes_within(patience, |cluster| unverified(cluster) == 0));
     }
 }
 
-fn verify_slowly_while_the_log_stands_still() -> Cluster {
+fn verify_slowly_while_the_log_stands_still(rate: u64, warm_up: Duration) -> Cluster {
     let (mut cluster, resyncs) = after_a_blackout(9);
     let node = learner(&cluster);
     cluster.run_for(SECOND);
     let ordering = cluster.intercept(Traffic::Events, &cluster.voters(), &cluster.voters());
-    cluster.nodes().into_iter().for_each(|node| cluster.limit_resyncs_to(node, 400));
+    cluster.nodes().into_iter().for_each(|node| cluster.limit_resyncs_to(node, rate));
     cluster.lose(resyncs);
-    cluster.run_for(5 * SECOND);
+    cluster.run_for(warm_up);
 
     let received = cluster.counters(node).resync_received_bytes.total();
     let [first, _, last] =

@@ -96,20 +96,28 @@ fn a_guest_whose_hold_has_expired_does_not_reconnect_to_the_next_disk_of_its_nam
 
 #[test]
 fn an_open_that_a_rename_overtakes_does_not_keep_the_disk_under_its_new_name() {
-    let mut cluster = Sim::new().start();
-    let (block, gateway) = (cluster.create_disk("web-1"), cluster.gateway(1));
-    cluster.run_for(MOMENT);
-    let report = cluster.intercept(Traffic::Events, &[gateway], &cluster.nodes());
-    let guest = cluster.begin_open(gateway, block);
-    cluster.run_for(MOMENT);
-    order(&mut cluster, Command::RenameDisk { disk: block.disk, name: "web-2".into() });
+    for has_excerpt in [false, true] {
+        let mut cluster = Sim::new().start();
+        let (block, gateway) = (cluster.create_disk("web-1"), cluster.gateway(1));
+        cluster.run_for(MOMENT);
+        let guest = cluster.begin_open(gateway, block);
+        // A gateway reports a client only once its excerpt has the disk.
+        let excerpt = cluster.intercept(Traffic::Events, &cluster.nodes(), &[gateway]);
+        if has_excerpt {
+            cluster.run_for(MOMENT);
+        }
+        let report = cluster.intercept(Traffic::Events, &[gateway], &cluster.nodes());
+        cluster.release(excerpt);
+        cluster.run_for(MOMENT);
+        order(&mut cluster, Command::RenameDisk { disk: block.disk, name: "web-2".into() });
 
-    cluster.release(report);
+        cluster.release(report);
 
-    assert!(!cluster.comes_within(cluster.lease(), |cluster| !cluster.disk(block).ownership.is_free()));
-    assert!(matches!(cluster.finish_open(guest), Err(OpenError::NotFound { .. })));
-    let guest = cluster.open(gateway, block);
-    cluster.write(guest, block, "monday");
+        assert!(!cluster.comes_within(cluster.lease(), |cluster| !cluster.disk(block).ownership.is_free()));
+        assert!(matches!(cluster.finish_open(guest), Err(OpenError::NotFound { .. })));
+        let guest = cluster.open(gateway, block);
+        cluster.write(guest, block, "monday");
+    }
 }
 
 #[test]

@@ -25,6 +25,10 @@ fn a_coalesce_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() 
     cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
     assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
     assert_eq!(cluster.read(guest, block.plus(1)), "neighbour");
+    cluster.wait_until(|cluster| {
+        cluster.disk(block).history.snapshots.is_empty() && !cluster.is_coalescing(block)
+    });
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
     cluster.wait_until(|cluster| lost_blocks(cluster) == [("web-1", 0)]);
 
     cluster.write(guest, block, "wednesday");
@@ -574,6 +578,46 @@ fn a_block_that_no_drive_could_read_during_a_flattening_comes_back_too() {
     cluster.wait_until(|cluster| has_no_background_jobs(cluster, clone));
     let guest = cluster.open(cluster.gateway(2), clone);
     assert_eq!(try_read(&mut cluster, guest, clone), Ok("monday"));
+}
+
+/// A block that says "monday", and the same block of a clone of its disk.
+fn with_a_clone(sim: Sim) -> (Cluster, Block, Block) {
+    let (mut cluster, _, block) = monday(sim);
+    take_snapshot(&mut cluster, block);
+    cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    (cluster, block, clone)
+}
+
+/// Flattens the clone while the block's only good copy is out of reach.
+#[track_caller]
+fn assert_flattening_waits(cluster: &mut Cluster, clone: Block, bring_back: impl FnOnce(&mut Cluster)) {
+    cluster.command(Command::Flatten { disk: clone.disk });
+    cluster.run_for(cluster.lease() * 10);
+    bring_back(cluster);
+    cluster.wait_until(|cluster| cluster.state().base(cluster.disk(clone).top).is_none());
+    let guest = cluster.open(cluster.gateway(2), clone);
+    assert_eq!(try_read(cluster, guest, clone), Ok("monday"));
+}
+
+#[test]
+fn a_flattening_gives_up_no_block_while_a_replica_that_is_out_may_have_it() {
+    let (mut cluster, block, clone) = with_a_clone(Sim::new().grace(minutes(1)));
+    let [sound, first, second] = cluster.replicas(block);
+    corrupt(&mut cluster, &[first, second], block, |cluster| cluster.stop(sound, Ending::Goodbye));
+    cluster.wait_until(|cluster| cluster.member(sound).state == MemberState::Out);
+    assert_flattening_waits(&mut cluster, clone, |cluster| cluster.start(sound));
+}
+
+#[test]
+fn a_flattening_gives_up_no_block_while_an_incoming_replica_may_have_it() {
+    let (mut cluster, block, clone) = with_a_clone(seven_nodes());
+    let (incoming, replicas) = (begin_move(&mut cluster, block).incoming_replica, cluster.replicas(block));
+    cluster.wait_for_copy(incoming, block, "monday");
+    corrupt(&mut cluster, &replicas, block, |_| {});
+    assert_eq!(cluster.copy_on(incoming, block), Some("monday"));
+    let silence = cluster.intercept(Traffic::Io, &cluster.nodes(), &[incoming]);
+    assert_flattening_waits(&mut cluster, clone, |cluster| cluster.lose(silence));
 }
 
 /// Makes every replica's drive fail to read the block, and waits until it is listed as lost.

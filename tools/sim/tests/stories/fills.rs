@@ -70,6 +70,17 @@ fn an_old_copy_serves_no_request_for_an_object_that_it_has_not_compared() {
     );
 }
 
+/// A catch-up alone would keep the orphan write, since that has the higher version.
+#[test]
+fn an_old_copy_answers_no_read_with_an_orphan_write_although_it_has_missed_nothing() {
+    let (mut cluster, dead, block) = monday(seven_nodes());
+    let (home, _) = leave_with_an_orphan(&mut cluster, dead, block);
+    cluster.intercept(Traffic::ResyncData, &cluster.nodes(), &[home]);
+    cluster.start(home);
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read_at(home, block, cluster.state().epoch()), Err(Refusal::NotReady));
+}
+
 #[test]
 fn an_old_copy_stores_a_write_at_once_if_it_lacks_the_object() {
     let (mut cluster, guest, first) = monday(Sim::new());

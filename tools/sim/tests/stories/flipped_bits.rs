@@ -3,7 +3,7 @@
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
-use crate::{monday, orphan_tuesday};
+use crate::{MOMENT, monday, orphan_tuesday};
 
 /// Waits for intercepted data, and delivers it with a flipped bit.
 #[track_caller]
@@ -80,6 +80,25 @@ fn a_read_repair_spreads_no_flipped_bit() {
     }
 }
 
+/// The gateway cannot tell whether the bit has flipped in the very data that it would return.
+#[test]
+fn a_read_whose_repair_is_refused_as_corrupt_fetches_its_data_again() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [first, second, behind] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.write_to(&[first, second], guest, block, "tuesday");
+    cluster.intercept(Traffic::Io, &[guest.gateway], &[second]);
+    let repair = cluster.intercept(Traffic::Data, &[guest.gateway], &[first, behind]);
+    let read = cluster.begin_read(guest, block);
+    cluster.wait_until(|cluster| cluster.intercepted(repair) == 2);
+
+    let data = cluster.intercept(Traffic::Data, &cluster.nodes(), &[guest.gateway]);
+    cluster.flip_bits(repair);
+    assert!(cluster.stalls(read), "the read has returned the data that was refused");
+    cluster.release(data);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
 #[test]
 fn a_restamp_gives_no_new_stamp_to_a_flipped_bit() {
     for hop in 0..2 {
@@ -106,6 +125,14 @@ fn a_resync_stores_no_flipped_bit() {
     let data = cluster.intercept(Traffic::Data, &cluster.nodes(), &[behind]);
     cluster.start(behind);
     flip(&mut cluster, data);
+    // Anti-entropy would soon replace a copy whose new tag happens to be the lower one.
+    assert!(
+        (0..100).all(|_| {
+            cluster.run_for(MOMENT / 1000);
+            cluster.copy_on(behind, block) != Some("garbage")
+        }),
+        "the flipped bit has been stored"
+    );
     assert_every_copy_is(&mut cluster, block, "tuesday");
 }
 

@@ -357,6 +357,34 @@ fn a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_anoth
 }
 
 #[test]
+fn a_rolled_back_disk_reads_one_way_on_another_host_that_does_not_hear_the_replica_with_a_forgery() {
+    let mut cluster = Sim::new().start();
+    let block = cluster.create_disk("web-1");
+    let guest = cluster.open(cluster.gateway(1), block);
+    let hider = cluster.replicas(block)[0];
+    let held = [cluster.intercept_all(Traffic::Resyncs), hold_transfers(&mut cluster)];
+    assert!(cluster.forge(guest.gateway, hider, cluster.forgery(block, "forged")).is_done());
+    take_snapshot(&mut cluster, block, "daily");
+    // The reader's host has the disk before the roll-back too, and so finds it clean afterwards.
+    let earlier = cluster.take_over(cluster.gateway(2), block);
+    cluster.close(earlier);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    cluster.command(Command::RollBack { disk: block.disk, snapshot: "daily".into() });
+    cluster.wait_until(|cluster| cluster.disk(block).history.rolled_back.is_some());
+    let reader = cluster.open(cluster.gateway(2), block);
+    assert!(cluster.is_clean(block));
+
+    let unheard = cluster.intercept(Traffic::Io, &[reader.gateway], &[hider]);
+    cluster.allow_forgeries(block);
+    let first = cluster.begin_read(reader, block);
+    cluster.run_for(MOMENT);
+    cluster.lose(unheard);
+    held.into_iter().for_each(|it| cluster.release(it));
+    finish_transfers(&mut cluster);
+    assert_eq!((cluster.finish(first), cluster.read(reader, block)), (Ok("forged"), "forged"));
+}
+
+#[test]
 fn a_disk_that_is_rolled_back_waits_neither_on_its_own_host_nor_for_later_snapshots() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let transfers = hold_transfers(&mut cluster);

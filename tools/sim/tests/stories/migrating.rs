@@ -396,6 +396,8 @@ fn a_destination_waits_for_the_last_write_of_a_guest_that_joined_a_background_at
     cluster.run_for(MOMENT);
     cluster.close(source);
     cluster.run_for(MOMENT);
+    let has_claim = cluster.disk(block).ownership.attachments().any(|it| it.key == source.key);
+    assert!(has_claim, "the source has released the disk while its write can still land");
     let read = cluster.begin_read(destination, block);
     cluster.run_for(MOMENT);
     cluster.release(stall);
@@ -563,7 +565,11 @@ fn a_stalled_read_at_the_source_does_not_hold_up_the_switch_over() {
     let read = cluster.begin_read(source, block);
     assert!(cluster.stalls(read));
 
-    cluster.write(destination, block, "tuesday");
+    let (generation, write) =
+        (cluster.disk(block).generation, cluster.begin_write(destination, block, "tuesday"));
+    cluster.wait_until(|cluster| cluster.disk(block).generation > generation);
+    assert!(!is_with_source(&cluster, block), "the source has attached anew for a read that wrote nothing");
+    assert_eq!(cluster.finish(write), Ok(""));
     assert_eq!(cluster.finish(read), Err(IoError::Fenced));
     cluster.wait_until(|cluster| cluster.is_clean(block));
 }

@@ -77,6 +77,32 @@ fn no_gateway_can_make_a_dead_writers_write_appear_by_calling_a_free_disk_clean(
     assert_eq!(cluster.read_from(&[lucky, first], new, block), "monday");
 }
 
+/// Any other host would check the disk in any case.
+#[test]
+fn a_fenced_host_cannot_make_its_write_appear_by_calling_the_disk_clean_before_it_gets_that_back() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [lucky, first, second] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.intercept_all(Traffic::Resyncs);
+    let copies = cluster.intercept(Traffic::Io, &[old.gateway], &[first, second]);
+    cluster.begin_write(old, block, "tuesday");
+    cluster.wait_for_copy(lucky, block, "tuesday");
+    cluster.command(Command::TakeOver { disk: block.disk });
+    cluster.wait_until(|cluster| !cluster.is_clean(block));
+
+    let generation = cluster.disk(block).generation;
+    cluster.propose_as(old.gateway, Event::MarkedClean { disk: block.disk, generation });
+    cluster.run_for(MOMENT);
+    cluster.stop(old.gateway, Ending::PowerLoss);
+    cluster.lose(copies);
+
+    cluster.launch(old.gateway);
+    cluster.readmit(old.gateway, block);
+    let new = cluster.open(old.gateway, block);
+    assert_eq!(cluster.read_from(&[first, second], new, block), "monday");
+    assert_eq!(cluster.read_from(&[lucky, first], new, block), "monday");
+}
+
 #[test]
 fn a_dead_writers_write_cannot_hide_on_an_incoming_replica() {
     let (mut cluster, old, block) = monday(seven_nodes());

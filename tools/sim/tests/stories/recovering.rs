@@ -86,6 +86,20 @@ fn the_data_beneath_a_mark_outlasts_a_snapshot_s_removal_and_the_replacement_of_
 }
 
 #[test]
+fn the_data_beneath_a_mark_outlasts_the_merge_of_its_layer() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block, "daily");
+    cluster.write(guest, block, "wednesday");
+    cluster.settle();
+    let guest = lose_to_a_rotten_orphan(&mut cluster, guest, block);
+    remove_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| !cluster.is_coalescing(block));
+
+    assert_eq!(recover(&mut cluster, block), ONE_RESTORED);
+    assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+#[test]
 fn the_data_beneath_a_mark_outlasts_a_flattening_and_no_read_finds_it_meanwhile() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let guest = lose_to_a_rotten_orphan(&mut cluster, guest, block);

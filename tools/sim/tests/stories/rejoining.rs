@@ -33,6 +33,24 @@ fn a_rebooted_node_never_serves_what_it_slept_through() {
 }
 
 #[test]
+fn a_node_that_has_kept_its_seat_through_a_reboot_answers_no_read_before_it_has_caught_up() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [sleeper, ..] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.stop(sleeper, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+
+    cluster.start(sleeper);
+    cluster.wait_until(|cluster| cluster.drive_record(sleeper).is_boot_logged());
+    assert!(holds_seat(&cluster, sleeper, block));
+    assert_eq!(cluster.read_at(sleeper, block, cluster.state().epoch()), Err(Refusal::NotReady));
+
+    cluster.release(resyncs);
+    cluster.settle();
+    assert_eq!(cluster.read_at(sleeper, block, cluster.state().epoch()), Ok("tuesday"));
+}
+
+#[test]
 fn a_rejoining_node_does_not_wait_for_a_replica_that_hangs_unreported() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [sleeper, hung, _] = cluster.replicas(block);

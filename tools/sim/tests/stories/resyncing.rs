@@ -5,6 +5,7 @@ use std::time::Duration;
 use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, OBJECT_BYTES};
+use paddock_wire::RequestBody;
 
 use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, seven_nodes};
 
@@ -393,6 +394,38 @@ fn a_catch_up_whose_every_page_is_overtaken_ends_although_small_queries_are_answ
     assert!(has_caught_up, "the catch-up has taken three times as long as its link needs");
 }
 
+/// On a slow link the small answers would queue behind the pages. Here only the sources' reads of data are slow.
+#[test]
+fn a_catch_up_whose_sources_are_slow_only_with_data_ends_while_epochs_follow_each_other() {
+    const TICK: Duration = Duration::from_millis(50);
+    let sim = Sim::new().tune(|it| {
+        (it.replica.anti_entropy_step, it.replica.anti_entropy_rest) = (TICK, TICK);
+        (it.replica.late_after, it.consensus.epoch_gap) = (4 * TICK, 4 * TICK);
+    });
+    let (mut cluster, guest, block) = monday(sim);
+    let idle = cluster.create_disk("idle");
+    let [slow, ..] = cluster.replicas(block);
+    cluster.stop(slow, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    let mut pages = cluster.intercept_all(Traffic::ResyncData);
+    cluster.start(slow);
+
+    let mut held_for = Duration::ZERO;
+    let has_caught_up = (0..200).any(|_| {
+        // The repair of an equal slot takes only small queries.
+        cluster.ask_as(guest.gateway, slow, RequestBody::Hint { slots: vec![cluster.slot_id(idle)] });
+        cluster.ask_for_epoch();
+        cluster.run_for(TICK);
+        held_for = if cluster.has_intercepted(pages) { held_for + TICK } else { Duration::ZERO };
+        if held_for == 8 * TICK {
+            cluster.release(pages);
+            (pages, held_for) = (cluster.intercept_all(Traffic::ResyncData), Duration::ZERO);
+        }
+        cluster.member(slow).state == MemberState::Up
+    });
+    assert!(has_caught_up, "epochs have overtaken every page for ten seconds");
+}
+
 #[test]
 fn pages_that_were_lost_for_long_do_not_slow_down_the_moves_after_them() {
     let sim = Sim::new().nodes(4).tune(|it| it.consensus.balancer.max_moves = 1);
@@ -408,6 +441,7 @@ fn pages_that_were_lost_for_long_do_not_slow_down_the_moves_after_them() {
     for objects in 1..=3 {
         cluster.wait_until(|cluster| cluster.has_intercepted(pages));
         cluster.command(Command::GrowDisk { disk, size: (1 << 40) + objects * OBJECT_BYTES });
+        cluster.ask_for_epoch();
         cluster.run_for(minutes(1));
         cluster.lose(pages);
         let repeated = intercept_pages(&mut cluster);

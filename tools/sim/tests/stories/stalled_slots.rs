@@ -109,6 +109,18 @@ fn reads_that_wait_for_a_verification_do_not_keep_the_windows_of_the_other_repli
     assert!(reads.iter().all(|&read| !cluster.has_ended(read)));
 }
 
+#[test]
+fn the_repeats_of_stalled_reads_go_behind_a_later_write_on_a_slow_link() {
+    let (Scene { mut cluster, guest, sound, .. }, reads) = with_windows_of_stalled_reads();
+    cluster.limit_link_of(guest.gateway, 512 << 10);
+    cluster.run_for(cluster.lease());
+
+    let write = cluster.begin_write(guest, sound, "tuesday");
+    let has_ended = cluster.comes_within(cluster.lease() * 2, |cluster| cluster.has_ended(write));
+    assert!(has_ended, "a write to a sound slot waits for the stalled ones");
+    assert!(reads.iter().all(|&read| !cluster.has_ended(read)));
+}
+
 /// The leader leaves no gaps between changes of a node's zone.
 #[test]
 fn frequent_epochs_do_not_put_the_reads_that_wait_for_a_verification_first_again() {

@@ -104,24 +104,31 @@ fn a_replica_answers_a_new_generation_only_after_the_old_ones_writes_are_durable
 /// the write just before its node hears of the take-over.
 #[test]
 fn a_read_of_a_new_generation_does_not_overtake_a_write_that_a_slow_drive_has_yet_to_store() {
-    let (mut cluster, old, block) = monday(seven_nodes().drive_delay(MOMENT / 30));
-    let [slow, quick, _] = cluster.replicas(block);
-    cluster.intercept_all(Traffic::ConsistencyChecks);
-    cluster.intercept(Traffic::Io, &[old.gateway], &cluster.nodes_but(&[slow]));
-    let write = cluster.intercept(Traffic::Io, &[old.gateway], &[slow]);
-    let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[slow]);
-    cluster.begin_write(old, block, "tuesday");
-    cluster.wait_until(|cluster| cluster.has_intercepted(write));
-    let new = cluster.take_over(cluster.gateway(2), block);
-    let answer = cluster.intercept(Traffic::Io, &[slow], &[old.gateway]);
-    cluster.release(write);
-    cluster.run_for(MOMENT / 1000);
-    assert!(!cluster.has_intercepted(answer), "the write is over already");
-    cluster.release(entries);
+    // A gateway that does not wait for the slow drive restamps the block, which would hide an overtaken write.
+    for is_patient in [false, true] {
+        let (mut cluster, old, block) = monday(seven_nodes().drive_delay(MOMENT / 30).tune(|it| {
+            if is_patient {
+                it.gateway.hedge_min = it.gateway.hedge_max
+            }
+        }));
+        let [slow, quick, _] = cluster.replicas(block);
+        cluster.intercept_all(Traffic::ConsistencyChecks);
+        cluster.intercept(Traffic::Io, &[old.gateway], &cluster.nodes_but(&[slow]));
+        let write = cluster.intercept(Traffic::Io, &[old.gateway], &[slow]);
+        let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[slow]);
+        cluster.begin_write(old, block, "tuesday");
+        cluster.wait_until(|cluster| cluster.has_intercepted(write));
+        let new = cluster.take_over(cluster.gateway(2), block);
+        let answer = cluster.intercept(Traffic::Io, &[slow], &[old.gateway]);
+        cluster.release(write);
+        cluster.run_for(MOMENT / 1000);
+        assert!(!cluster.has_intercepted(answer), "the write is over already");
+        cluster.release(entries);
 
-    let first = cluster.read(new, block);
-    cluster.run_for(MOMENT);
-    assert_eq!(cluster.read_from(&[slow, quick], new, block), first);
+        let first = cluster.read(new, block);
+        cluster.run_for(MOMENT);
+        assert_eq!(cluster.read_from(&[slow, quick], new, block), first);
+    }
 }
 
 #[test]
@@ -231,5 +238,24 @@ fn a_write_to_parts_of_two_blocks_is_stored_at_once_and_keeps_the_rest_of_both()
     assert_eq!(
         [0, 1, 2, 3, 4, 5].map(|half| cluster.read(guest, first.plus(half))),
         ["monday", "thursday", "thursday", "wednesday", "wednesday", "tuesday"]
+    );
+}
+
+#[test]
+fn partial_writes_that_are_stored_together_and_leave_part_of_their_block_all_take_effect() {
+    let (mut cluster, guest, first) = monday(Sim::new().quarter_blocks());
+    let node = cluster.replicas(first)[0];
+    cluster.run_for(MOMENT);
+    let writes_before = cluster.counters(node).writes;
+
+    let writes =
+        [(1, "tuesday"), (2, "wednesday")].map(|(at, word)| cluster.begin_write(guest, first.plus(at), word));
+
+    assert_eq!(writes.map(|it| cluster.finish(it)), [Ok(""); 2]);
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.counters(node).writes - writes_before, 1);
+    assert_eq!(
+        [0, 1, 2, 3].map(|at| cluster.read(guest, first.plus(at))),
+        ["monday", "tuesday", "wednesday", ""]
     );
 }
