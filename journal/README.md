@@ -64,6 +64,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Wake-ups](wake-ups.md) | When does it pay to poll, or to wait for a fuller batch? |
 | [A gateway's threads](gateway-threads.md) | How does a gateway use one core when it can, and several for one disk when it must? |
 | [Awkward requests](awkward-requests.md) | What do sectors, misaligned writes and clones cost? |
+| [The cost of an operation](cost-of-an-operation.md) | What do the build, batches, allocators and more polling change? |
 | [The NBD server](nbd-server.md) | How does a guest's request reach the gateway? |
 | [vhost-user-blk](vhost-user.md) | What does shared memory save over a socket? |
 | [The NVMe/TCP target](nvme-target.md) | How does a host get a block device? |

@@ -23,7 +23,7 @@ A partial write reads its block and writes it, under the block's lock. Eight sec
 | random shifted 4 KiB, depth 128 | 11,300 | 11,300 | 32,700 |
 
 Nothing merges in the last three rows, so their differences are noise. **The last is now the worst gap.** Each such write reads and writes two blocks, as two pieces.
-One piece for both would halve the requests, but a sequence of such writes would then overlap and run one at a time.
+One piece for both would halve the requests, but a sequence of such writes would then overlap and run one at a time. [A later change](cost-of-an-operation.md#what-gained) does that for writes that overlap none.
 
 ## Clones
 

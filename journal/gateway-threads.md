@@ -86,4 +86,4 @@ and the cipher, the allocator, trees and the guest's memory 4 to 8% each. The no
 
 With everything in, `paddock-bench compare --system vhost` against d397aac3, on eight cores, gave 1.84 times one disk's 1 MiB writes and 1.31 times the small writes for each core,
 but **only 0.73 of the small reads for each core, and 0.92 of the skewed load.** On files in memory a read took the gateway 15.0 µs against 10.8, and the nodes 17.3 against 13.2.
-Our build was incremental and had no link-time optimisation, and we do not know how much of the gap that explains. On one thread a read cost 35 µs in all instead of 48, at 88,000 a second instead of 128,000. We kept the rate.
+Our build was incremental and had no link-time optimisation, which [explains all of that gap](cost-of-an-operation.md#the-regression-was-the-build). On one thread a read cost 35 µs in all instead of 48, at 88,000 a second instead of 128,000. We kept the rate.

@@ -73,6 +73,6 @@ The machine is the limit, as far as we can see. On 16 cores, four drives gave 2.
 24.4 µs against 25.4. Later, through vhost-user-blk, two drives took 12.6 against 13.6. One drive's peak keeps 5.5 to 6 cores busy in all, with the other
 two hosts, the gateways and the loop devices. Five times that needs about 30. **It has not been shown.**
 
-## Not measured
+## Link-time optimisation
 
-Fat LTO with one codegen unit, so releases keep thin LTO. The one run that was to time it failed for mistakes in its set-up.
+The one run that was to time it failed for mistakes in its set-up. [A later entry](cost-of-an-operation.md) measures it.
