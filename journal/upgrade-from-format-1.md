@@ -96,6 +96,8 @@ A flag in the state for the old ranking would be exact, but would keep that rank
 - Three hosts under systemd went from the old package to the new, one of them by `--without` and `node replace-drive`. Their guest only waited.
 - The old program ran and scrubbed without a finding after every node was prepared. The next upgrade passed over the stale summaries.
 - About 90 commands and API calls of the old manual gave the same exit codes and fields in both programs. One series of metrics is gone, and the changelog names it.
+- For release 0.2.0, 170 commands and API calls ran against both programs, and all their options, API fields, metrics and configuration keys were compared. The changelog lacked only the spelling of two histogram bounds.
+- Three nodes, one of them on a device, and a gateway went from the package of 0.1.0 to that of 0.2.0 under systemd. The installation restarted nothing, and their guest waited 15 s and read right.
 
 ## What failed
 
