@@ -37,7 +37,9 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The page store](page-store.md) | How does a block take one page, be written once, and survive the loss of a leaf? |
 | [The page store's log](page-store-log.md) | How does a commit with one page of data and one frame survive power cuts and rot? |
 | [Tuning the page store](page-store-speed.md) | What brings a write near the bare device's cost, and why is there no homing? |
+| [Its second tuning](page-store-second-tuning.md) | How does a write anywhere on a large drive read its leaf only once? |
 | [The page store's start](page-store-start.md) | How does a full 15 TB drive start in ten seconds, and in little memory? |
+| [The peak of many drives](peak-of-many-drives.md) | What keeps eight drives from five times the rate of one? |
 | [A thread for each drive](a-thread-for-each-drive.md) | How does a drive fail alone, and how is it found after a reboot? |
 | [A node's data path](node-data-path.md) | When does a drive's thread poll, and when do writes share a flush? |
 | [Keyed checksums](keyed-checksums.md) | What keeps a guest or a gateway from choosing bytes that a node will trust? |

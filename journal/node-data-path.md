@@ -71,7 +71,7 @@ A light load did not change. The kernel's word on the cache chooses only between
 
 The machine is the limit, as far as we can see. On 16 cores, four drives gave 2.1 times the writes of one with 1.9 of the host's cores busy. Its CPU for a write did not rise:
 24.4 µs against 25.4. Later, through vhost-user-blk, two drives took 12.6 against 13.6. One drive's peak keeps 5.5 to 6 cores busy in all, with the other
-two hosts, the gateways and the loop devices. Five times that needs about 30. **It has not been shown.**
+two hosts, the gateways and the loop devices. Five times that needs about 30. **It has not been shown.** [Later runs](peak-of-many-drives.md) had 32 cores.
 
 ## Link-time optimisation
 

@@ -76,6 +76,8 @@ A cheaper step is to read across the short gaps that overwritten blocks leave in
 
 ## What is left
 
+[A second tuning](page-store-second-tuning.md) followed.
+
 - A cold write takes 31 to 39 µs. The memory allocator has up to a sixth of that. A lone delta takes 76 bytes, and flat arrays would give each flush three times the writes.
 - A cached write spends a sixth of its time waiting for the memory of its delta and its leaf.
 - A thin file keeps only a tenth ahead of its data, so it ages like a drive that is 90% full. After small overwrites, a 1 MiB write took about 90 requests there. Growing the file for long runs would cure that, at a cost in space.

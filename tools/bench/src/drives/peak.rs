@@ -25,7 +25,7 @@ const DEPTHS: [u16; 2] = [32, 256];
 /// A gateway takes further threads, and those dial their links, only under load.
 const WARM_UP: Duration = Duration::from_secs(1);
 /// All data is first overwritten this often. Until then a store keeps taking new pages, for which a loop device in
-/// memory takes more CPU than the host does.
+/// memory can take more CPU than the host does.
 const OVERWRITES: u64 = 2;
 
 #[derive(Debug, Serialize)]
