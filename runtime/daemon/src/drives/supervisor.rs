@@ -167,7 +167,6 @@ impl Supervisor {
         let (drives, drive) = (Arc::clone(&self.drives), Arc::clone(&self.drive));
         let thread = self.drives.host.spawner.spawn_helper("drive", move || {
             drives.pin_this_thread(&drive);
-            crate::thread_priority::set(true);
             // The failure is reported first, since closing the store waits for the device.
             if let Err(error) = thread.run() {
                 drives.report(&drive, Phase::Stopped, &error);

@@ -49,10 +49,6 @@ impl Environment for DaemonEnvironment {
         run: Box<dyn FnOnce() + Send>,
     ) -> io::Result<()> {
         self.0.0.watch_worker(stopwatch);
-        let run = || {
-            crate::thread_priority::set(true);
-            run()
-        };
         super::spawn(name, run).map(drop)
     }
 }
