@@ -111,3 +111,37 @@ A returning drive lacked about 30 MiB of the stalled slots, which it can copy in
 
 A task used to begin anew when its priority changed. It now goes on, or a source that flaps could keep a long fill from ever ending.
 We thought of letting gateways raise the priority, by their repeated writes. But a gateway could then switch every fill's pace off.
+
+On three nodes every slot stalls, and one drive must copy all that it has missed. That took 1.1 to 1.2 s for 360 to 400 MiB, with a handover every 50 ms and no idle moment.
+
+## What is left of a wave's p99.9
+
+These are single runs of a wave alone among 30 nodes, at 19,000 operations a second on 32 idle cores, without link-time optimisation. The zone was away for 3 s. The first row was also the machine's first run, and its calm was bad.
+
+| | Longest stall, ms | p99.9, ms | The same in calm |
+| --- | --- | --- | --- |
+| as it was | 34 | 19 | 16 |
+| a thread for each worker | 36 | 18 | 5.8 |
+| no polling | 17 | 8.4 | 5.7 |
+| resyncs dial and ask for heartbeats a third as often; `begin` then took 2.0 s in place of 1.3 | 26 | 9.6 | 5.7 |
+| the lowest priority for all but the data threads | 26 | 8.6 | 6.3 |
+| a niceness of 10 for those, and a thread for each worker | 17 | 6.8 | 6.5 |
+
+**Workers changed threads up to 70 times a second,** and the slow moments after the zone's return came with those moves. One request of 1 MiB was enough to make a worker's queue deep for a period. Its new thread then had no links to the returned drives.
+No moment now counts for more than 144 KiB. A wave on 16 cores then made two or three moves. We did not time that by itself.
+
+**In five of the six runs, the worst moment was when the zone's six processes started,** before any epoch. Together they take half a second of processor time, and even the load generator ran up to 15 ms late.
+Each makes over 30 TLS handshakes, of which 16 ask who is revoked. Separate hosts would share only the answering side of that.
+
+The commit "Try a low priority for the threads that serve no guest" hides part of it. On 16 cores, with a calm p99.9 of 3.3 to 4.8 ms:
+
+| The other threads have | A wave's p99.9, ms |
+| --- | --- |
+| the same priority | 23; 11 |
+| `SCHED_BATCH` | 15; 22 |
+| that, and a niceness of 10 | 14; 8.9 |
+| longer time slices than the data threads' 0.2 ms | 29 |
+
+**We took it out again.** Requests wait for epochs and heartbeats, so on a host that guests keep busy it could lengthen the stalls that matter.
+
+The join that stalled for 183 ms was [of a build without rests](who-goes-first.md#what-we-got-wrong-in-the-window), as far as we can tell. When 10 nodes joined 15, no guest's request was held for over 54 ms, and the longest stall came as they started.
