@@ -20,6 +20,7 @@ Before those, `epochs_put_stalled_reads_first` had needed a slow link: a write t
 ### The survivors
 
 None showed a bug, no core has changed, and no mutant was deleted.
+At the commit "Sharpen the stories whose mutants survived", **all 458 mutants are caught,** in 4 minutes on 8 threads with warm dependencies. No seeds were run on them.
 
 **A later guard hid the broken one.** In each case the first guard still has work that the second does not do.
 
