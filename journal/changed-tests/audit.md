@@ -64,3 +64,5 @@ They failed in a whole run of the audit at `a744c78a`. Each has passed once sinc
 | `stale_guests_on_the_nodes_own_gateways`, seed 49067 | After a refused command, the model opens a held disk from a new process, to end the hold of a guest that it has ended. Here that guest still ran, and its gateway had just restarted. A second process is now rightly refused, so the model never got to see that its command had nothing left to do. | It does that only if it has no guest of the disk. No fault or check has changed. |
 | `hostile_gateway` | It spoke version 1 of the data messages, so no node understood any of them. Its own check of that failed. | It speaks version 4, whose header has two more numbers, and so also draws longer messages. No check has changed. |
 | `cloned_gateway` | Its clone listened at another path. A program is another client there, so the clone rightly refused its guests. | The clone's folder is mounted in the original's place, as on a cloned host. That holds for `cloned_node` too. No fault or check has changed. |
+
+A second reading agrees with all four. The first now reads one of its lost blocks early, but the other still meets the coalesce unknown.
