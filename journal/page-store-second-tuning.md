@@ -48,6 +48,22 @@ The leaves that are written should thus stay the same for any skew, and they did
 
 The skewed load gained 6% in rate. Over 1 and 4 TiB the reads did not change.
 
+## Where it stands
+
+These are three runs of `measure` with the release profile, on eight cores of a busy machine. The extent engine's cold writes were timed right after each run's. A run of `stalls` went on beside the first two, on other cores.
+
+| | First | Second | Third |
+| --- | --- | --- | --- |
+| 4 KiB writes; reads, % of fio's | 78; 76 | 95; 72 | 76; 96 |
+| thousand cold writes a second: over 1 TiB; 12 TiB; the extent engine | 40.7; 44.0; 31.0 | 19.8; 16.8; 18.9 | 32.5; 33.6; 23.1 |
+| aged writes, % of fresh | 58 | 64 | 64 |
+| seconds to start | 7.6 | 7.6 | 8.3 |
+
+A run with thin link-time optimisation gave 82% and 72% of fio's, 1.39 and 1.20 times the extent engine's cold writes, and 56% when aged. That build took 10.9 s to start on another, idle virtual machine.
+Before this tuning, the longest write in ten minutes was 79 ms, and aged 1 MiB reads had 32% of the extent engine's.
+
+Reads now keep the thread only 75 to 80% busy, so the loop device limits them. We guess that it is slower for us than for fio, which never reads the buffers that the device fills.
+
 ## Not built
 
 - **Reading across the gap that an overwritten block leaves in a run.** It would save a request for each gap. But a block that was repaired leaves just such a gap, over the bad sector, and every read would meet that again.
