@@ -12,6 +12,9 @@ use crate::message::Request;
 /// Well within the five seconds after which a voter forgets a subscriber.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 const REPLY_TIMEOUT: Duration = Duration::from_millis(200);
+/// The same for each member, if that is longer. A large cluster's entries keep a process from reading the reply in time.
+/// Each voter that it then tried would send it every entry for seconds.
+const REPLY_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(2);
 /// The wait before trying the next voter after a link has failed. It doubles with each voter that fails in a
 /// row.
 const RECONNECT_DELAY: Duration = Duration::from_millis(5);
@@ -85,7 +88,10 @@ impl Subscription {
             Some(voter) if changed || now >= self.due => {
                 outbox.send_to_node(voter, Request::Fetch { after: state.position(), subscribe: true });
                 self.asked_after = [state.position(), self.asked_after[0]];
-                (self.answered, self.due) = (false, now + REPLY_TIMEOUT * (1 + self.misses.min(12) / 4));
+                let members = u32::try_from(state.members().len()).unwrap_or(u32::MAX);
+                let least = RENEWAL_INTERVAL.min(REPLY_TIMEOUT_PER_MEMBER * members);
+                let timeout = least.max(REPLY_TIMEOUT * (1 + self.misses.min(12) / 4));
+                (self.answered, self.due) = (false, now + timeout);
             }
             Some(_) => {}
             None => (self.answered, self.due) = (true, Time::NEVER),
