@@ -13,18 +13,26 @@ impl State {
     /// A failed drive's slots go to their next-ranked nodes, because its own node's link would need hours for them.
     pub fn target(&self, slot: SlotId) -> Option<[DriveId; 3]> {
         let homes = self.slots.drives(slot);
-        let kept_on = |node| {
-            homes?.into_iter().find(|&home| home.host() == node && self.expect_drive(home).is_in_service())
+        let drive_of = |node| {
+            self.kept_on(node, homes).unwrap_or_else(|| drive_for(&self.members, &self.slots, node, slot))
         };
-        let is_shunned = |node| self.members.is_impaired(node) && homes.is_some() && kept_on(node).is_none();
-        let drive_of =
-            |node| kept_on(node).unwrap_or_else(|| drive_for(&self.members, &self.slots, node, slot));
         let within_its_node =
             |home: DriveId| if self.host_of(home).is_target() { drive_of(home.host()) } else { home };
-        match self.placement().target_avoiding(slot, is_shunned) {
+        match self.target_nodes(slot, homes) {
             Some(nodes) => Some(nodes.map(drive_of)),
             None => Some(homes?.map(within_its_node)),
         }
+    }
+
+    /// `None` with fewer than three zones.
+    pub(crate) fn target_nodes(&self, slot: SlotId, homes: Option<[DriveId; 3]>) -> Option<[NodeId; 3]> {
+        let is_shunned =
+            |node| self.members.is_impaired(node) && homes.is_some() && self.kept_on(node, homes).is_none();
+        self.placement().target_avoiding(slot, is_shunned)
+    }
+
+    fn kept_on(&self, node: NodeId, homes: Option<[DriveId; 3]>) -> Option<DriveId> {
+        homes?.into_iter().find(|&home| home.host() == node && self.expect_drive(home).is_in_service())
     }
 
     /// The node's drive that has the fewest seats for its size, among those that run and may be given more.

@@ -40,7 +40,7 @@ impl Answers {
 
     /// Returns whether there is a new reservation. Only heartbeats that are sent from now on count for it.
     pub(super) fn follow_reservations(&mut self, now: Time, state: &State) -> bool {
-        let latest = state.members().filter_map(|(_, member)| Some(member.maintenance?.since)).max();
+        let latest = state.last_reservation();
         let new = latest.filter(|&latest| self.reservation.is_none_or(|(known, _)| known != latest));
         self.reservation = new.map(|since| (since, now)).or(self.reservation).filter(|_| latest.is_some());
         new.is_some()

@@ -1,9 +1,8 @@
 //! Applies the steps of a move (joint-quorum rule): it is opened, reported, and then handed over or called
 //! off.
 
-use std::collections::BTreeMap;
-
 use paddock_types::{DriveId, Epoch, SlotId, Watermark};
+use rustc_hash::FxHashMap;
 
 use super::{Change, Outcome, apply_each, require};
 use crate::{Move, MoveKind, Pass, PlannedMove, Rebalance, Refusal, Seat, SeatChange};
@@ -16,9 +15,11 @@ impl Change<'_> {
     pub(super) fn rebalance(&mut self, steps: &Rebalance) -> Outcome {
         let handed_over = apply_each(&steps.hand_over, |&(slot, epoch)| self.hand_over(slot, epoch));
         let called_off = self.call_off_named(&steps.call_off);
-        let mut incoming = BTreeMap::new();
-        for step in self.state.moves().filter_map(|(slot, _)| self.state.planned_move(slot)) {
-            *incoming.entry(step.incoming_replica).or_default() += 1;
+        let mut incoming = FxHashMap::from_iter(steps.open.iter().map(|step| (step.incoming_replica, 0)));
+        for (slot, moving) in self.state.moves() {
+            if let Some(count) = moving.incoming().and_then(|drive| incoming.get_mut(&drive)) {
+                *count += usize::from(self.state.planned_move(slot).is_some());
+            }
         }
         let opened = apply_each(&steps.open, |&step| {
             self.open(step, incoming.entry(step.incoming_replica).or_default())
@@ -54,7 +55,7 @@ impl Change<'_> {
             let moving = self.named_move(slot, epoch)?;
             let reported = self.state.slot(slot).and_then(|it| it.move_after_report_of(drive));
             let reported = reported.filter(|&it| it != moving).ok_or(Refusal::Stale)?;
-            self.state.slots.set_move(slot, Some(reported));
+            self.state.slots.report_move(slot, reported);
             // Only the steps towards a target wait for the balancer's batch.
             if reported.is_reported() && self.state.planned_move(slot).is_none() {
                 self.hand_over(slot, epoch)?;

@@ -31,7 +31,11 @@ impl<T: Eq> Default for DriveMap<T> {
 }
 
 impl<T: Clone + Eq> DriveMap<T> {
+    #[inline]
     pub(super) fn get(&self, drive: DriveId) -> Option<&T> {
+        if self.len == 0 {
+            return None;
+        }
         self.find(drive).ok().map(|index| &self.bucket(drive.host())[index].1)
     }
 
@@ -92,11 +96,13 @@ impl<T: Clone + Eq> DriveMap<T> {
         pairs.map(|&(drive, _)| drive).filter(|&drive| self.get(drive) != earlier.get(drive))
     }
 
+    #[inline]
     fn find(&self, drive: DriveId) -> Result<usize, usize> {
         let rank = |drive: DriveId| u64::from(drive.host().0) << u16::BITS | u64::from(drive.number());
         self.bucket(drive.host()).binary_search_by_key(&rank(drive), |&(drive, _)| rank(drive))
     }
 
+    #[inline]
     fn bucket(&self, node: NodeId) -> &[(DriveId, T)] {
         self.buckets[bucket_of(node)].as_deref().map_or(&[], Vec::as_slice)
     }
@@ -106,6 +112,7 @@ impl<T: Clone + Eq> DriveMap<T> {
     }
 }
 
+#[inline]
 fn bucket_of(node: NodeId) -> usize {
     (node.0 >> (u32::BITS - BUCKETS.ilog2())) as usize
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, OrdSet};
 use paddock_placement::{Candidate, Placement};
-use paddock_types::{Digest, DriveId, Epoch, NodeId};
+use paddock_types::{Digest, DriveId, Epoch, NodeId, Position};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,12 +17,15 @@ use crate::{Drive, Member, MemberState, ReplicaSet, Stock};
 #[serde(from = "Records", into = "Records")]
 pub(crate) struct Members {
     records: Records,
+    /// The nodes again, each under its first drive, which is faster to search.
+    by_first_drive: DriveMap<Arc<Member>>,
     /// Computed when it is first needed, and so only once for a whole storm of joins. It is replaced whenever a slot's
     /// target may have changed, if only from one drive of a node to another.
     placement: Arc<OnceLock<Arc<Placement>>>,
     /// The last epochs in which a drive left, and rejoined. Every replica asks for those in every epoch.
     last_changes: Arc<OnceLock<(Epoch, Epoch)>>,
     impaired: OrdSet<NodeId>,
+    reserved: OrdSet<NodeId>,
     needing_care: OrdSet<DriveId>,
     digest: Digest,
 }
@@ -35,7 +38,7 @@ struct Records {
 
 impl Members {
     pub(crate) fn get(&self, node: NodeId) -> Option<&Member> {
-        self.records.nodes.get(&node).map(Arc::as_ref)
+        self.by_first_drive.get(node.drive(1)).map(Arc::as_ref)
     }
 
     pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = (NodeId, &Member)> {
@@ -56,6 +59,10 @@ impl Members {
 
     pub(crate) fn is_impaired(&self, node: NodeId) -> bool {
         self.impaired.contains(&node)
+    }
+
+    pub(crate) fn last_reservation(&self) -> Option<Position> {
+        self.reserved.iter().filter_map(|&node| Some(self.get(node)?.maintenance?.since)).max()
     }
 
     pub(crate) fn needing_care(&self) -> impl Iterator<Item = DriveId> {
@@ -99,7 +106,9 @@ impl Members {
         let before = self.records.nodes.insert(node, Arc::clone(&member));
         self.digest += share_of(node, &member);
         self.digest -= before.as_ref().map_or(Digest::EMPTY, |before| share_of(node, before));
+        self.by_first_drive.insert(node.drive(1), Arc::clone(&member));
         include(&mut self.impaired, node, member.stock.is_impaired);
+        include(&mut self.reserved, node, member.maintenance.is_some());
         if before.is_none_or(|before| candidate(node, &before) != candidate(node, &member)) {
             self.placement = Arc::default();
         }
@@ -169,8 +178,8 @@ impl Members {
         let fresh = Self::from(self.records.clone());
         assert_eq!(self.digest, fresh.digest, "the members' digest is wrong");
         assert_eq!(
-            (&self.impaired, &self.needing_care, self.last_changes()),
-            (&fresh.impaired, &fresh.needing_care, fresh.last_changes()),
+            (&self.impaired, &self.reserved, &self.needing_care, self.last_changes()),
+            (&fresh.impaired, &fresh.reserved, &fresh.needing_care, fresh.last_changes()),
             "an index of the members is wrong"
         );
         if let Some(placement) = self.placement.get() {

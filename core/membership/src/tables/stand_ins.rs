@@ -1,12 +1,12 @@
 //! The stand-ins. A slot's row shows such a seat as vacant, which it is to its home drive.
 
-use imbl::OrdSet;
 use paddock_types::{Digest, DriveId, Epoch, SlotId};
 use serde::{Deserialize, Serialize};
 
 use super::drive_map::DriveMap;
 use super::share;
 use super::slot_map::SlotMap;
+use super::slot_set::SlotSet;
 use crate::{Seat, Standing};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ struct StandIn {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Seats {
-    slots: OrdSet<SlotId>,
+    slots: SlotSet,
     /// The drive got none of them before this epoch.
     since: Epoch,
 }
@@ -44,7 +44,7 @@ impl StandIns {
     }
 
     pub(crate) fn slots(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
-        self.by_drive.get(drive).into_iter().flat_map(|seats| seats.slots.iter().copied())
+        self.by_drive.get(drive).into_iter().flat_map(|seats| seats.slots.iter())
     }
 
     pub(super) fn changed_since(&self, earlier: &Self) -> Vec<SlotId> {
@@ -68,8 +68,9 @@ impl StandIns {
         let Some(drive) = seat.stand_in else { return Digest::EMPTY };
         let stand_in = StandIn { drive, standing: seat.standing, since: seat.since };
         assert!(self.by_slot.insert(slot, stand_in).is_none(), "slot {slot} has two stand-ins");
-        let seats =
-            self.by_drive.get_or_insert_with(drive, || Seats { slots: OrdSet::new(), since: seat.since });
+        let seats = self
+            .by_drive
+            .get_or_insert_with(drive, || Seats { slots: SlotSet::default(), since: seat.since });
         seats.slots.insert(slot);
         seats.since = seats.since.min(seat.since);
         share_of(slot, stand_in)
@@ -79,7 +80,7 @@ impl StandIns {
     pub(super) fn remove(&mut self, slot: SlotId) -> Digest {
         let Some(stand_in @ StandIn { drive, .. }) = self.by_slot.remove(slot) else { return Digest::EMPTY };
         let slots = &mut self.by_drive[drive].slots;
-        slots.remove(&slot);
+        slots.remove(slot);
         if slots.is_empty() {
             self.by_drive.remove(drive);
         }

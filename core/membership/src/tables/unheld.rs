@@ -5,6 +5,7 @@ use paddock_types::{DriveId, SlotId};
 use serde::{Deserialize, Serialize};
 
 use super::drive_map::DriveMap;
+use super::slot_set::SlotSet;
 use crate::rejoin::FormerStore;
 
 /// Only the drives that have such a seat.
@@ -13,7 +14,7 @@ pub(super) struct Unheld(DriveMap<Home>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Home {
-    slots: OrdSet<SlotId>,
+    slots: SlotSet,
     /// The drive has lost data, so its fills restore more than it has missed.
     has_lost_data: bool,
     /// The store that the drive had, and those of its seats that have been lost ever since it was replaced.
@@ -26,7 +27,7 @@ impl Unheld {
     }
 
     pub(super) fn slots(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
-        self.0.get(drive).into_iter().flat_map(|home| home.slots.iter().copied())
+        self.0.get(drive).into_iter().flat_map(|home| home.slots.iter())
     }
 
     pub(super) fn count(&self, drive: DriveId) -> usize {
@@ -54,11 +55,7 @@ impl Unheld {
 
     pub(super) fn remove(&mut self, drive: DriveId, slot: SlotId) {
         self.end_loss(drive, slot);
-        if self
-            .0
-            .get_mut(drive)
-            .is_some_and(|home| home.slots.remove(&slot).is_some() && home.slots.is_empty())
-        {
+        if self.0.get_mut(drive).is_some_and(|home| home.slots.remove(slot) && home.slots.is_empty()) {
             self.0.remove(drive);
         }
     }

@@ -2,8 +2,9 @@
 
 pub(super) mod packing;
 
-use paddock_types::{DriveId, Epoch};
+use paddock_types::DriveId;
 
+use super::short_epoch::ShortEpoch;
 use crate::{Seat, Standing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,7 +12,7 @@ pub(super) struct Row {
     /// How many lineages use the slot.
     pub(super) users: u32,
     pub(super) drives: [DriveId; 3],
-    assignments: [Assignment; 3],
+    assignments: [ShortEpoch; 3],
     /// Two bits for each seat: an index into [`Standing::ALL`].
     standings: u8,
 }
@@ -21,7 +22,7 @@ impl Row {
         Self {
             users,
             drives: seats.map(|seat| seat.drive),
-            assignments: seats.map(|seat| Assignment::since(seat.since)),
+            assignments: seats.map(|seat| ShortEpoch::new(seat.since)),
             standings: seats.iter().rfold(0, |bits, seat| bits << 2 | seat.standing as u8),
         }
     }
@@ -46,24 +47,5 @@ impl Row {
 
     pub(super) fn has_seats_of(&self, other: &Self) -> bool {
         (self.drives, self.assignments, self.standings) == (other.drives, other.assignments, other.standings)
-    }
-}
-
-/// An epoch in five bytes, so that a row takes 40. At twenty epochs a second, five bytes last for 1,700
-/// years.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Assignment([u8; 5]);
-
-impl Assignment {
-    const LAST: Epoch = Epoch((1 << 40) - 1);
-
-    fn since(epoch: Epoch) -> Self {
-        assert!(epoch <= Self::LAST, "the epochs have run out");
-        Self(*epoch.0.to_le_bytes().first_chunk().expect("five of eight bytes"))
-    }
-
-    fn epoch(self) -> Epoch {
-        let [a, b, c, d, e] = self.0;
-        Epoch(u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]))
     }
 }

@@ -9,7 +9,7 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Assignment, Row};
+use super::{Row, ShortEpoch};
 use crate::tables::slot_map::{Layered, SlotMap};
 
 /// A row in a snapshot, made of small numbers because those encode in few bytes.
@@ -42,7 +42,7 @@ pub(in crate::tables) fn serialize<S: Serializer>(
                 place
             })
         });
-        let assignments = assignments.map(Assignment::epoch);
+        let assignments = assignments.map(ShortEpoch::epoch);
         rows.serialize_element(&PackedRow {
             gap: slot.0 - next,
             users,
@@ -81,7 +81,7 @@ impl<'de> Visitor<'de> for Unpacker {
                 || users == 0
                 || !are_known
                 || standings >> 6 != 0
-                || assignments.iter().any(|&epoch| epoch > Assignment::LAST)
+                || assignments.iter().any(|&epoch| epoch > ShortEpoch::LAST)
             {
                 return Err(de::Error::custom("a row of the slot table is out of range"));
             }
@@ -90,7 +90,7 @@ impl<'de> Visitor<'de> for Unpacker {
                 Row {
                     users,
                     drives: drives.map(|place| mentioned[place]),
-                    assignments: assignments.map(Assignment::since),
+                    assignments: assignments.map(ShortEpoch::new),
                     standings,
                 },
             );

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use paddock_types::SlotId;
 
-use super::{PAGE_WORDS, PAGES, Page, SlotMap, capacity_for, page_of, slots_in};
+use super::{PAGE_WORDS, PAGES, Page, SlotMap, capacity_for, find, page_of, slots_in};
 
 /// How many changes may gather for one page.
 const MAX_RECENT: usize = 64;
@@ -111,6 +111,9 @@ impl<T: Copy + Eq> Layered<T> {
         let number = page_of(slot);
         let Some(recent) = self.recent.page(number).map(Page::count) else { return };
         let used = self.used(number);
+        if self.settled.page(number).is_some_and(|page| page.used == used) {
+            return self.overwrite_settled(slot);
+        }
         let mut values = Vec::from_iter(slots_in(used, number).filter_map(|slot| self.get(slot)).copied());
         self.settled.len += values.len() - self.settled.page(number).map_or(0, Page::count);
         values.resize(capacity_for(values.len()), values[0]);
@@ -119,6 +122,17 @@ impl<T: Copy + Eq> Layered<T> {
         *self.settled.page_mut(slot) = Some(Page { used, before, values: Arc::from(values) });
         *self.recent.page_mut(slot) = None;
         self.recent.len -= recent;
+    }
+
+    /// The same, if all those slots are in the large map already.
+    fn overwrite_settled(&mut self, slot: SlotId) {
+        let recent = self.recent.page_mut(slot).take().expect("the page has recent values");
+        let Page { used, before, values } = self.settled.page_mut(slot).as_mut().expect("it has those slots");
+        let values = Arc::make_mut(values);
+        for (slot, &value) in slots_in(recent.used, page_of(slot)).zip(&recent.values[..]) {
+            values[find(used, before, slot).expect("it has that slot")] = value;
+        }
+        self.recent.len -= recent.count();
     }
 }
 

@@ -22,6 +22,8 @@ const PAGES: usize = SLOT_COUNT.div_ceil(PAGE_SLOTS) as usize;
 /// Pages grow by at most this many values at a time. With few sizes, the memory that one page frees fits
 /// another.
 const GROWTH: usize = 64;
+/// They double until they have this many.
+const MIN_GROWTH: usize = 16;
 
 #[derive(Clone)]
 pub(super) struct SlotMap<T> {
@@ -36,7 +38,7 @@ struct Page<T> {
     used: [u64; PAGE_WORDS],
     /// How many bits are set before each word, and then in all.
     before: [u16; PAGE_WORDS + 1],
-    /// In order of slot, and then fillers up to the [`capacity_for`] that many.
+    /// In order of slot, and then fillers. It is shorter than twice the [`capacity_for`] the values.
     values: Arc<[T]>,
 }
 
@@ -152,6 +154,7 @@ impl<T: Copy + PartialEq> SlotMap<T> {
         pages.filter_map(|(number, page)| Some((number, page.as_ref()?)))
     }
 
+    #[inline]
     fn page(&self, number: usize) -> Option<&Page<T>> {
         self.pages.as_ref()?.get(number)?.as_ref()
     }
@@ -167,10 +170,12 @@ impl<T: Copy> Page<T> {
         self.before[PAGE_WORDS].into()
     }
 
+    #[inline]
     fn get(&self, slot: SlotId) -> Option<&T> {
         self.find(slot).ok().map(|index| &self.values[index])
     }
 
+    #[inline]
     fn find(&self, slot: SlotId) -> Result<usize, usize> {
         find(&self.used, &self.before, slot)
     }
@@ -182,7 +187,7 @@ impl<T: Copy> Page<T> {
     }
 
     fn resize(&mut self, count: usize) {
-        if self.values.len() != capacity_for(count) {
+        if !(count..2 * capacity_for(count)).contains(&self.values.len()) {
             let value = |index| *self.values.get(index).unwrap_or(&self.values[0]);
             self.values = (0..capacity_for(count)).map(value).collect();
         }
@@ -217,9 +222,11 @@ fn slots_in(mut bits: [u64; PAGE_WORDS], page: usize) -> impl Iterator<Item = Sl
 }
 
 fn capacity_for(values: usize) -> usize {
-    values.next_multiple_of(values.next_power_of_two().min(GROWTH))
+    let whole = values.next_power_of_two();
+    values.next_multiple_of((whole / 4).clamp(MIN_GROWTH, GROWTH).min(whole))
 }
 
+#[inline]
 fn page_of(slot: SlotId) -> usize {
     (slot.0 / PAGE_SLOTS) as usize
 }
