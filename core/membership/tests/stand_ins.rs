@@ -119,3 +119,25 @@ fn a_large_wave_that_never_stopped_is_released_over_several_entries() {
     assert!(wave.iter().all(|name| cluster.member(name).maintenance.is_none()));
     assert_eq!(cluster.state.stand_in_count(), 0);
 }
+
+#[test]
+fn a_report_of_moves_is_spent_once_it_is_applied_and_not_for_a_process_that_lacks_the_moves() {
+    let mut cluster = Cluster::new(10, 5).with_disks(4);
+    let nodes = vec![id("n1")];
+    let begin =
+        Command::BeginMaintenance { nodes: nodes.clone(), lasts: seconds(900), grace: None, renews: false };
+    let (lagging, mut rounds) = (cluster.state.clone(), 0);
+    for command in [begin, Command::EndMaintenance { nodes }] {
+        cluster.command(command).unwrap();
+        _ = cluster.order(Event::OpenLevellings { except: Vec::new(), crowded: Vec::new() });
+        while cluster.state.moves().next().is_some() {
+            for report in cluster.move_reports() {
+                assert!(!cluster.state.is_spent(&report) && !lagging.is_spent(&report));
+                cluster.order(report.clone()).unwrap();
+                assert!(cluster.state.is_spent(&report) && cluster.order(report).is_err());
+            }
+            rounds += 1;
+        }
+    }
+    assert_eq!(rounds, 3, "a levelling, and two passes");
+}
