@@ -1,7 +1,7 @@
 //! Tunes glibc's allocator to keep freed memory while guests are being served, and to return it while none is.
 //!
 //! By default glibc does the opposite of both. It returns the memory of a large request to the kernel at once, so the
-//! next request faults it all in again. And it keeps_spare for good what a burst once needed, such as the link buffers of a
+//! next request faults it all in again. And it keeps for good what a burst once needed, such as the link buffers of a
 //! catch-up or an encoded snapshot.
 
 use std::sync::Arc;
@@ -15,6 +15,9 @@ const IDLE_CHECKS_BEFORE_TRIM: u64 = 5;
 /// A process that is never idle keeps no spare memory during one check in this many. Otherwise it would keep the
 /// memory of every burst for good.
 const CHECKS_BETWEEN_RELEASES: u64 = 20;
+/// Each epoch copies parts of the state. If that is this large, the old copies leave megabytes free all over the heap, so
+/// such a check trims too.
+const LARGE_STATE_BYTES: usize = 1 << 20;
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     let served = || {
@@ -22,6 +25,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         (counters.reads, counters.writes, shared.plane.reports().gateway().operations)
     };
     let (mut last, mut idle_checks, mut keeps_spare) = (served(), 0, false);
+    let mut trimmed_in = None;
     heap::keep_spare(false);
     for check in 1.. {
         tokio::time::sleep(CHECK_INTERVAL).await;
@@ -30,6 +34,12 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         if keeps_spare && check % CHECKS_BETWEEN_RELEASES == 0 {
             keeps_spare = false;
             heap::keep_spare(false);
+            if let Some(view) = shared.plane.views.latest()
+                && view.estimated_bytes() >= LARGE_STATE_BYTES
+                && trimmed_in.replace(view.epoch()) != Some(view.epoch())
+            {
+                heap::trim();
+            }
         } else if idle_checks == 0 && !keeps_spare {
             keeps_spare = true;
             heap::keep_spare(true);
