@@ -7,6 +7,9 @@ use rustc_hash::FxHashMap;
 use super::Change;
 use crate::{Move, State};
 
+/// Making the index takes about as long as this many searches without it.
+const SEARCHES_BEFORE_INDEX: usize = 32;
+
 /// The slots in which each drive has had a part in a move during this entry.
 #[derive(Default)]
 pub(super) struct MoveIndex(FxHashMap<DriveId, Vec<SlotId>>);
@@ -22,8 +25,12 @@ impl Change<'_> {
 
     /// The open moves in which the drive has a part, and perhaps some more, in order of slot.
     pub(super) fn moves_near(&self, drive: DriveId) -> impl Iterator<Item = (SlotId, Move)> {
-        let index = self.move_index.get_or_init(|| MoveIndex::of(self.state));
-        let mut slots = index.0.get(&drive).cloned().unwrap_or_default();
+        let mut slots = if self.move_searches.replace(self.move_searches.get() + 1) < SEARCHES_BEFORE_INDEX {
+            self.state.moves_of(drive).map(|(slot, _)| slot).collect()
+        } else {
+            let index = self.move_index.get_or_init(|| MoveIndex::of(self.state));
+            index.0.get(&drive).cloned().unwrap_or_default()
+        };
         slots.sort_unstable();
         slots.dedup();
         slots.into_iter().filter_map(|slot| Some((slot, self.state.move_in(slot)?)))
