@@ -15,6 +15,10 @@ use crate::Tuning;
 const MAX_DOUBLINGS: u32 = 9;
 /// How many ticks a levelling may keep a running drive from being filled. A broken link could do that for ever.
 const PATIENCE_TICKS: u32 = 10;
+/// After a cold start of at least this many drives, no levelling opens until most have caught up, or so many ticks have
+/// passed. The hosts that start slowly would cause some 100,000, which every node would apply and soon call off.
+const MANY_DRIVES: usize = 128;
+const COLD_START_TICKS: u32 = 120;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Leveller {
@@ -25,6 +29,7 @@ pub(crate) struct Leveller {
     reviewed_at: Time,
     /// The epoch in which the last review proposed levellings. Until they open, the next would have to list them all.
     proposed_in: Option<Epoch>,
+    cold_start: Option<Time>,
     due: Time,
 }
 
@@ -39,7 +44,7 @@ struct Tries {
 impl Leveller {
     pub(crate) fn new(tuning: Tuning) -> Self {
         let (tries, reviewed, reviewed_at, proposed_in) = Default::default();
-        Self { tuning, tries, reviewed, reviewed_at, proposed_in, due: Time::NEVER }
+        Self { tuning, tries, reviewed, reviewed_at, proposed_in, cold_start: None, due: Time::NEVER }
     }
 
     pub(crate) fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Vec<Event> {
@@ -48,7 +53,13 @@ impl Leveller {
             self.due = now;
         }
         self.proposed_in.take_if(|epoch| *epoch != state.epoch());
+        let is_cold = state.are_most_catching_up() && state.drives().len() >= MANY_DRIVES;
+        self.cold_start = is_cold.then(|| self.cold_start.unwrap_or(now));
         if now < self.deadline() {
+            return Vec::new();
+        }
+        if self.cold_start.is_some_and(|at| now < at + self.tuning.tick * COLD_START_TICKS) {
+            self.due = now + self.tuning.tick;
             return Vec::new();
         }
         (self.reviewed_at, self.due) = (now, Time::NEVER);

@@ -37,6 +37,11 @@ impl State {
         self.slots.doubted_at(drive)
     }
 
+    /// Whether most of the running drives are catching up, as after a cold start.
+    pub fn are_most_catching_up(&self) -> bool {
+        self.members.are_most_catching_up()
+    }
+
     /// How many drives have unverified seats.
     pub fn doubted_drives(&self) -> usize {
         self.slots.doubted_drives()

@@ -27,6 +27,8 @@ pub(crate) struct Members {
     impaired: OrdSet<NodeId>,
     reserved: OrdSet<NodeId>,
     needing_care: OrdSet<DriveId>,
+    /// How many more drives are catching up than are `Up`.
+    excess_catching_up: isize,
     digest: Digest,
 }
 
@@ -63,6 +65,10 @@ impl Members {
 
     pub(crate) fn last_reservation(&self) -> Option<Position> {
         self.reserved.iter().filter_map(|&node| Some(self.get(node)?.maintenance?.since)).max()
+    }
+
+    pub(crate) fn are_most_catching_up(&self) -> bool {
+        self.excess_catching_up > 0
     }
 
     pub(crate) fn needing_care(&self) -> impl Iterator<Item = DriveId> {
@@ -177,6 +183,7 @@ impl Members {
         }
         let fresh = Self::from(self.records.clone());
         assert_eq!(self.digest, fresh.digest, "the members' digest is wrong");
+        assert_eq!(self.excess_catching_up, fresh.excess_catching_up, "the count of drives' states is wrong");
         assert_eq!(
             (&self.impaired, &self.reserved, &self.needing_care, self.last_changes()),
             (&fresh.impaired, &fresh.reserved, &fresh.needing_care, fresh.last_changes()),
@@ -221,6 +228,10 @@ impl Members {
         if self.drive(drive).map(epochs) != Some(epochs(&record)) {
             self.last_changes = Arc::default();
         }
+        let excess = |it: &Drive| {
+            isize::from(it.state == MemberState::CatchingUp) - isize::from(it.state == MemberState::Up)
+        };
+        self.excess_catching_up += excess(&record) - self.drive(drive).map_or(0, excess);
         self.digest += share_of_drive(drive, &record);
         let before = self.records.drives.insert(drive, record);
         self.digest -= before.map_or(Digest::EMPTY, |before| share_of_drive(drive, &before));

@@ -59,6 +59,7 @@ fn gap(state: &State, reason: Reason) -> Duration {
         Reason::Level { .. } => drives.min(MAX_DIALERS),
         // Guests' reads make drives dial too, at a pace of their own.
         Reason::Verify { .. } => 2 * state.doubted_drives().min(MAX_DIALERS),
+        _ if state.are_most_catching_up() => 2 * drives.min(MAX_DIALERS),
         _ => drives.min(MAX_DIALERS) / DRIVES_PER_NEWCOMER,
     };
     let [drives, dialers] = [drives, dialers].map(|count| u32::try_from(count).unwrap_or(u32::MAX));
