@@ -171,3 +171,37 @@ fn a_wave_of_thirty_among_six_hundred_takes_few_and_small_events_and_no_move() {
     );
     assert_eq!((unheld(&cluster), cluster.moves_opened()), (0, 0));
 }
+
+#[test]
+fn after_a_large_cluster_s_cold_start_levellings_wait_until_most_have_caught_up_but_not_for_ever() {
+    for (caught_up, wait) in [(70, 2), (0, 120)] {
+        let mut cluster = Cluster::new(130, 10).with_disks(40);
+        cluster.fills = false;
+        cluster.stop("n130");
+        for name in (1..130).map(|n| format!("n{n}")) {
+            let arrival = cluster.arrival(&name, "");
+            cluster.arrive(arrival).unwrap();
+        }
+        cluster.run_for(seconds(10));
+        assert_eq!(cluster.state.moves().count(), 0);
+
+        (1..=caught_up).for_each(|n| cluster.catch_up(&format!("n{n}")));
+        cluster.run_for(seconds(wait));
+        assert_eq!(cluster.state.moves().count(), cluster.state.host_slot_count(id("n130")) as usize);
+    }
+}
+
+#[test]
+fn many_departures_in_one_entry_call_off_the_same_levellings_as_one_by_one() {
+    let [together, apart] = [100, 1].map(|per_entry| {
+        let mut cluster = Cluster::new(100, 10).with_disks(1000);
+        cluster.fills = false;
+        cluster.stop("n100");
+        cluster.run_for(seconds(1));
+        let departures = Vec::from_iter((1..=60).map(|n| cluster.departure(&format!("n{n}"))));
+        departures.chunks(per_entry).for_each(|events| _ = cluster.order_all(events.into()));
+        Vec::from_iter(cluster.state.moves())
+    });
+    assert!(!apart.is_empty());
+    assert_eq!(together, apart);
+}
