@@ -79,4 +79,52 @@ With the lower rate for every drive, `cargo run --release -p paddock-membership 
 
 ## The control threads' priority is back
 
-Without it, founding 600 nodes found no quorum in two runs of three. With it, founding had taken 5 and 8 s. So its removal was reverted. Nothing has run at 600 nodes since.
+Without it, founding 600 nodes found no quorum in two runs of three. With it, founding had taken 5 and 8 s. So its removal was reverted. Since then, 16 foundings of 16 have succeeded, in 4 to 9 s.
+
+## The whole month
+
+Each column is one run on 32 cores and 128 GiB, with `--quick --away 3s --outage 3s` and the full numbers of nodes, disks and operations. The first had no link-time optimisation, and the others thin.
+No run could last over 15 minutes. In the last, the machine's host withheld an eighth of the processor time. No event that ended had an error or a wrong answer.
+
+| Seconds; longest stall | 600 at a744c78a | 100 of 6 drives, cheaper steps | 600, the same | 600, and the cold start's cures |
+| --- | --- | --- | --- | --- |
+| a wave | 54; 14 | 23; 5.5 | 36; 7.7 | 40; 7.4 |
+| random reboots | | 10; 4.4 | 23; 16 | 25; 18 |
+| joins | | 60; 0.3 | 99; 2.9 | 94; 4.2 |
+| a false alarm | | 13; 7.7 | 34; 27 | 40; 22 |
+| a crash during a wave | | 27; 4.1 | 56; 14 | 114; 77 |
+| a cold start | | 48; 42 | **no end in 565** | 141; 111 |
+| all at once | no end in 117, in another run | 117; 12 | | 265; 122 |
+| a blackout | | 74; 20 | | cut off within 97 |
+| least free memory, GiB | 24 | 66 | 20 | **3** |
+
+The month of 100 nodes passed, with 3,851,675 checked operations. In each crash during a wave, most loaded disks stalled for want of processors, which status does not show.
+
+**Wrong guess: handshakes are what is left.** At a744c78a a wave took 436 s of processor time on the control threads, 595 on the drives', and 213 on those that accept links, write logs or serve the API. The load alone takes about 12 cores.
+Every node applies six steps for each of 39,000 slots, with cold caches. The profile of 100 nodes on eight cores was flat otherwise. TLS uses X25519 and P-256, with no post-quantum exchange.
+Longer gaps between epochs might end the stalls here. They were not tried, since [separate machines](separate-machines.md#a-third-question-600-nodes) meet the goals and would only be slowed.
+
+### Cheaper steps
+
+Only the first of these was measured alone.
+
+- Open moves are smaller, a drive's slots lie in arrays and not in a tree, and a report changes its move in place. In `--example wave`, applying `begin` fell from 432 to 198 ms, and the return from 338 to 176. That is one run each, on a busy machine.
+- A node that lags repeats its reports of moves, and the leader ordered each repeat. It now drops those, as it did for verifications.
+- A node that was too busy to read a reply in 200 ms subscribed to the next voter too. It now waits 2 ms for each member. So at 600 nodes it leaves a hung voter a second later, and relies on urgent fetches meanwhile.
+- With a large state, the heap is trimmed every 20 s in which an epoch began, also under load.
+- Each of the event log's two files is allocated for one and a half snapshots, and not two. That saves 5 to 9 MB a node. On a full file system, the state now has less room to grow.
+
+### The cold start
+
+The collapse was not profiled at 660 nodes, so these three causes come from reading the code. They were cured together.
+
+- Every drive catches up, but dialled at the pace meant for a tenth of them. It now has a blackout's pace. **On real hosts, 600 drives thus need about a minute to catch up after a cold start.** Guests' reads do not wait for that pace.
+- Nodes that start slowly are reported gone, and each causes 1,200 levellings, which its rejoin calls off. From 128 drives on, levellings now wait while most drives are catching up, for two minutes at most.
+- Each entry with a rejoin had every node index all open moves. It now searches them for its first 32 drives.
+
+With 130 nodes of two drives on five cores, all disks were served after 66 s. Before, they were not after 75 s.
+
+### What is left
+
+A blackout of 726 nodes needs some 400,000 links, when 54 GiB are in files and 50 in heaps. Of each node's files, about 30 MB are the event log and the audit log, and 16 MB the store's ring.
+Closing a resync's link as soon as its drive has no more slots to compare would be the next step.
