@@ -105,7 +105,21 @@ Splicing the same pages again would need no zeroing. But a reader such as `pv` p
 
 A diff's bytes beyond 2.07 times its change grow with the burst: 2.07 with bursts of 8, 2.34 with 64 and 2.64 with 128. Its bitmap is only 0.013. We take the rest for hedged reads, which no metric counts.
 
-**The benchmark's two exports still miss 80% of the peak,** the more so because the deeper reads also serve the benchmark's own measure of that peak. Both write to memory, of which one thread allocates every page under the file's lock.
+**The benchmark's export to a pipe still misses 80% of the peak, and that to a file sometimes does,** the more so because the deeper reads also serve the benchmark's own measure of that peak. Both write to memory, of which one thread allocates every page under the file's lock.
 `dd` of zeroes alone takes 0.52 s for the GiB, where the peak takes 0.56. And `cat` to `cat` reaches only 45 to 64% of the peak, so no writer to that pipe can meet the goal by plain writes.
 Filling a mapping of the file from several threads might meet it for a file in memory, which nobody backs up to, so it was not built.
 What is left in the export itself is its map, which takes 40 ms for each GiB before the first read, and 40 ms for the start and the admin API.
+
+With the release's build, a reader that stores nothing gets 65 to 82% of the peak. The import from a pipe got 60 to 95% in three runs, and 80 to 100% in three more. That is 476 to 706 MiB/s, after 600 to 779 in three runs of earlier builds, and the cause was not looked for.
+[The benchmarks](../docs/benchmarks.md) have the other figures. Before this try they were:
+
+| | Measured | Goal |
+| --- | --- | --- |
+| import from a pipe; from a file, against one disk's peak | **74** to 96%; **72** to 98%, **missed in some runs** | 80% |
+| export to a pipe; to a file | **54 to 72%, missed**; **54** to 81% | 80% |
+| export of a new snapshot, against an old one | 1.0 to 1.1 | 1.2 |
+| a diff of a scattered 2%: sent, against the change; MiB/s | 2.3 to **2.52**; **82** to 109, **missed in some runs** | 2.5; 100 |
+| the same, once, if its base was never exported | **54, missed** | 2.5 |
+| a diff of one block in 4 TiB | 0.5 to 0.7 s | 1 s |
+| discarding 4 TiB; with one request at a time | 0.6 to 1.0 s; 0.97 to **1.11 s, missed in one run** | 1 s |
+| a read in the 32nd clone against the first; its very first reads | 1.1 to 1.2; 1.6 to 1.9 | 1.5 |
