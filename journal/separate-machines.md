@@ -46,3 +46,7 @@ None of 1,980,729 reads was wrong, and no request failed. The network went throu
 | 60 nodes join | 89 ms in the first 42 s | 49 ms | settled after 86 s |
 
 Each wave's longest stall fell within `maintenance begin`, while the hosts were about 60% busy with new links. The stop and the crash cost at most 84 ms, and the return at most 292.
+
+## The first two questions again, for format 2
+
+The store's commits, its flushes and its buffers have changed since the first run. So the same six machines repeat the losses of power and the waves.
