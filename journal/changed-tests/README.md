@@ -71,3 +71,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Two audit scenarios that changed after their first failure](waves.md)
 - [Tests that changed when the drives began to decide who goes first](who-goes-first.md)
 - [A long discard in a full cluster](long-discard-in-a-full-cluster.md)
+- [Moves after a node's second drive has gone](moves-after-a-second-drive.md)

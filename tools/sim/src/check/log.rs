@@ -170,6 +170,10 @@ impl LogCheck {
         // An accepted loss gives a stand-in a seat, which then has to move back.
         let accepted = self.head.losses_accepted_since(earlier);
         self.at_rest.retain(|&slot| !accepted.contains(&slot) || earlier.stand_in_of(slot).is_none());
+        // A node's second drive to go `Out` does not change its stock, and only that drive's slots may move.
+        let has_gone = |drive| earlier.is_target(drive) && !self.head.is_target(drive);
+        self.at_rest
+            .retain(|&slot| !earlier.slot(slot).is_some_and(|it| it.homes().into_iter().any(has_gone)));
         let changes_home = |slot| {
             self.head.slot(slot).is_some_and(|it| {
                 it.incoming().is_some_and(|to| !it.homes().map(DriveId::host).contains(&to.host()))
