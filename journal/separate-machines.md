@@ -50,3 +50,19 @@ Each wave's longest stall fell within `maintenance begin`, while the hosts were 
 ## The first two questions again, for format 2
 
 The store's commits, its flushes and its buffers have changed since the first run. So the same six machines repeat the losses of power and the waves.
+
+The program was that of ba4d5b32. The peak was 9,800 operations a second, so the waves had almost twice the earlier load.
+
+**Losses of power: nothing was lost.** In 170 s at the peak, all five hosts lost power together ten times, and single hosts nine times. Three of the blackouts kept the notes.
+None of 530,706 reads was wrong, among 979,882 writes. No operator was needed, a scrub found no damage, and the longest stall was 1.7 s.
+
+**The waves stalled for longer than in the first run, and miss the goal of 100 ms.** Each row ran once, so we cannot say how much of that is the load, the machines or the code.
+
+| Trial | Longest stall | p99.9 |
+| --- | --- | --- |
+| calm | 49 ms | 29 ms |
+| the founder falls silent and loses power while the first host is away | **154 ms** | 106 ms |
+| another host does, a second before the first returns | **255 ms** | 184 ms |
+| another host sends 200 ms late, and its drive does 50 operations a second | **142 ms** | 102 ms |
+
+In the two trials with a loss of power, the longest stall came 5 to 6 s after the first host's return. The second failure itself cost under 50 ms.
