@@ -16,6 +16,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The fill](fill.md) | How does a drive with an old copy return, without bringing an orphan write or losing a last good copy? |
 | [Attacks on seats](attacks-on-seats.md) | Where did seats, fills and levellings break under review and staged faults, and what held? |
 | [Attacks on commits, queues and verdicts](attacks-on-commits-queues-and-verdicts.md) | Do delayed seals, shared syncs, queues or verdicts on links cost data or copies? |
+| [Attacks on the last tuning](attacks-on-the-last-tuning.md) | Do the arena, paired writes, early flushes or the faster tables cost data? |
 | [Coalescing](coalescing.md) | How is a snapshot removed without data on the network, and without waiting for any drive? |
 | [Revisions](revisions.md) | How does a change of one disk concern only that disk? |
 | [A night](night.md) | What does it cost to snapshot 200,000 disks? |

@@ -30,3 +30,6 @@ These too had [passed with their mutants](../long-checks.md#the-survivors). Each
 | `an_open_that_a_rename_overtakes_does_not_keep_the_disk_under_its_new_name`, `two_connections_to_a_disk_on_a_host_with_several_workers_see_each_others_writes`, `a_read_of_a_new_generation_does_not_overtake_a_write_that_a_slow_drive_has_yet_to_store`, `writes_end_although_their_queue_on_a_slow_link_is_longer_than_any_gap_between_epochs`, `reports_of_verified_slots_do_not_pile_up_while_the_log_stands_still` | Each has further cases. |
 | `a_resync_stores_no_flipped_bit`, `a_destination_waits_for_the_last_write_of_a_guest_that_joined_a_background_attachment`, `a_stalled_read_at_the_source_does_not_hold_up_the_switch_over`, `a_coalesce_carries_a_lost_block_along_and_never_uncovers_the_one_before_it` | Each has a further assertion. |
 | `a_node_that_is_killed_while_its_drive_records_its_rejoin_stays_verified` | It shares its steps with a new story. |
+
+An independent review (model-labelled) read the changes behind this last table, and ran no mutant. Every earlier limit, fault and assertion remains, so each story is at least as strict.
+The first run of the rename's story now begins its interception just after the open, and not just before it. The three assertions about a stored bit, a claim and a generation check a rule, and no guest's answer.

@@ -26,3 +26,6 @@ The rest are as strict about data, judged by reading.
 
 A run of power cuts lost whole stores, down to a superblock that had been synced at the format. Two of the machine's loop devices had kept the mode `write through` from a benchmark, so the kernel sent the drive beneath no flush.
 With `write back` set after each attachment, 127 cuts lost nothing. The tests of power cuts now set that too. Their faults, loads and assertions are the same.
+
+An independent review (model-labelled, by reading) agrees that the rig was wrong. A drive with a volatile cache that is declared `write through` gets neither flushes nor FUA, which promise 1 excludes.
+The one new line restores the kernel's default, and cannot hide a flush that the store omits.
