@@ -47,7 +47,7 @@ taking 16 requests from a ring instead of 64 cost a third more CPU.
 | **256 KiB** | 93 | 105 | 98 |
 | 512 KiB | 93 | 97 | 100 |
 
-A disk that gives way to a quiet one still gets 64 KiB. A quiet disk's p99 beside small writes on its host was 3.4 times its own, against 3.6 before, and beside large writes 4.5 times in both.
+A disk that gives way to a quiet one still gets 64 KiB. A quiet disk's p99 beside small writes on its host was 3.4 times its own, against 3.6 before, and beside large writes 4.5 times in both. The newer build also had the polling between replies that is described below.
 The price is memory: a connection whose next request is not admitted may keep 256 KiB that it has read.
 
 **A write to parts of two blocks is one piece,** unless another request is at work on them. Writes that follow each other thus still split, and [their halves merge](awkward-requests.md#partial-writes).
@@ -92,3 +92,51 @@ A thread that yields while it polls may lose its core for a whole time slice. Fi
 
 - **A profile-guided build.** `cargo install` would not get it.
 - **Our own TLS records.** rustls copies each record twice more than needed, and allocates for it. That is about 3%, and not worth owning that code.
+
+## The runs at the end
+
+These had the release's build, with [the store's second tuning](page-store-second-tuning.md), on eight cores while the machine's load was near 58.
+The benchmarks pool two series against Vitastor. Their medians differed: 2.20 and 2.54 for writes, 1.23 and 1.16 for reads, 1.29 and 1.22 for the skewed load, and 1.57 and 1.37 for one disk's small writes.
+
+`paddock-bench` cannot read the first version's clusters. So each build started its own with `paddock dev up --detach`, on files in memory, and they took turns under fio over NBD.
+There were eight disks of 64 MiB, and three runs of 1 s. The large requests followed the small writes.
+
+| | f148a8fc | d397aac3 | now |
+| --- | --- | --- | --- |
+| a lone write's median, µs | 206 (155-232) | 124 (120-177) | 81 (72-95) |
+| a lone read's | 189 (157-220) | 116 (97-140) | 71 (60-78) |
+| the daemons' CPU for a lone write, µs | 322 (233-344) | 274 (273-395) | 577 (516-626) |
+| thousand 4 KiB writes a second | 117 (94-119) | 111 (95-119) | 102 (86-113) |
+| thousand 4 KiB reads | 167 (149-192) | 141 (138-208) | 146 (135-199) |
+| 1 MiB writes | 1,080 (995-1,123) | 1,281 (1,112-1,317) | 1,105 (1,102-1,170) |
+| 1 MiB reads | 2,739 (2,729-2,841) | 3,310 (3,236-3,450) | 2,763 (2,762-2,926) |
+
+**So the gains at peak show only on block devices.** In memory, large requests are a seventh slower than at d397aac3.
+
+## The figures before, without link-time optimisation
+
+Against Vitastor:
+
+| | vhost-user-blk | NBD | Goal |
+| --- | --- | --- | --- |
+| 4 KiB writes for each core | **1.77 (1.58-1.98), missed** | 1.37 | 2.0 |
+| 4 KiB reads for each core | **1.13 (1.05-1.15), missed** | 0.80 | 1.3 |
+| skewed load for each core | **1.07 (0.89-1.12), missed** | 0.85 | 1.3 |
+| a lone write's median | **0.42 (0.38-0.46), missed** | 0.45 | 0.4 |
+| a lone read's median | 0.62 (0.52-0.74) | 0.81 | 0.75 |
+| at 2,400 writes a second: the median | **0.74 (0.73-0.96), missed** | 0.79 | 0.55 |
+| the same: CPU | **1.33 (1.32-1.50), missed** | 1.45 | 1.1 |
+| one disk's 1 MiB writes | 1.00 (0.88-1.07) | 0.99 | 1.0 |
+| one disk's 4 KiB writes | **1.30 (1.17-1.52), missed** | 1.07 | 1.5 |
+
+The three interfaces:
+
+| | NBD, thousand a second | vhost-user-blk against that | NVMe/TCP (goal: 90%) |
+| --- | --- | --- | --- |
+| 4 KiB at depth 1: writes; reads | 8.9; 9.7 | 107%; 113% | 113%; 92% |
+| 4 KiB at depth 128 | 48; 93 | 121%; 102% | **86%, missed**; 97% |
+| the same on cold data | 55; 90 | 109%; 84% | **75%; 86%, missed** |
+| 64 KiB at depth 32 | 12; 24 | 104%; 104% | 105%; 98% |
+| 1 MiB at depth 8 | 1.0; 2.2 | 102%; 101% | 110%; 91% |
+| sequential writes at depth 32: 4 KiB; misaligned; 512 bytes | 33; 29; 64 | 85%; 70%; 105% | 98%; 111%; 129% |
+| reads of new clones: one at a time; 16 on each of eight | 6.9; 83 | 96%; 102% | **84%, missed**; 104% |
