@@ -178,3 +178,18 @@ Then on four cores and a real drive, where the load is the first to touch the di
 | stop | 23, 37, 20 | 14.8, 22.1, 10.4 | 1.8, 2.7, 0.9 | 1.02, 1.04, 1.02 | 1.4, 1.7, 1.3 |
 | kill | 18, 35, 19 | 10.6, 20.5, 10.7 | 1.3, 2.5, 0.9 | 1.03, 1.06, 1.03 | 1.2, 1.6, 1.4 |
 | pause | 16, 13, 12 | 7.9, 6.8, 6.6 | 1.0, 0.8, 0.5 | 1.01, 1.07, 1.02 | 1.1, 1.9, 1.2 |
+
+## The summary at `ff28551`
+
+These are three runs on an idle 32-core virtual machine, with data in memory, at `ff28551`, **before d397aac3**.
+
+| Fault | Longest stall (goal: 100 ms) | p99.9 against a calm run |
+| --- | --- | --- |
+| A zone is stopped, killed, paused or cut off for 10 s. | 11 to 38 ms | 0.5 to 1.9 times (goal: 2) |
+| Every zone is rebooted in turn. | 21 to 28 ms | 0.5 to 0.9 times (goal: 2) |
+| A node is lost. | 10 to 18 ms | 0.5 to 0.9 times (goal: 3) |
+| 20 nodes join. | 29 to 32 ms | 1.0 to **3.2 times, missed** (goal: 3) |
+
+In [one later run](wave-stalls.md#one-run-of-each-case) of `--scenarios kill,pause,flap,join`, the first three stalled for 25 to 40 ms and moved nothing. The join stalled for **183 ms, missed**.
+
+Returning nodes copied at most 1.07 bytes for each byte that they had missed. [Other runs](runs-of-the-wave.md) **missed** the goal for p99.9 on a real drive and on two cores, and one join on a host short of CPU stalled for 1.9 s.

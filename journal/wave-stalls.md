@@ -145,3 +145,28 @@ The commit "Try a low priority for the threads that serve no guest" hides part o
 **We took it out again.** Requests wait for epochs and heartbeats, so on a host that guests keep busy it could lengthen the stalls that matter.
 
 The join that stalled for 183 ms was [of a build without rests](who-goes-first.md#what-we-got-wrong-in-the-window), as far as we can tell. When 10 nodes joined 15, no guest's request was held for over 54 ms, and the longest stall came as they started.
+
+## The release build, on a contended host
+
+These ran at `92fcc352`, on 32 cores. **The cores waited for their host 42 to 56% as long as they ran,** and 10% in the run on five nodes. The measured peak of one cluster varied from 22,000 to 41,000 operations a second. No trial had an error or a wrong answer.
+Each cell is the longest stall in ms.
+
+| `maintenance` | Operations a second | calm | wave alone | kill | power off | wipe | limp |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `reserved` | 20,425 | 12 | 33 | 26 | 37 | 14 | 58,394 |
+| `down` | 11,215 | 37 | 389 | 17 | 6,158 | 14 | 14 |
+| `catch-up` | 11,656 | 20 | 106 | 38 | 176 | 1,035 | 5,475 |
+| `catch-up`, three zones | 8,621 | 22 | 318 | 826 | | | 907 |
+
+In every stall of over a second, the load generator itself ran 100 to 299 ms late, against 4 to 20 ms in the waves that met the goal. In three zones, 1.25 bytes were copied for each byte missed, and 1.36 on three nodes.
+
+| `wave`: longest stall; longest answer | calm | stop | kill | pause | lose | join |
+| --- | --- | --- | --- | --- | --- | --- |
+| d397aac3, 26,143 a second | 8; 8 | 24; 17 | 127; 33 | 4,800; 124 | 20,848; 257 | 1,502; 100 |
+| now, 27,124 a second | 20; 20 | 15; 15 | 1,332; 64 | 17,073; 204 | 2,077; 114 | 14,415; 438 |
+
+No single answer took half a second, so those stalls were backlogs. The series cannot say whether today's code works one off more slowly. It did copy up to 1.9 bytes for each byte missed meanwhile, where d397aac3 copied 1.0.
+
+The run on five nodes, at 24,985 a second, was cut off after 400 s, and only its last four trials were kept. They stalled for **23 s** (kill, `down`), 26 ms, 329 ms and 14 ms.
+**We do not know that the host caused the 23 s.** Each of those trials lasted 40 to 110 s, so the catch-up is slow at that rate.
+On eight cores at 12,390 a second, a wave alone stalled for 24 ms, and kills and limps at `down` and `catch-up` for 13 to 22.
