@@ -20,6 +20,8 @@ Operations take random times, and overtake each other. The power fails in the mi
 These runs checked 174,218 reads and 148,416 acknowledged writes, and counted the copies of 1,728 blocks. With the trial runs, a drive lost power 189 times, and 81 of those dropped sectors.
 The machine's load average was near 100, so they say little about time.
 
+Two more seeds of each ran on the release build of `ba4d5b32`, with a deeper flood. All held, with 201,730 reads, 143,050 acknowledged writes and 124 cuts of a drive, of which 59 dropped sectors.
+
 ## By reading
 
 - **Seals.** One bad page in the last commits can drop all that were in flight together, and not only the very last. The watermark shows that as before. The documents now say so.

@@ -621,6 +621,29 @@ It is unchanged. A copy that gives the command first held with seeds 1 to 16. On
 All 142 scenarios ran once, with data in memory and seeds from 49000. 138 passed, with 7,751,815 requests. None found a wrong answer.
 The other four [had outlived a mechanism](changed-tests/audit.md#four-scenarios-that-had-outlived-their-mechanisms), and passed once they were mended. The soak was not run.
 
+## At `ba4d5b32`, after the last fix for release 0.2.0
+
+The checker was unchanged. Each run had seed 1, and none was repeated. **No read was wrong, no acknowledged write was found lost, no process crashed, and no nodes disagreed on an epoch.** The diagnoses are model-labelled.
+
+| Mode | Runs that held | Reads | Acknowledged writes |
+| --- | --- | --- | --- |
+| Plain | 42 of 44 | 187,636 | 182,522 |
+| With loss of power | 6 of 8 | 94,989 | 88,888 |
+| Four mixes with five zones, three drives a node and planned waves | 3 of 4 | 128,781 | 131,514 |
+
+| Promise | Scenario | Cause | Who was wrong |
+| --- | --- | --- | --- |
+| V3, V17 | `minority_with_two_replicas`, `many_connections` | As before. | Stated limits. |
+| V6, V7, V23 | `mix_with_old_drives`, with loss of power | One node had been levelled away, a second lost power, and the third was wiped. With no `force-quorum`, `accept-loss` took 16 slots for lost. Three guests got 3,482 `EIO`, and one stayed refused. | **Paddock,** in the same known issue as in the last check. |
+| V23 | `mix_with_old_drives`, with five zones | A take-over was refused as `overtaken`. The checker ignored that and started the next guest, which was rightly refused. | The checker. |
+| V23 | `mix`, with loss of power | A disk was taken from a dead node's gateway. That node restarted twice, was readmitted, and became the destination of a migration whose source was down. It refused its guest as revoked, from the first connection on. | **Not found.** The record has no event log, and 16 runs of just those steps held. It is [a known issue](../docs/known-issues.md#hangs-and-crashes). |
+
+The last three runs did not reach their final read-back. With loss of power `old_drives` held, and needed `accept-loss` once.
+Nothing here checked V44, V45, V54 to V57, V61, V62, V72, V75, V76 or V79 to V86, and of V78 only the kills.
+
+Another run of the mix, [on drives with volatile caches](attacks-on-commits-queues-and-verdicts.md) and with seed 72, broke V23 because a migration's destination was refused. Its guest had lost two connections, and had sent only reads.
+Its gateway logged a hang-up just before the refusal, which for such a guest means that it had closed a connection itself. That is a fault of the checker's, and the key then lapses as documented.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.

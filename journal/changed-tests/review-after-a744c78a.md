@@ -10,6 +10,9 @@ An independent review compared each entry with its diff. The verdicts come from 
 | [The fuzzing of a coalesce](fuzzing-a-coalesce.md) | **Weaker, as its entry says.** One accepted event of any kind now reaches that milestone, so it shows little. Coalesced states are fuzzed more often than before, and the other milestones stay. |
 | The benchmark's NVMe/TCP client, in "Have the benchmark's clients send before they wait for a read's data" | The client was wrong: it held its commands back, and so kept fewer outstanding than it claimed. The NBD client got the same mend. The load and its checks are unchanged. Figures from before it must not be compared with later ones. |
 | [A long discard in a full cluster](long-discard-in-a-full-cluster.md) | The check was wrong. The new one is stricter about whole blocks. It is a little wide, since a full slot anywhere in the long request excuses it, and only its first and last can need space. |
+| [Loop devices that pass no flush on](page-store-on-drives.md#loop-devices-that-pass-no-flush-on) | The harness was wrong. As strict: it only sets the device's mode. |
+| [Stories whose mutants survived](mutants.md#before-format-2) | Stricter, as far as read. Three of the rewritten stories were compared in part, and they keep their earlier cases. |
+| [Moves after a node's second drive has gone](moves-after-a-second-drive.md) | The check was wrong. It now excuses only the slots of the drive that has gone. |
 
 ## The upgrade's tests
 
