@@ -194,17 +194,23 @@ impl Copier<'_> {
             )
             .next(format!("if it is a copy of {source}@{from}: paddock disk snapshot {name} {from}")));
         };
-        if snapshot_of(&disk, to).is_some() {
-            return Err(conflict("snapshot_exists", format!("{name}@{to} already exists"))
-                .because("the diff may have been applied already")
-                .next(format!("if it has not: paddock disk remove {name}@{to}")));
-        }
+        let has_result = snapshot_of(&disk, to).is_some();
         // After a gateway's crash, a read may write a block again under a new stamp (the unclean-disk rule).
         // Such a block is listed as changed although its bytes are the same, so the bytes are compared.
         let (mut export, suspects) = (export?, self.map(name, Map::ChangedSince(from), held.export().size)?);
         if checksum_of_ranges(held, &suspects)? != checksum_of_ranges(&mut export, &suspects)? {
-            return Err(conflict("changed", format!("{name} has been written since {from}"))
-                .next(format!("paddock disk roll-back {name}@{from}")));
+            let changed = conflict("changed", format!("{name} has been written since {from}"));
+            return Err(if has_result {
+                changed
+                    .because(format!("{name}@{to} exists, so the diff may have been applied already"))
+                    .next(format!("if it has not: paddock disk roll-back {name}@{from}"))
+            } else {
+                changed.next(format!("paddock disk roll-back {name}@{from}"))
+            });
+        }
+        if has_result {
+            return Err(conflict("snapshot_exists", format!("{name}@{to} already exists"))
+                .next(format!("paddock disk remove {name}@{to}")));
         }
         check_still_open(&mut export)?;
         let checksum = match diff.check {
