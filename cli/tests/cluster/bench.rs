@@ -32,7 +32,7 @@ fn each_transport_carries_every_load() {
     let results = bench(&Scratch::new(), "transports --nodes 3 --runs 1 --duration 200ms --cold-blocks 1000");
 
     let runs = results.as_array().unwrap();
-    assert_eq!(runs.len(), 17);
+    assert_eq!(runs.len(), 18);
     assert!(
         runs.iter()
             .all(|run| ["nbd", "vhost", "nvme"].iter().all(|it| run[it]["operations"].as_u64().unwrap() > 0)),
