@@ -57,3 +57,18 @@ The new medians are worse, though within the old ranges. So these runs do not sh
 
 Status divided what was left by all resync traffic, and counted a slot as left until its handover. With only a trickle of comparisons to go by, it was 60,000 times too long.
 It now uses the rate of fills alone, leaves out their first window, and subtracts what open fills have received.
+
+## On block devices and 32 cores
+
+A lost node's 3 GiB, on 5 nodes of 8 drives, with thin link-time optimisation. At rest it was copied at 3,941, 4,281 and 3,887 MiB/s.
+
+| Under load | MiB/s | p99, ms | Times calm |
+| --- | --- | --- | --- |
+| **as it is,** in three runs | 2,960; 2,727; 2,681 | 4.7; 5.0; 5.1 | 2.8; 2.8; 2.9 |
+| an answer is slow after 1.5 ms instead of 3 | 1,770 | 3.6 | 2.4 |
+| pages of half the size, and a slack of 0.2 ms instead of 0.5 | 1,572 | 3.6 | 2.1 |
+
+Both trials lost the goal for the rate and still missed that for the p99, so neither was kept.
+
+On eight cores of a busy machine, one wiped drive was filled at 327 to 452 MiB/s under load, with a p99 of 1.2 to 1.7 times calm. The model of a large cluster takes the lowest of those rates.
+One of twelve nodes was copied there at 80% of the rate of filling, in one run at rest.

@@ -29,3 +29,15 @@ The benchmark now prints the peak with three hosts, and with two. It takes the b
 With two hosts each serves every request, as it would in a cluster of three during a reboot.
 
 The run with four threads showed 4.1 and 5.2 times, but only because its one drive was a third slower than in the other runs. We do not count it.
+
+## The last runs
+
+These had thin link-time optimisation. The first is the last run of the table above. The second one's cores waited 55 s in all for their host, and the third one's 6 s. **The goal is missed.**
+
+| Threads of each gateway | Three hosts: times one drive's writes; reads | Two hosts | Their busy cores |
+| --- | --- | --- | --- |
+| 8 | 3.2; 2.8 | 3.9; 3.7 | 6.4; 5.8 |
+| 6 | 3.0; 3.1 | 3.5; 3.2 | 6.0; 5.4 |
+| 6 | 3.1; 2.9 | 4.8; 4.3 | 7.0; 6.0 |
+
+With eight drives an operation still takes the host a third to three quarters more CPU than with one. We blame the smaller batches, but did not profile that.
