@@ -68,3 +68,19 @@ At the commit "Sharpen the stories whose mutants survived", **all 458 mutants ar
 
 For the last, 32 mixes of link rates and timers never made the broken code even a third slower. Our first story with slow pages missed it too, since the drive soon had no small queries left to make.
 The first row shows a cost of the rule: at depth 8, with as many epochs as the leader allows, holding repeats back ends 9% fewer writes.
+
+## 100,000 fresh seeds
+
+Of the seeds from 6,000,000, on the cores of ba4d5b32, 91,765 passed, 8,222 were checked in part, 5 lost a write from both drives, and 8 failed.
+
+| Seeds | Cause |
+| --- | --- |
+| 6043966 | Block status showed a hole where a write had been acknowledged. Both drives that had it went back unnoticed, which is a stated limit. The simulator counts that apart only for reads of data, and is unchanged. |
+| 6000318, 6034712, 6049699, 6097530 | [The check was wrong](changed-tests/moves-after-a-second-drive.md). All four pass with the mended one. |
+| 6043525 | A write waits beside a lost seat and a full stand-in. That is an open bug. |
+| 6081716 | A read waits for space for its repair, while a slot has a stand-in and two unverified seats. It was not traced further. |
+| 6020749 | Of three voters, one lost power before another had ever voted, so they wait for `force-quorum`. |
+
+## The last whole run of the tests
+
+Two tests failed. One showed that a repeated `disk apply` had got another error code, so the code was put back. The other counted 17 jobs of `transports`, which now has 18.
