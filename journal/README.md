@@ -111,6 +111,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The web page](web-page.md) | How does any node show the whole cluster? |
 | [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |
 | **Checking** | |
+| [Format 3](format-3.md) | How does the state grow while two releases run side by side? |
 | [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |
 | [Changed promises](changed-promises.md) | Which entries of the list of promises have changed, and are they as strong? |
 | [Changed tests](changed-tests/README.md) | Which tests were changed after they failed, and are they as strict? |

@@ -1,6 +1,6 @@
 //! Rolling from one format to the next. A process with `hold_format` stands for one of an older release.
 //!
-//! Only format 1 is real so far, so the cluster starts from `Format::REHEARSAL`, which lacks the snapshot command.
+//! The loaded cluster starts from `Format::REHEARSAL`, which lacks the snapshot command.
 
 use std::fs;
 
@@ -43,6 +43,30 @@ fn a_loaded_cluster_rolls_to_the_next_format_with_no_error_and_uses_it_only_when
     disks.read_back().unwrap().assert_clean();
 }
 
+/// Release 0.2.0 opens only version 9, and would take a later event in such a file for damage.
+#[test]
+fn event_logs_keep_the_version_of_format_2_until_the_format_rises() {
+    let rig = Rig::with(&Options { hold_format: Some(Format::FIRST), ..rig::options() });
+    let all_have = |version| {
+        let log_of = |node| fs::read(rig.dir().join(node).join("data/events")).unwrap();
+        rig.nodes().into_iter().all(|node| log_of(node)[8] == version)
+    };
+    rig.run("disk create kept 1G");
+    rig.until_status("every node has written its log", |_| all_have(9));
+
+    for node in rig.nodes() {
+        release(&rig, &node);
+    }
+    assert!(all_have(9));
+    release(&rig, "g1");
+
+    rig.until_status("every log has the new version", |_| all_have(10));
+    release(&rig, "n1");
+    rig.settle();
+    assert_eq!(rig.status().format, Format::THIRD.0);
+    assert!(rig.run("disk list").contains("kept"));
+}
+
 #[track_caller]
 fn assert_snapshots_wait(rig: &Rig, awaited: &[&str]) {
     rig.until_status("status names who is awaited", |status| {
@@ -56,6 +80,6 @@ fn assert_snapshots_wait(rig: &Rig, awaited: &[&str]) {
 
 fn release(rig: &Rig, name: &str) {
     let file = rig.process(name).command.pop().unwrap();
-    fs::write(&file, fs::read_to_string(&file).unwrap().replace("hold_format = 0", "")).unwrap();
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("hold_format", "# hold_format")).unwrap();
     rig.stop(&[name]).and_then(|()| rig.start(&[name])).unwrap();
 }

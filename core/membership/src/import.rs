@@ -118,6 +118,7 @@ impl From<Import> for State {
         import.bars.iter().for_each(|(export, host, since)| owners.bar(export, *host, *since));
         let digest = (members.digest() + slots.digest()).low_bits();
         let mut state = Self {
+            additions: Default::default(),
             coverage: None,
             position: import.position,
             record: Arc::new(EpochRecord { epoch: import.epoch, cause: import.cause, digest }),

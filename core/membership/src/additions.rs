@@ -1,0 +1,92 @@
+//! What the state has gained since format 2, and the state's encoding.
+//!
+//! Encodings are positional, so the fields of format 2 never change. From [`Format::THIRD`] on, a list of tables
+//! follows them. Each table begins with its kind, so a state that was stored without some kind still opens.
+
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Format, State};
+
+/// Only events of [`Format::THIRD`] or later add to these, so they are empty in an earlier format.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Additions {}
+
+/// One field of [`Additions`], as it is encoded. A new kind goes last.
+#[derive(Serialize, Deserialize)]
+enum Table {}
+
+impl Additions {
+    fn tables(&self) -> Vec<Table> {
+        let Self {} = self.clone();
+        vec![]
+    }
+
+    fn with(self, table: Table) -> Self {
+        match table {}
+    }
+}
+
+/// The fields that format 2 has.
+#[derive(Deserialize)]
+struct Base(#[serde(with = "State")] State);
+
+#[derive(Serialize)]
+struct BaseOf<'a>(#[serde(with = "State")] &'a State);
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.format() < Format::THIRD {
+            assert_eq!(self.additions, Additions::default(), "an old event has added to the state");
+            return BaseOf(self).serialize(serializer);
+        }
+        (BaseOf(self), self.additions.tables()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for State {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, StateVisitor)
+    }
+}
+
+struct StateVisitor;
+
+impl<'de> Visitor<'de> for StateVisitor {
+    type Value = State;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a state")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<State, A::Error> {
+        let Base(mut state) = parts.next_element()?.ok_or_else(|| A::Error::invalid_length(0, &self))?;
+        if state.format() >= Format::THIRD {
+            let tables: Vec<Table> =
+                parts.next_element()?.ok_or_else(|| A::Error::invalid_length(1, &self))?;
+            state.additions = tables.into_iter().fold(Additions::default(), Additions::with);
+        }
+        // The encoding leaves this index out.
+        state.find_zone_conflicts();
+        Ok(state)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Settings;
+
+    #[test]
+    fn a_state_survives_its_encoding_and_has_the_bytes_of_format_2_until_the_format_rises() {
+        for format in [Format::FIRST, Format::THIRD] {
+            let state = State::genesis(Settings { format, ..Settings::default() });
+            let bytes = postcard::to_stdvec(&(&state, "next")).unwrap();
+            let of_format_2 = postcard::to_stdvec(&(BaseOf(&state), "next")).unwrap();
+            assert_eq!(bytes == of_format_2, format == Format::FIRST);
+            assert_eq!(postcard::from_bytes(&bytes), Ok((state, "next")));
+        }
+    }
+}
