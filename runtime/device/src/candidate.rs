@@ -55,6 +55,7 @@ impl Candidate {
         }
         let file = exclusively().open(path).map_err(failed)?;
         block_device::check(&file).map_err(failed)?;
+        let file = crate::twins::claim(path, file).map_err(failed)?;
         let bytes = block_device::size(&file).map_err(failed)?;
         if bytes < MIN_DEVICE_BYTES {
             return Err(CandidateError::TooSmall(path.into()));

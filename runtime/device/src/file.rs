@@ -68,7 +68,8 @@ impl StoreFile {
         if !is_block_device(path) {
             return Err(FileError::NoDevice { path: path.into() });
         }
-        Self::open_with(path, &crate::candidate::exclusively())
+        let device = Self::open_with(path, &crate::candidate::exclusively())?;
+        crate::twins::claim(path, device).map_err(|cause| FileError::Io { path: path.into(), cause })
     }
 
     /// Opens a file or block device for a node, and creates a file if there is neither.

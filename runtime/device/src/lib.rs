@@ -21,6 +21,7 @@ mod shared_syncs;
 mod space_monitor;
 mod split;
 mod timings;
+mod twins;
 
 pub use candidate::{Candidate, CandidateError, MIN_DEVICE_BYTES};
 pub use driver::{Backend, Driver};
@@ -29,3 +30,4 @@ pub use file::{FileError, StoreFile, is_block_device, is_no_space};
 pub use progress::Progress;
 pub use serial::{device_with_serial, serial_of};
 pub use timings::{Timing, Timings};
+pub use twins::shows_its_twins;

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 
 /// Where NVMe, virtio, SCSI, device-mapper and loop devices have theirs, and how many bytes of header come first.
 const ATTRIBUTES: [(&str, usize); 5] =
-    [("device/serial", 0), ("serial", 0), ("device/vpd_pg80", 4), ("dm/uuid", 0), ("loop/backing_file", 0)];
+    [("device/serial", 0), ("serial", 0), ("device/vpd_pg80", 4), ("dm/uuid", 0), LOOP_FILE];
+const LOOP_FILE: (&str, usize) = ("loop/backing_file", 0);
 
 /// The serial number of a block device, or of the one under a file.
 pub fn serial_of(path: &Path) -> Option<String> {
@@ -21,18 +22,46 @@ pub(crate) fn sys_folder(device: u64) -> PathBuf {
 
 /// The block device that has this serial number now.
 pub fn device_with_serial(serial: &str) -> Option<PathBuf> {
-    let devices = fs::read_dir("/sys/class/block").ok()?.flatten();
-    let matching = devices.filter(|device| serial_in(&device.path()).as_deref() == Some(serial));
-    matching.map(|device| Path::new("/dev").join(device.file_name())).find(|path| path.exists())
+    let mut devices = block_devices();
+    devices
+        .find(|(folder, path)| serial_in(folder).as_deref() == Some(serial) && path.exists())
+        .map(|it| it.1)
+}
+
+/// The folder in `/sys` and the path of each block device.
+pub(crate) fn block_devices() -> impl Iterator<Item = (PathBuf, PathBuf)> {
+    let devices = fs::read_dir("/sys/class/block").into_iter().flatten().flatten();
+    devices.map(|device| (device.path(), Path::new("/dev").join(device.file_name())))
+}
+
+/// What all paths of one drive agree on.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Hardware {
+    serial: String,
+    /// These tell apart the volumes of a RAID controller, which may all have its serial number, and the parts of a file.
+    details: [Option<String>; 2],
+}
+
+impl Hardware {
+    pub(crate) fn in_folder(folder: &Path) -> Option<Self> {
+        // Any number of loop devices may have a file that is no longer under its name.
+        if attribute(folder, LOOP_FILE).is_some_and(|file| !Path::new(&file).is_file()) {
+            return None;
+        }
+        let details = ["device/wwid", "loop/offset"].map(|name| attribute(folder, (name, 0)));
+        Some(Self { serial: serial_in(folder)?, details })
+    }
+}
+
+fn attribute(folder: &Path, (name, header_bytes): (&str, usize)) -> Option<String> {
+    let bytes = fs::read(folder.join(name)).ok()?;
+    let text = String::from_utf8_lossy(bytes.get(header_bytes..)?).replace(char::is_control, "");
+    Some(text.trim().to_owned()).filter(|text| !text.is_empty())
 }
 
 /// Partitions and NVMe namespaces share their drive's number, so theirs get a suffix.
 fn serial_in(folder: &Path) -> Option<String> {
-    let read = |(name, header_bytes): (&str, usize)| {
-        let bytes = fs::read(folder.join(name)).ok()?;
-        let text = String::from_utf8_lossy(bytes.get(header_bytes..)?).replace(char::is_control, "");
-        Some(text.trim().to_owned()).filter(|text| !text.is_empty())
-    };
+    let read = |name| attribute(folder, name);
     if let Some(partition) = read(("partition", 0)) {
         return Some(format!("{}-part{partition}", serial_in(&folder.join(".."))?));
     }

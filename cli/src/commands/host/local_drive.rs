@@ -76,6 +76,7 @@ impl LocalDrive {
 
     /// Call this before [`Self::hand_over`], which erases the device. `given_up` is a drive that needs no check.
     pub(crate) fn check_erasing(&self, client: &Client, given_up: Option<&Drive>) -> Outcome {
+        self.check_serves_nowhere()?;
         let found =
             StoreFile::peek(self.offer.path()).ok().and_then(|mut file| Superblock::find(&mut file).ok());
         let held =
@@ -87,6 +88,17 @@ impl LocalDrive {
             }
             _ => Ok(()),
         }
+    }
+
+    /// A second path of a drive without a serial number shows only by its contents.
+    fn check_serves_nowhere(&self) -> Outcome {
+        let first_page = |path: &Path| StoreFile::peek(path).and_then(|file| file.first_page()).ok()?;
+        let Some(offered) = first_page(self.offer.path()) else { return Ok(()) };
+        let mut serving = self.joined.iter().filter(|drive| drive.is_present());
+        let Some(same) = serving.find(|it| first_page(it.path.as_ref()).as_ref() == Some(&offered)) else {
+            return Ok(());
+        };
+        Err(drive_problem(DriveError::Duplicate { path: self.offer.path().into(), name: same.name.clone() }))
     }
 
     /// Makes the drive ready for the node, and then calls `tell_node`.

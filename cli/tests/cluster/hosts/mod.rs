@@ -10,6 +10,7 @@ mod security;
 mod setup;
 mod shortages;
 mod storage;
+mod twins;
 mod voters;
 
 use std::fs::{self, File};

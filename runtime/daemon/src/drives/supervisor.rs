@@ -5,12 +5,12 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use paddock_client::Environment;
-use paddock_device::{Driver, FileError, StoreFile, serial_of};
+use paddock_device::{Driver, FileError, StoreFile, serial_of, shows_its_twins};
 use paddock_event_loop::EventLoop;
 use paddock_membership::MemberState;
 use paddock_page_store::format::Superblock;
@@ -41,6 +41,10 @@ const PROBATION: Duration = Duration::from_secs(24 * 3600);
 const CHECKS_FOR_GROWTH: u32 = 10;
 /// The size of some file systems varies with what else is in their pool.
 const MIN_GROWTH_PERCENT: u64 = 2;
+
+/// Two blank devices without serial numbers may be two paths of one drive. They are formatted in turn, so that the second
+/// is found to hold the first one's store.
+static FORMATTING: Mutex<()> = Mutex::new(());
 
 pub(super) struct Supervisor {
     drives: Arc<Drives>,
@@ -97,7 +101,9 @@ impl Supervisor {
         let all = Vec::from_iter(self.drives.all().iter().map(|drive| drive.config()));
         let last = self.drive.state().path.clone();
         let path = self.search.run(config, last, &all)?;
-        let seen = self.look_at(&path)?;
+        let digests = host.credential.digest_key().ok_or(DaemonError::NoDigestKey)?;
+        let keys = Keys { digests, checksums: Secret(rand::random()) };
+        let seen = self.look_at(&path, &keys)?;
         let is_created =
             path.parent() == Some(&host.config.data) && host.config.device.as_ref() != Some(&path);
         let mut file = if is_created { StoreFile::open(&path)? } else { StoreFile::open_existing(&path)? };
@@ -105,7 +111,7 @@ impl Supervisor {
             capacity_of(config.capacity_bytes, &path, file.fixed_bytes()).map_err(DaemonError::Device)?;
         let serial = serial_of(&path).unwrap_or_default();
         let mut state = self.drive.state();
-        (state.path, state.serial, state.size_bytes) = (path, serial, size_bytes);
+        (state.path, state.serial, state.size_bytes) = (path.clone(), serial, size_bytes);
         drop(state);
 
         if host.config.inject_faults {
@@ -114,8 +120,10 @@ impl Supervisor {
         if let Some(seen) = seen {
             file.adopt_blank_part(&seen);
         }
-        let digests = host.credential.digest_key().ok_or(DaemonError::NoDigestKey)?;
-        let keys = Keys { digests, checksums: Secret(rand::random()) };
+        let may_be_twin = file.fixed_bytes().is_some()
+            && !shows_its_twins(&path)
+            && matches!(Superblock::find(&mut file), Err(OpenError::Blank));
+        let _turn = may_be_twin.then(|| FORMATTING.lock().expect("a panic ends the process"));
         let settings =
             Settings::new(host.identity(config.number.get()), StoreId(rand::random()), keys, size_bytes);
         let (driver, store) = Driver::recover::<Store>(file, settings, None)?;
@@ -129,11 +137,15 @@ impl Supervisor {
 
     /// Reads a device without locking it, so that the node keeps nobody from a device that is not its own. Nor does it
     /// keep the operator from setting a blank one aside, which ends the long read of that.
-    fn look_at(&self, path: &Path) -> Result<Option<StoreFile>, DaemonError> {
+    fn look_at(&self, path: &Path, keys: &Keys) -> Result<Option<StoreFile>, DaemonError> {
         let Some(mut device) = StoreFile::peek(path).ok().filter(|it| it.fixed_bytes().is_some()) else {
             return Ok(None);
         };
-        if let Err(cause @ OpenError::Foreign) = Superblock::find(&mut device) {
+        let refusal = match Superblock::find(&mut device) {
+            Ok(found) => found.check(self.drives.host.identity(self.drive.id.number()), keys).err(),
+            Err(cause) => matches!(cause, OpenError::Foreign).then_some(cause),
+        };
+        if let Some(cause) = refusal {
             return Err(FileError::Refused { path: path.into(), cause }.into());
         }
         while device.read_on_while_blank() {
