@@ -134,7 +134,7 @@ fn the_guide_s_nightly_job_reaches_s3_and_its_restore_another_cluster() {
         |arguments: &str| succeed(&mut server.bash(&rig, &format!("rclone lsf s3:backups/{arguments}")));
     assert_eq!(list(" --dirs-only"), "empty/\nvm/\n");
     assert_eq!(
-        list(&format!("{stored_as} --min-size 1M")),
+        list(&format!("{stored_as} --min-size 1M | cut -d . -f 1,3-")),
         "night-01.full.zst\nnight-09.full.zst\nnight-10.full.zst\n"
     );
     assert_eq!(rig.admin().disk("vm").unwrap().snapshots.len(), 7);
@@ -144,4 +144,109 @@ fn the_guide_s_nightly_job_reaches_s3_and_its_restore_another_cluster() {
         assert!(contents(&other, &format!("vm-{night}")) == images[night - 1], "night {night}");
     }
     assert!(!restore(FAILED_NIGHT).output().unwrap().status.success());
+}
+
+/// The guide's scripts on one cluster. The bucket is a folder, and rclone fails if its arguments match `$BROKEN`.
+struct Jobs<'a> {
+    guest: Guest<'a>,
+    /// What each night must restore.
+    images: Vec<Vec<u8>>,
+}
+
+impl<'a> Jobs<'a> {
+    fn new(rig: &'a Rig) -> Self {
+        install_scripts(rig);
+        let rclone = format!("#!/bin/bash\n[[ $* != $BROKEN ]] && exec {PROGRAMS}/rclone \"$@\"");
+        succeed(bash(rig, r#"echo "$1" > bin/rclone; chmod +x bin/rclone"#).arg(rclone));
+        let jobs = Self { guest: Guest::new(rig, 8 * MIB), images: Vec::new() };
+        rig.run("disk create db 1M");
+        for disk in ["vm", "db"] {
+            fs::create_dir_all(rig.dir().join("backups").join(jobs.stored_as(disk))).unwrap();
+        }
+        jobs
+    }
+
+    fn stored_as(&self, disk: &str) -> String {
+        format!("{disk}/{}", self.guest.rig.admin().disk(disk).unwrap().id)
+    }
+
+    fn shell(&self, script: &str) -> Command {
+        let mut command = bash(self.guest.rig, script);
+        command.env("RCLONE_CONFIG", "/dev/null").env("RCLONE_CONFIG_S3_TYPE", "alias");
+        command.env("RCLONE_CONFIG_S3_REMOTE", self.guest.rig.dir());
+        command
+    }
+
+    fn fails(&self, script: &str) -> bool {
+        !self.shell(script).output().unwrap().status.success()
+    }
+
+    /// Writes to the disk, and returns the command for the night that follows.
+    fn day(&mut self) -> String {
+        self.guest.write(self.images.len() * MIB, 10_000);
+        self.images.push(self.guest.image.clone());
+        format!("nightly night-{}", self.images.len())
+    }
+
+    fn day_and_night(&mut self) {
+        let job = self.day();
+        succeed(&mut self.shell(&job));
+    }
+
+    fn restore(&self, night: usize) -> String {
+        format!("restore night-{night} {} copy-{night}", self.stored_as("vm"))
+    }
+
+    fn assert_every_night_restores(&self) {
+        for (night, image) in (1..).zip(&self.images) {
+            succeed(&mut self.shell(&self.restore(night)));
+            assert!(contents(self.guest.rig, &format!("copy-{night}")) == *image, "night {night}");
+        }
+    }
+}
+
+#[test]
+fn a_failed_night_that_is_repeated_days_later_damages_no_other_night() {
+    let rig = small_cluster(1);
+    let mut jobs = Jobs::new(&rig);
+    jobs.day_and_night();
+    let second = jobs.day();
+    assert!(jobs.fails(&format!("BROKEN='rcat */db/*' {second}")));
+    jobs.day_and_night();
+
+    succeed(&mut jobs.shell(&second));
+    jobs.day_and_night();
+
+    jobs.assert_every_night_restores();
+    succeed(&mut jobs.shell(&format!("restore night-2 {} db-2", jobs.stored_as("db"))));
+}
+
+#[test]
+fn the_nightly_job_builds_on_no_snapshot_that_was_taken_again_under_its_name() {
+    let rig = small_cluster(1);
+    let mut jobs = Jobs::new(&rig);
+    jobs.day_and_night();
+    rig.run("disk remove vm@night-1 --yes");
+    jobs.guest.write(7 * MIB, 100);
+    succeed(&mut jobs.shell("nightly night-1"));
+
+    jobs.day_and_night();
+
+    jobs.assert_every_night_restores();
+}
+
+#[test]
+fn a_restore_that_fails_leaves_no_disk_of_an_earlier_night_and_can_be_repeated() {
+    let rig = small_cluster(1);
+    let mut jobs = Jobs::new(&rig);
+    jobs.day_and_night();
+    let second = jobs.day();
+    assert!(jobs.fails(&format!("BROKEN='rcat *.list' {second}")));
+    succeed(&mut jobs.shell(&format!("{second} & {second}; wait $!")));
+
+    assert!(jobs.fails(&format!("BROKEN='cat *.diff.zst' {}", jobs.restore(2))));
+
+    assert!(rig.admin().disk("copy-2").is_err(), "the first night passes for the second");
+    jobs.assert_every_night_restores();
+    assert!(jobs.fails(&jobs.restore(2)) && contents(&rig, "copy-2") == jobs.images[1]);
 }
