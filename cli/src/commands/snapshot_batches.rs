@@ -36,7 +36,7 @@ pub(crate) struct Snapshot {
     /// With --all or --label: take disks that have the same value of this label at one moment, and not each by itself
     #[arg(long, value_name = "KEY")]
     group_by: Option<String>,
-    /// Then remove the oldest snapshots whose names agree with the new one's up to their first digit, and keep this many
+    /// Then remove the oldest snapshots whose names differ from the new one's only in their numbers, and keep this many
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     keep: Option<u32>,
     /// With --keep: count the snapshots whose names begin with this instead; '' counts all

@@ -106,3 +106,37 @@ fn a_nightly_job_can_be_run_again_and_removes_only_its_own_snapshots_that_nobody
     assert!(rig.run("disk snapshot --label backup=weekly monday --keep 1 --prefix=").contains("of 1 disk"));
     assert_eq!(snapshots_of(&rig, "vm-1"), ["monday"]);
 }
+
+#[test]
+fn a_nightly_job_spares_the_snapshots_whose_names_only_begin_like_its_own() {
+    let rig = Rig::with(&Options { nodes: 3, ..options() });
+    rig.run("disk create vm 1M");
+    let others = ["snapshot-3f2b8c1e-7a4d-4e0b-9c55-0d1e2f3a4b5c", "snapshot-2027-3-1-golden", "snapshot-1"];
+    for name in others {
+        rig.run(&format!("disk snapshot vm {name}"));
+    }
+
+    for day in 9..=10 {
+        rig.run(&format!("disk snapshot --all snapshot-2027-3-{day} --keep 1"));
+    }
+
+    assert_eq!(snapshots_of(&rig, "vm"), [&others[..], &["snapshot-2027-3-10"]].concat());
+    assert!(rig.run("audit").contains("disk remove vm@snapshot-2027-3-9"));
+}
+
+#[test]
+fn a_job_goes_on_when_its_disk_has_the_most_snapshots_that_it_may() {
+    let rig = Rig::with(&Options { nodes: 3, ..options() });
+    rig.run("disk create vm 1M");
+    let admin = rig.admin();
+    admin.snapshot("vm", "day-1").unwrap();
+    for hour in 1..=255 {
+        admin.snapshot("vm", &format!("hour-{hour}")).unwrap();
+    }
+
+    assert!(refusal(&rig, "disk snapshot --all day-2 --keep 1").contains("256"));
+    rig.run("disk snapshot --all hour-256 --keep 255");
+    assert_eq!(snapshots_of(&rig, "vm")[..2], ["day-1", "hour-2"]);
+    rig.run("disk snapshot --all hour-257 --keep 2");
+    assert_eq!(snapshots_of(&rig, "vm"), ["day-1", "hour-256", "hour-257"]);
+}

@@ -15,7 +15,7 @@
 use paddock_types::DiskId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, Key, Refusal, SnapshotId};
+use crate::{Disk, Key, Refusal, Snapshot, SnapshotId, State};
 
 /// Drawn at random for each run of a command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,6 +72,18 @@ impl Unfinished {
             Self::Import(_) | Self::Clone(_) => format!("paddock disk remove {name}"),
             Self::Apply { .. } => format!("paddock disk roll-back {name}@SNAPSHOT"),
         }
+    }
+}
+
+impl State {
+    /// Whether a diff that fails would need this snapshot to be undone. A copy opens its disk and its base before it marks
+    /// the disk, and a removal is refused if a reader has come since it was checked. So no mark can slip in between.
+    pub fn is_base_of_apply(&self, disk: &Disk, snapshot: &Snapshot) -> bool {
+        if let Some(Unfinished::Apply { base, .. }) = disk.unfinished {
+            return base == Some(snapshot.id);
+        }
+        disk.ownership.attachments().any(|it| matches!(it.key, Key::Copy(_)))
+            && self.active_reader(snapshot.id).is_some()
     }
 }
 

@@ -33,17 +33,20 @@ pub struct GroupMember {
 }
 
 /// Which snapshots to remove once a new one has been taken: the oldest of its *series*.
+///
+/// Stored logs and older nodes have this. The admin API now removes each snapshot by a command of its own, since the
+/// default series here can take in a platform's snapshots.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     /// How many stay. The new one is among them, and always stays.
     pub keep: u32,
     /// The series is the snapshots whose names begin with this. With `None`, it is those whose names agree with the new
-    /// one's up to their first digit. A nightly job must not remove a golden image or a platform's snapshot.
+    /// one's up to their first digit.
     pub prefix: Option<String>,
 }
 
 impl Retention {
-    fn is_of_series(&self, name: &str, newest: &str) -> bool {
+    pub(crate) fn is_of_series(&self, name: &str, newest: &str) -> bool {
         fn stem(name: &str) -> Option<&str> {
             name.split_once(|c: char| c.is_ascii_digit()).map(|(stem, _)| stem)
         }
@@ -63,17 +66,18 @@ impl State {
         self.groups.iter().filter(|(_, group)| !group.paused.is_empty()).map(|(&id, _)| id)
     }
 
-    /// The snapshots before `newest` that the retention removes. There are none until `newest` has been taken. One that
-    /// is being read, as by a backup that runs late, stays until the next time.
+    /// The snapshots of a series that come before `newest`, or all of them, but for the `spared` latest. The latest comes
+    /// first. One that is being read, as by a backup that runs late, is left out.
     pub fn surplus_snapshots<'a>(
         &self,
         disk: &'a Disk,
         newest: &str,
-        retention: &Retention,
+        spared: u32,
+        is_of_series: impl Fn(&str) -> bool,
     ) -> Vec<&'a Snapshot> {
-        let older = disk.history.snapshots.iter().rev().skip_while(|it| it.name != newest).skip(1);
-        let series = older.filter(|it| retention.is_of_series(&it.name, newest));
-        let surplus = series.skip(retention.keep.saturating_sub(1) as usize);
+        let older = disk.history.snapshots.iter().take_while(|it| it.name != newest);
+        let series = Vec::from_iter(older.filter(|it| is_of_series(&it.name)));
+        let surplus = series.into_iter().rev().skip(spared as usize);
         surplus.filter(|it| self.active_reader(it.id).is_none()).collect()
     }
 

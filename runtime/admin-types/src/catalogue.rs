@@ -113,8 +113,8 @@ super::json! {
         /// Once a disk has the snapshot, remove the oldest of its series until this many are left. A snapshot that a
         /// client is reading stays.
         pub keep: Option<u32>,
-        /// The series is the snapshots whose names begin with this. By default, it is those whose names agree with
-        /// `name` up to their first digit.
+        /// The series is the snapshots whose names begin with this. By default, it is those whose names differ from
+        /// `name` only in their numbers.
         pub prefix: Option<String>,
     }
 

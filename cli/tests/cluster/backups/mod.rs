@@ -229,6 +229,21 @@ fn a_restore_that_is_killed_is_undone_by_the_cluster() {
 }
 
 #[test]
+fn the_base_of_a_diff_stays_until_that_has_been_applied_or_undone() {
+    let rig = small_cluster(1);
+    let [monday, _, diff] = two_nights(&rig);
+    let mut apply = begin_feeding(&rig, "apply - copy", &diff[..3 * MIB]);
+    until("it has begun", || !has_nothing_half_made(&rig));
+
+    assert!(!rig.attempt("disk remove copy@monday --yes").status.success());
+
+    assert!(!apply.wait().unwrap().success());
+    assert!(has_nothing_half_made(&rig) && contents(&rig, "copy") == monday);
+    feed(&rig, "apply - copy", &diff).unwrap();
+    rig.run("disk remove copy@monday --yes");
+}
+
+#[test]
 fn a_diff_that_is_cut_short_leaves_its_disk_at_the_old_size() {
     let rig = small_cluster(1);
     let (mut guest, file) = (Guest::new(&rig, MIB), rig.dir().join("short"));

@@ -72,7 +72,12 @@ impl Change<'_> {
 
     fn remove_surplus(&mut self, id: DiskId, newest: &str, retention: &Retention) {
         let disk = self.state.disk(id).expect("it has the snapshot");
-        let surplus = self.state.surplus_snapshots(disk, newest, retention);
+        if disk.history.snapshot_named(newest).is_none() {
+            return;
+        }
+        let is_of_series = |name: &str| retention.is_of_series(name, newest);
+        let surplus =
+            self.state.surplus_snapshots(disk, newest, retention.keep.saturating_sub(1), is_of_series);
         for name in Vec::from_iter(surplus.into_iter().map(|it| it.name.clone())) {
             self.remove_snapshot(id, &name).expect("it was just listed");
         }

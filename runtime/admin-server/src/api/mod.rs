@@ -18,6 +18,7 @@ mod maintenance;
 mod nodes;
 mod outages;
 mod projects;
+mod retention;
 mod scopes;
 mod snapshot_batches;
 mod snapshots;

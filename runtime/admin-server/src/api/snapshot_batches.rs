@@ -2,14 +2,19 @@
 
 use axum::Json;
 use axum::extract::State;
+use futures_util::future::join_all;
 use paddock_admin_types::{BatchProgress, Kind, Problem, RefusedGroup, SnapshotBatch};
-use paddock_membership::{Command, Retention, View};
+use paddock_membership::{Command, View};
 use paddock_types::DiskId;
 
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader};
 use super::disks::find_disk;
+use super::retention::Retention;
 use super::snapshots::await_seals;
 use super::{ApiError, JsonResult};
+
+/// Bounds the proposals of one request. Further snapshots go with its repeats.
+const MAX_REMOVALS: usize = SnapshotBatch::MAX_DISKS;
 
 /// Snapshot many disks, those of each group at one moment, and remove their oldest snapshots. It may be repeated
 #[utoipa::path(
@@ -25,14 +30,10 @@ pub(super) async fn create(
         let message = format!("a batch has at most {} disks", SnapshotBatch::MAX_DISKS);
         return Err(Problem::new(Kind::Invalid, "too_many", message).into());
     }
-    let retention = retention_of(&batch)?;
+    let retention = Retention::of(&batch)?;
     let known = |view: &View| Vec::from_iter(batch.groups.iter().flat_map(|names| find_group(view, names)));
     let command = |view: &View| {
-        Ok(Command::SnapshotDisks {
-            groups: known(view),
-            name: batch.name.clone(),
-            retention: retention.clone(),
-        })
+        Ok(Command::SnapshotDisks { groups: known(view), name: batch.name.clone(), retention: None })
     };
     let committed = cluster.command(key.with(&batch), command).await?;
     if let Some(unknown) = batch.groups.iter().find_map(|names| find_group(&committed, names).err()) {
@@ -42,10 +43,15 @@ pub(super) async fn create(
     let disks = known(&committed).concat();
     let is_pending =
         |view: &View| disks.iter().filter_map(|&id| view.disk(id)).any(|it| it.history.pending.is_some());
-    let view = await_seals(&cluster, committed, is_pending).await;
+    await_seals(&cluster, committed, is_pending).await;
+    if let Some(retention) = &retention {
+        let view = cluster.view().await?;
+        remove_surplus(&cluster, key.with(&batch), &view, &known(&view), retention).await;
+    }
+    let view = cluster.view().await?;
 
     let mut progress = BatchProgress::default();
-    for disks in batch.groups {
+    for disks in batch.groups.clone() {
         match is_done(&view, &disks, &batch.name, retention.as_ref()) {
             Ok(true) => progress.taken.extend(disks),
             Ok(false) => progress.pending.push(disks),
@@ -55,22 +61,21 @@ pub(super) async fn create(
     Ok(Json(progress))
 }
 
-fn retention_of(
-    SnapshotBatch { name, keep, prefix, .. }: &SnapshotBatch,
-) -> Result<Option<Retention>, Problem> {
-    let bad = |message: String| Problem::new(Kind::Invalid, "bad_retention", message);
-    match (*keep, prefix) {
-        (None, None) => Ok(None),
-        (None | Some(0), _) => Err(bad("keep must be at least 1".to_owned())),
-        (_, Some(prefix)) if !name.starts_with(prefix) => {
-            Err(bad(format!("{name:?} does not begin with {prefix:?}")))
-        }
-        (_, None) if !name.contains(|c: char| c.is_ascii_digit()) => Err(bad(format!(
-            "it is unclear which snapshots are of one series with {name:?}"
-        ))
-        .next("put a date or a number in the name, or give --prefix; --prefix '' means all snapshots")),
-        (Some(keep), prefix) => Ok(Some(Retention { keep, prefix: prefix.clone() })),
-    }
+/// The cluster refuses a removal if that snapshot has got a reader, or its name another meaning, since the request was
+/// sent. Its disk then counts as pending, and the next request decides anew.
+async fn remove_surplus(
+    cluster: &Cluster,
+    key: IdempotencyKey,
+    view: &View,
+    groups: &[Vec<DiskId>],
+    retention: &Retention<'_>,
+) {
+    let surplus = groups.iter().flat_map(|group| retention.surplus(view, group)).take(MAX_REMOVALS);
+    let removals = Vec::from_iter(surplus.map(|(disk, snapshot)| {
+        let command = Command::RemoveSnapshot { disk, name: snapshot.name.clone() };
+        cluster.commit_command(key.with(&snapshot.id), view, command)
+    }));
+    join_all(removals).await;
 }
 
 fn find_group(view: &View, names: &[String]) -> Result<Vec<DiskId>, Problem> {
@@ -85,9 +90,12 @@ fn is_done(
     retention: Option<&Retention>,
 ) -> Result<bool, ApiError> {
     let group = find_group(view, names)?;
+    if retention.is_some_and(|retention| !retention.surplus(view, &group).is_empty()) {
+        return Ok(false);
+    }
     view.check_group(&group, snapshot)?;
-    Ok(group.into_iter().filter_map(|id| view.disk(id)).all(|disk| {
-        disk.history.snapshot_named(snapshot).is_some()
-            && retention.is_none_or(|retention| view.surplus_snapshots(disk, snapshot, retention).is_empty())
-    }))
+    Ok(group
+        .into_iter()
+        .filter_map(|id| view.disk(id))
+        .all(|it| it.history.snapshot_named(snapshot).is_some()))
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use paddock_admin_types::{Disk, MigrationTarget, Name, NewClone};
+use paddock_admin_types::{Disk, Kind, MigrationTarget, Name, NewClone, Problem};
 use paddock_membership::{Command, Unfinished, View};
 use paddock_types::GatewayId;
 use tokio::time::timeout;
@@ -72,8 +72,21 @@ pub(super) async fn remove_snapshot(
     Path((disk, name)): Path<(String, String)>,
     key: IdempotencyKey,
 ) -> JsonResult<Disk> {
+    let is_base = |view: &View| {
+        let disk = find_disk_of_snapshots(view, &disk);
+        disk.is_ok_and(|disk| {
+            disk.history.snapshot_named(&name).is_some_and(|it| view.is_base_of_apply(disk, it))
+        })
+    };
+    await_gateway(&cluster, |view| Ok(is_base(view))).await;
     let committed = cluster.command(key, |view| {
-        Ok(Command::RemoveSnapshot { disk: find_disk_of_snapshots(view, &disk)?.id, name })
+        let (disk, name) = (find_disk_of_snapshots(view, &disk)?, name.clone());
+        if is_base(view) {
+            let problem = Problem::new(Kind::Conflict, "in_use", format!("{}@{name} is in use", disk.name))
+                .because("a diff is being applied to it, and the disk goes back to it if that fails");
+            return Err(problem.next("wait for `paddock disk apply` to end, or stop it").into());
+        }
+        Ok(Command::RemoveSnapshot { disk: disk.id, name })
     });
     changed_disk(&committed.await?)
 }

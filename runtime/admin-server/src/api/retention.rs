@@ -1,0 +1,70 @@
+//! Which snapshots a batch removes: the oldest of the new one's *series*. A nightly job must not remove a golden image or
+//! a platform's snapshot.
+
+use paddock_admin_types::{Kind, Problem, SnapshotBatch};
+use paddock_membership::{Disk, Refusal, Snapshot, View};
+use paddock_types::DiskId;
+
+pub(super) struct Retention<'a> {
+    newest: &'a str,
+    /// How many stay, with the newest.
+    keep: u32,
+    prefix: Option<&'a str>,
+}
+
+impl<'a> Retention<'a> {
+    pub(super) fn of(
+        SnapshotBatch { name, keep, prefix, .. }: &'a SnapshotBatch,
+    ) -> Result<Option<Self>, Problem> {
+        let bad = |message: String| Problem::new(Kind::Invalid, "bad_retention", message);
+        match (*keep, prefix.as_deref()) {
+            (None, None) => Ok(None),
+            (None | Some(0), _) => Err(bad("keep must be at least 1".to_owned())),
+            (_, Some(prefix)) if !name.starts_with(prefix) => {
+                Err(bad(format!("{name:?} does not begin with {prefix:?}")))
+            }
+            (_, None) if !name.contains(|c: char| c.is_ascii_digit()) => Err(bad(format!(
+                "it is unclear which snapshots are of one series with {name:?}"
+            ))
+            .next("put a date or a number in the name, or give --prefix; --prefix '' means all snapshots")),
+            (Some(keep), prefix) => Ok(Some(Self { newest: name, keep, prefix })),
+        }
+    }
+
+    /// The snapshots of this group's disks that are to go now, each disk's oldest first.
+    pub(super) fn surplus<'v>(&self, view: &'v View, group: &[DiskId]) -> Vec<(DiskId, &'v Snapshot)> {
+        if !matches!(view.check_group(group, self.newest), Ok(()) | Err(Refusal::TooManySnapshots { .. })) {
+            return Vec::new();
+        }
+        let disks = group.iter().filter_map(|&id| view.disk(id));
+        disks.flat_map(|disk| self.surplus_of(view, disk).into_iter().rev().map(|it| (disk.id, it))).collect()
+    }
+
+    fn surplus_of<'d>(&self, view: &View, disk: &'d Disk) -> Vec<&'d Snapshot> {
+        let all_but = |spared| {
+            let mut surplus =
+                view.surplus_snapshots(disk, self.newest, spared, |name| self.is_of_series(name));
+            surplus.retain(|snapshot| !view.is_base_of_apply(disk, snapshot));
+            surplus
+        };
+        if disk.history.snapshot_named(self.newest).is_some() {
+            return all_but(self.keep - 1);
+        }
+        match view.check_group(&[disk.id], self.newest) {
+            // The new snapshot may yet fail, so only one makes room for it, and never the last of the series.
+            Err(Refusal::TooManySnapshots { .. }) => Vec::from_iter(all_but((self.keep - 1).max(1)).pop()),
+            _ => Vec::new(),
+        }
+    }
+
+    fn is_of_series(&self, name: &str) -> bool {
+        self.prefix.map_or_else(|| pattern(name) == pattern(self.newest), |prefix| name.starts_with(prefix))
+    }
+}
+
+/// The name with a single zero for each of its numbers.
+fn pattern(name: &str) -> Vec<u8> {
+    let mut pattern = Vec::from_iter(name.bytes().map(|it| if it.is_ascii_digit() { b'0' } else { it }));
+    pattern.dedup_by(|one, other| [*one, *other] == [b'0'; 2]);
+    pattern
+}
