@@ -17,8 +17,6 @@
 //! A snapshot reads the whole disk. So a connection that may have been given up before one writes nothing after it.
 //! The same goes for a read on the other side of a migration, of which this gateway does not know the bytes.
 
-use std::mem;
-
 use paddock_membership::Disk;
 use paddock_types::Time;
 
@@ -38,7 +36,6 @@ pub(super) struct ReconnectGuard {
     has_had_newer: bool,
     /// What this connection may no longer write.
     forbidden: ByteRanges,
-    has_written: bool,
     is_superseded: bool,
 }
 
@@ -104,9 +101,6 @@ impl Gateway {
             Io::Write { .. } | Io::Zero { .. } => (guard.older.clone(), guard.newer.clone()),
             Io::Read { .. } | Io::Status { .. } | Io::Changes { .. } => (guard.older.clone(), Vec::new()),
         };
-        if io.writes() && !mem::replace(&mut guard.has_written, true) {
-            self.admissions.get_mut(&record.export).expect("an open disk has admissions").note_write(client);
-        }
         for &other in older.iter().chain(&newer) {
             if let Some(guard) = self.guard(other) {
                 guard.forbidden.insert(bytes.clone());
@@ -118,10 +112,10 @@ impl Gateway {
     /// Whether the connection has ended, and a newer one has yet to write. What it has left unread is then dropped, as
     /// it would have been had its end arrived first. Otherwise those writes would cost its successor the connection.
     fn has_made_way(&self, client: ClientId) -> bool {
-        let guard_of = |client: &ClientId| self.clients.get(client)?.guard.as_ref();
-        let is_successor = |newer| guard_of(newer).is_some_and(|guard| !guard.has_written);
-        self.clients.get(&client).is_some_and(|record| record.has_left)
-            && guard_of(&client).is_some_and(|guard| guard.newer.iter().any(is_successor))
+        let is_successor = |newer| self.clients.get(newer).is_some_and(|it| !it.has_written);
+        let left = self.clients.get(&client).filter(|record| record.has_left);
+        left.and_then(|record| record.guard.as_ref())
+            .is_some_and(|guard| guard.newer.iter().any(is_successor))
     }
 
     /// Gives up the writes of the connections that may have been given up before a snapshot, which lacks them. That
