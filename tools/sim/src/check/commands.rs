@@ -6,11 +6,14 @@ use paddock_membership::{Command, Entry, Event, Removal, State, View};
 use paddock_types::{DiskId, Position};
 
 use super::Violation;
+use super::catalogue::CatalogueCheck;
 
 #[derive(Debug, Default)]
 pub(super) struct CommandCheck {
     /// The latest state in which a guest had each disk.
     last_used: BTreeMap<DiskId, Position>,
+    /// This needs the same replay, entry by entry.
+    catalogue: CatalogueCheck,
 }
 
 impl CommandCheck {
@@ -22,15 +25,19 @@ impl CommandCheck {
                 self.last_used.insert(disk.id, before.position());
             }
             let outcomes = state.apply(&entry).outcomes;
+            let mut accepted = Vec::new();
             for (index, (proposal, (_, outcome))) in entry.proposals.iter().zip(outcomes).enumerate() {
+                if outcome.is_err() || before.outcome_of(proposal.id).is_some() {
+                    continue;
+                }
+                accepted.push(&proposal.event);
                 if let Event::Command(command, from) = &proposal.event
-                    && outcome.is_ok()
-                    && before.outcome_of(proposal.id).is_none()
                     && self.hits_unseen_guest(command, from.seen, &part_way(&before, &entry, index))
                 {
                     return Err(Violation::LateCommand { command: format!("{command:?}") });
                 }
             }
+            self.catalogue.check(&before, &accepted, &state)?;
         }
         Ok(())
     }

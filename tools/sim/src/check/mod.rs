@@ -3,6 +3,7 @@
 //! They judge from outside: by what guests are told, what drives hold, and what passes between processes. A core
 //! that is wrong therefore cannot excuse itself.
 
+mod catalogue;
 mod commands;
 mod continuity;
 mod copies;
@@ -102,6 +103,8 @@ pub enum Violation {
     ReleasedUnderClient { disk: String, host: String },
     #[error("{disk} moved to {host}, where nobody had written")]
     MovedWithoutWrite { disk: String, host: String },
+    #[error("{what} is gone, although no command or expiry names it")]
+    Vanished { what: String },
     #[error("a panic: {0}")]
     Panic(String),
 }

@@ -146,9 +146,6 @@ impl Run {
         let Some(everything) = self.snapshot_load.as_ref().map(SnapshotLoad::everything) else {
             return Ok(());
         };
-        let busy = |run: &Self| {
-            run.snapshot_load.as_ref()?.is_busy().then(|| "the snapshot load's I/O has not ended".to_owned())
-        };
         let unfinished_jobs = |run: &Self| {
             run.world
                 .head()
@@ -156,7 +153,7 @@ impl Run {
                 .find(|disk| disk.history.needs_background_job())
                 .map(|disk| format!("{} needs background jobs: {disk:?}", disk.name))
         };
-        self.settle(|run| busy(run).or_else(|| unfinished_jobs(run)))?;
+        self.settle(|run| run.busy_snapshot_load().or_else(|| unfinished_jobs(run)))?;
         if let Some(snapshot_load) = &mut self.snapshot_load {
             snapshot_load.free_disks(&mut self.world);
         }
@@ -167,21 +164,30 @@ impl Run {
             restricted.or(held).map(|disk| format!("{} is not freed", disk.name))
         })?;
         for (export, place) in everything {
-            for _ in 0..OPERATOR_INTERVAL_LEASES {
-                let begun = self
-                    .snapshot_load
-                    .as_mut()
-                    .is_none_or(|snapshot_load| snapshot_load.try_io(&mut self.world, &export, place, None));
-                self.settle(busy)?;
-                if begun {
-                    break;
-                }
-            }
+            self.read_place(&export, place)?;
         }
         if let Some(snapshot_load) = &mut self.snapshot_load {
             snapshot_load.end_fault_phase(&mut self.world);
         }
         Ok(())
+    }
+
+    fn read_place(&mut self, export: &str, place: usize) -> Result<(), Violation> {
+        for _ in 0..OPERATOR_INTERVAL_LEASES {
+            let begun =
+                self.snapshot_load.as_mut().is_none_or(|it| it.try_io(&mut self.world, export, place, None));
+            self.settle(Self::busy_snapshot_load)?;
+            // Nobody can open a removed disk, nor its snapshots.
+            if begun || export.contains(Disk::ID_SEPARATOR) {
+                return Ok(());
+            }
+        }
+        let disk = export.split('@').next().and_then(|name| self.world.head().disk_named(name));
+        Err(Violation::Stalled { waiting: format!("{export} cannot be opened: {disk:?}") })
+    }
+
+    fn busy_snapshot_load(&self) -> Option<String> {
+        self.snapshot_load.as_ref()?.is_busy().then(|| "the snapshot load's I/O has not ended".to_owned())
     }
 
     /// Runs until `waiting` has nothing left to describe, with an operator who does only what the design asks of
