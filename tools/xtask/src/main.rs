@@ -16,7 +16,7 @@ use xshell::{Shell, cmd};
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// Install what is missing, lint, and run every test
+    /// Install what is missing, lint, and run every test and every mutant, as root
     Ci,
     /// Install the Debian packages and the tools that are missing
     Install,
@@ -49,10 +49,16 @@ fn run(task: &Task) -> Result<(), Box<dyn Error>> {
     shell.change_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
     match task {
         Task::Ci => {
+            if !tools::is_root(&shell)? {
+                return Err("only root can run every test; `cargo xtask test` runs the others".into());
+            }
             tools::install_missing(&shell)?;
             // A failed lint must not hide what the tests have to say.
             let linted = lint::everything(&shell);
-            test::Test::default().run(&shell).and(linted)
+            test::Test::default()
+                .run(&shell)
+                .and_then(|()| cmd!(shell, "cargo sim-mutants").run())
+                .and(linted)
         }
         Task::Install => tools::install_missing(&shell),
         Task::Deb => deb(&shell),
