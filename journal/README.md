@@ -108,10 +108,10 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The upgrade from format 1](upgrade-from-format-1.md) | How does a stopped cluster get new stores and one new state? |
 | [Second attempts at the upgrade](upgrade-second-attempts.md) | What if a node dies between the upgrade's steps, or is restored after them? |
 | [Upgrades](upgrades.md) | How do two releases run side by side? |
+| [Format 3](format-3.md) | How does the state grow while two releases run side by side? |
 | [The web page](web-page.md) | How does any node show the whole cluster? |
 | [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |
 | **Checking** | |
-| [Format 3](format-3.md) | How does the state grow while two releases run side by side? |
 | [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |
 | [Changed promises](changed-promises.md) | Which entries of the list of promises have changed, and are they as strong? |
 | [Changed tests](changed-tests/README.md) | Which tests were changed after they failed, and are they as strict? |
