@@ -20,6 +20,7 @@ pub(super) struct Client {
     pub(super) target: Option<ExportId>,
     pub(super) key: Key,
     pub(super) may_write: bool,
+    pub(super) has_written: bool,
     /// One side has hung up on the connection, which still has requests.
     pub(super) has_left: bool,
     /// The disk's generation when the connection was admitted.
@@ -46,6 +47,7 @@ impl Gateway {
                 target: None,
                 key,
                 may_write: false,
+                has_written: false,
                 has_left: false,
                 admitted_in: Generation::default(),
                 is_overtaken: false,
