@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use bytes::{BufMut, Bytes};
 use paddock_stream::{Outbox, Payload, take};
-use paddock_types::RequestCost;
+use paddock_types::{RequestCost, part_bytes};
 use slab::Slab;
 
 use crate::request::{HEADER_BYTES, Header, Plan, ZEROES_PART_BYTES};
@@ -258,7 +258,8 @@ impl Request {
 
     fn next_zeroes(&mut self) -> Command {
         let offset = self.header.offset + u64::from(self.zeroed_bytes);
-        let length = ZEROES_PART_BYTES.min(self.header.length - self.zeroed_bytes);
+        let length =
+            part_bytes(offset..self.header.offset + u64::from(self.header.length), ZEROES_PART_BYTES);
         self.zeroed_bytes += length;
         Command::Write { offset, data: ZEROES.slice(..length as usize) }
     }

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use paddock_types::RequestCost;
+use paddock_types::{RequestCost, part_bytes};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -234,8 +234,7 @@ impl InFlight {
         while self.to_zero.pop_if(|range| range.start == range.end).is_some() {}
         let range = self.to_zero.last_mut()?;
         let offset = range.start;
-        let length =
-            u32::try_from(range.end - offset).map_or(MAX_ZERO_BYTES, |rest| rest.min(MAX_ZERO_BYTES));
+        let length = part_bytes(range.clone(), MAX_ZERO_BYTES);
         range.start += u64::from(length);
         Some(Request::Zero { offset, length })
     }
@@ -245,4 +244,22 @@ impl InFlight {
 fn locate(sector: u64, length: u64, namespace: Namespace) -> Result<u64, Status> {
     let fits = |offset: &u64| offset.checked_add(length).is_some_and(|end| end <= namespace.size);
     sector.checked_mul(SECTOR_BYTES.into()).filter(fits).ok_or(Status::OUT_OF_RANGE)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use super::*;
+
+    #[test]
+    fn a_long_deallocation_is_cut_only_between_blocks() {
+        let to_zero = Vec::from_iter(iter::once(512..40 << 20));
+        let mut command = InFlight { id: 0, read_bytes: 0, memory_bytes: 0, to_zero };
+        let expected = [(512, (32 << 20) - 512), (32 << 20, 8 << 20)];
+        assert_eq!(
+            Vec::from_iter(iter::from_fn(|| command.next_zeroing())),
+            expected.map(|(offset, length)| Request::Zero { offset, length })
+        );
+    }
 }

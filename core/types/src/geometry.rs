@@ -12,6 +12,15 @@ pub const BLOCK_BYTES: usize = 4096;
 pub const OBJECT_BLOCKS: u16 = 1024;
 pub const OBJECT_BYTES: u64 = BLOCK_BYTES as u64 * OBJECT_BLOCKS as u64;
 
+/// The length of the next part of a request that is done in parts of at most `max_bytes`, and of which `rest` is left.
+/// Every part but the last ends where a block does, since a block that two parts shared could be seen half changed.
+pub fn part_bytes(rest: Range<u64>, max_bytes: u32) -> u32 {
+    assert!(max_bytes as usize >= BLOCK_BYTES, "a part cannot hold a block");
+    let limit = rest.start + u64::from(max_bytes);
+    let end = if rest.end <= limit { rest.end } else { limit - limit % BLOCK_BYTES as u64 };
+    (end - rest.start).try_into().expect("it is at most `max_bytes`")
+}
+
 /// Which 4 MiB of a disk an object is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectIndex(pub u32);

@@ -4,7 +4,7 @@
 //! never fetched again.
 
 use paddock_gateway::{Export, Io, IoError, Outcome};
-use paddock_types::{MAX_REQUEST_BYTES, RequestCost};
+use paddock_types::{MAX_REQUEST_BYTES, RequestCost, part_bytes};
 use virtio_bindings::virtio_blk::*;
 
 use crate::chain::Chain;
@@ -14,7 +14,7 @@ use crate::{Access, QueueError};
 pub const SECTOR_BYTES: u64 = 512;
 /// The most that one request may discard or zero: 1 GiB.
 pub const MAX_ZERO_SECTORS: u32 = 1 << 21;
-/// A larger read or write is done in parts of this size, one after another, because the worker serves
+/// A larger read or write is done in parts of at most this size, one after another, because the worker serves
 /// nobody else while it copies.
 pub const PART_BYTES: u32 = 2 << 20;
 /// The size of a request's header: a type, a priority and a sector.
@@ -128,8 +128,14 @@ impl Request {
         else {
             return self.answer(VIRTIO_BLK_S_OK, 0, log);
         };
-        self.done_bytes = length.min(self.done_bytes + PART_BYTES);
+        self.done_bytes += self.next_range(offset, length).1;
         self.part(offset, length, log)
+    }
+
+    /// The offset and the length of the first part of this range that is not done.
+    fn next_range(&self, offset: u64, length: u32) -> (u64, u32) {
+        let start = offset + u64::from(self.done_bytes);
+        (start, part_bytes(start..offset + u64::from(length), PART_BYTES))
     }
 
     /// The next part of a read or a write of this range, or its answer if none is left.
@@ -138,8 +144,7 @@ impl Request {
         if self.done_bytes == length {
             return self.answer(VIRTIO_BLK_S_OK, if is_read { length } else { 0 }, log);
         }
-        let (offset, length) =
-            (offset + u64::from(self.done_bytes), PART_BYTES.min(length - self.done_bytes));
+        let (offset, length) = self.next_range(offset, length);
         if is_read {
             return Ok(Progress::Submit(Io::Read { offset, length }));
         }

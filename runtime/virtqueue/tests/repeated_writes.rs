@@ -220,6 +220,22 @@ impl Scene {
 }
 
 #[test]
+fn a_long_request_is_cut_only_between_blocks() {
+    let mut scene = Scene::new();
+    scene.queues[0].read(512, PART_BYTES + 8192);
+    scene.queues[0].queue(VIRTIO_BLK_T_OUT, 512, &vec![NEW; PART_BYTES as usize + 8192], 0);
+    for _ in 0..2 {
+        let (mut next, mut parts) = (scene.begin(0), Vec::new());
+        while let Some(part) = next {
+            parts.push(part.2.data_bytes());
+            next = scene.carry_out(part);
+        }
+        scene.publish();
+        assert_eq!(parts, [PART_BYTES - 512, 8192 + 512]);
+    }
+}
+
+#[test]
 fn a_repeated_write_does_not_come_back_after_a_read_that_was_begun_later() {
     let mut scene = Scene::new();
     scene.write_behind_a_slow_request();

@@ -84,6 +84,17 @@ fn zeroing_without_a_hole_writes_zeroes_piece_by_piece_and_answers_once() {
 }
 
 #[test]
+fn a_long_zeroing_is_cut_only_between_blocks() {
+    let mut transmission = Transmission::new(SIMPLE);
+    let (tag, _) = commands(&mut transmission, &request(WRITE_ZEROES, 2, 1, 512, 9 << 20)).remove(0);
+    let mut cuts = Vec::new();
+    while let Some(Command::Write { offset, .. }) = transmission.complete(tag, Ok(Answer::Done)) {
+        cuts.push(offset);
+    }
+    assert_eq!(cuts, [4 << 20, 8 << 20]);
+}
+
+#[test]
 fn a_write_takes_nothing_until_it_is_admitted() {
     let mut transmission = Transmission::new(SIMPLE);
     let bytes = [request(WRITE, 0, 1, 0, 4), b"data".to_vec()].concat();
