@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Attachment, Connection, Disk, Limits, NewDisk, Removal, SnapshotsFate};
+use paddock_admin_types::{Attachment, Connection, Disk, Kind, Limits, NewDisk, Removal, SnapshotsFate};
 
 use super::labels::{self, Filter, NewLabels};
 use super::{images, map, snapshots};
@@ -249,7 +249,11 @@ impl Remove {
         if let Ok(snapshot) = name.parse() {
             return snapshots::remove_snapshot(context, client, &snapshot, &confirmation);
         }
-        let disk = client.disk(&name)?;
+        let disk = client.disk(&name);
+        if force && disk.as_ref().is_err_and(|problem| problem.kind == Kind::NotFound) {
+            client.await_fences()?;
+        }
+        let disk = disk?;
         let risk = if purge || client.settings()?.trash_ms == 0 {
             format!("This deletes all data on {name}, for good.")
         } else {

@@ -132,7 +132,11 @@ fn unmap(context: &Context, name: &str, host: &Host, force: bool) -> Outcome {
         remove_device(&token)?;
     } else {
         let client = context.client()?;
-        for OwnToken { token, is_connected } in own_tokens(&client, Some(name), Some(&host.gateway))? {
+        let tokens = own_tokens(&client, Some(name), Some(&host.gateway))?;
+        if tokens.is_empty() {
+            client.await_fences()?;
+        }
+        for OwnToken { token, is_connected } in tokens {
             if is_connected && Mapping::of_token(&token).is_none() {
                 let message = format!("{name} is mapped on {}, which is not this host", host.gateway);
                 let next =

@@ -1,8 +1,11 @@
 //! `paddock attachment`, and QEMU's own client with the tokens that it issues.
 
+use std::thread;
 use std::time::Duration;
 
-use paddock_admin_types::{AttachmentRole, Disk, DiskAttachment, IssuedAttachment, KeyKind};
+use paddock_admin_types::{
+    AttachmentRole, Disk, DiskAttachment, IssuedAttachment, KeyKind, NewAttachment, NodeState, VoterState,
+};
 use paddock_dev::Options;
 use paddock_load::Client;
 use paddock_load::nbd::{Map, Mapper};
@@ -235,4 +238,32 @@ fn a_token_that_has_lost_a_connection_gets_every_dirty_bitmap_but_a_later_one_of
     let refusal = back_up(&kept, 0).err().expect("a bitmap that may be in use was forgotten");
     assert!(refusal.to_string().contains("a new name or token"), "{refusal}");
     back_up(&rig.issue("vm --host g1 --read-only --label next"), 0).unwrap();
+}
+
+#[test]
+fn a_repeated_command_that_finds_nothing_to_remove_waits_for_the_nodes_that_could_still_serve_the_host() {
+    let rig = Rig::with(&Options { nodes: 5, lease: Duration::from_secs(4), ..rig::options() });
+    let commands = [("a", "disk unmap a --host g1"), ("b", "disk remove b --force --yes")];
+    for (disk, _) in commands {
+        rig.run(&format!("disk create {disk} 4M"));
+        rig.admin().create_attachment(&NewAttachment::writer(disk, "g1", "disk map")).unwrap();
+    }
+    rig.settle();
+    let followers = rig.status().voters.into_iter().filter(|it| it.state != VoterState::Leading);
+    let silent = Vec::from_iter(followers.map(|it| it.node).take(2));
+    rig.pause(&silent).unwrap();
+    let rig = &rig;
+    thread::scope(|scope| {
+        for (disk, command) in commands {
+            scope.spawn(move || rig.attempt(command));
+            scope.spawn(move || {
+                let admin = rig.admin();
+                until("the token is gone", || {
+                    admin.attachments(None, None).unwrap().iter().all(|it| it.disk != disk)
+                });
+                rig.attempt(command);
+                assert!(admin.nodes().unwrap().iter().any(|node| node.state != NodeState::Up), "{command}");
+            });
+        }
+    });
 }

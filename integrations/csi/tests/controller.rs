@@ -6,6 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 use std::{iter, thread};
 
+use paddock_admin_types::{NodeState, VoterState};
 use paddock_dev::Cluster;
 use paddock_nbd_client::{Client, Uri};
 use support::proto::access::Mode;
@@ -23,7 +24,11 @@ struct Site {
 
 impl Site {
     fn new() -> Self {
-        let (folder, cluster) = support::cluster();
+        Self::with_nodes(3)
+    }
+
+    fn with_nodes(nodes: usize) -> Self {
+        let (folder, cluster) = support::cluster(nodes);
         let socket = folder.path().join("csi");
         let driver = Service::start(DRIVER, |it| {
             it.arg("--socket")
@@ -115,6 +120,26 @@ fn a_volume_moves_to_another_node_only_once_the_first_is_fenced_even_if_that_han
     site.cluster.resume(&["g1"]).unwrap();
     old.write(0, &[2; 512]).unwrap_err();
     assert_eq!(new.read(0, 512).unwrap(), [1; 512]);
+}
+
+#[test]
+fn a_repeated_detachment_waits_for_the_nodes_that_could_still_serve_the_host() {
+    let site = Site::with_nodes(5);
+    let (admin, volume) = (site.cluster.client().unwrap(), site.csi.create(new_volume("data", 8)).unwrap());
+    let attached = site.csi.attach(&volume, "g1", access(Mode::OneNode, None)).unwrap();
+    let followers = || {
+        let voters = admin.status().unwrap().voters.into_iter();
+        Vec::from_iter(voters.filter(|it| it.state == VoterState::Voting).map(|it| it.node))
+    };
+    until("all nodes vote", || followers().len() == 4);
+    let silent = &followers()[2..];
+    site.cluster.pause(silent).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| admin.remove_attachment(&attached.attachment["token"]));
+        until("the token is gone", || admin.attachments(None, None).unwrap().is_empty());
+        site.csi.detach(&volume, "g1");
+        assert!(admin.nodes().unwrap().iter().any(|node| node.state != NodeState::Up));
+    });
 }
 
 #[test]

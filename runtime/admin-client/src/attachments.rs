@@ -2,7 +2,8 @@
 
 use http::Method;
 use paddock_admin_types::{
-    Attachment, Connection, Disk, DiskAttachment, Gateway, IssuedAttachment, NewAttachment, RemovedAttachment,
+    Attachment, Connection, Disk, DiskAttachment, Gateway, IssuedAttachment, NIL_TOKEN, NewAttachment,
+    RemovedAttachment,
 };
 
 use crate::transport::Request;
@@ -52,6 +53,12 @@ impl Client {
     /// Returns once the token's client can write nothing more.
     pub fn remove_attachment(&self, token: &str) -> Result<RemovedAttachment> {
         self.send(&Request::new(Method::DELETE, format!("/attachments/{}", escaped(token))))
+    }
+
+    /// Returns once no token that is gone by now can write. A token leaves the lists before its host is fenced, so
+    /// whoever finds nothing to remove must still wait for this.
+    pub fn await_fences(&self) -> Result<()> {
+        self.remove_attachment(NIL_TOKEN).map(drop)
     }
 
     /// Takes over every disk of the host, and with `force` even those that it opens meanwhile.

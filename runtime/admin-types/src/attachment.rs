@@ -4,6 +4,8 @@ use paddock_nvme::identity;
 
 /// Where the package has a gateway serve NVMe/TCP.
 pub const DEFAULT_PORTAL: &str = "127.0.0.1:4420";
+/// Is never issued. Removing it changes nothing, and waits until every host that has lost a disk so far is fenced.
+pub const NIL_TOKEN: &str = "0-000000000000000000000000";
 
 super::json! {
     /// One client's right to use a disk or a snapshot through one gateway.

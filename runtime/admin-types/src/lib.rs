@@ -20,7 +20,7 @@ mod status;
 mod top;
 
 pub use attachment::{
-    AttachmentRole, DEFAULT_PORTAL, DiskAttachment, IssuedAttachment, KeyKind, NewAttachment,
+    AttachmentRole, DEFAULT_PORTAL, DiskAttachment, IssuedAttachment, KeyKind, NIL_TOKEN, NewAttachment,
     RemovedAttachment,
 };
 pub use audit::{AuditEntry, AuditFilter, AuditLog};

@@ -1,5 +1,6 @@
 //! Attaching a volume to a node, and detaching it, which fences that node.
 
+use paddock_admin_client::Client;
 use paddock_admin_types::NewAttachment;
 
 use super::Controller;
@@ -23,12 +24,16 @@ impl Controller {
 
     /// Returns once the node can write no more, even if it is dead or cut off. Naming no node means all of them.
     pub(crate) fn controller_unpublish_volume(&self, Detach { volume, node }: &Detach) -> Outcome {
-        for attachment in self.find(|client| client.attachments(Some(volume), None))?.unwrap_or_default() {
-            if let (Some(token), Some(LABEL)) = (&attachment.token, attachment.label.as_deref())
-                && (node.is_empty() || attachment.host == *node)
-            {
-                self.ask(|client| client.remove_attachment(token))?;
-            }
+        let all = self.find(|client| client.attachments(Some(volume), None))?.unwrap_or_default();
+        let meant = all
+            .into_iter()
+            .filter(|it| it.label.as_deref() == Some(LABEL) && (node.is_empty() || it.host == *node));
+        let tokens = Vec::from_iter(meant.filter_map(|it| it.token));
+        if tokens.is_empty() {
+            self.ask(Client::await_fences)?;
+        }
+        for token in tokens {
+            self.ask(|client| client.remove_attachment(&token))?;
         }
         Ok(Empty {})
     }

@@ -23,7 +23,7 @@ const WRITER: &str = "n=1; while echo $n >>/data/log && sync /data/log; do echo 
 #[test]
 fn kubernetes_keeps_a_pod_s_data_through_faults_and_fences_the_node_that_it_has_left() {
     let image = Image::build(&["containerd", "runc", "iptables", "python3-grpcio"], "");
-    let (folder, cluster) = support::cluster();
+    let (folder, cluster) = support::cluster(3);
     let kubernetes = &Kubernetes::start(
         &folder.path().join("kubernetes"),
         cluster.manifest().unwrap().first_gateway().address,

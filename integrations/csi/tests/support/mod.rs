@@ -28,10 +28,10 @@ pub(crate) fn paddock() -> PathBuf {
     Path::new(DRIVER).with_file_name("paddock")
 }
 
-/// Three nodes in three zones, and the gateways `g1` and `g2`.
-pub(crate) fn cluster() -> (TempDir, Cluster) {
+/// This many nodes, and the gateways `g1` and `g2`.
+pub(crate) fn cluster(nodes: usize) -> (TempDir, Cluster) {
     let folder = TempDir::with_prefix("paddock-test-").unwrap();
-    let options = Options { nodes: 3, gateways: 2, ..Options::default() };
+    let options = Options { nodes, gateways: 2, ..Options::default() };
     let cluster = Cluster::up(folder.path(), paddock(), &options, Lifetime::Handle).unwrap();
     (folder, cluster)
 }

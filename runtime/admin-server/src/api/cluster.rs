@@ -178,9 +178,9 @@ impl Cluster {
         Ok(Committed { view: self.within_scope(self.handle.view()), id: key.id })
     }
 
-    /// Waits until no quorum of replicas can serve a host that the command has fenced. Replicas that are cut off
+    /// Waits until no quorum of replicas can serve a host that is fenced in this view. Replicas that are cut off
     /// together with that host would otherwise go on doing so until their leases end.
-    pub(super) async fn await_fence(&self, committed: &Committed) -> Result<(), ApiError> {
+    pub(super) async fn await_fence(&self, committed: &View) -> Result<(), ApiError> {
         let wait = async {
             loop {
                 let ClusterReport { view, reports, .. } = self.report(Freshness { last_known: true }).await?;

@@ -173,12 +173,13 @@ pub(super) async fn remove(
         SnapshotsFate::Keep => membership::SnapshotsFate::Kept,
     });
     let how = membership::Removal { force, purge, snapshots };
-    let committed = cluster
-        .command(key, |view| Ok(Command::RemoveDisk { disk: find_disk(view, &name)?.id, how }))
-        .await?;
-    if force {
-        cluster.await_fence(&committed).await?;
+    let committed =
+        cluster.command(key, |view| Ok(Command::RemoveDisk { disk: find_disk(view, &name)?.id, how })).await;
+    // If the disk is gone, an earlier attempt may have removed it, and still wait for its host to be fenced.
+    if force && committed.as_ref().err().is_none_or(|refusal| refusal.0.kind == Kind::NotFound) {
+        cluster.await_fence(&cluster.handle.view()).await?;
     }
+    let committed = committed?;
     let disk = committed.disk()?;
     let in_trash = committed.view.disk(disk.id).is_some_and(membership::Disk::is_in_trash);
     Ok(Json(RemovedDisk { name: disk.plain_name().to_owned(), id: disk.id.0, in_trash }))

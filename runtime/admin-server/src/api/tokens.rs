@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use paddock_admin_types::{
-    AttachmentRole, DEFAULT_SOCKET, DiskAttachment, IssuedAttachment, KeyKind, Kind, NewAttachment, Problem,
-    RemovedAttachment,
+    AttachmentRole, DEFAULT_SOCKET, DiskAttachment, IssuedAttachment, KeyKind, Kind, NIL_TOKEN,
+    NewAttachment, Problem, RemovedAttachment,
 };
 use paddock_membership::{Attachment, Command, Disk, Key, KeyState, NewToken, Role, Token, View};
 use paddock_types::GatewayId;
@@ -106,6 +106,9 @@ pub(super) async fn create(
 ///
 /// Removing a writer promotes its standby, and removing a standby cancels the migration. The answer waits until no
 /// quorum of replicas can serve the token's host any more, which takes about a lease if some are cut off.
+///
+/// The token leaves the list of attachments before that. A caller that finds no token to remove must remove
+/// `0-000000000000000000000000`, which changes nothing, and waits in the same way for every earlier removal.
 #[utoipa::path(
     delete, path = "/attachments/{token}", operation_id = "remove_attachment",
     params(("token" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = RemovedAttachment))
@@ -115,6 +118,10 @@ pub(super) async fn remove(
     Path(token): Path<String>,
     key: IdempotencyKey,
 ) -> JsonResult<RemovedAttachment> {
+    if token == NIL_TOKEN {
+        cluster.await_fence(&*cluster.view().await?).await?;
+        return Ok(Json(RemovedAttachment { token, was_unknown: true }));
+    }
     let parsed = token.parse::<Token>().map_err(|error| Problem::new(Kind::Invalid, "bad_token", error))?;
     let committed = cluster.command(key, |_| Ok(Command::RemoveToken(parsed))).await?;
     cluster.await_fence(&committed).await?;
