@@ -15,6 +15,8 @@ SEAL_SECONDS = 3600
 # These pass by themselves. The first two mean that the disk waits for such a snapshot or clone.
 PASSING = ("snapshot_pending", "clone_pending", "overtaken")
 GONE = ("no_such_disk", "no_such_snapshot")
+# Removing this token only waits until the hosts of all removed tokens are fenced.
+NIL_TOKEN = "0-000000000000000000000000"
 
 
 class Disks:
@@ -68,14 +70,22 @@ class Disks:
         advice = "on that host, run `paddock join gateway` with this name"
         raise Refused({"code": "no_such_gateway", "message": f"no gateway is named {host!r}", "next": advice})
 
-    def detach(self, disk: str, host: str | None, label: str) -> None:
-        """Returns once the host, or with None every host, can no longer write under this label."""
+    def detach(self, disk: str, host: str | None, *labels: str) -> None:
+        """Returns once the host, or with None every host, can no longer write under these labels."""
+        # A token that an interrupted call has removed is not listed, although its host may still write.
+        if not self.remove_tokens(disk, host, *labels):
+            self._change("DELETE", f"/attachments/{NIL_TOKEN}")
+
+    def remove_tokens(self, disk: str, host: str | None, *labels: str) -> bool:
+        """Returns whether there were any."""
+        attachments = []
         with _ignoring(*GONE):
             attachments = self.api.get(f"/attachments?disk={quote(disk, safe='')}")
-            # Removing the writer first would promote its standby.
-            for it in sorted(attachments, key=lambda it: it["role"] == "writer"):
-                if (it["disk"], it["label"]) == (disk, label) and host in (None, it["host"]):
-                    self._change("DELETE", f"/attachments/{it['token']}")
+        own = [it for it in attachments if it["disk"] == disk and it["label"] in labels and host in (None, it["host"])]
+        # Removing the writer first would promote its standby.
+        for it in sorted(own, key=lambda it: it["role"] == "writer"):
+            self._change("DELETE", f"/attachments/{it['token']}")
+        return bool(own)
 
     def _change(self, method: str, path: str, body: object = None) -> Any:
         for _ in _patiently(f"{method} {path}"):

@@ -15,6 +15,7 @@ from oslo_concurrency import processutils
 from oslo_config import cfg
 from oslo_log import log
 
+from paddock_cinder import records
 from paddock_cinder.api import Api, Refused
 from paddock_cinder.disks import Disks, Json
 
@@ -98,7 +99,8 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
             "reserved_percentage": self.configuration.reserved_percentage,
             "QoS_support": True,
             "online_extend_support": True,
-            "sparse_copy_volume": True,
+            # Otherwise Cinder skips a source's zeroes even if it copies onto a volume that has data.
+            "sparse_copy_volume": False,
             "multiattach": False,
         }
 
@@ -124,7 +126,7 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
     @_reported
     def delete_volume(self, volume: Volume) -> None:
         """A host's token keeps the disk, whatever Cinder's records say: an admin can reset those under a running VM."""
-        self._disks.detach(volume.name, None, IMAGE_COPY)
+        self._disks.remove_tokens(volume.name, None, IMAGE_COPY)
         self._disks.remove_snapshot(volume.name, UPLOAD)
         try:
             self._disks.remove(volume.name)
@@ -158,20 +160,20 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
     @_reported
     def initialize_connection(self, volume: Volume, connector: Json, **kwargs: Any) -> Json:
         """Cinder allows a second attachment only for the same instance, so one on another host is for its migration."""
-        self._disks.detach(volume.name, None, IMAGE_COPY)
+        self._disks.remove_tokens(volume.name, None, IMAGE_COPY)
         self._apply_limits(volume)
         issued = self._disks.attach(volume.name, connector["host"], CONNECTION, standby=True)
+        records.begin(connector)
         address, port = issued["portal"].rsplit(":", 1)
         data = {"target_nqn": issued["nqn"], "vol_uuid": issued["uuid"], "portals": [[address, port, "tcp"]]}
         return {"driver_volume_type": "nvmeof", "data": {**data, "discard": True}}
 
     @_reported
     def terminate_connection(self, volume: Volume, connector: Json | None, **kwargs: Any) -> None:
-        """An instance that is resized or rebuilt on its own host has two attachments there, which share a token."""
-        host = None if connector is None else connector["host"]
-        sharers = [it for it in volume.volume_attachment if host and (it.connector or {}).get("host") == host]
-        if len(sharers) < 2:
-            self._disks.detach(volume.name, host, CONNECTION)
+        if connector is None:
+            self._disks.detach(volume.name, None, CONNECTION)
+        elif records.end(volume, connector):
+            self._disks.detach(volume.name, connector["host"], CONNECTION)
 
     def validate_connector(self, connector: Json) -> None:
         if not connector.get("host"):
@@ -199,7 +201,7 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
             try:
                 _copy("-n", raw, self._disks.attach(volume.name, self._gateway, IMAGE_COPY)["uri"])
             finally:
-                self._disks.detach(volume.name, None, IMAGE_COPY)
+                self._disks.remove_tokens(volume.name, None, IMAGE_COPY)
 
     @_reported
     def copy_volume_to_image(

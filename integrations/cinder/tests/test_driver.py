@@ -1,6 +1,7 @@
 """The driver with Cinder's own objects and database, against a real cluster. QEMU uses its tokens over NBD."""
 
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -10,8 +11,8 @@ from oslo_config import cfg
 objects.register_all()
 
 from cinder.db import migration  # noqa: E402
-from cinder.volume import configuration, qos_specs, volume_types  # noqa: E402
-from paddock_cinder.driver import GIB, OPTIONS, PaddockDriver  # noqa: E402
+from cinder.volume import manager, qos_specs, volume_types, volume_utils  # noqa: E402
+from paddock_cinder.driver import GIB  # noqa: E402
 
 
 class Backend:
@@ -19,9 +20,11 @@ class Backend:
 
     def __init__(self, cluster):
         self.cluster, self.context = cluster, context.get_admin_context()
-        self.driver = PaddockDriver(configuration=configuration.Configuration(OPTIONS, config_group="paddock"))
+        self.manager = manager.VolumeManager("paddock_cinder.driver.PaddockDriver", service_name="paddock")
+        self.driver = self.manager.driver
         self.driver.do_setup(self.context)
         self.driver.check_for_setup_error()
+        self.driver.set_initialized()
 
     def record(self, size=1, kind=None):
         kind = kind or volume_types.get_default_volume_type()
@@ -45,6 +48,19 @@ class Backend:
     def attach(self, volume, host):
         self.driver.initialize_connection(volume, {"host": host})
         return self.cluster.uri(volume.name, host)
+
+    def attachment(self, volume, host, mode="null"):
+        """Has Cinder's own manager make an attachment, and returns its record."""
+        record = objects.VolumeAttachment(self.context, volume_id=volume.id, attach_mode=mode)
+        record.create()
+        self.manager.attachment_update(self.context, volume, {"host": host}, record.id)
+        return record
+
+    def end(self, record):
+        """The record stays, since Cinder's API deletes it only afterwards."""
+        self.manager.attachment_delete(
+            self.context, record.id, objects.Volume.get_by_id(self.context, record.volume_id)
+        )
 
     def use(self, volume, *commands):
         has_worked = works(self.attach(volume, "g1"), *commands)
@@ -162,6 +178,54 @@ def test_a_host_keeps_the_volume_until_the_last_of_its_attachments_ends(backend)
         backend.driver.terminate_connection(objects.Volume.get_by_id(backend.context, volume.id), connector)
         record.destroy()
         assert works(uri, "write 0 4k") == is_kept
+
+
+def test_two_attachments_of_one_host_that_end_at_once_fence_it_but_one_that_ends_twice_does_not(backend, cluster):
+    volume = backend.volume()
+    first, second = (backend.attachment(volume, "g1") for _ in range(2))
+    uri = cluster.uri(volume.name, "g1")
+    for record, is_kept in (first, True), (first, True), (second, False):
+        backend.end(record)
+        assert works(uri, "write 0 4k") == is_kept
+
+
+def test_a_forced_detachment_fences_a_host_that_has_two_attachments(backend, cluster):
+    volume = backend.volume()
+    for _ in range(2):
+        backend.attachment(volume, "g1")
+    uri = cluster.uri(volume.name, "g1")
+    backend.manager.terminate_connection(backend.context, volume.id, {"host": "g1"})
+    assert not works(uri, "write 0 4k")
+
+
+def test_a_repeated_detachment_waits_for_the_nodes_that_could_still_serve_the_host(backend, cluster):
+    volume = backend.volume()
+    token = backend.attach(volume, "g1").split("~")[1].split("?")[0]
+    silent = [it["node"] for it in cluster.run("status")["voters"] if it["state"] != "leading"][-2:]
+    cluster.dev(f"pause {' '.join(silent)}")
+    try:
+        with ThreadPoolExecutor() as pool:
+            pool.submit(cluster.run, f"attachment remove {token}")
+            while cluster.run(f"attachment list {volume.name}"):
+                time.sleep(0.01)
+            backend.driver.terminate_connection(volume, {"host": "g1"})
+            assert any(it["state"] != "up" for it in cluster.run("node list") if it["name"] in silent)
+    finally:
+        cluster.dev(f"resume {' '.join(silent)}")
+        cluster.run("wait")
+
+
+def test_a_copy_that_cinder_makes_onto_a_volume_replaces_its_data_with_zeroes_too(backend, tmp_path, monkeypatch):
+    # A device cannot be truncated, so nothing may truncate the file that stands for it.
+    monkeypatch.setattr(volume_utils, "check_for_odirect_support", lambda *_: False)
+    source, target = tmp_path / "source", tmp_path / "target"
+    source.write_bytes(bytes(2 << 20))
+    target.write_bytes(b"\1" * (2 << 20))
+    sparse = backend.driver.get_volume_stats(refresh=True)["sparse_copy_volume"]
+    volume_utils.copy_volume(
+        str(source), str(target), 2, "1M", sparse=sparse, execute=lambda *dd, **_: subprocess.run([*dd, "conv=notrunc"])
+    )
+    assert not any(target.read_bytes())
 
 
 def test_a_host_without_a_gateway_is_refused_with_that_reason(backend):
