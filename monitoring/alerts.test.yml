@@ -122,6 +122,7 @@ tests:
       - { series: 'paddock_cluster_exception{code="RECOVERY_PAUSED",instance="a"}', values: '1x300' }
       - { series: 'paddock_cluster_exception{code="TOO_FEW_ZONES",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="HOST_SPANS_ZONES",instance="a"}', values: '0x200 1x100' }
+      - { series: 'paddock_cluster_exception{code="OTHER_HISTORY",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="NODES_FLAPPING",instance="a"}', values: '0x200 1x100' }
     promql_expr_test:
       - eval_time: 2h
@@ -135,6 +136,7 @@ tests:
           - { labels: '{alertname="PaddockRecoveryPaused"}', value: 1 }
           - { labels: '{alertname="PaddockTooFewZones"}', value: 1 }
           - { labels: '{alertname="PaddockHostSpansZones"}', value: 1 }
+          - { labels: '{alertname="PaddockOtherHistory"}', value: 1 }
           - { labels: '{alertname="PaddockNodesFlapping"}', value: 1 }
 
   - name: a disk goes bad

@@ -27,6 +27,14 @@ groups:
           summary: "Some data has too few copies left."
           runbook: runbooks.md#data_lost
 
+      - alert: PaddockOtherHistory
+        expr: max(paddock_cluster_exception{code="OTHER_HISTORY"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A host has shown changes that this cluster has lost, or has never had."
+          runbook: runbooks.md#other_history
+
       - alert: PaddockDisksStalled
         expr: max(paddock_cluster_disks_stalled) > 0
         for: 30s

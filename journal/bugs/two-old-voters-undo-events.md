@@ -1,4 +1,4 @@
-# Two voters with old drives at once undo events (open)
+# Two voters with old drives at once undo events
 
 ## How it showed
 
@@ -11,7 +11,22 @@ The design stated the limit, and it was staged for the README's known issues.
 
 ## Fix
 
-None is possible. Take three voters, of which C is off, and two runs that are the same up to a moment *t*:
+A review of the stated limits found that the proof below covers only runs in which nothing else remembers the event. The likely case is another: system drives are restored from a backup, and the stores and the other nodes are current.
+
+- **A restarted voter asks the other voters and eight more nodes for the newest entry that their logs and stores know to be committed.** It fetches what a log has. If only a store remembers the entry, it ignores its survey and waits,
+  and `force-quorum` says that it is not safe. With one old drive a survey finds every committed entry, so no run that went on before needs an operator now.
+- **A store that comes too late for that [is set aside](vanished-disk-leaves-no-sign.md),** and the leader begins an era, so that no lost generation or id is used again.
+- **The state records where each of the last 256 terms began, and a survey skips a random number of terms.** Within one era a store's mark was judged by its position alone, so it passed as soon as the new log had grown past it.
+
+Gateways are not asked, since a hostile one could then block every cold start. One that remembers more stops, and [status names it](two-histories-ignore-each-other.md).
+
+Putting the stores' marks into the survey's own replies was considered and not built. A forced voter takes the newest of those replies for its floor, which nobody could then reach.
+
+## What remains
+
+A store records only some entries, and not a mere attachment. If only such entries are undone, and no node's log has them, nothing but a running gateway shows it.
+
+If nothing remembers the event, no fix is possible. Take three voters, of which C is off, and two runs that are the same up to a moment *t*:
 
 1. A and B commit an event, lose power, and come back with their drives as of *t*.
 2. A and B lose power at *t*, and their drives are sound.
@@ -23,12 +38,11 @@ The same holds for a `force-quorum` through one old drive. The voters that run h
 
 ## Cost
 
-None.
+A cold start waits 0.5 s for nodes that do not answer, and up to half a lease for a store that is being opened. Two messages and a table of the state need format 3.
 
 ## Test
 
-`two_voters_with_old_drives_at_once_lose_no_disk` is expected to fail. `old_drives_leave_the_voters_just_what_an_earlier_blackout_does` plays both runs, and finds the same files.
+`old_voters_undo_nothing_that_a_node_remembers_which_starts_just_after_them`, `old_voters_wait_for_the_operator_if_a_store_remembers_an_entry_that_they_lack`,
+`a_store_that_comes_late_with_an_entry_that_old_voters_undid_is_set_aside_and_ends_the_era`, and with real processes `old_event_logs_beside_current_stores_lose_no_disk_without_the_operator`.
 
-## Attack
-
-There is no fix to attack.
+`two_voters_with_old_drives_at_once_can_lose_a_disk` is expected to fail. `old_drives_leave_the_voters_just_what_an_earlier_blackout_does` plays both runs of the proof, and finds the same files.

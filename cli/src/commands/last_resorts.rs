@@ -2,8 +2,8 @@
 //!
 //! Each says exactly what is at risk, and acts only when the operator confirms.
 
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use paddock_admin_types::{Kind, Loss, Problem, Status, VoterState, VoterStatus};
 use serde_json::json;
@@ -123,8 +123,24 @@ fn names(voters: &[VoterStatus], is_wanted: impl Fn(&VoterStatus) -> bool) -> Ve
 impl AcceptLoss {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
-        let loss =
+        let mut loss =
             if self.whole_copies { client.loss_beside_whole_copies() } else { client.loss(&self.nodes) }?;
+        let mut accepted: Option<Loss> = None;
+        // A host that still runs in another history is listed again at once.
+        while !loss.hosts_with_lost_changes.iter().all(|host| has_listed(accepted.as_ref(), host)) {
+            self.confirmation.ask(risk_of_lost_changes(&loss), "lose changes")?;
+            client.accept_loss(&loss)?;
+            accepted = Some(mem::replace(&mut loss, client.loss(&self.nodes)?));
+        }
+        if let Some(accepted) = accepted.filter(|_| loss.slots.is_empty() && loss.unverified_slots.is_empty())
+        {
+            let hosts = list(&accepted.hosts_with_lost_changes);
+            let outcome = format!(
+                "gave up the changes that only {hosts} had\ncheck that your disks and snapshots exist"
+            );
+            context.show(&accepted, outcome);
+            return Ok(());
+        }
         if !loss.slots.is_empty() {
             self.confirmation.ask(risks_of(&loss), "lose data")?;
         } else if !loss.unverified_slots.is_empty() {
@@ -142,6 +158,19 @@ impl AcceptLoss {
         context.show(&loss, outcome);
         Ok(())
     }
+}
+
+fn has_listed(loss: Option<&Loss>, host: &String) -> bool {
+    loss.is_some_and(|loss| loss.hosts_with_lost_changes.contains(host))
+}
+
+fn risk_of_lost_changes(loss: &Loss) -> String {
+    format!(
+        "The cluster has lost changes that these hosts had acted on: {}. Disks and snapshots may have vanished, or come \
+         back with later data. This lets any drives that were set aside rejoin, and they then delete the blocks of \
+         whatever has vanished. This cannot be undone.",
+        loss.hosts_with_lost_changes.join(", ")
+    )
 }
 
 fn risks_of(loss: &Loss) -> String {

@@ -68,6 +68,7 @@ codes! {
     StandIns = "STAND_INS", Degraded, "nothing; they end once the reserved nodes have rebooted, or after paddock maintenance end";
     WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
     BlocksLost = "BLOCKS_LOST", Degraded, "start any absent replica; otherwise restore the files there from a backup, or see paddock disk recover";
+    OtherHistory = "OTHER_HISTORY", Warning, "stop any of them that runs as a second cluster, and check your disks and snapshots; then paddock accept-loss";
     LinksBroken = "LINKS_BROKEN", Warning, "look at the MTU, cable, switch port and firewall of those hosts; stop no other zone until then";
     DrivesSlow = "DRIVES_SLOW", Warning, "paddock top, and look at those drives and their hosts; if it lasts, paddock drive replace";
     DrivesFailed = "DRIVES_FAILED", Warning, "paddock drive replace, or paddock drive remove; their copies are made anew meanwhile";
@@ -101,6 +102,7 @@ pub(crate) fn find(
 ) -> Vec<Exception> {
     let mut found = ExceptionList { state, list: Vec::new() };
     found.in_slots(reports, health, findings);
+    found.in_lost_entries();
     found.in_unverified_seats();
     found.in_drives(reports);
     found.in_outages();
@@ -167,6 +169,29 @@ impl ExceptionList<'_> {
         }
     }
 
+    /// Names the drives and processes that remember entries which the log has lost. Those drives must be accepted before
+    /// any lost slot, so they take the place of that exception.
+    fn in_lost_entries(&mut self) {
+        let state = self.state;
+        let nodes = BTreeSet::from_iter(state.drives_set_aside().map(|(_, node)| node.to_owned()));
+        if !nodes.is_empty() {
+            self.list.retain(|exception| exception.code != Code::DataLost);
+            let prefix = "the cluster has lost its latest changes, so disks or snapshots may have vanished; the drives \
+                          that acted on those changes are set aside, unchanged, on";
+            self.names(Code::DataLost, prefix, nodes.into_iter().collect());
+            self.advise(
+                Code::DataLost,
+                "copy those drives if you may need their blocks; then paddock accept-loss",
+            );
+        }
+        let forked = state.forked_peers().map(|peer| state.peer_name(peer)).collect();
+        self.names(
+            Code::OtherHistory,
+            "seen with changes that this cluster has never had, or has lost",
+            forked,
+        );
+    }
+
     /// Names the replicas that reads wait for, because other drives may be old (rejoin rule).
     fn in_unverified_seats(&mut self) {
         let state = self.state;
@@ -229,11 +254,13 @@ impl ExceptionList<'_> {
     /// Names the drives that their nodes do without, each with all that helps to find it.
     fn in_outages(&mut self) {
         let state = self.state;
+        let set_aside = BTreeSet::from_iter(state.drives_set_aside().map(|(drive, _)| drive));
         for (code, prefix, is_failed) in
             [(Code::DrivesFailed, "failed", true), (Code::DrivesAway, "away", false)]
         {
             let concerned = state
                 .drives_needing_care()
+                .filter(|(drive, _)| !set_aside.contains(drive))
                 .filter(|&(drive, it)| it.is_failed() == is_failed && !state.is_host_out(drive.host()));
             let drives = concerned.filter_map(|(drive, it)| {
                 let trouble = match it.outage.as_ref()?.trouble {

@@ -60,6 +60,7 @@ pub struct Health {
     removals_pending: bool,
     has_lost_blocks: bool,
     has_culprits: bool,
+    has_drives_set_aside: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -187,6 +188,7 @@ impl Health {
         let culprits = Culprits::of(state, reports);
         health.has_culprits =
             !culprits.slow_drives.is_empty() || culprits.links_after(state, waited).next().is_some();
+        health.has_drives_set_aside = state.drives_set_aside().next().is_some();
         health.exceptions = exception::find(state, reports, &space, &health, &findings, &culprits);
         let levels = health.exceptions.iter().map(|each| each.code.level());
         health.level =
@@ -203,6 +205,7 @@ impl Health {
             && !self.removals_pending
             && !self.has_lost_blocks
             && !self.has_culprits
+            && !self.has_drives_set_aside
             && self.longest_silence.is_some_and(|silence| silence <= waited)
     }
 
@@ -305,6 +308,9 @@ impl Health {
     fn verdict(&self) -> String {
         let SlotCounts { in_use, degraded, .. } = self.slots;
         match self.level {
+            _ if self.has_drives_set_aside => {
+                "The cluster has lost its latest changes, and some drives wait for the operator.".into()
+            }
             Level::Stalled => {
                 format!(
                     "Too few copies are running to serve {} of {}.",

@@ -6,8 +6,9 @@ use std::time::Duration;
 use paddock_membership::{
     Drive, DriveArrival, DriveDeparture, DriveInfo, Event, Session, State, StoreReport, Trouble, Watermarks,
 };
-use paddock_types::{DriveId, DriveProof, Epoch, Losses, NodeId, Watermark};
+use paddock_types::{DriveId, DriveProof, Epoch, HistoryMark, Losses, NodeId, Watermark};
 
+use crate::log::LogId;
 use crate::{Outbox, Output};
 
 /// A longer path, serial number or problem is cut short, since every process keeps those of every drive.
@@ -87,6 +88,8 @@ pub(crate) struct OwnDrives {
     diagnoses: BTreeMap<DriveId, Diagnosis>,
     /// Each with its replica's latest rejoin when it asked. Only a later epoch answers the request.
     requests: BTreeMap<DriveId, (RejoinRequest, Option<Epoch>)>,
+    /// The entry that each store relied on when it last asked.
+    relied_on: BTreeMap<DriveId, HistoryMark>,
 }
 
 impl OwnDrives {
@@ -100,6 +103,7 @@ impl OwnDrives {
 
     pub(crate) fn request_rejoin(&mut self, state: &State, request: RejoinRequest) {
         let after = rejoin_epoch_of(&request, state);
+        self.relied_on.insert(request.drive, request.proof.relies_on);
         self.requests.insert(request.drive, (request, after));
     }
 
@@ -121,13 +125,33 @@ impl OwnDrives {
             .any(|(drive, it)| it.is_opening || (it.trouble.is_none() && !self.requests.contains_key(drive)))
     }
 
+    /// The newest entry that a store has recorded, and whether every store that is likely to has said so.
+    pub(crate) fn last_recorded(&self) -> (LogId, bool) {
+        let ids = self.relied_on.values().map(|mark| LogId { term: mark.term, position: mark.position });
+        let has_said = |(drive, it): (_, &Diagnosis)| {
+            self.relied_on.contains_key(drive) || (it.trouble.is_some() && !it.is_opening)
+        };
+        (ids.max().unwrap_or_default(), !self.is_empty() && self.diagnoses.iter().all(has_said))
+    }
+
+    /// An event that reports the stores which rely on entries that the log has lost, unless it knows of them all.
+    pub(crate) fn set_aside(&self, node_name: &str, state: &State) -> Option<Event> {
+        let marks = self.requests.iter().map(|(&drive, (request, _))| (drive, request.proof.relies_on));
+        let drives =
+            Vec::from_iter(marks.filter(|&(drive, mark)| {
+                !state.admits_store(drive, mark) && !state.is_set_aside(drive, mark)
+            }));
+        (!drives.is_empty()).then(|| Event::SetAside { node_name: node_name.into(), drives })
+    }
+
     /// The working drives that ask to rejoin. `heard` is what the voters have heard from earlier processes.
     pub(crate) fn arrivals(&self, state: &State, heard: &Watermarks) -> Vec<DriveArrival> {
         let arrival = |(&drive, (request, _)): (_, &(RejoinRequest, _))| {
             let diagnosis = self.diagnoses.get(&drive).filter(|it| it.trouble.is_none())?;
             let has_retired =
                 |record: &Drive| record.is_removed() && record.watermark.store == request.found.store;
-            (!state.drive(drive).is_some_and(has_retired)).then(|| DriveArrival {
+            let is_admitted = state.admits_store(drive, request.proof.relies_on);
+            (is_admitted && !state.drive(drive).is_some_and(has_retired)).then(|| DriveArrival {
                 number: drive.number(),
                 info: diagnosis.info.clone(),
                 opening: request.opening,

@@ -8,24 +8,32 @@ use std::fmt;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::lost_entries::LostEntries;
 use crate::{Format, State};
 
 /// Only events of [`Format::THIRD`] or later add to these, so they are empty in an earlier format.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Additions {}
+pub(crate) struct Additions {
+    pub(crate) lost_entries: LostEntries,
+}
 
 /// One field of [`Additions`], as it is encoded. A new kind goes last.
 #[derive(Serialize, Deserialize)]
-enum Table {}
+enum Table {
+    LostEntries(LostEntries),
+}
 
 impl Additions {
     fn tables(&self) -> Vec<Table> {
-        let Self {} = self.clone();
-        vec![]
+        let Self { lost_entries } = self.clone();
+        vec![Table::LostEntries(lost_entries)]
     }
 
-    fn with(self, table: Table) -> Self {
-        match table {}
+    fn with(mut self, table: Table) -> Self {
+        match table {
+            Table::LostEntries(table) => self.lost_entries = table,
+        }
+        self
     }
 }
 

@@ -191,6 +191,7 @@ impl State {
             Command::TrustWholeCopies(false) => "recovery whole-copies wait".to_owned(),
             Command::AcceptLoss { whole_copies: true, .. } => "accept-loss --whole-copies".to_owned(),
             Command::AcceptLoss { nodes, .. } => format!("accept-loss {}", all_named(nodes)),
+            Command::AcceptLostEntries { .. } => "accept-loss of the latest changes".to_owned(),
             Command::SetGrace(grace) => format!("recovery grace {}", span(*grace)),
             Command::SetHold(hold) => format!("gateway hold {}", span(*hold)),
             Command::PauseRecovery(true) => "recovery pause".to_owned(),

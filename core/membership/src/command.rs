@@ -290,6 +290,11 @@ pub enum Command {
         name: String,
         retention: Option<Retention>,
     },
+    /// Accepts the loss of the entries whose signs were logged up to this position. The drives that were set aside
+    /// then rejoin, and delete what the log does not know.
+    AcceptLostEntries {
+        through: Position,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

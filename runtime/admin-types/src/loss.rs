@@ -17,6 +17,10 @@ super::json! {
         pub unverified_slots: Vec<u32>,
         /// The exceptions among those: a remaining replica may have damaged blocks, which may stay unreadable.
         pub damaged_slots: Vec<u32>,
+        /// If any host is listed, the cluster has lost changes that those hosts had acted on, and no slot is listed yet.
+        /// Accepting lets their drives rejoin, and delete the blocks of disks that have vanished. Ask again after that.
+        #[serde(default)]
+        pub hosts_with_lost_changes: Vec<String>,
         /// What to send in order to accept exactly this.
         pub acceptance: LossAcceptance,
     }

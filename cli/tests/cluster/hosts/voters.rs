@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use paddock_admin_client::AdminConfig;
-use paddock_admin_types::{Status, VoterState};
+use paddock_admin_types::{Exception, Status, VoterState};
 use paddock_consensus::{HeardNote, HeartbeatNote};
 use paddock_daemon::Config;
 use paddock_types::NodeId;
@@ -115,6 +115,44 @@ fn a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says() 
     site.run("accept-loss --yes");
     site.run("wait --timeout 120s");
     assert_eq!(site.client("n2", "vm").read(0, 6).unwrap(), b"monday");
+}
+
+/// As when all system drives are restored from one night's backup.
+#[test]
+fn old_event_logs_beside_current_stores_lose_no_disk_without_the_operator() {
+    const NODES: [&str; 3] = ["n1", "n2", "n3"];
+    let mut site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    site.client("n1", "vm").write(0, b"monday").unwrap();
+    site.run("wait --timeout 120s");
+    let logs = NODES.map(|node| site.path(&format!("{node}/data/events")));
+    let backups = logs.each_ref().map(|log| fs::read(log).unwrap());
+    site.run("disk create new 4M");
+    site.client("n1", "new").write(0, b"tuesday").unwrap();
+    for node in NODES {
+        site.power_off(node);
+    }
+    for (log, backup) in logs.iter().zip(backups) {
+        fs::write(log, backup).unwrap();
+    }
+    for node in NODES {
+        site.start("node", node);
+    }
+
+    site.until_voters_wait(3);
+    until("the stores are heard", || site.refusal("", "force-quorum").contains("This is not safe"));
+    site.run("force-quorum --yes");
+    until("the drives are set aside", || {
+        let is_named = |it: &Exception| it.message.contains("set aside") && it.names.len() >= 2;
+        site.status().exceptions.iter().any(|it| it.code == "DATA_LOST" && is_named(it))
+    });
+    assert!(site.refusal("", "accept-loss").contains("Disks and snapshots may have vanished"));
+
+    until("all losses are accepted", || {
+        site.feed("", "accept-loss --yes");
+        site.status().settled
+    });
+    assert_eq!(site.client("n2", "vm/restarted").read(0, 6).unwrap(), b"monday");
 }
 
 #[test]

@@ -733,6 +733,27 @@ fn voters_that_a_forced_replacement_never_reached_can_elect_the_first_host() {
     assert_limit("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }
 
+#[test]
+fn two_histories_that_each_have_a_quorum_name_each_other_once_they_meet() {
+    let mut cluster = Cluster::of(5, 5);
+    cluster.run_for(seconds(1));
+    let copy = cluster.add_copy(4);
+    cluster.may_fork = true;
+    cluster.cut_off(&[0, 1, copy]);
+    cluster.start([copy]);
+    cluster.run_for(seconds(3));
+    cluster.force_quorum(0);
+    cluster.create_disk(0, "one");
+    cluster.create_disk(2, "other");
+
+    cluster.cuts.retain(|&(from, to)| from >= 4 || to >= 4);
+    cluster.run_for(LEASE * 2);
+    for (host, strangers) in [(0, [2, 3]), (2, [0, 1])] {
+        let named = cluster.forked_peers(host);
+        assert!(strangers.iter().any(|&it| named.contains(&cluster.process(it).peer)), "n{host}: {named:?}");
+    }
+}
+
 /// The copy is current, and looks like a reboot. So the command counts two whole logs of three.
 #[test]
 fn a_voter_that_a_forced_copy_never_reached_can_elect_the_original() {

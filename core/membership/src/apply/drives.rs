@@ -58,6 +58,7 @@ impl Change<'_> {
     ///
     /// A removed drive's number is free for another store. Its own store retires again, if a late event brings that back.
     fn take_in(&mut self, drive: DriveId, arrival: &DriveArrival) -> bool {
+        self.state.additions.lost_entries.set_aside.remove(&drive);
         let is_free =
             |record: &Drive| record.is_removed() && record.watermark.store != arrival.watermark.store;
         if self.state.drive(drive).is_none_or(is_free) {

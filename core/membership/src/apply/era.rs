@@ -11,6 +11,9 @@ impl Change<'_> {
     pub(super) fn follow_era(&mut self, entry: &Entry) {
         let Entry { position, term, .. } = *entry;
         let (era, follows) = (Era::of_term(term), self.state.mark);
+        if self.state.records_lost_entries() {
+            self.state.additions.lost_entries.note_term(entry);
+        }
         if era <= self.state.era() {
             if !entry.proposals.is_empty() {
                 self.state.mark = HistoryMark { term, position, ..follows };

@@ -1,18 +1,26 @@
 //! Showing what has been lost, and accepting that.
 
+use std::time::{Duration, Instant};
+
 use axum::Json;
 use axum::extract::{Query, State};
 use paddock_admin_types::{Kind, Loss, LossAcceptance, Problem};
 use paddock_credentials::Serial;
 use paddock_membership::words::natural;
 use paddock_membership::{Command, LossPlan, View};
-use paddock_types::NodeId;
+use paddock_types::{NodeId, Position};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
 use super::nodes::find_node;
 use super::{ApiError, JsonResult};
+
+/// Begins the fingerprint of a loss of entries.
+const LOST_CHANGES_PREFIX: &str = "changes-";
+/// How long an acceptance waits for the drives that it lets rejoin.
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -37,7 +45,9 @@ pub(super) async fn show(State(cluster): State<Cluster>, Query(named): Query<Nam
     let plan = move |view: &View| {
         if named.whole_copies { Ok(view.plan_whole_copies()) } else { view.plan_loss(&nodes) }
     };
-    Ok(Json(run_blocking(move || plan(&view).map(|plan| describe(&view, &plan))).await?))
+    let loss =
+        move || plan(&view).map(|plan| lost_changes(&view, &plan).unwrap_or_else(|| describe(&view, &plan)));
+    Ok(Json(run_blocking(loss).await?))
 }
 
 /// Accept a loss, unless it has changed since it was shown
@@ -50,9 +60,18 @@ pub(super) async fn accept(
     key: IdempotencyKey,
     Json(acceptance): Json<LossAcceptance>,
 ) -> Result<(), ApiError> {
-    let fingerprint = u64::from_str_radix(&acceptance.fingerprint, 16).map_err(|_| {
-        Problem::new(Kind::Invalid, "bad_fingerprint", "that is no fingerprint of a loss").next("GET /loss")
-    })?;
+    if let Some(through) = acceptance.fingerprint.strip_prefix(LOST_CHANGES_PREFIX) {
+        let through = Position(parse_fingerprint(through)?);
+        let command = |_: &View| Ok(Command::AcceptLostEntries { through });
+        cluster.command(key.with(&acceptance), command).await?;
+        // The caller next asks which slots are lost, and only the drives' rejoins show that.
+        let deadline = Instant::now() + REJOIN_TIMEOUT;
+        while cluster.handle.view().awaits_accepted_drives() && Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        return Ok(());
+    }
+    let fingerprint = parse_fingerprint(&acceptance.fingerprint)?;
     let whole_copies = acceptance.whole_copies;
     check_scope(!acceptance.nodes.is_empty(), whole_copies)?;
     let command = |view: &View| {
@@ -60,6 +79,28 @@ pub(super) async fn accept(
         Ok(Command::AcceptLoss { nodes, whole_copies, fingerprint, clock: Serial::now().0 })
     };
     cluster.command(key.with(&acceptance), command).await.map(drop)
+}
+
+fn parse_fingerprint(text: &str) -> Result<u64, Problem> {
+    u64::from_str_radix(text, 16).map_err(|_| {
+        Problem::new(Kind::Invalid, "bad_fingerprint", "that is no fingerprint of a loss").next("GET /loss")
+    })
+}
+
+/// The loss of entries, if that is what the operator must accept next. Drives that are set aside come before any slot.
+/// A process of another history comes last, since it can show itself again and again.
+fn lost_changes(view: &View, plan: &LossPlan) -> Option<Loss> {
+    let mut hosts = Vec::from_iter(view.drives_set_aside().map(|(_, node)| node.to_owned()));
+    let has_no_other_aim = plan.is_empty() && plan.kept_slots.is_empty() && plan.named.is_empty();
+    if plan.whole_copies || (hosts.is_empty() && !has_no_other_aim) {
+        return None;
+    }
+    hosts.extend(view.forked_peers().map(|peer| view.peer_name(peer)));
+    hosts.sort_by(|a, b| natural(a).cmp(&natural(b)));
+    hosts.dedup();
+    let mut loss = describe(view, &LossPlan::default());
+    loss.acceptance.fingerprint = format!("{LOST_CHANGES_PREFIX}{:x}", view.last_sign_of_lost_entries().0);
+    (!hosts.is_empty()).then_some(Loss { hosts_with_lost_changes: hosts, ..loss })
 }
 
 fn check_scope(names_nodes: bool, whole_copies: bool) -> Result<(), Problem> {
@@ -86,6 +127,7 @@ fn describe(view: &View, plan: &LossPlan) -> Loss {
         snapshots: snapshots.collect(),
         unverified_slots: plan.unverified_slots.iter().map(|slot| slot.0).collect(),
         damaged_slots: plan.damaged_slots.iter().map(|slot| slot.0).collect(),
+        hosts_with_lost_changes: Vec::new(),
         acceptance: LossAcceptance {
             nodes: plan.named.iter().map(|&node| view.name_of(node)).collect(),
             whole_copies: plan.whole_copies,

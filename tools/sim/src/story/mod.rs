@@ -353,6 +353,20 @@ impl Cluster {
         self.wait_until(|cluster| cluster.state().losses_accepted_since(&before).contains(&slot));
     }
 
+    /// Accepts the loss of entries whenever a drive is set aside, until these nodes take requests.
+    #[track_caller]
+    pub fn accept_lost_entries(&mut self, nodes: &[HostId]) {
+        let are_back = |cluster: &Self| nodes.iter().all(|&node| cluster.takes_requests(node));
+        loop {
+            self.wait_until(|cluster| {
+                are_back(cluster) || cluster.state().drives_set_aside().next().is_some()
+            });
+            let Some((drive, _)) = self.state().drives_set_aside().next() else { return };
+            self.command(self.state().acceptance_of_lost_entries());
+            self.wait_until(|cluster| cluster.state().drives_set_aside().all(|(it, _)| it != drive));
+        }
+    }
+
     pub fn quorum_status(&mut self, through: HostId) -> QuorumStatus {
         self.world.quorum_status = None;
         self.world.enqueue(through, Input::Control(ToControl::QuorumStatus));

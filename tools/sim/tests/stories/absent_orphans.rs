@@ -894,7 +894,7 @@ impl BeforeVacancy {
         }
         cluster.run_for(minutes(1));
         cluster.force_quorum_back_to(stale);
-        cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+        cluster.accept_lost_entries(&cluster.nodes());
         cluster.run_for(minutes(1));
         let newest = cluster.open(guest.gateway, block);
         let read = cluster.begin_read(newest, block);

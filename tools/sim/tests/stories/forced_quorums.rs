@@ -12,8 +12,14 @@ fn lose_the_entries_of(cluster: &mut Cluster, block: Block, events: impl FnOnce(
     go_back_to(cluster, stale, |cluster| events(cluster, first));
 }
 
-/// The others go on without the `stale` voter, and then all lose their logs.
+/// As [`force_back`], and the operator accepts the loss of the entries.
 pub(crate) fn go_back_to(cluster: &mut Cluster, stale: HostId, events: impl FnOnce(&mut Cluster)) {
+    force_back(cluster, stale, events);
+    cluster.accept_lost_entries(&cluster.nodes());
+}
+
+/// The others go on without the `stale` voter, and then all lose their logs.
+pub(crate) fn force_back(cluster: &mut Cluster, stale: HostId, events: impl FnOnce(&mut Cluster)) {
     cluster.stop(stale, Ending::PowerLoss);
     events(cluster);
     for host in cluster.everyone() {
@@ -27,7 +33,6 @@ pub(crate) fn go_back_to(cluster: &mut Cluster, stale: HostId, events: impl FnOn
     }
     cluster.run_for(minutes(1));
     cluster.force_quorum_back_to(stale);
-    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
 }
 
 fn create_disks(cluster: &mut Cluster, prefix: &str) {
@@ -213,7 +218,7 @@ fn awaits_partner_after(put_back: fn(&mut Cluster, HostId, Backup)) -> bool {
     }
     cluster.run_for(minutes(1));
     cluster.force_quorum_back_to(stale);
-    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+    cluster.accept_lost_entries(&cluster.nodes());
     let guest = cluster.take_over(cluster.gateway(2), block);
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
@@ -257,7 +262,7 @@ fn a_note_of_a_rejoin_that_was_given_up_counts_against_its_node_only_once() {
     }
     cluster.run_for(minutes(1));
     cluster.force_quorum_back_to(stale);
-    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+    cluster.accept_lost_entries(&cluster.nodes());
     cluster.accept_loss();
     cluster.settle();
 

@@ -8,7 +8,7 @@ use paddock_sim::story::{Block, Cluster, Ending, HostId, Interception, Sim, Traf
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::RequestBody;
 
-use crate::forced_quorums::go_back_to;
+use crate::forced_quorums::{force_back, go_back_to};
 use crate::layers::{finish_transfers, remove_snapshot, take_snapshot};
 use crate::{MOMENT, minutes, monday, set_intent};
 
@@ -141,6 +141,7 @@ fn a_snapshot_whose_removal_was_given_up_does_not_show_the_write_of_a_replica_th
     }
     cluster.run_for(minutes(1));
     cluster.force_quorum_back_to(stale);
+    cluster.accept_lost_entries(&running);
     let id = cluster.id(writer);
     cluster.wait_until(|cluster| {
         running.iter().all(|&node| cluster.takes_requests(node)) && !cluster.state().is_present(id.drive(1))
@@ -149,6 +150,8 @@ fn a_snapshot_whose_removal_was_given_up_does_not_show_the_write_of_a_replica_th
     cluster.run_for(MOMENT);
 
     cluster.launch(writer);
+    cluster.wait_until(|cluster| cluster.state().drives_set_aside().next().is_some());
+    cluster.command(cluster.state().acceptance_of_lost_entries());
     cluster.run_for(minutes(1));
     assert_eq!(first_snapshot(&mut cluster, block), (["monday"; 3], true));
 }
@@ -164,10 +167,10 @@ fn writes_after_a_snapshot_whose_creation_was_given_up_are_reported_lost() {
     assert!(is_reported_lost(&mut cluster, block), "a write is lost in silence");
 }
 
-/// A disk is created and written in the entries that are given up. Its replicas are those of `block`, if `is_beside`, and
-/// the other nodes otherwise. Returns whether status reports lost data.
-fn reports_a_vanished_disk(is_beside: bool) -> bool {
-    let (mut cluster, guest, block) = monday(six_nodes());
+/// A disk is created and written in the entries that are given up. Its replicas are those of an older disk, if
+/// `is_beside`, and the other nodes otherwise.
+fn report_and_keep_a_vanished_disk(is_beside: bool) -> Cluster {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(6));
     let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
     let old = cluster.replicas(block);
     let vanishing = (2..).find_map(|number| {
@@ -177,23 +180,39 @@ fn reports_a_vanished_disk(is_beside: bool) -> bool {
     let vanishing = vanishing.unwrap();
     let guest = cluster.open(guest.gateway, vanishing);
     cluster.write(guest, vanishing, "tuesday");
-    force_back_to(&mut cluster, stale, &[entries]);
+    cluster.run_for(MOMENT);
+    let writers = Vec::from_iter(cluster.replicas(vanishing).into_iter().filter(|&node| node != stale));
+    force_back(&mut cluster, stale, |cluster| {
+        cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+        cluster.lose(entries);
+    });
+    cluster.run_for(minutes(1));
 
     assert!(cluster.state().disk(vanishing.disk).is_none());
+    assert!(shows_lost_data(&mut cluster), "a disk has vanished in silence");
+    for node in writers {
+        assert_eq!(cluster.objects_on(node), 1 + usize::from(is_beside), "its blocks were deleted");
+    }
+    cluster.accept_lost_entries(&cluster.nodes());
+    cluster
+}
+
+fn shows_lost_data(cluster: &mut Cluster) -> bool {
     cluster.wait_until(|cluster| cluster.leader().is_some());
     cluster.health(cluster.leader().unwrap()).exceptions.iter().any(|it| it.code == Code::DataLost)
 }
 
 #[test]
 fn a_written_disk_whose_creation_was_given_up_shows_as_lost_data() {
-    assert!(reports_a_vanished_disk(true), "a disk has vanished in silence");
+    let mut cluster = report_and_keep_a_vanished_disk(true);
+    assert!(shows_lost_data(&mut cluster), "the drives have kept their seats");
 }
 
-/// Its drives lose their seats, but they have none in the slots that the forced log knows.
 #[test]
-fn a_disk_whose_creation_was_given_up_vanishes_in_silence_if_its_drives_hold_no_other() {
-    let is_reported = reports_a_vanished_disk(false);
-    assert_limit("vanished in silence", || assert!(is_reported, "a disk has vanished in silence"));
+fn a_disk_whose_creation_was_given_up_is_reported_and_kept_although_its_drives_hold_no_other() {
+    let mut cluster = report_and_keep_a_vanished_disk(false);
+    cluster.settle();
+    assert!(!shows_lost_data(&mut cluster));
 }
 
 #[test]

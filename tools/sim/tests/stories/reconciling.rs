@@ -905,7 +905,7 @@ fn give_up_reconciliation(gives_up_levelling: bool) -> Scene {
     }
     cluster.run_for(minutes(1));
     cluster.force_quorum_back_to(stale);
-    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+    cluster.accept_lost_entries(&cluster.nodes());
     cluster.run_for(minutes(1));
     let reader = cluster.open(reader.gateway, clone);
     Scene { cluster, block, layer, hider, others, clone, reader }

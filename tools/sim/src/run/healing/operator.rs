@@ -31,6 +31,8 @@ impl Run {
             && world.quorum_status.as_ref().is_some_and(|it| it.leader.is_some())
         {
             world.command(through, Command::PauseRecovery(false));
+        } else if self.has_forced_quorum && world.head().drives_set_aside().next().is_some() {
+            world.command(through, world.head().acceptance_of_lost_entries());
         } else if world.head().placement().zones() < 3 && is_complete(world) {
             let host = world.add_node(Some(format!("spare{}", world.hosts.len())));
             world.start(host)?;

@@ -1,0 +1,31 @@
+# Two histories met, and nobody was told
+
+## How it showed
+
+A review of the stated limits found it by reading, and a consensus test then showed it. Two sides that each had a quorum dropped each other's messages, and both went on. A process without a quorum did stop, but only its own log said why,
+and systemd started a gateway again within a second.
+
+## Cause
+
+A fork was dealt with between two processes, and never reached the state.
+
+## Fix
+
+A node with a quorum logs each process that it meets in another history. Status shows `OTHER_HISTORY` until `accept-loss`, on both sides, and there is an alert.
+
+Neither side stops. If the later era won, a copy of the cluster that was forced for a trial would stop the real one on meeting it.
+
+With the new entries, `a_voter_whose_false_entries_hide_or_put_off_a_revocation_is_stopped_and_misleads_nobody` failed: the misled voter no longer stopped. A voter that hears a leader counted that as its own quorum,
+even against that very leader, whose messages do not all show the fork. Now a quorum does not count against the node that leads it, and the test passes unchanged.
+
+## What remains
+
+The two sides [cannot know of each other while they are apart](unreached-voters-elect-a-replaced-host.md). A hostile gateway can raise the warning, under its own name.
+
+## Cost
+
+One event, which needs format 3.
+
+## Test
+
+`two_histories_that_each_have_a_quorum_name_each_other_once_they_meet` and `a_node_and_a_gateway_that_stop_for_another_history_are_named_until_the_operator_accepts_that`.
