@@ -28,3 +28,11 @@ An open that is refused causes up to about twenty small requests to the voters. 
 ## Attack
 
 By reading only, and nothing was found. An open asks once, and is still refused at the same time as before.
+
+## Since then
+
+A review of the known bugs listed the cost above, and a story confirmed it with entries that came half a lease late. A disk is now refused as barred, revoked, unfinished or full of keys only once a probe has come back through the log, as it is for another owner.
+So each such refusal costs an event, and takes three leases without a quorum. Test: *sim* `a_gateway_that_hears_late_of_its_readmission_refuses_no_guest`.
+
+The voters drop the probes of a host that may not use the disk, and a snapshot has none. So a disk that has just been attached to the host, or a snapshot, can still be refused by a view that is 400 ms behind.
+`a_gateway_that_hears_late_that_a_disk_was_attached_to_it_refuses_no_guest` is expected to fail.

@@ -24,6 +24,16 @@ impl State {
         self.disks.attached_to(host).filter_map(|disk| self.disk(disk))
     }
 
+    /// The names of the disks that this process has attached, and for no client. Each must be given to its worker, which
+    /// may not know of the attachment if that was made under a former name.
+    pub fn attached_without_clients(&self, process: GatewayProcess) -> impl Iterator<Item = &str> {
+        let attached =
+            self.disks_attached_to(process.gateway).filter(move |it| it.attachment == Some(process));
+        attached
+            .filter(move |it| !it.is_removed() && !it.ownership.is_used_by(process))
+            .map(|it| it.name.as_str())
+    }
+
     /// The disks that list a key of this host.
     pub fn disks_with_keys_of(&self, host: GatewayId) -> impl Iterator<Item = &Disk> {
         self.owners.index().of_host(host).filter_map(|disk| self.disk(disk))

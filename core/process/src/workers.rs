@@ -5,6 +5,9 @@
 //! already, keep the generation, and count from the start. Its writes would then repeat stamps that A had used, and
 //! replicas, which keep the higher stamp, would acknowledge them and keep A's older data. So a disk's name stays with
 //! one worker for the life of the process.
+//!
+//! A disk that gets another name may so get another worker. The first then drops it, and takes no later generation for
+//! its own. The second attaches it anew, and so has a generation to itself.
 
 use std::collections::BTreeMap;
 

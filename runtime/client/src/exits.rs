@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_gateway::Fate;
-use paddock_membership::{GatewayProcess, WatchedKey};
+use paddock_membership::{GatewayProcess, NodeJob, WatchedKey};
 use paddock_types::Position;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -19,7 +19,7 @@ use crate::{Process, WorkerPool, keys};
 /// How soon a new client's process is watched, and a fate that the state does not show yet is reported again.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Never returns.
+/// Also sees to it that each disk which is attached without a client has a worker. Never returns.
 pub(crate) async fn watch(pool: &WorkerPool, me: GatewayProcess) {
     let (mut watched, mut watched_as_of) = (Vec::new(), Position(0));
     let (mut waits, mut awaited) = (JoinSet::new(), BTreeMap::<Process, AbortHandle>::new());
@@ -27,6 +27,9 @@ pub(crate) async fn watch(pool: &WorkerPool, me: GatewayProcess) {
         let view = pool.view();
         if view.position() != watched_as_of {
             (watched, watched_as_of) = (view.watched_keys(me), view.position());
+            for name in view.attached_without_clients(me) {
+                pool.start_job(NodeJob::Attach(name.to_owned()));
+            }
         }
         drop(view);
         let processes = watched.iter().filter_map(|it| it.key.process());

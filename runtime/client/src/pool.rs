@@ -1,6 +1,6 @@
 //! The workers, and how work reaches the one that serves a disk.
 //!
-//! A disk keeps its worker for the life of the pool. [`WorkerAssignment`] explains why stamps would otherwise not
+//! A disk's name keeps its worker for the life of the pool. [`WorkerAssignment`] explains why stamps would otherwise not
 //! be unique.
 
 use std::io;
@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use paddock_event_loop::Mailbox;
-use paddock_membership::NodeJobs;
+use paddock_membership::{NodeJob, NodeJobs};
 use paddock_process::{BackgroundJob, WorkerAssignment};
 use paddock_types::NodeId;
 use prometheus_client::collector::Collector;
@@ -125,8 +125,8 @@ impl WorkerPool {
     pub async fn run_background_jobs(&self, node: NodeId) {
         let (mut view, mut jobs) = (self.view(), NodeJobs::new(node));
         loop {
-            for job in jobs.follow(&view).into_iter().map(BackgroundJob) {
-                self.post(job.worker_name().to_owned(), |_| Command::Job(job));
+            for job in jobs.follow(&view) {
+                self.start_job(job);
             }
             view = self.environment.views().reach(view.position().next()).await;
         }
@@ -144,6 +144,11 @@ impl WorkerPool {
         }
         let left = || deadline.saturating_duration_since(Instant::now());
         running().all(|worker| worker.ended.recv_timeout(left()) == Err(RecvTimeoutError::Disconnected))
+    }
+
+    pub(crate) fn start_job(&self, job: NodeJob) {
+        let job = BackgroundJob(job);
+        self.post(job.worker_name().to_owned(), |_| Command::Job(job));
     }
 
     pub(crate) fn review_fates(&self, name: String) {

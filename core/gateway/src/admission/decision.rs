@@ -125,8 +125,19 @@ impl Admissions {
                 // A guest must not fail to start because somebody is taking a brief look at its disk.
                 return match self.may_be_inspecting_until(cx, rival.key).filter(|&due| cx.now < due) {
                     Some(due) => Decision::Wait(Some(due)),
-                    None => probe_owner(cx, disk, rival, opening, self.error(cx, connection.key, obstacle)),
+                    None => {
+                        probe_owner(cx, disk, Some(rival), opening, self.error(cx, connection.key, obstacle))
+                    }
                 };
+            }
+            // An operator or a copy may just have removed these.
+            Some(
+                obstacle @ (Obstacle::HostBarred
+                | Obstacle::Revoked(_)
+                | Obstacle::TooManyKeys
+                | Obstacle::Unfinished(_)),
+            ) if snapshot.is_none() => {
+                return probe_owner(cx, disk, None, opening, self.error(cx, connection.key, obstacle));
             }
             Some(obstacle) => {
                 opening.probed = None;
@@ -271,7 +282,7 @@ impl Admissions {
     }
 }
 
-/// Decides on a connection to a disk that another key protects.
+/// Decides on a connection that a `rival` or something else keeps from a disk.
 ///
 /// A client may open the disk just as the last one closes it, and the release may still be on its way. This view may
 /// also be old. So a running owner is probed through the log, and the connection is refused once the owner has
@@ -280,7 +291,7 @@ impl Admissions {
 fn probe_owner(
     cx: &Context,
     disk: &Disk,
-    rival: &Attachment,
+    rival: Option<&Attachment>,
     opening: &mut Opening,
     error: OpenError,
 ) -> Decision {
@@ -290,7 +301,7 @@ fn probe_owner(
     };
     opening.probed = Some((disk.generation, before));
     let give_up_at = opening.give_up_at(cx);
-    let can_answer = rival.hold == Hold::Unneeded && rival.role != Role::Standby;
+    let can_answer = rival.is_some_and(|it| it.hold == Hold::Unneeded && it.role != Role::Standby);
     if cx.now >= give_up_at || (can_answer && disk.probes_answered > before) {
         Decision::Refuse(error)
     } else if !can_answer && disk.probes > before {

@@ -306,9 +306,10 @@ impl Connection {
                 let record = status.and_then(|status| status.record(self.key));
                 record.is_some_and(|it| it.process() == Some(cx.me) && it.since == since)
             }
-            ConnectionState::Closing => {
-                status.is_some_and(|it| it.snapshot.is_some() || it.disk.ownership.is_used_by(cx.me))
-            }
+            // Its key may have made way for the host's next. But a token goes only when it is taken from its client.
+            ConnectionState::Closing => status
+                .filter(|it| !self.key.is_token() || it.record(self.key).is_some())
+                .is_some_and(|it| it.snapshot.is_some() || it.disk.ownership.is_used_by(cx.me)),
             ConnectionState::Opening(_) | ConnectionState::Fenced => true,
         }
     }

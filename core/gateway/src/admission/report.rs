@@ -1,6 +1,8 @@
 //! Works out what the cluster has yet to hear of this gateway's clients, and proposes that.
 
-use paddock_membership::{Attachment, Event, ExportStatus, Hold, Key, KeyReport, KeyStep, OwnerEvent, Step};
+use paddock_membership::{
+    Attachment, Event, ExportStatus, Hold, Key, KeyReport, KeyStep, OwnerEvent, Role, Step,
+};
 use paddock_types::Time;
 
 use super::{Admissions, Connection, ConnectionState};
@@ -22,6 +24,7 @@ impl Admissions {
             let version = (status.disk.id, status.snapshot, status.version);
             let must_void = self.reported_under == Some(version) && status.takes_reports();
             is_settled &= arrivals.is_empty() && departures.is_empty() && !must_void;
+            is_settled &= cx.is_stopping || !status.own_records().any(|it| self.defers_lapse(it));
 
             let is_closing = self.connections.iter().any(|it| matches!(it.state, ConnectionState::Closing));
             let stays =
@@ -96,11 +99,22 @@ impl Admissions {
                 // A gateway that is stopping need not report that, because its goodbye starts the hold.
                 Some(_) if cx.is_stopping => return None,
                 Some(absence) => absence,
+                None if self.defers_lapse(record) => Step::Await,
                 None if client.has_lost => Step::Lapse,
                 None => Step::End,
             },
         };
         (state.after(step, key) != state).then_some(step)
+    }
+
+    /// Whether the key would lapse, but is a standby. The source's writer would then revoke it, although a standby
+    /// expects those writes. So it lapses only once it is promoted. A name cannot wait so, since nothing shows its end.
+    fn defers_lapse(&self, record: &Attachment) -> bool {
+        let has_closed = self.clients.get(&record.key).is_some_and(|it| it.has_lost && it.absence.is_none());
+        has_closed
+            && record.role == Role::Standby
+            && record.state.is_attached()
+            && record.key.process().is_some()
     }
 
     /// The revoked keys whose clients are certainly done.

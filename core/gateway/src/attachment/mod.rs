@@ -13,7 +13,7 @@ mod stage;
 use std::mem;
 
 use paddock_membership::{Disk, Event, GatewayProcess};
-use paddock_types::{DiskId, Time};
+use paddock_types::{DiskId, Position, Time};
 use paddock_wire::FencingToken;
 
 use self::backoff::Backoff;
@@ -40,7 +40,10 @@ pub(crate) enum Seal {
 
 #[derive(Debug)]
 pub(crate) struct DiskAttachment {
+    /// The name under which the disk was given to this gateway.
     pub name: String,
+    /// When the disk got that name.
+    named: Position,
     stage: Stage,
     pub demand: Demand,
     /// The attachment was asked for to run background jobs, and is kept until they are done.
@@ -66,6 +69,7 @@ impl DiskAttachment {
         let stage = Stage::Detached(Role::Outsider);
         Self {
             name,
+            named: Position::default(),
             stage,
             demand,
             is_background: false,
@@ -211,15 +215,19 @@ impl DiskAttachment {
 
     /// Takes in what the view says of the disk. Returns whether the [`IoTarget`] has changed, in which case
     /// the running operations must start again.
+    ///
+    /// A disk that has another name by now must be passed as `None`.
     pub(crate) fn observe(&mut self, cx: &Context, disk: Option<&Disk>) -> bool {
         let (me, earlier) = (cx.me, self.io_target());
-        self.stage = disk.map_or(Stage::Detached(Role::Outsider), |disk| self.stage.observe(me, disk));
-        // The clients that asked for the disk by a name that it has given up will never say that they are done.
-        if disk.is_none_or(|disk| disk.name != self.name) {
-            self.demand = Demand::None;
-        }
         if let Some(disk) = disk {
-            self.name.clone_from(&disk.name);
+            // The disk may have had another name in between, and that name's worker may have served this generation.
+            if mem::replace(&mut self.named, disk.named) != disk.named {
+                self.stage = Stage::Detached(Role::Outsider);
+            }
+            self.stage = self.stage.observe(me, disk);
+        } else {
+            // The clients that asked for the disk by a name that it has given up will never say that they are done.
+            (self.stage, self.demand) = (Stage::Detached(Role::Outsider), Demand::None);
         }
         self.backoff = self.backoff.zip(disk).and_then(|(backoff, disk)| backoff.observe(cx, disk));
         if matches!(self.stage, Stage::Detached(_)) {
@@ -291,7 +299,9 @@ impl DiskAttachment {
             Role::Destination(_) if cx.view.is_switching_over(disk) && !self.has_deferred_write() => false,
             Role::Owner(_) | Role::Destination(_) => self.has_guests() && cx.view.may_attach(disk, to),
         };
-        let event = if is_for_clients {
+        // The worker of the disk's former name has left it attached, and has drawn stamps for this generation.
+        let is_left_over = disk.attachment == Some(to);
+        let event = if is_for_clients || is_left_over {
             Event::Attach { disk: disk.id, to, replaces }
         } else if !cx.view.is_to_attach_at(disk, to.gateway) {
             return None;

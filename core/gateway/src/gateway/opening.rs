@@ -8,7 +8,6 @@ use paddock_types::{Generation, Time};
 use super::reconnection::ReconnectGuard;
 use super::{Gateway, Output, limits_of};
 use crate::admission::{Admission, Admissions, Demand, ExportId};
-use crate::attachment::DiskAttachment;
 use crate::context::Context;
 use crate::{ClientId, Ending, Export, Fate, OpenError};
 
@@ -144,9 +143,7 @@ impl Gateway {
             self.answer_open(client, admission);
         }
         if let Some(disk) = disk.filter(|disk| demand != Demand::None || self.disks.contains_key(disk)) {
-            let attachment = self.disks.entry(disk).or_insert_with(|| DiskAttachment::new(name.to_owned()));
-            attachment.demand = demand;
-            name.clone_into(&mut attachment.name);
+            self.attachment_under(name, disk).demand = demand;
         }
         // The report of the keys is proposed first, so that the attachment, which depends on it, can be logged
         // in the same entry.

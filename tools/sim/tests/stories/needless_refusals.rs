@@ -1,0 +1,56 @@
+//! A client that has a right to its disk gets it.
+
+use paddock_known_issue::expect_failure;
+use paddock_membership::{Access, Command};
+use paddock_sim::story::{Block, Cluster, HostId, Sim, Traffic};
+
+use crate::ownership::order;
+use crate::{MOMENT, monday};
+
+/// Whether a guest gets the disk after the command, of which its gateway hears half a lease late.
+fn opens_after(cluster: &mut Cluster, command: Command, gateway: HostId, block: Block) -> bool {
+    let delay = cluster.intercept(Traffic::Events, &cluster.nodes(), &[gateway]);
+    order(cluster, command);
+    let guest = cluster.begin_open(gateway, block);
+    cluster.run_for(cluster.lease() / 2);
+    cluster.release(delay);
+    cluster.finish_open(guest).is_ok()
+}
+
+#[test]
+fn a_gateway_that_hears_late_of_its_readmission_refuses_no_guest() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    order(&mut cluster, Command::TakeOver { disk: block.disk });
+    let readmit = Command::Readmit { host: cluster.gateway_id(old.gateway), disk: None, force: false };
+    assert!(opens_after(&mut cluster, readmit, old.gateway, block));
+}
+
+#[test]
+fn a_gateway_that_hears_late_that_a_disk_was_attached_to_it_refuses_no_guest() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let (disk, access) = (block.disk, Access::Only(cluster.gateway_id(old.gateway)));
+    order(&mut cluster, Command::TakeOver { disk });
+    order(&mut cluster, Command::SetAccess { disk, access: Access::Nobody });
+    let opens = opens_after(&mut cluster, Command::SetAccess { disk, access }, old.gateway, block);
+    expect_failure("an old view", || assert!(opens, "the guest was refused by an old view"));
+}
+
+#[test]
+fn a_standby_that_closes_after_losing_a_connection_can_come_back_and_frees_the_disk_in_the_end() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let to = Some(cluster.gateway_id(cluster.gateway(2)));
+    order(&mut cluster, Command::Migrate { disk: block.disk, to });
+    let standby = cluster.open(cluster.gateway(2), block);
+    cluster.break_connection(standby);
+
+    for word in ["tuesday", "wednesday"] {
+        cluster.write(source, block, word);
+        let again = cluster.reconnect(standby, "web-1").unwrap();
+        assert_eq!(cluster.read(again, block), word);
+        cluster.disconnect(again);
+        cluster.run_for(MOMENT);
+    }
+
+    cluster.close(source);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
+}
