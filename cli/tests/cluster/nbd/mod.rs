@@ -3,6 +3,7 @@
 mod hostile;
 mod late_writes;
 mod limits;
+mod plain_names;
 pub(crate) mod proxy;
 pub(crate) mod qemu_io;
 pub(crate) mod raw;

@@ -48,9 +48,11 @@ pub struct GatewayConfig {
     /// The programs whose processes may write one disk together through `socket`, by their names in `ps`. By
     /// default only fio. Never name one that reconnects, nor a proxy.
     pub shared_writers: Option<Vec<String>>,
-    /// Words in the names of the programs whose process is one VM, and so is no proxy, and stays out when
-    /// its host is readmitted.
+    /// Words in the names of the programs whose process is one VM, and so is no proxy.
     pub hypervisors: Option<Vec<String>>,
+    /// Other programs that are no proxy, by their names in `ps`. They may ask for a plain name although another user
+    /// runs them, or they are connected to another machine. By default `paddock` and libnbd's tools.
+    pub direct_clients: Option<Vec<String>>,
     // Off by default, because it needs certificates, and the unix socket needs none. It gains NBD for other hosts,
     // encrypted and only for those with a certificate. Set it if `listen` is no loopback address. Neither its gain
     // nor its cost was measured. See journal/nbd-server.md.
@@ -75,6 +77,7 @@ impl GatewayConfig {
             programs: Programs {
                 shared_writers: self.shared_writers.clone().unwrap_or(usual.shared_writers),
                 hypervisors: self.hypervisors.clone().unwrap_or(usual.hypervisors),
+                direct_clients: self.direct_clients.clone().unwrap_or(usual.direct_clients),
             },
         }
     }

@@ -5,15 +5,31 @@ use std::path::PathBuf;
 
 use paddock_client::{Key, Process, keys};
 
-use crate::relays::RelayDetector;
+use crate::relays::{RelayDetector, Sign};
 
-/// The programs that are treated differently from the rest. Neither kind is ever taken for a relay.
+/// These carry bytes also through pipes, or between two local connections that they have dialed.
+const RELAYS: [&str; 10] = [
+    "ssh",
+    "sshd",
+    "sshd-session",
+    "dropbear",
+    "socat",
+    "nc",
+    "ncat",
+    "netcat",
+    "nc.openbsd",
+    "nc.traditional",
+];
+
+/// The programs that are treated differently from the rest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Programs {
     /// The names of those whose processes may write one disk together.
     pub shared_writers: Vec<String>,
     /// Words that occur in the names of those whose process is one virtual machine.
     pub hypervisors: Vec<String>,
+    /// The names of others that use a disk themselves, unless they are seen to have accepted a connection.
+    pub direct_clients: Vec<String>,
 }
 
 impl Default for Programs {
@@ -21,6 +37,17 @@ impl Default for Programs {
         Self {
             shared_writers: vec!["fio".to_owned()],
             hypervisors: ["qemu", "kvm", "tapdisk"].map(str::to_owned).into(),
+            direct_clients: [
+                "paddock",
+                "paddock-bench",
+                "nbdcopy",
+                "nbddump",
+                "nbdfuse",
+                "nbdinfo",
+                "nbdublk",
+            ]
+            .map(str::to_owned)
+            .into(),
         }
     }
 }
@@ -33,7 +60,13 @@ pub(crate) enum Anonymous {
     #[error("the gateway cannot see its process")]
     Unseen,
     #[error("its process holds a connection that it has accepted, and so may be a proxy")]
+    Accepted,
+    #[error("its process is connected to another machine, and so may be a tunnel")]
+    Remote,
+    #[error("its program is a proxy")]
     Relay,
+    #[error("the gateway cannot look into its process, and its program is not in `[nbd] direct_clients`")]
+    Hidden,
 }
 
 pub(crate) struct PlainNames {
@@ -49,15 +82,28 @@ impl PlainNames {
 
     /// Ask only once the client has named its disk. Until then a proxy may have had no client.
     pub(crate) fn key_of(&mut self, peer: Process) -> io::Result<Result<Key, Anonymous>> {
-        if let Some(key) = self.programs.special_key(peer, &keys::names_of(peer)?) {
+        let names = keys::names_of(peer)?;
+        if let Some(key) = self.programs.special_key(peer, &names) {
             return Ok(Ok(key));
         }
-        let is_relay = self.relays.has_accepted(peer.pid)?;
-        Ok(if is_relay { Err(Anonymous::Relay) } else { Ok(keys::of_program(peer, &self.socket)) })
+        let sign = self.relays.sign_of(peer.pid)?;
+        Ok(self.programs.check_direct(&names, sign).map(|()| keys::of_program(peer, &self.socket)))
     }
 }
 
 impl Programs {
+    /// Refuses a process that may be a proxy. All the VMs behind one would pass for one client, which ends with it.
+    fn check_direct(&self, names: &[String], sign: Sign) -> Result<(), Anonymous> {
+        match sign {
+            Sign::Accepted => Err(Anonymous::Accepted),
+            _ if names.iter().any(|name| self.direct_clients.contains(name)) => Ok(()),
+            _ if names.iter().any(|name| RELAYS.contains(&name.as_str())) => Err(Anonymous::Relay),
+            Sign::Remote => Err(Anonymous::Remote),
+            Sign::Hidden => Err(Anonymous::Hidden),
+            Sign::None => Ok(()),
+        }
+    }
+
     /// Takes a process's [names](keys::names_of).
     fn special_key(&self, process: Process, names: &[String]) -> Option<Key> {
         if names.iter().any(|name| self.hypervisors.iter().any(|word| name.contains(word))) {

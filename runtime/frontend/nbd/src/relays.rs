@@ -1,10 +1,11 @@
 //! Tells whether a process on the unix socket may be a proxy or a tunnel, which carries another client's bytes.
 //!
-//! A relay holds the connection that it has accepted from that client, and Linux shows that. The sign can be wrong
-//! either way: a program may serve something else, and `ssh -R` accepts nothing. A program that is taken for a relay
-//! must name itself. A relay that is missed is itself the client.
+//! A relay holds a connection to that client, and Linux shows that: one that it has accepted, or one to another machine,
+//! as with `ssh -R`. A program that has such a connection for another purpose must name itself. A relay that gets its
+//! bytes in any other way is missed, and is itself the client.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -20,25 +21,35 @@ const OUTPUT_STREAMS: [&str; 2] = ["1", "2"];
 const MANY_SOCKETS: usize = 64;
 const MAX_AGE: Duration = Duration::from_secs(1);
 
+/// What a process's sockets say of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sign {
+    None,
+    /// It holds a connection that it has accepted.
+    Accepted,
+    /// It has dialed an address that may be another machine's.
+    Remote,
+    /// The gateway may not look into it, as into another user's without privileges.
+    Hidden,
+}
+
 #[derive(Default)]
 pub(crate) struct RelayDetector {
     /// The answers for processes with many sockets, and when each was found.
-    recent: BTreeMap<u32, (bool, Instant)>,
+    recent: BTreeMap<u32, (Sign, Instant)>,
 }
 
 impl RelayDetector {
-    /// Whether the process is seen to hold a connection that it has accepted. Another user's process is not, if the
-    /// gateway has no privileges.
-    pub(crate) fn has_accepted(&mut self, pid: u32) -> io::Result<bool> {
+    pub(crate) fn sign_of(&mut self, pid: u32) -> io::Result<Sign> {
         self.recent.retain(|_, (_, found_at)| found_at.elapsed() < MAX_AGE);
         if let Some(&(answer, _)) = self.recent.get(&pid) {
             return Ok(answer);
         }
         let process = PathBuf::from(format!("/proc/{pid}"));
-        let found = sockets_of(&process)
-            .and_then(|sockets| Ok((sockets.len(), has_accepted_any(&process, sockets)?)));
+        let found =
+            sockets_of(&process).and_then(|sockets| Ok((sockets.len(), sign_among(&process, sockets)?)));
         let (sockets, answer) = match found {
-            Err(error) if is_hidden(&error) => return Ok(false),
+            Err(error) if is_hidden(&error) => return Ok(Sign::Hidden),
             other => other?,
         };
         if sockets >= MANY_SOCKETS {
@@ -70,18 +81,18 @@ fn sockets_of(process: &Path) -> io::Result<Sockets> {
 }
 
 /// A socket is listed only in the network namespace in which it was made, and that need not be its holder's.
-fn has_accepted_any(process: &Path, mut sockets: Sockets) -> io::Result<bool> {
+fn sign_among(process: &Path, mut sockets: Sockets) -> io::Result<Sign> {
     let gateway = Path::new("/proc/self");
     // If the two share a namespace, the second reading finds what the first has skipped because the table changed.
     for viewer in [process, gateway] {
         let table = fs::read(viewer.join("net/unix"))?;
         for (inode, is_accepted) in String::from_utf8_lossy(&table).lines().filter_map(unix_socket) {
             if sockets.remove(&inode).is_some() && is_accepted {
-                return Ok(true);
+                return Ok(Sign::Accepted);
             }
         }
         if sockets.is_empty() {
-            return Ok(false);
+            return Ok(Sign::None);
         }
     }
     let (listeners, connected): (Vec<_>, Vec<_>) =
@@ -90,22 +101,26 @@ fn has_accepted_any(process: &Path, mut sockets: Sockets) -> io::Result<bool> {
     let dialing_ports = tcp_sockets::dialing_ports();
     // An accepted socket has the address of a listener, or the port of one that listens on every address. If that
     // has been closed, the port may still show that it was not dialed from.
-    let is_accepted = |(ip, port)| {
+    let is_accepted = |(ip, port): (IpAddr, u16)| {
         listened_on.contains(&(ip, port))
-            || listened_on.contains(&(0, port))
+            || listened_on.iter().any(|&(ip, other)| other == port && ip.is_unspecified())
             || !dialing_ports.contains(&port)
     };
     if connected.iter().any(|socket| sockets.contains_key(&socket.inode) && is_accepted(socket.address)) {
-        return Ok(true);
+        return Ok(Sign::Accepted);
     }
+    let is_remote = connected.iter().any(|it| sockets.contains_key(&it.inode) && !it.address.0.is_loopback());
     for socket in listeners.iter().chain(&connected) {
         sockets.remove(&socket.inode);
     }
     // An accepted unix socket is in its client's namespace. TCP sockets in another one take long to list, so any counts.
     let is_elsewhere = fs::read_link(process.join("ns/net"))? != fs::read_link(gateway.join("ns/net"))?;
     let mut protocols = sockets.iter().filter_map(|(&inode, link)| protocol_of(inode, link));
-    Ok(protocols
-        .any(|protocol| protocol.starts_with("UNIX") || (is_elsewhere && protocol.starts_with("TCP"))))
+    if protocols.any(|protocol| protocol.starts_with("UNIX") || (is_elsewhere && protocol.starts_with("TCP")))
+    {
+        return Ok(Sign::Accepted);
+    }
+    Ok(if is_remote { Sign::Remote } else { Sign::None })
 }
 
 /// Such as `UNIX-STREAM` or `TCPv6`. `None` if the socket has been closed.
@@ -134,6 +149,7 @@ mod tests {
     use std::os::unix::net::{UnixListener, UnixStream};
     use std::process::{self, Command, Stdio};
     use std::sync::Mutex;
+    use std::{env, thread};
 
     use super::*;
 
@@ -144,7 +160,7 @@ mod tests {
     fn a_process_may_be_a_relay_while_it_holds_a_connection_that_it_has_accepted() {
         let _alone = SOCKETS.lock();
         let mut detector = RelayDetector::default();
-        let mut has_accepted = |pid| detector.has_accepted(pid).ok();
+        let mut has_accepted = |pid| detector.sign_of(pid).ok().map(|sign| sign != Sign::None);
         for address in ["127.0.0.1:0", "0.0.0.0:0"] {
             let listener = TcpListener::bind(address).unwrap();
             let _dialed = TcpStream::connect(("127.0.0.1", listener.local_addr().unwrap().port())).unwrap();
@@ -159,7 +175,7 @@ mod tests {
         let _accepted = listener.accept().unwrap();
         assert_eq!(has_accepted(process::id()), Some(true));
 
-        assert_eq!(has_accepted(u32::MAX), Some(false));
+        assert_eq!(detector.sign_of(u32::MAX).ok(), Some(Sign::Hidden));
     }
 
     /// Looks at a process that holds only this socket, and that `launcher` starts.
@@ -168,7 +184,7 @@ mod tests {
         command.args(launcher).args(["sh", "-c", "exec 3<&0 </dev/null; echo; exec sleep 600"]);
         let mut holder = command.stdin(socket.into()).stdout(Stdio::piped()).spawn().unwrap();
         holder.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
-        let answer = RelayDetector::default().has_accepted(holder.id()).ok();
+        let answer = RelayDetector::default().sign_of(holder.id()).ok().map(|sign| sign == Sign::Accepted);
         holder.kill().unwrap();
         holder.wait().unwrap();
         answer
@@ -197,11 +213,31 @@ mod tests {
             command.args(["-c", "echo; exec sleep 600"]).stdin(OwnedFd::from(input));
             let mut holder = command.stdout(Stdio::piped()).spawn().unwrap();
             holder.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
-            let answer = RelayDetector::default().has_accepted(holder.id()).ok();
+            let answer =
+                RelayDetector::default().sign_of(holder.id()).ok().map(|sign| sign == Sign::Accepted);
             holder.kill().unwrap();
             holder.wait().unwrap();
             assert_eq!(answer, Some(is_relay));
         }
+    }
+
+    /// It runs again in a network namespace, whose address stands for one that other machines can reach.
+    #[test]
+    fn a_tunnel_is_recognised_by_its_connection_to_another_machine() {
+        const INSIDE: &str = "PADDOCK_TEST_IN_NAMESPACE";
+        let _alone = SOCKETS.lock();
+        if env::var_os(INSIDE).is_none() {
+            let script = "ip link set lo up && ip address add 192.0.2.1 dev lo && exec \"$0\" --exact \"$1\"";
+            let mut again = Command::new("unshare");
+            again.args(["--map-root-user", "--net", "sh", "-c", script]).env(INSIDE, "1");
+            let output =
+                again.arg(env::current_exe().unwrap()).args(thread::current().name()).output().unwrap();
+            assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+            return;
+        }
+        let listener = TcpListener::bind("192.0.2.1:0").unwrap();
+        let _dialed = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        assert_eq!(RelayDetector::default().sign_of(process::id()).unwrap(), Sign::Remote);
     }
 
     #[test]

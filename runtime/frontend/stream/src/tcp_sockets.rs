@@ -2,7 +2,7 @@
 //!
 //! `/proc/net/tcp` has the same, but also every socket in `TIME_WAIT`, and can take half a second to read.
 
-use std::net::SocketAddrV4;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV4};
 use std::ops::RangeInclusive;
 use std::os::fd::OwnedFd;
 use std::{fs, io};
@@ -30,7 +30,7 @@ pub struct TcpSocket {
     pub inode: u64,
     pub is_listening: bool,
     /// The local IP address, which is zero for a listener on every address, and the local port.
-    pub address: (u128, u16),
+    pub address: (IpAddr, u16),
 }
 
 /// The sockets that listen or are connected.
@@ -119,9 +119,13 @@ fn request(family: u8, flags: u16, socket_id: &[u8]) -> Vec<u8> {
 /// Takes an `inet_diag_msg`.
 fn decode(message: &[u8]) -> TcpSocket {
     let (state, mut port, mut ip, mut inode) = (message[1], &message[4..], &message[8..], &message[68..]);
+    let ip = match message[0] {
+        AF_INET => Ipv4Addr::from_bits(ip.get_u32()).into(),
+        _ => Ipv6Addr::from_bits(ip.get_u128()).to_canonical(),
+    };
     TcpSocket {
         inode: inode.get_u32_ne().into(),
         is_listening: state == TCP_LISTEN,
-        address: (ip.get_u128(), port.get_u16()),
+        address: (ip, port.get_u16()),
     }
 }

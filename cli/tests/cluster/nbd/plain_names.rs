@@ -1,0 +1,56 @@
+//! A client that asks for a plain name is known by its process, so a process that may stand for others is refused.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use super::{raw, small_cluster, tool};
+use crate::rig::{Background, Rig, until};
+
+/// Whether a process that goes by the name `program` gets the export.
+fn is_admitted(rig: &Rig, program: &str, export: &str) -> bool {
+    const OPEN: &str = "import pathlib, socket, sys
+pathlib.Path('/proc/self/comm').write_text(sys.argv[1])
+own = socket.socket(socket.AF_UNIX)
+own.connect(sys.argv[2])
+own.sendall(bytes.fromhex(sys.argv[3]))
+print(len(own.recv(28, socket.MSG_WAITALL)))";
+    let request = String::from_iter(raw::export_name(export).iter().map(|byte| format!("{byte:02x}")));
+    let mut python = Command::new("python3");
+    let output =
+        python.args(["-c", OPEN, program]).arg(rig.process("g1").socket).arg(request).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    output.stdout == b"28\n"
+}
+
+fn with_snapshot() -> Rig {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 4M");
+    rig.run("disk snapshot vm first");
+    rig
+}
+
+#[test]
+fn a_known_proxy_needs_a_name_although_it_has_accepted_no_connection() {
+    let rig = with_snapshot();
+    assert!(is_admitted(&rig, "backup", "vm@first"));
+    for proxy in ["ssh", "socat", "nc"] {
+        assert!(!is_admitted(&rig, proxy, "vm@first"), "{proxy}");
+        assert!(is_admitted(&rig, proxy, "vm@first/guest"), "{proxy}");
+    }
+}
+
+#[test]
+fn a_process_that_the_gateway_cannot_look_into_needs_a_name_unless_its_program_is_listed_as_root() {
+    let rig = with_snapshot();
+    rig.stop(&["g1"]).unwrap();
+    let log = fs::File::options().append(true).open(rig.process("g1").log).unwrap();
+    let mut gateway = tool("setpriv --bounding-set -sys_ptrace");
+    let _gateway =
+        Background::spawn(gateway.args(rig.process("g1").command).stdout(Stdio::null()).stderr(log));
+    let look = format!("qemu-img info {}", rig.uri("vm@first"));
+    until("the gateway serves QEMU", || tool(&look).output().unwrap().status.success());
+
+    assert!(!is_admitted(&rig, "tunnel", "vm@first"));
+    assert!(is_admitted(&rig, "tunnel", "vm@first/guest"));
+    assert!(is_admitted(&rig, "nbdcopy", "vm@first"));
+}
