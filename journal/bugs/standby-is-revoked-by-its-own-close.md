@@ -18,7 +18,7 @@ Until that process ends, no other client can be the standby without `--cancel`. 
 
 ## What remains
 
-A client with a name is still revoked. Nothing shows its end, so awaiting it would block every later try of the migration. It can come back under a new name.
+A client with a name is still revoked. Nothing shows its end, so awaiting it would block every later try of the migration. It can come back under a new name. `a_named_standby_that_closes_after_losing_a_connection_can_come_back` is expected to fail.
 
 ## Test
 

@@ -60,7 +60,7 @@ class ContestedDisks(ModelledDisks):
 
     def readmit(self, disk, socket):
         self.note_readmission(disk, socket)
-        command = ("gateway", "readmit", self.gateways[socket], "--disk", disk)
+        command = ("gateway", "readmit", self.gateways[socket], "--disk", disk, "--force")
         retry(" ".join(command), lambda: self.cluster.attempt(*command).returncode == 0)
         self.done["readmit"] += 1
 

@@ -42,10 +42,10 @@ pub(crate) enum Command {
         /// Only this disk
         #[arg(long)]
         disk: Option<String>,
-        // Off by default, because a replaced VM that still runs would overwrite its successor's data. It forgets
-        // revoked names, whose end nothing proves, and so makes room for new ones. Use it once the old VM has ended. The
-        // gain was not measured. See journal/bugs/replaced-guest-writes-over-tcp-or-a-proxy.md.
-        /// Also let in the hypervisors and names that lost those disks; an old VM among them would write again
+        // Off by default, because a replaced VM that still runs would overwrite its successor's data. It lets a
+        // program that has lost a disk open it again without a restart. Use it once the old VM has ended. The gain was
+        // not measured. See journal/bugs/readmission-lets-a-replaced-guest-in.md.
+        /// Also let in the clients that lost those disks; an old VM among them would write again
         #[arg(long)]
         force: bool,
     },

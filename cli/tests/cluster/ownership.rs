@@ -12,6 +12,7 @@ use std::{fs, thread};
 
 use paddock_admin_types::{Disk, Gateway};
 use paddock_dev::Options;
+use paddock_known_issue::expect_failure;
 use paddock_load::nbd::{self, Map, Mapper};
 use paddock_load::{Client, Uri};
 use paddock_membership::ExportStatus;
@@ -363,7 +364,7 @@ fn a_replaced_guest_that_still_runs_writes_nothing_after_its_host_has_been_let_b
 }
 
 #[test]
-fn a_program_that_outlives_its_guest_opens_the_disk_again_once_it_is_readmitted_and_not_before() {
+fn a_program_that_outlives_its_guest_opens_the_disk_again_only_once_it_is_readmitted_by_force() {
     let rig = two_hosts(LONG_HOLD);
     // The second round shows that a readmission does not cover a later loss of the disk.
     for _ in 0..2 {
@@ -376,6 +377,9 @@ fn a_program_that_outlives_its_guest_opens_the_disk_again_once_it_is_readmitted_
         assert!(rig.refusal_at("g1").contains("paddock gateway readmit g1 --disk vm"));
 
         rig.run("gateway readmit g1 --disk vm");
+        assert!(rig.refusal_at("g1").contains("since this client had it"));
+
+        rig.run("gateway readmit g1 --disk vm --force");
         rig.open_at("g1").unwrap().write(0, &[1]).unwrap();
     }
 }
@@ -402,10 +406,9 @@ fn a_replaced_guest_behind_a_proxy_stays_out_when_its_host_is_readmitted() {
 
 /// The gateway sees just what it sees of a program that outlives its guest.
 #[test]
-fn a_replaced_guest_behind_a_tunnel_that_is_not_recognised_gets_back_in_at_a_readmission_unless_it_has_a_name()
- {
+fn a_replaced_guest_behind_a_tunnel_that_is_not_recognised_stays_out_at_a_readmission() {
     let rig = two_hosts(LONG_HOLD);
-    for (export, gets_back_in) in [("vm/guest", false), ("vm", true)] {
+    for export in ["vm/guest", "vm"] {
         let open_through_tunnel = || {
             let (mut guest, tunnel) = UnixStream::pair().unwrap();
             let gateway = UnixStream::connect(rig.process("g1").socket).unwrap();
@@ -421,7 +424,7 @@ fn a_replaced_guest_behind_a_tunnel_that_is_not_recognised_gets_back_in_at_a_rea
         assert!(open_through_tunnel().is_err());
         rig.run("gateway readmit g1");
 
-        assert_eq!(open_through_tunnel().is_ok(), gets_back_in, "{export}");
+        assert!(open_through_tunnel().is_err(), "{export}");
     }
 }
 
@@ -810,11 +813,12 @@ fn a_reader_behind_a_relay_that_is_not_recognised_gets_a_later_snapshot_after_th
 
     rotate_snapshot(&rig);
 
-    assert!(open_and_hang_up(&rig, "vm@nightly"));
+    let is_let_in = open_and_hang_up(&rig, "vm@nightly");
+    expect_failure("another snapshot", || assert!(!is_let_in, "the reader got another snapshot"));
 }
 
 #[test]
-fn readers_that_were_killed_get_no_later_snapshot_and_leave_no_room_until_they_are_forgotten() {
+fn readers_that_were_killed_get_no_later_snapshot_and_leave_no_room_until_their_host_is_readmitted() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm nightly");
     let exports = Vec::from_iter((0..ExportStatus::MAX_NAMES).map(|it| format!("vm@nightly/reader-{it}")));
@@ -823,17 +827,38 @@ fn readers_that_were_killed_get_no_later_snapshot_and_leave_no_room_until_they_a
     }
 
     rotate_snapshot(&rig);
-    rig.run("gateway readmit g1");
+    let refusal = rig.open_disk_at("g1", "vm@nightly/new").err().expect("the names have no bound");
+    rig.open_disk_at("g1", "vm@nightly").unwrap();
+    rig.run(refusal.split('`').nth(1).and_then(|line| line.strip_prefix("paddock ")).expect(&refusal));
+    assert!(open_and_hang_up(&rig, "vm@nightly/new"));
 
     thread::scope(|scope| {
         for export in &exports {
             scope.spawn(|| assert!(!open_and_hang_up(&rig, export), "the reader got another snapshot"));
         }
     });
-    let refusal = rig.open_disk_at("g1", "vm@nightly/new").err().expect("the names have no bound");
-    rig.open_disk_at("g1", "vm@nightly").unwrap();
-    rig.run(refusal.split('`').nth(1).and_then(|line| line.strip_prefix("paddock ")).expect(&refusal));
-    assert!(open_and_hang_up(&rig, "vm@nightly/new"));
+}
+
+#[test]
+fn a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run() {
+    let rig = two_hosts(LONG_HOLD);
+    for is_seen_to_end in [true, false] {
+        let replaced = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
+        rig.run("disk take-over vm --yes");
+        let mut successor = rig.open_at("g2").unwrap();
+        successor.write(0, &[2]).unwrap();
+        assert_eq!(rig.attempt("disk migrate vm --to n1").status.code(), Some(6));
+
+        if is_seen_to_end {
+            drop(replaced);
+        } else {
+            rig.kill(&["g1"]).unwrap();
+            rig.run("gateway readmit g1");
+        }
+        rig.run("disk migrate vm --to n1");
+        rig.run("disk migrate vm --cancel");
+        rig.run("gateway readmit g1");
+    }
 }
 
 #[test]
@@ -842,7 +867,7 @@ fn only_a_forced_readmission_lets_a_process_in_that_still_has_its_old_connection
     let _old_connection = rig.open_at("g1").unwrap();
     rig.run("disk take-over vm --yes");
     rig.run("gateway readmit g1");
-    assert!(rig.refusal_at("g1").contains("`paddock gateway readmit g1 --disk vm`, and `--force`"));
+    assert!(rig.refusal_at("g1").contains("`paddock gateway readmit g1 --disk vm --force`"));
     rig.run("gateway readmit g1 --disk vm --force");
     rig.open_at("g1").unwrap().write(0, &[1]).unwrap();
 }

@@ -196,7 +196,7 @@ pub enum OpenError {
     #[error(
         "{name} was changed, taken or removed since this client had it, so it may not reconnect; start a new client \
          or ask for `{name}/NEW-CLIENT-NAME`, or if this one is no VM that had the disk, have an admin let it back in \
-         with `paddock gateway readmit {host} --disk {name}`, and `--force` if that is not enough"
+         with `paddock gateway readmit {host} --disk {name} --force`"
     )]
     Revoked { name: String, host: String },
     #[error(
@@ -220,7 +220,7 @@ pub enum OpenError {
     UnknownToken { name: String, host: String },
     #[error(
         "{name} has too many former clients on gateway {host} that may still run; use a token, or once they have \
-         stopped, have an admin run `paddock gateway readmit {host} --disk {name} --force`"
+         stopped, have an admin run `paddock gateway readmit {host} --disk {name}`"
     )]
     TooManyKeys { name: String, host: String },
     #[error("this gateway has too many clients to open {name}; close some")]

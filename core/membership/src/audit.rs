@@ -168,6 +168,9 @@ impl State {
             Command::Evict { host, force } => {
                 format!("gateway evict {}{}", self.host_name(*host), forced(force))
             }
+            Command::LiftBars { host, disk } => {
+                with(format!("gateway readmit {}", self.host_name(*host)), "--disk", disk.as_ref())
+            }
             Command::Readmit { host, disk, force } => with(
                 format!("gateway readmit {}{}", self.host_name(*host), forced(force)),
                 "--disk",

@@ -6,8 +6,8 @@ use paddock_types::{DiskId, DriveId, GatewayId, NodeId, Position, Scope};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, CopyId, Enrolment, Era, Intent, JoinToken, Labels, Limits, Removal, Retention, Role, SnapshotId,
-    Token,
+    Access, CopyId, Enrolment, Era, Format, Intent, JoinToken, Labels, Limits, Removal, Retention, Role,
+    SnapshotId, Token,
 };
 
 /// Who gave a command, and what they knew then (command rule).
@@ -295,6 +295,11 @@ pub enum Command {
     AcceptLostEntries {
         through: Position,
     },
+    /// [`Self::Readmit`] without force, except that every revoked key stays out, and leaves room for new ones.
+    LiftBars {
+        host: GatewayId,
+        disk: Option<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -338,6 +343,15 @@ impl Command {
     /// Removes a disk that has no snapshots, without a stay in the trash.
     pub fn purge(disk: DiskId, force: bool) -> Self {
         Self::RemoveDisk { disk, how: Removal { force, purge: true, snapshots: None } }
+    }
+
+    /// The command for `paddock gateway readmit` in a cluster of this format.
+    pub fn readmit(format: Format, host: GatewayId, disk: Option<String>, force: bool) -> Self {
+        if force || format < Format::THIRD {
+            Self::Readmit { host, disk, force }
+        } else {
+            Self::LiftBars { host, disk }
+        }
     }
 
     /// Every existing disk that the command names.

@@ -107,7 +107,7 @@ fn a_lapsed_key_keeps_nobody_out_and_resumes_until_the_disk_is_changed() {
 }
 
 #[test]
-fn a_host_with_64_revoked_names_admits_no_new_name_until_it_is_readmitted_by_force() {
+fn a_host_with_64_revoked_names_admits_new_names_once_it_is_readmitted_and_none_of_those() {
     let (mut cluster, _, [host, ..]) = running_guest();
     cluster.close(host).unwrap();
     for number in 0..64 {
@@ -123,10 +123,9 @@ fn a_host_with_64_revoked_names_admits_no_new_name_until_it_is_readmitted_by_for
     cluster.connect(host, Key::Token(token)).unwrap();
     cluster.command(Command::RemoveToken(token)).unwrap();
 
-    for force in [false, true] {
-        cluster.command(Command::Readmit { host: host.gateway, disk: None, force }).unwrap();
-        assert_eq!(admission(&cluster, name(64)), force);
-    }
+    cluster.command(Command::LiftBars { host: host.gateway, disk: None }).unwrap();
+    assert!(admission(&cluster, name(64)));
+    assert!((0..64).all(|number| !admission(&cluster, name(number))));
 }
 
 #[test]

@@ -178,9 +178,8 @@ impl Admissions {
                 && !rival.key.is_token()
                 && matches!(self.departure(cx, rival), Some(Step::Lapse | Step::End))
         };
-        let is_fenced = self.connections_of(key).any(|it| matches!(it.state, ConnectionState::Fenced));
-        if is_fenced && self.revocations(cx).any(|it| (it.key, it.state) == (key, KeyState::Readmitted)) {
-            return Some(Obstacle::Revoked(cx.me.gateway));
+        if let Some(obstacle) = status.obstacle_of_readmitted(key) {
+            return Some(obstacle);
         }
         status.admission(key).err().filter(|it| !matches!(it, Obstacle::InUse(rival) if is_leaving(rival)))
     }

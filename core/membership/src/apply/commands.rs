@@ -187,7 +187,7 @@ impl State {
                     .of_host(host)
                     .any(|disk| was_opened(disk) && self.disk(disk).is_some_and(is_at_host))
             }
-            Command::Readmit { host, ref disk, .. } => {
+            Command::Readmit { host, ref disk, .. } | Command::LiftBars { host, ref disk } => {
                 self.owners.has_lost_after(seen, host, disk.as_deref())
             }
             Command::EndMaintenance { ref nodes } => nodes
@@ -249,7 +249,8 @@ impl Command {
             (
                 SetAccess { access: Access::Only(host), .. }
                 | Migrate { to: Some(host), .. }
-                | Readmit { host, .. },
+                | Readmit { host, .. }
+                | LiftBars { host, .. },
                 Evict { host: other, .. },
             )
             | (

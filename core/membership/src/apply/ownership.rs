@@ -54,29 +54,33 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Lets the host attach new keys to the export of one name, or to all. The keys that it has lost those with stay
-    /// revoked, unless the operator insists or they are mere programs.
-    pub(super) fn readmit(&mut self, host: GatewayId, only: Option<&str>, force: bool) -> Outcome {
+    /// Lets the host attach new keys to the export of one name, or to all, and takes the keys that it has lost those
+    /// with through a step.
+    pub(super) fn readmit(&mut self, host: GatewayId, only: Option<&str>, step: Step) -> Outcome {
         self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
         let is_meant = |name: &str| only.is_none_or(|only| only == name);
-        for name in self.state.owners.names_lost_by(host).iter().filter(|name| is_meant(name)) {
-            self.state.owners.lift_bar(name, host);
-            self.state.owners.step_revoked(
-                name,
-                host,
-                if force { Step::Forget } else { Step::Readmit },
-                None,
-            );
-        }
-        if force {
-            self.make_room(host, is_meant);
+        self.lift_bars(host, is_meant, step);
+        match step {
+            Step::Forget => self.make_room(host, is_meant, Step::Forget),
+            Step::CallStopped => {
+                self.make_room(host, is_meant, Step::Revoke);
+                self.lift_bars(host, is_meant, step);
+            }
+            _ => {}
         }
         Ok(())
     }
 
-    /// Forgets the host's absent keys that keep nobody out, where they leave no room for a new one of their kind.
-    /// Elsewhere they stay, because their clients may well be running.
-    fn make_room(&mut self, host: GatewayId, is_meant: impl Fn(&str) -> bool) {
+    fn lift_bars(&mut self, host: GatewayId, is_meant: impl Fn(&str) -> bool, step: Step) {
+        for name in self.state.owners.names_lost_by(host).iter().filter(|name| is_meant(name)) {
+            self.state.owners.lift_bar(name, host);
+            self.state.owners.step_revoked(name, host, step, None);
+        }
+    }
+
+    /// Takes the host's absent keys that keep nobody out through a step, where they leave no room for a new one of
+    /// their kind. Elsewhere they stay, because their clients may well be running.
+    fn make_room(&mut self, host: GatewayId, is_meant: impl Fn(&str) -> bool, step: Step) {
         let disks = self.state.owners.index().of_host(host).filter_map(|disk| self.state.disk(disk));
         let snapshots = self.snapshots_read_at(host).into_iter().map(|(_, name)| name);
         let names = Vec::from_iter(disks.map(|disk| disk.name.clone()).chain(snapshots));
@@ -85,12 +89,14 @@ impl Change<'_> {
             let (disk, snapshot) = (status.disk.id, status.snapshot);
             let surplus =
                 Vec::from_iter(status.own_records().map(|it| it.key).filter(|&it| status.is_full_of(it)));
-            let is_surplus = |it: &Attachment| it.host == host && surplus.contains(&it.key);
+            // Forgetting spares these by itself.
+            let is_spared = |it: &Attachment| {
+                step == Step::Revoke && (it.key.is_token() || it.state == KeyState::Connected)
+            };
+            let is_surplus = |it: &Attachment| it.host == host && surplus.contains(&it.key) && !is_spared(it);
             match snapshot {
-                Some(id) => self.step_readers((id, name), host, Step::Forget, is_surplus),
-                None => {
-                    self.step_keys(disk, Step::Forget, |it| is_surplus(it) && it.state == KeyState::Lapsed)
-                }
+                Some(id) => self.step_readers((id, name), host, step, is_surplus),
+                None => self.step_keys(disk, step, |it| is_surplus(it) && it.state == KeyState::Lapsed),
             }
         }
     }

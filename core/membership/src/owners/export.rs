@@ -5,7 +5,8 @@
 use paddock_types::{DiskId, GatewayId, Position};
 
 use crate::{
-    Attachment, Disk, GatewayProcess, Hold, Key, Revocation, Role, SnapshotId, State, Token, Unfinished,
+    Attachment, Disk, Format, GatewayProcess, Hold, Key, KeyState, Revocation, Role, SnapshotId, State,
+    Token, Unfinished,
 };
 
 /// How one export stands for one host.
@@ -49,7 +50,8 @@ pub struct WatchedKey {
 }
 
 impl<'a> ExportStatus<'a> {
-    /// For one host and one export. Nothing proves a name's end, so lapsed and revoked names pile up.
+    /// For one host and one export. Nothing proves a name's end, so lapsed and revoked names pile up until the host is
+    /// readmitted.
     pub const MAX_NAMES: usize = 64;
     /// The same for other keys. Each crash of a host leaves one behind, since no later boot can see its end.
     const MAX_OTHER_KEYS: usize = 256;
@@ -93,6 +95,14 @@ impl<'a> ExportStatus<'a> {
         }
     }
 
+    /// The obstacle of a [readmitted](KeyState::Readmitted) program, which [`Self::admission`] lets in. It may be a
+    /// replaced guest, so a gateway must ask this too.
+    pub fn obstacle_of_readmitted(&self, key: Key) -> Option<Obstacle<'a>> {
+        let mut readmitted = self.revocations().iter().filter(|it| it.state == KeyState::Readmitted);
+        let own = readmitted.find(|it| it.key.is_same_client(key) && self.record(key).is_none());
+        own.map(|it| Obstacle::Revoked(it.host))
+    }
+
     /// Whether the host's reports count, which they do if any of its keys could connect. Any other host could keep
     /// the rightful one's reports from ever naming the present version.
     pub fn takes_reports(&self) -> bool {
@@ -107,8 +117,9 @@ impl<'a> ExportStatus<'a> {
 
     /// Whether the host may put no more keys of this one's kind on record.
     pub(crate) fn is_full_of(&self, key: Key) -> bool {
-        let revoked = self.revocations().iter().filter(|it| it.host == self.host).map(|it| it.key);
-        let keys = self.own_records().map(|it| it.key).chain(revoked);
+        let revoked =
+            self.revocations().iter().filter(|it| it.host == self.host && it.state != KeyState::Stopped);
+        let keys = self.own_records().map(|it| it.key).chain(revoked.map(|it| it.key));
         let alike = keys.filter(|it| !it.is_token() && it.is_name() == key.is_name()).count();
         alike >= if key.is_name() { Self::MAX_NAMES } else { Self::MAX_OTHER_KEYS }
     }
@@ -209,6 +220,20 @@ impl State {
         let disk = self.disk(disk)?;
         let Some(snapshot) = snapshot else { return Some(disk.name.clone()) };
         Some(format!("{}@{}", disk.name, disk.history.snapshot(snapshot)?.name))
+    }
+
+    /// A client that has lost the disk, may still run, and may be the one that an operator is about to migrate to `to`.
+    /// It would arrive there with a new key, and with memory that does not match the disk.
+    pub fn replaced_guest(&self, disk: &Disk, to: GatewayId) -> Option<&Revocation> {
+        let is_new_place = !disk.ownership.is_destination(to) && disk.attached_to() != Some(to);
+        let may_run = |it: &Revocation| {
+            // In earlier formats, a readmission leaves no trace but the lifted bar.
+            it.state == KeyState::Revoked
+                && (self.format() >= Format::THIRD || self.owners.is_barred(&disk.name, it.host))
+        };
+        let writer = disk.ownership.writer().map(|it| it.key);
+        let mut revoked = self.owners.revocations(&disk.name).iter();
+        revoked.find(|it| is_new_place && it.host != to && Some(it.key) != writer && may_run(it))
     }
 
     /// The export's token for this host and label.

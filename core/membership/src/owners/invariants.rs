@@ -28,7 +28,10 @@ impl State {
         }
         assert!(self.owners.tokens.keys().eq(&tokens), "a token has outlasted its attachment");
         for it in self.owners.revocations.values().flatten() {
-            assert!(matches!(it.state, KeyState::Revoked | KeyState::Readmitted), "{it:?} is no revocation");
+            assert!(
+                matches!(it.state, KeyState::Revoked | KeyState::Readmitted | KeyState::Stopped),
+                "{it:?} is no revocation"
+            );
         }
     }
 

@@ -74,7 +74,7 @@ pub struct IssuedToken {
 pub struct Revocation {
     pub key: Key,
     pub host: GatewayId,
-    /// `Revoked` or `Readmitted`.
+    /// `Revoked`, `Readmitted` or `Stopped`.
     pub state: KeyState,
     pub since: Position,
     /// The gateway process that last had the client connected.
@@ -85,7 +85,7 @@ impl Revocation {
     /// A readmitted key that was [shortened](Key::shortened) still keeps its process out if that is a hypervisor.
     fn keeps_out(&self, shown: Key) -> bool {
         let is_hypervisor = matches!((self.key, shown), (Key::Vm(_), Key::Vm(_)));
-        self.key.is_same_client(shown) && (self.state == KeyState::Revoked || is_hypervisor)
+        self.key.is_same_client(shown) && (self.state != KeyState::Readmitted || is_hypervisor)
     }
 }
 

@@ -20,8 +20,11 @@ pub enum KeyState {
     Lapsed,
     /// The client has lost the disk. Every gateway refuses it.
     Revoked,
-    /// A program whose old guest has stopped, as an operator says. It is refused only until it has closed.
+    /// A revoked program whose host was readmitted before [`Format::THIRD`](crate::Format::THIRD). The state would
+    /// attach it, but no gateway asks for that.
     Readmitted,
+    /// A revoked client that has stopped, as an operator says. It is refused all the same, but holds nothing else up.
+    Stopped,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,10 +42,12 @@ pub enum Step {
     End,
     /// Somebody else changes the disk, or an admin takes it.
     Revoke,
-    /// An operator says that the host's old guests have stopped.
+    /// What [`Step::CallStopped`] was before [`Format::THIRD`](crate::Format::THIRD).
     Readmit,
-    /// An operator insists on that, or a VM that has kept its name migrates back.
+    /// An operator insists that the client is done, or a VM that has kept its name migrates back.
     Forget,
+    /// An operator says that the host's old guests have stopped.
+    CallStopped,
 }
 
 impl KeyState {
@@ -57,15 +62,16 @@ impl KeyState {
             (_, Lapse | End) if key.is_token() => Idle,
             (_, Await | Break | Lapse | Revoke) if !key.may_reconnect() => Unknown,
 
-            (Revoked, Connect) => Revoked,
+            (Revoked | Stopped, Connect) => self,
             (_, Connect) => Connected,
             (Connected | Unreachable, Await) => Awaited,
             (Connected | Awaited, Break) => Unreachable,
             (Connected | Awaited | Unreachable, Lapse) => Lapsed,
             (Connected | Awaited | Unreachable | Lapsed, Revoke) => Revoked,
             (Revoked, Readmit) if key.may_be_program() => Readmitted,
+            (Revoked | Readmitted, CallStopped) => Stopped,
             (_, Forget) if key.is_token() => self,
-            (_, End) | (Awaited | Unreachable | Lapsed | Revoked | Readmitted, Forget) => Unknown,
+            (_, End) | (Awaited | Unreachable | Lapsed | Revoked | Readmitted | Stopped, Forget) => Unknown,
             _ => self,
         }
     }
@@ -92,14 +98,14 @@ mod tests {
     use super::*;
     use crate::{Process, Token};
 
-    const STEPS: [Step; 8] = [Connect, Await, Break, Lapse, End, Revoke, Readmit, Forget];
+    const STEPS: [Step; 9] = [Connect, Await, Break, Lapse, End, Revoke, Readmit, Forget, CallStopped];
     const PROCESS: Process = Process { boot: 1, pid: 1, started: 1 };
     const SELF_ATTACHED: [Key; 3] = [Key::Name([1; 16]), Key::Vm(PROCESS), Key::Program(PROCESS, 1)];
 
     #[test]
     fn a_client_that_may_reconnect_is_forgotten_only_on_proof_or_by_force() {
         for key in SELF_ATTACHED {
-            for from in [Connected, Awaited, Unreachable, Lapsed, Revoked, Readmitted] {
+            for from in [Connected, Awaited, Unreachable, Lapsed, Revoked, Readmitted, Stopped] {
                 for step in STEPS.into_iter().filter(|&step| from.after(step, key) == Unknown) {
                     assert!(matches!(step, End | Forget), "{key:?} is forgotten by {step:?} when {from:?}");
                 }
@@ -111,6 +117,7 @@ mod tests {
     fn no_step_attaches_a_revoked_key_and_only_a_program_is_readmitted() {
         for key in SELF_ATTACHED {
             assert!(STEPS.iter().all(|&step| !Revoked.after(step, key).is_attached()));
+            assert!(STEPS.iter().all(|&step| !Stopped.after(step, key).is_attached()));
             assert_eq!(Revoked.after(Readmit, key) == Readmitted, matches!(key, Key::Program(..)));
         }
     }

@@ -78,7 +78,7 @@ pub(super) async fn readmit(
     key: IdempotencyKey,
 ) -> JsonResult<Gateway> {
     let view = cluster
-        .command(key, |view| Ok(Command::Readmit { host: find_gateway(view, &name)?, disk, force }))
+        .command(key, |view| Ok(Command::readmit(view.format(), find_gateway(view, &name)?, disk, force)))
         .await?;
     run_blocking(move || gateway_response(&view, &name)).await
 }

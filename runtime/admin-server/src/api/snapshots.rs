@@ -175,9 +175,29 @@ pub(super) async fn migrate(
     Json(MigrationTarget { gateway }): Json<MigrationTarget>,
 ) -> JsonResult<Disk> {
     let to = gateway.as_deref().map(GatewayId::of);
-    let committed = cluster
-        .command(key.with(&gateway), |view| Ok(Command::Migrate { disk: find_disk(view, &disk)?.id, to }));
+    // The source of the last migration may have only just ended.
+    await_gateway(&cluster, |view| {
+        let disk = find_disk(view, &disk)?;
+        let replaced = to.and_then(|to| view.replaced_guest(disk, to));
+        Ok(replaced.is_some_and(|it| view.gateway(it.host).is_some_and(|host| host.live)))
+    })
+    .await;
+    let committed = cluster.command(key.with(&gateway), |view| {
+        let disk = find_disk(view, &disk)?;
+        match to.and_then(|to| view.replaced_guest(disk, to)) {
+            Some(replaced) => Err(replaced_guest_may_run(&disk.name, &view.host_name(replaced.host)).into()),
+            None => Ok(Command::Migrate { disk: disk.id, to }),
+        }
+    });
     changed_disk(&committed.await?)
+}
+
+fn replaced_guest_may_run(disk: &str, host: &str) -> Problem {
+    let message = format!(
+        "cannot migrate {disk}, because a VM that has lost it may still run on {host}, and migrating that one would ruin it"
+    );
+    Problem::new(Kind::Conflict, "replaced_vm_may_run", message)
+        .next(format!("stop that VM, then paddock gateway readmit {host} --disk {disk}"))
 }
 
 /// Give a disk to its migration target, whose VM has not written yet. The source must have closed it

@@ -157,7 +157,7 @@ impl Step<'_> {
                 let mut later =
                     self.later.disk(disk.id).into_iter().flat_map(|disk| disk.ownership.records());
                 let may_become = |it: &Attachment| {
-                    state != KeyState::Revoked
+                    !matches!(state, KeyState::Revoked | KeyState::Stopped)
                         || (key.is_name() && it.state.is_attached())
                         || (self.is_unwritten(disk.id) && undisturbed.contains(&(disk.id, host, key)))
                 };
@@ -214,7 +214,10 @@ impl Step<'_> {
     /// Checks that only an admin lifts a host's bar, and that every new bar has a cause.
     fn check_bars(&self) -> Result<(), Finding> {
         for (name, host) in self.earlier.owners().bars() {
-            if !self.later.owners().is_barred(name, host) && !self.readmits(name, host) {
+            if !self.later.owners().is_barred(name, host)
+                && !self.readmits(name, host)
+                && !self.lifts_bar(name, host)
+            {
                 return Err((name.into(), host, OwnershipError::BarLifted));
             }
         }
@@ -263,6 +266,13 @@ impl Step<'_> {
         self.owner_events().any(|event| {
             matches!(event, OwnerEvent::Report(report)
                 if report.by.gateway == host && report.steps.iter().any(|it| (it.key, it.step) == (key, step)))
+        })
+    }
+
+    fn lifts_bar(&self, name: &str, host: GatewayId) -> bool {
+        self.any(|event| {
+            matches!(event, Event::Command(Command::LiftBars { host: it, disk }, _)
+                if *it == host && disk.as_deref().is_none_or(|disk| disk == name))
         })
     }
 

@@ -836,7 +836,8 @@ fn the_unanswered_first_write_of_a_guest_over_tcp_that_has_ended_unseen_lands_af
     assert_eq!(cluster.read(source, block), "monday");
 
     cluster.release(unheard);
-    assert_eq!(cluster.finish(write), Ok(""));
+    let outcome = cluster.finish(write);
+    expect_failure("has landed", || assert!(outcome.is_err(), "the write has landed"));
 }
 
 /// A destination is cut off for longer than its hold, with its first write waiting. The source's gateway restarts

@@ -4,8 +4,8 @@ use paddock_known_issue::expect_failure;
 use paddock_membership::{Access, Command};
 use paddock_sim::story::{Block, Cluster, HostId, Sim, Traffic};
 
-use crate::ownership::order;
-use crate::{MOMENT, monday};
+use crate::ownership::{monday_over_tcp, order};
+use crate::{MOMENT, minutes, monday};
 
 /// Whether a guest gets the disk after the command, of which its gateway hears half a lease late.
 fn opens_after(cluster: &mut Cluster, command: Command, gateway: HostId, block: Block) -> bool {
@@ -53,4 +53,34 @@ fn a_standby_that_closes_after_losing_a_connection_can_come_back_and_frees_the_d
 
     cluster.close(source);
     cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
+}
+
+#[test]
+fn a_named_standby_that_closes_after_losing_a_connection_can_come_back() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let to = Some(cluster.gateway_id(cluster.gateway(2)));
+    order(&mut cluster, Command::Migrate { disk: block.disk, to });
+    let standby = cluster.open_as(2, cluster.gateway(2), "web-1").unwrap();
+    cluster.break_connection(standby);
+    let again = cluster.reconnect(standby, "web-1").unwrap();
+    cluster.disconnect(again);
+    cluster.run_for(MOMENT);
+
+    let back = cluster.reconnect(standby, "web-1");
+
+    expect_failure("Revoked", || _ = back.unwrap());
+}
+
+#[test]
+fn a_named_client_resumes_at_another_gateway_and_then_at_the_first() {
+    let (mut cluster, guest, _) = monday_over_tcp();
+    cluster.break_connection(guest);
+    cluster.run_for(minutes(3));
+    let elsewhere = cluster.open_as(1, cluster.gateway(2), "web-1").unwrap();
+    cluster.break_connection(elsewhere);
+    cluster.run_for(minutes(3));
+
+    let back = cluster.reconnect(guest, "web-1");
+
+    expect_failure("Revoked", || _ = back.unwrap());
 }

@@ -1,6 +1,6 @@
 //! A disk admits only the keys of its attachments: guests that reconnect, holds, revocations and migrations.
 
-use paddock_gateway::{IoError, OpenError};
+use paddock_gateway::{IoError, OpenError, Tuning};
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Access, Command, Hold, Role};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
@@ -28,7 +28,9 @@ fn a_host_that_has_been_readmitted_opens_the_disk_at_once_although_a_voter_has_j
         let entries = cluster.intercept(Traffic::Events, &[voter], &[gateway]);
         cluster.readmit(gateway, block);
 
+        let began = cluster.age();
         cluster.open(gateway, block);
+        assert!(cluster.age() - began <= Tuning::default().open_timeout, "it waited for the silent voter");
 
         cluster.release(entries);
     }
@@ -784,8 +786,8 @@ fn a_relay_that_is_not_recognised_frees_its_guest_s_disk_when_it_ends_and_its_su
     let elsewhere = cluster.gateway(2);
     change_at(&mut cluster, elsewhere, block);
 
-    let second_relay = cluster.try_open(first_relay.gateway, block).unwrap();
-    assert_eq!(cluster.read(second_relay, block), "tuesday");
+    let second_relay = cluster.try_open(first_relay.gateway, block);
+    expect_failure("was let in", || assert!(second_relay.is_err(), "the replaced guest was let in"));
 }
 
 /// A client over TCP that has ended unseen looks just like one that is idle.

@@ -1,10 +1,11 @@
 //! A guest that has lost its disk finds no way back to it, and none of its writes lands any more.
 
 use paddock_gateway::{IoError, OpenError};
-use paddock_membership::{Command, CopyId, Key, Role};
+use paddock_known_issue::expect_failure;
+use paddock_membership::{Command, CopyId, Format, Key, Role};
 use paddock_sim::story::{Ending, Sim, Traffic};
 
-use crate::ownership::order;
+use crate::ownership::{monday_in_a_program, order};
 use crate::{MOMENT, minutes, monday};
 
 #[test]
@@ -47,4 +48,52 @@ fn a_write_that_a_closed_connection_has_left_does_not_land_after_its_token_s_rem
     cluster.release(stall);
     assert_eq!(cluster.finish(left), Err(IoError::Fenced));
     assert_eq!(cluster.read(reader, block), "monday");
+}
+
+#[test]
+fn a_replaced_program_stays_out_after_a_readmission_of_either_format() {
+    for format in [Format::FIRST, Format::THIRD] {
+        let (mut cluster, old, block) = monday_in_a_program();
+        cluster.stop(old.gateway, Ending::Kill);
+        order(&mut cluster, Command::TakeOver { disk: block.disk });
+        cluster.launch(old.gateway);
+
+        let host = cluster.gateway_id(old.gateway);
+        order(&mut cluster, Command::readmit(format, host, None, false));
+
+        assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::Revoked { .. })));
+    }
+}
+
+#[test]
+fn a_program_that_was_readmitted_by_force_opens_a_migration_s_destination_again_after_closing_it() {
+    let (mut cluster, program, block) = monday_in_a_program();
+    cluster.stop(program.gateway, Ending::Kill);
+    let source = cluster.take_over(cluster.gateway(2), block);
+    cluster.write(source, block, "tuesday");
+    cluster.launch(program.gateway);
+    let host = cluster.gateway_id(program.gateway);
+    assert!(cluster.reconnect(program, "web-1").is_err());
+    order(&mut cluster, Command::Readmit { host, disk: None, force: true });
+    order(&mut cluster, Command::Migrate { disk: block.disk, to: Some(host) });
+
+    for _ in 0..2 {
+        let destination = cluster.reconnect(program, "web-1").unwrap();
+        assert_eq!(cluster.read(destination, block), "tuesday");
+        cluster.disconnect(destination);
+        cluster.run_for(MOMENT);
+    }
+}
+
+/// The new process receives the old guest's memory, which the cluster cannot see.
+#[test]
+fn a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free() {
+    let (mut cluster, _old, block) = monday(Sim::new());
+    let successor = cluster.take_over(cluster.gateway(2), block);
+    cluster.write(successor, block, "tuesday");
+    cluster.close(successor);
+
+    let destination = cluster.try_open(cluster.gateway(2), block);
+
+    expect_failure("was let in", || assert!(destination.is_err(), "its destination was let in"));
 }

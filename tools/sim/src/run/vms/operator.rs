@@ -140,11 +140,8 @@ impl Vms {
             Intervention::Readmit => {
                 let gateways = world.hosts.iter().map(|host| host.gateway());
                 let host = self.rng.any(gateways.filter(|&host| has_lost(world, disk, host)))?;
-                Some(Command::Readmit {
-                    host,
-                    disk: self.rng.pick(&[None, Some(disk.name.clone())]),
-                    force: self.rng.one_in(4),
-                })
+                let only = self.rng.pick(&[None, Some(disk.name.clone())]);
+                Some(Command::readmit(world.head().format(), host, only, self.rng.one_in(4)))
             }
             Intervention::SetAccess => {
                 let only = Access::Only(world.host(self.rng.any(world.running())?).gateway());
