@@ -26,10 +26,12 @@ That can leave a disk attached to a process in which no worker serves it. So eac
 
 These were only reasoned through. The hand-over also covers an attachment that a gateway had asked for under a view that lacked the name, so that special case and its mutant are gone.
 
+The first version left the disks in the trash out of the hand-over, on the wrong guess that their events are refused. Those stayed attached, as seeds 306, and 50 of `busy-operator`, showed. That now has a story too.
+
 ## Cost
 
 A rename makes a running check begin again, up to 200 ms later.
 
 ## Test
 
-The simulator now checks at every step that no two workers serve one disk. Both stories in `renaming.rs` fail that check without the fix.
+The simulator now checks at every step that no two workers serve one disk. The first two stories in `renaming.rs` fail that check without the fix.

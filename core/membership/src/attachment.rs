@@ -29,9 +29,7 @@ impl State {
     pub fn attached_without_clients(&self, process: GatewayProcess) -> impl Iterator<Item = &str> {
         let attached =
             self.disks_attached_to(process.gateway).filter(move |it| it.attachment == Some(process));
-        attached
-            .filter(move |it| !it.is_removed() && !it.ownership.is_used_by(process))
-            .map(|it| it.name.as_str())
+        attached.filter(move |it| !it.ownership.is_used_by(process)).map(|it| it.name.as_str())
     }
 
     /// The disks that list a key of this host.

@@ -67,3 +67,15 @@ fn a_snapshot_is_taken_although_its_disk_is_renamed_while_a_node_attaches_or_che
         cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
     }
 }
+
+#[test]
+fn a_disk_that_goes_to_the_trash_during_a_check_is_detached() {
+    let (mut cluster, _, block) = left_unclean();
+    let check = cluster.intercept_all(Traffic::ConsistencyChecks);
+    order(&mut cluster, Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.has_intercepted(check));
+
+    order(&mut cluster, Command::RemoveDisk { disk: block.disk, how: Removal::default() });
+
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+}
