@@ -57,6 +57,7 @@ Two pages cannot tell a rotten frame from a torn one, so 9 KiB for a lone write 
 
 The price: if the store crashes within that time, *and* a whole page of that commit goes bad before the next start, the commit looks torn. Its watermark is then too low, which the node's note or its verification shows.
 That case existed before, for the length of one write, and a busy store is always in it. [Four tests](changed-tests/page-store.md#with-the-delayed-seal) had to let the time pass.
+The delay [was later taken out](bugs/bad-page-drops-answered-commits.md).
 
 **One write for a commit** would need the frame beside its data. Frames would then need a chain that survives rot, and would leave holes among the data. An aged store has no room beside its data anyway.
 To find the most that this could gain, a trial left the frame out altogether. In two rounds a write took 12.8 and 13.7 µs at depth 8, against 14.0 and 13.6, and no less at depth 1 or 32. So the ring stays.

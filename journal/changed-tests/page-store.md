@@ -72,3 +72,14 @@ The log now [seals an idle commit after 10 ms](../page-store-speed.md#the-seal).
 | --- | --- | --- |
 | `a_corrupt_or_misplaced_page_costs_at_most_one_slot`, `a_badly_corrupted_store_starts_returns_no_wrong_data_and_works_again`, `a_store_that_cannot_be_read_is_neither_formatted_nor_cut_short`, `reads_that_fail_on_and_off_during_starts_lose_nothing_silently` | That a store with no I/O left has sealed its last commit. | The store's deadline passes before it is stopped. Seeds, faults and assertions are the same. All four also run without the delay, where that changes nothing. Within the delay, `a_crash_and_a_corrupt_page_together_lose_no_stamp_silently` and `a_flipped_bit_costs_at_most_one_block_and_never_a_stamp` hold, unchanged. |
 | `reserved_space_goes_to_no_other_write_until_it_is_released_or_expires` | That no time passes while an operation runs, so that reservations can last 9 µs. | They last 9 s. |
+
+## With answers that wait for the seal
+
+The store now [answers only for sealed commits](../bugs/bad-page-drops-answered-commits.md). The four tests above have their strict form again.
+
+| Test | What it assumed | What changed |
+| --- | --- | --- |
+| `a_crash_and_a_corrupt_page_together_lose_no_stamp_silently` | That answered commits may be dropped if the watermark falls. | Stricter: the watermark must not fall. |
+| `no_crash_loses_an_answered_operation_or_splits_a_block_from_its_stamp` | That a crash leaves at most five commits beyond the watermark. Seed 83 failed on that. | The engine declares ten, since the watermark now leaves out up to five that await their seal. None of those was answered. |
+| `a_block_is_written_once` | Under 9 KiB for a lone write. | Under 13 KiB, as before the delay. |
+| `a_store_that_seals_at_once_keeps_its_last_commit_as_soon_as_it_is_idle`, `an_urgent_seal_does_not_wait_for_the_timer` | That there is a timer. | Gone with it. The first only ran the four tests without a delay. |

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, OpError, OpenError, Outcome};
-use paddock_types::{Content, Epoch, Losses, StoreId, Time, Version};
+use paddock_types::{Content, Epoch, Losses, StoreId, Version};
 
 use crate::Engine;
 use crate::bench::{Bench, version, write};
@@ -12,8 +12,7 @@ use crate::workload::{SLOTS, Workload};
 
 pub(crate) fn a_flipped_bit_costs_at_most_one_block_and_never_a_stamp<E: Engine>() {
     for_each_seed(150, |seed| {
-        let (mut random, device, bench, expected) =
-            stopped_store::<E>(seed, Time::ZERO, MemoryDevice::lose_power);
+        let (mut random, device, bench, expected) = stopped_store::<E>(seed, MemoryDevice::lose_power);
         for _ in 0..8 {
             let mut device = device.clone();
             let page = random.choice(device.pages()).unwrap();
@@ -27,7 +26,7 @@ pub(crate) fn a_flipped_bit_costs_at_most_one_block_and_never_a_stamp<E: Engine>
 
 pub(crate) fn a_corrupt_or_misplaced_page_costs_at_most_one_slot<E: Engine>() {
     for_each_seed(150, |seed| {
-        let (mut random, device, bench, expected) = stopped_store::<E>(seed, Time::NEVER, MemoryDevice::kill);
+        let (mut random, device, bench, expected) = stopped_store::<E>(seed, MemoryDevice::kill);
         for _ in 0..8 {
             let mut device = device.clone();
             let page = random.choice(device.pages()).unwrap();
@@ -41,8 +40,7 @@ pub(crate) fn a_corrupt_or_misplaced_page_costs_at_most_one_slot<E: Engine>() {
 
 pub(crate) fn a_badly_corrupted_store_starts_returns_no_wrong_data_and_works_again<E: Engine>() {
     for_each_seed(400, |seed| {
-        let (mut random, mut device, bench, expected) =
-            stopped_store::<E>(seed, Time::NEVER, MemoryDevice::kill);
+        let (mut random, mut device, bench, expected) = stopped_store::<E>(seed, MemoryDevice::kill);
         let (pages, one_in, markers) = (device.pages(), random.u32(2..40), E::commit_marker_offsets(&device));
         // Without its commit marker, a corrupt last commit looks torn. Only the watermark can show that loss
         // (rejoin rule).
@@ -103,7 +101,6 @@ pub(crate) fn corruption_under_a_running_store_never_reaches_a_reader<E: Engine>
 /// A device on which every operation was answered, the bench it came from, and what it holds.
 fn stopped_store<E: Engine>(
     seed: u64,
-    idle_until: Time,
     stop: fn(&mut MemoryDevice),
 ) -> (Rng, MemoryDevice, Bench<E>, [SlotModel; 3]) {
     let mut workload = Workload::<E>::new(seed);
@@ -111,7 +108,6 @@ fn stopped_store<E: Engine>(
     workload.run(operations).unwrap();
     workload.run_until_idle();
     let Workload { random, mut bench, .. } = workload;
-    bench.run_until(idle_until);
     let mut device = bench.device.clone();
     stop(&mut device);
     let expected = SLOTS.map(|slot| bench.contents(slot).unwrap());

@@ -48,8 +48,7 @@ pub(crate) fn no_crash_loses_an_answered_operation_or_splits_a_block_from_its_st
     });
 }
 
-/// One page is corrupt as well. If that page belongs to the last commit, the commit looks torn and is
-/// dropped, and the watermark shows the loss (rejoin rule).
+/// One page is corrupt as well. That may make a commit look torn, but none that was answered.
 pub(crate) fn a_crash_and_a_corrupt_page_together_lose_no_stamp_silently<E: Engine>() {
     for_each_seed(300, |seed| {
         let mut workload = Workload::<E>::new(seed);
@@ -69,24 +68,13 @@ pub(crate) fn a_crash_and_a_corrupt_page_together_lose_no_stamp_silently<E: Engi
             corrupt_page(&mut device, pages[random.usize(..among)], random);
 
             let inspection = E::inspect(device).expect("one page never ruins a store");
+            assert!(inspection.watermark.covers(watermark), "a commit that was answered is gone");
             for slot in SLOTS {
                 let Some(found) = stamps(&inspection, slot) else { continue };
-                let answered = if inspection.watermark.covers(watermark) {
-                    history.clone()
-                } else {
-                    unanswered(history)
-                };
                 // An inspection does not look beneath marks.
                 let is_same =
                     |a: &SlotModel, b: &SlotModel| (a.assignment, &a.blocks) == (b.assignment, &b.blocks);
-                assert!(is_explained(
-                    slot,
-                    SlotModel::default(),
-                    &answered,
-                    &found,
-                    &BTreeMap::new(),
-                    is_same
-                ));
+                assert!(is_explained(slot, SlotModel::default(), history, &found, &BTreeMap::new(), is_same));
             }
         }
     });
@@ -106,11 +94,6 @@ fn stamps(inspection: &Inspected, slot: SlotId) -> Option<SlotModel> {
     }
     assert_eq!(found.digests(), digests);
     (!inspection.lost.contains(slot)).then_some(found)
-}
-
-/// The same history as if nothing but refusals had been answered.
-fn unanswered(history: &History) -> Vec<(Op, Option<Result<Done, OpError>>)> {
-    history.iter().map(|(op, result)| (op.clone(), result.clone().filter(Result::is_err))).collect()
 }
 
 fn run_until_crash<E: Engine>(workload: &mut Workload<E>) -> bool {

@@ -155,7 +155,6 @@ pub(crate) fn reads_that_fail_on_and_off_during_starts_lose_nothing_silently<E: 
             workload.run(12).unwrap();
             workload.run_until_idle();
             let Workload { random, bench, .. } = &mut workload;
-            bench.run_until(Time::NEVER);
             bench.device.lose_power();
             let _ = E::Store::open(&mut Flaky { device: &mut bench.device, random }, bench.settings);
             bench.reopen();
@@ -195,7 +194,6 @@ pub(crate) fn a_store_that_cannot_be_read_is_neither_formatted_nor_cut_short<E: 
         let mut workload = Workload::<E>::new(seed);
         workload.run(40).unwrap();
         workload.run_until_idle();
-        workload.bench.run_until(Time::NEVER);
         let Workload { mut random, bench, .. } = workload;
         for one_in in [1, 2, 4, 8, 16, 32] {
             let mut device = bench.device.clone();

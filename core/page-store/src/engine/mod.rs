@@ -168,7 +168,7 @@ impl BlockStore for Store {
     fn open(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
         let (state, checkpoints) = open::open(device, &settings)?;
         let mut replies = Replies::default();
-        replies.catch_up(state.log.durable());
+        replies.catch_up(state.log.sealed());
         let space = Space::new(&state, &settings, open::usable_pages(device));
         Ok(Self {
             upkeep: Upkeep::new(
@@ -234,7 +234,6 @@ impl BlockStore for Store {
     }
 
     fn expire(&mut self, now: Time) {
-        self.state.log.expire(now);
         self.space.expire(&self.state, now);
         if self.state.map.cache.begin_round(now) {
             self.probes += 1;
@@ -248,7 +247,7 @@ impl BlockStore for Store {
     }
 
     fn deadline(&self) -> Time {
-        self.state.log.deadline().min(self.state.map.cache.deadline())
+        self.state.map.cache.deadline()
     }
 
     fn prepare_scrub(&mut self) {
@@ -365,13 +364,13 @@ impl BlockStore for Store {
         assert!(is_growth || !matches!(outcome, Outcome::NoSpace), "the file system took granted space back");
         match purpose {
             Purpose::Log(job) => {
-                let before = self.state.log.durable();
+                let before = self.state.log.sealed();
                 self.state.log.complete(job);
-                let durable = self.state.log.durable();
-                if durable > before {
+                let sealed = self.state.log.sealed();
+                if sealed > before {
                     self.state.catch_up();
-                    self.replies.catch_up(durable);
-                    self.reads.catch_up(durable).into_iter().for_each(|read| self.answer(read));
+                    self.replies.catch_up(sealed);
+                    self.reads.catch_up(sealed).into_iter().for_each(|read| self.answer(read));
                 }
             }
             Purpose::Data(piece) => self.reads.complete(piece, outcome),

@@ -61,22 +61,12 @@ impl Operations<'_> {
                     },
                     None => self.change(requester, op),
                 };
-                match (op, &step) {
-                    (Op::Close, &Ok(commit)) => {
-                        *job = Job::Seal { token, commit };
-                        return Attempt::Later;
-                    }
-                    (_, Err(Stop::Failed(OpError::Unreadable))) => {
-                        needs(op).for_each(|(id, range)| self.state.map.retry(id, range));
-                    }
-                    _ => {}
+                if let Err(Stop::Failed(OpError::Unreadable)) = step {
+                    needs(op).for_each(|(id, range)| self.state.map.retry(id, range));
                 }
                 (token, step)
             }
             Job::Judge(ref mut read) => return self.judge(read),
-            Job::Seal { token, commit } => {
-                (token, if commit <= self.state.log.sealed() { Ok(0) } else { Err(Stop::Later) })
-            }
         };
         match step {
             Ok(commit) => self.replies.push(commit, (token, Ok(Done::Ok))),
@@ -150,10 +140,7 @@ impl Operations<'_> {
                     .record(Cause::Operation, Status { losses: Losses::All, ..self.state.status().clone() }))
             }
             Op::Close => {
-                let commit =
-                    self.record(Cause::Operation, Status { is_closed: true, ..self.state.status().clone() });
-                self.state.log.seal_now();
-                Ok(commit)
+                Ok(self.record(Cause::Operation, Status { is_closed: true, ..self.state.status().clone() }))
             }
         }
     }

@@ -41,11 +41,6 @@ pub(super) enum Job {
     },
     /// Records a read's verdicts, and then answers it.
     Judge(Finished),
-    /// Answers a close once its commit is sealed.
-    Seal {
-        token: u64,
-        commit: u64,
-    },
 }
 
 /// Whether a job is over, or must be tried again.
@@ -62,7 +57,6 @@ impl Job {
         match self {
             Self::Op { op, .. } => op.slot(),
             Self::Judge(read) => read.verdicts.first().map(|verdict| verdict.object.slot),
-            Self::Seal { .. } => None,
         }
     }
 }

@@ -181,7 +181,7 @@ impl Reads {
             missing_pages,
             has_unreadable: false,
         });
-        if commit <= state.log.durable() {
+        if commit <= state.log.sealed() {
             return self.fetch(id, read);
         }
         self.waiting.insert((commit, id));
@@ -189,10 +189,10 @@ impl Reads {
         None
     }
 
-    /// Goes on with the reads whose commits are durable.
-    pub(super) fn catch_up(&mut self, durable: u64) -> Vec<Finished> {
+    /// Goes on with the reads whose commits are sealed.
+    pub(super) fn catch_up(&mut self, sealed: u64) -> Vec<Finished> {
         let mut finished = Vec::new();
-        while self.waiting.first().is_some_and(|&(commit, _)| commit <= durable) {
+        while self.waiting.first().is_some_and(|&(commit, _)| commit <= sealed) {
             let (_, id) = self.waiting.pop_first().expect("a read waits");
             let read = self.open.remove(&id).expect("a read that waits is open");
             finished.extend(self.fetch(id, read));

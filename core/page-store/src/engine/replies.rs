@@ -1,4 +1,5 @@
-//! Holds each result back until the commit that it depends on is durable.
+//! Holds each result back until the commit that it depends on is sealed. Until then, a crash and one bad page could make
+//! that commit look torn, and a start would drop it.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -11,22 +12,22 @@ pub(super) type Reply = (u64, Result<Done, OpError>);
 pub(super) struct Replies {
     ready: VecDeque<Reply>,
     waiting: BTreeMap<u64, Vec<Reply>>,
-    durable: u64,
+    sealed: u64,
 }
 
 impl Replies {
     /// Zero stands for no commit.
     pub(super) fn push(&mut self, commit: u64, reply: Reply) {
-        if commit <= self.durable {
+        if commit <= self.sealed {
             self.ready.push_back(reply);
         } else {
             self.waiting.entry(commit).or_default().push(reply);
         }
     }
 
-    pub(super) fn catch_up(&mut self, durable: u64) {
-        self.durable = durable;
-        self.ready.extend(self.waiting.extract_if(..=durable, |_, _| true).flat_map(|(_, replies)| replies));
+    pub(super) fn catch_up(&mut self, sealed: u64) {
+        self.sealed = sealed;
+        self.ready.extend(self.waiting.extract_if(..=sealed, |_, _| true).flat_map(|(_, replies)| replies));
     }
 
     pub(super) fn pop(&mut self) -> Option<Reply> {

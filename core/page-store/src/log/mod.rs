@@ -22,14 +22,11 @@ mod journal;
 mod records;
 mod recovery;
 mod root;
-mod seal_timer;
 
-use std::time::Duration;
 use std::{io, mem};
 
 use bytes::Bytes;
 use paddock_store_api::{Action, Device, OpenError};
-use paddock_types::Time;
 
 use self::checkpoint::Checkpoint;
 use self::chunk::ChunkReader;
@@ -37,7 +34,6 @@ use self::commits::{Commits, FlightId};
 use self::frame::Ring;
 use self::journal::Journal;
 use self::root::Root;
-use self::seal_timer::SealTimer;
 use crate::format::{Kind, Page, Reader, SUPERBLOCKS, Superblock, joined_writes};
 
 /// How many records precede one. A start numbers anew those that no checkpoint had covered.
@@ -52,9 +48,6 @@ pub struct Log {
     root: Root,
     journal: Journal,
     commits: Commits,
-    seal_timer: SealTimer,
-    /// The last commit that is to be sealed without waiting for the timer.
-    urgent_seal: u64,
     checkpoint: Option<Checkpoint>,
     covered: Option<Covered>,
     rewrites_superblocks: bool,
@@ -68,15 +61,11 @@ pub struct Log {
 pub struct Settings {
     /// At least one. The beginning of a checkpoint may add another.
     pub commits_in_flight: usize,
-    /// An idle log seals its last commit within this time. The delay saves each of a series of lone commits its own seal,
-    /// which is one write of three. But if the store crashes meanwhile, one bad page can make that commit look torn
-    /// (journal/page-store-speed.md).
-    pub seal_after: Duration,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { commits_in_flight: 4, seal_after: Duration::from_millis(20) }
+        Self { commits_in_flight: 4 }
     }
 }
 
@@ -116,8 +105,6 @@ impl Log {
             root: Root::default(),
             journal: Journal::default(),
             commits: Commits::new(Ring::new(superblock, 0), 0),
-            seal_timer: SealTimer::new(settings.seal_after),
-            urgent_seal: 0,
             checkpoint: None,
             covered: None,
             rewrites_superblocks: false,
@@ -229,14 +216,10 @@ impl Log {
         self.commits.durable()
     }
 
-    /// The last commit of which the device says that it was durable. Rot in a later one can look like a torn write.
+    /// The last commit of which the device says that it was durable. Rot in a later one can look like a torn write, so
+    /// nobody may be told of those. The next commit seals them, or else a frame of their own as soon as the log is idle.
     pub fn sealed(&self) -> u64 {
         self.commits.sealed()
-    }
-
-    /// Has the [latest](Self::latest) commit sealed as soon as it is durable.
-    pub fn seal_now(&mut self) {
-        self.urgent_seal = self.latest();
     }
 
     /// Has the next checkpoint write the superblocks too. Every checkpoint writes the roots.
@@ -291,11 +274,9 @@ impl Log {
     /// The next write of a commit. All records since the last round of polling share one commit.
     pub fn poll_io(&mut self) -> Option<(Job, Action)> {
         let commits = &self.commits;
-        let is_seal_due = self.seal_timer.is_due() || commits.sealed() < self.urgent_seal;
-        let is_wanted = commits.is_gathering() || is_seal_due && self.awaits_seal();
+        let is_wanted = commits.is_gathering() || self.awaits_seal();
         if is_wanted && commits.in_flight() < self.settings.commits_in_flight && commits.frame_fits() {
             self.commits.close();
-            self.seal_timer.restart();
         }
         self.commits.poll_write().map(|(flight, write)| (Job(Some(flight)), write))
     }
@@ -314,15 +295,6 @@ impl Log {
             self.commits.cover(&root);
             self.covered = Some(Covered { position: root.journal.end, freed: self.journal.free_unneeded() });
         }
-    }
-
-    pub fn expire(&mut self, now: Time) {
-        self.seal_timer.expire(now);
-    }
-
-    /// When [`Self::expire`] must be called at the latest.
-    pub fn deadline(&self) -> Time {
-        if self.awaits_seal() { self.seal_timer.deadline() } else { Time::NEVER }
     }
 
     pub fn check_invariants(&self) {

@@ -56,7 +56,7 @@ fn filled(settings: Settings) -> Bench {
 #[test]
 fn a_block_is_written_once() {
     let jobs = [
-        ("4 KiB, one after another", 1, 1, 9.0),
+        ("4 KiB, one after another", 1, 1, 13.0),
         ("4 KiB, 32 at a time", 1, 32, 5.0),
         ("64 KiB, 16 at a time", 16, 16, 70.0),
     ];

@@ -1,10 +1,11 @@
 //! Kills, losses of power and failed syncs, at any moment and during starts too.
 
+use paddock_page_store::log::Settings;
 use paddock_store_api::{MemoryDevice, OpenError};
 use paddock_store_conformance::bench::Dying;
 
 use crate::for_each_seed;
-use crate::rig::{Rig, Started, lazy_seals, superblock};
+use crate::rig::{Rig, Started, superblock};
 
 #[test]
 fn no_crash_loses_a_durable_commit_or_keeps_a_torn_one() {
@@ -37,7 +38,7 @@ fn no_crash_loses_a_durable_commit_or_keeps_a_torn_one() {
 #[test]
 fn formatting_can_be_cut_short_anywhere() {
     for_each_seed(300, |seed| {
-        let (mut device, settings) = (MemoryDevice::new(seed), lazy_seals());
+        let (mut device, settings) = (MemoryDevice::new(seed), Settings::default());
         let mut dying = Dying { device: &mut device, changes_left: usize::try_from(seed % 8).unwrap() };
         let has_ended = Started::format(&mut dying, superblock(8), settings).is_ok();
         device.lose_power();
@@ -50,7 +51,7 @@ fn formatting_can_be_cut_short_anywhere() {
 
 #[test]
 fn records_larger_than_the_ring_or_a_chunk_survive() {
-    let mut rig = Rig::with(1, 8, lazy_seals());
+    let mut rig = Rig::with(1, 8, Settings::default());
     for filler_bytes in [30_000, 4_000, 600 << 10, 10, 3 << 20, 300 << 10, 300 << 10, 300 << 10] {
         rig.put(1, filler_bytes);
     }

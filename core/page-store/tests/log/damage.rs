@@ -2,12 +2,13 @@
 
 use fastrand::Rng;
 use paddock_page_store::format::{PAGE, ROOTS, SUPERBLOCKS};
+use paddock_page_store::log::Settings;
 use paddock_store_api::{MemoryDevice, OpenError, PAGE_BYTES, SECTOR_BYTES};
 use paddock_store_conformance::bench::Dying;
 use paddock_store_conformance::{Flaky, corrupt_page};
 
 use crate::for_each_seed;
-use crate::rig::{Rig, Started, lazy_seals};
+use crate::rig::{Rig, Started};
 
 /// Crashes a running log again and again. Each time the device gets the fault on one page, sometimes after a start that
 /// was cut short. The store must start, keep the commits up to `kept`, and have at most one bad block.
@@ -78,9 +79,9 @@ fn a_start_between_two_roots_can_be_cut_short_and_then_lose_either_root() {
 
 #[test]
 fn an_unreadable_page_of_data_is_no_sign_of_tearing() {
-    let mut rig = Rig::with(1, 16, lazy_seals());
+    let mut rig = Rig::with(1, 16, Settings::default());
     rig.put(1, 0);
-    rig.drain();
+    rig.commit_unsealed();
     let &(page, _) = rig.store.toy.state.blocks.values().next().unwrap();
     rig.device.fail_reads_of(page * PAGE);
     let store = Started::open(&mut rig.device, rig.store.settings).unwrap();
@@ -89,12 +90,12 @@ fn an_unreadable_page_of_data_is_no_sign_of_tearing() {
 
 #[test]
 fn a_start_repairs_the_copy_that_it_found_bad() {
-    let mut rig = Rig::with(1, 16, lazy_seals());
+    let mut rig = Rig::with(1, 16, Settings::default());
     rig.put(0, 20_000);
     rig.lose_power();
     rig.put(0, 20_000);
     rig.begin_checkpoint();
-    rig.idle();
+    rig.drain();
     let journal: Vec<_> = rig.store.log.journal_pages().collect();
     for (copy, fixed) in SUPERBLOCKS.into_iter().zip(ROOTS).enumerate() {
         for &page in journal.iter().skip(copy).step_by(2).chain(&<[_; 2]>::from(fixed)) {
@@ -109,7 +110,7 @@ fn widespread_rot_leaves_a_true_earlier_state_or_an_unrecoverable_log() {
     for_each_seed(1000, |seed| {
         let mut rig = Rig::new(seed);
         rig.run_a_while();
-        rig.idle();
+        rig.drain();
         let (mut device, one_in) = (rig.device.clone(), rig.random.u32(2..12));
         for offset in device.pages() {
             if rig.random.u32(..one_in) == 0 {
@@ -127,10 +128,10 @@ fn widespread_rot_leaves_a_true_earlier_state_or_an_unrecoverable_log() {
 
 #[test]
 fn the_loss_of_both_frames_of_a_commit_is_reported() {
-    let mut rig = Rig::with(1, 16, lazy_seals());
+    let mut rig = Rig::with(1, 16, Settings::default());
     for _ in 0..4 {
         rig.put(1, 0);
-        rig.drain();
+        rig.commit_unsealed();
     }
     let second_and_third = || rig.store.superblock.ring().skip(1).take(2).map(|page| page * PAGE);
     let (mut rotten, mut unreadable) = (rig.device.clone(), rig.device.clone());
@@ -149,7 +150,7 @@ fn an_idle_log_that_cannot_be_read_is_neither_given_up_nor_cut_short() {
     for_each_seed(500, |seed| {
         let mut rig = Rig::new(seed);
         rig.run_a_while();
-        rig.idle();
+        rig.drain();
         for one_in in [1, 2, 4, 8, 16] {
             let mut device = rig.device.clone();
             for offset in device.pages().into_iter().filter(|_| rig.random.u32(..one_in) == 0) {
@@ -173,7 +174,7 @@ fn reads_that_fail_on_and_off_during_starts_lose_no_sealed_commit() {
         let mut rig = Rig::new(seed);
         for _ in 0..6 {
             rig.run_a_while();
-            rig.idle();
+            rig.drain();
             rig.device.lose_power();
             let _ = Started::open(
                 &mut Flaky { device: &mut rig.device, random: &mut rig.random },

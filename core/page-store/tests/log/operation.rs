@@ -1,13 +1,12 @@
 //! What the log writes and keeps while nothing goes wrong.
 
-use std::time::Duration;
-
 use paddock_page_store::format::{PAGE, SUPERBLOCKS};
+use paddock_page_store::log::Settings;
 
-use crate::rig::{Rig, lazy_seals};
+use crate::rig::Rig;
 
 fn rig() -> Rig {
-    Rig::with(1, 64, lazy_seals())
+    Rig::with(1, 64, Settings::default())
 }
 
 #[test]
@@ -15,21 +14,11 @@ fn a_lone_block_takes_two_pages_and_its_seal_a_third() {
     let mut rig = rig();
     for _ in 0..10 {
         rig.put(1, 40);
-        rig.drain();
+        rig.commit_unsealed();
     }
     assert_eq!((rig.written_pages, rig.store.log.sealed()), (20, 9));
-    rig.idle();
-    assert_eq!(rig.written_pages, 21);
-    assert!(rig.now <= paddock_types::Time::ZERO + Duration::from_millis(100));
-}
-
-#[test]
-fn an_urgent_seal_does_not_wait_for_the_timer() {
-    let mut rig = rig();
-    rig.put(1, 0);
-    rig.store.log.seal_now();
     rig.drain();
-    assert_eq!(rig.store.log.sealed(), 1);
+    assert_eq!(rig.written_pages, 21);
 }
 
 #[test]
@@ -47,7 +36,7 @@ fn neither_starts_nor_checkpoints_nor_seals_count_as_commits() {
     let mut rig = rig();
     rig.put(1, 0);
     for _ in 0..3 {
-        rig.idle();
+        rig.drain();
         rig.note_image();
         rig.begin_checkpoint();
         rig.drain();

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::time::Duration;
 
 use fastrand::Rng;
 use paddock_page_store::format::{Keys, PAGE, Page, Superblock};
@@ -21,7 +20,6 @@ pub(crate) struct Rig {
     pub(crate) store: Started,
     /// The state after each commit, beginning with the empty one.
     states: Vec<State>,
-    pub(crate) now: Time,
     pub(crate) written_pages: u64,
 }
 
@@ -97,7 +95,7 @@ impl Rig {
     /// A rig whose ring and depth depend on the seed.
     pub(crate) fn new(seed: u64) -> Self {
         let mut random = Rng::with_seed(seed);
-        let settings = Settings { commits_in_flight: random.usize(1..=4), ..lazy_seals() };
+        let settings = Settings { commits_in_flight: random.usize(1..=4) };
         Self::with(seed, random.choice([1, 4, 12, 40]).unwrap(), settings)
     }
 
@@ -105,7 +103,7 @@ impl Rig {
         let mut device = MemoryDevice::new(seed);
         let store = Started::format(&mut device, superblock(ring_pages), settings).unwrap();
         let (random, states) = (Rng::with_seed(!seed), vec![State::default()]);
-        Self { random, device, store, states, now: Time::ZERO, written_pages: 0 }
+        Self { random, device, store, states, written_pages: 0 }
     }
 
     /// Appends a record with this many blocks of data, and this many bytes besides.
@@ -154,14 +152,14 @@ impl Rig {
             if let Action::Write { parts, .. } = &action {
                 self.written_pages += parts.iter().map(|part| part.len() as u64 / PAGE).sum::<u64>();
             }
-            self.device.start(self.now, Io { id: IoId(jobs.insert(job)), action });
+            self.device.start(Time::ZERO, Io { id: IoId(jobs.insert(job)), action });
         }
         log.check_invariants();
     }
 
     /// Finishes any one operation, and says whether there was one.
     pub(crate) fn finish_one(&mut self) -> io::Result<bool> {
-        let Some((IoId(id), _)) = self.device.finish_one(self.now)? else { return Ok(false) };
+        let Some((IoId(id), _)) = self.device.finish_one(Time::ZERO)? else { return Ok(false) };
         self.store.log.complete(self.store.jobs.remove(id));
         Ok(true)
     }
@@ -177,10 +175,6 @@ impl Rig {
                 }
                 7 => self.note_image(),
                 8 if self.random.bool() => self.begin_checkpoint(),
-                9 => {
-                    self.now += Duration::from_millis(60);
-                    self.store.log.expire(self.now);
-                }
                 10..20 => self.poll(),
                 _ => _ = self.finish_one()?,
             }
@@ -194,21 +188,19 @@ impl Rig {
         self.run(steps).unwrap();
     }
 
-    /// Finishes all operations, without letting time pass.
+    /// Makes the open commit durable, and sends nothing that would seal it.
+    pub(crate) fn commit_unsealed(&mut self) {
+        self.poll();
+        while self.finish_one().unwrap() {}
+        let log = &self.store.log;
+        assert!(log.sealed() < log.durable() && log.durable() == log.latest());
+    }
+
+    /// Finishes all operations.
     pub(crate) fn drain(&mut self) {
         self.poll();
         while self.finish_one().unwrap() {
             self.poll();
-        }
-        assert_eq!(self.store.log.durable(), self.store.log.latest(), "the log is stuck");
-    }
-
-    pub(crate) fn idle(&mut self) {
-        self.drain();
-        while self.store.log.deadline() != Time::NEVER {
-            self.now = self.now.max(self.store.log.deadline());
-            self.store.log.expire(self.now);
-            self.drain();
         }
         assert_eq!(self.store.log.sealed(), self.store.log.latest(), "an idle log does not seal");
     }
@@ -244,9 +236,4 @@ impl Rig {
         let store = Started::open(&mut self.device, self.store.settings).unwrap();
         self.resume(store);
     }
-}
-
-/// Leaves commits unsealed for as long as the tests let no time pass.
-pub(crate) fn lazy_seals() -> Settings {
-    Settings { seal_after: std::time::Duration::from_millis(100), ..Settings::default() }
 }
