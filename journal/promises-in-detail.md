@@ -25,8 +25,7 @@ A full replica does not count for a write that needs space. With two of them ful
 of its blocks, until the absent one is back or `Out`. Overwriting, discarding and removing need no space for data. A discard
 of blocks that a snapshot or a clone's base holds frees nothing and stores their stamps, so it may use a quarter of the reserve.
 
-**Two [known issues](../docs/known-issues.md#hangs-and-crashes) break this,** each with `ENOSPC` in a cluster that is full or nearly so: [with one replica full and another absent](bugs/write-fails-while-a-replica-with-space-is-away.md),
-and [for the first overwrite of a block that a snapshot or a clone's base holds](bugs/overwrite-of-a-snapshot-s-block-needs-space.md).
+**A [known issue](../docs/known-issues.md#hangs-and-crashes) breaks this:** a full cluster gives `ENOSPC` [for the first overwrite of a block that a snapshot or a clone's base holds](bugs/overwrite-of-a-snapshot-s-block-needs-space.md).
 
 A read never fails for lack of space. It needs some only after a gateway has died, to settle what that may have left, and
 each node keeps a thirty-second of each of [its limits](../docs/runbooks.md#near_full) in reserve for it. No one gateway can take more than
@@ -56,7 +55,7 @@ After `accept-loss`, a slot's reads wait for each of its remaining drives, until
 
 - An old drive can give a stale read in these three cases only:
   1. **Both drives that acknowledged a write lose it, and neither loss is noticed.** No drive then shows that the write existed. A loss is noticed if the drive is behind its note, or behind a watermark
-     that the voters have heard (every 0.6 s; up to 1.9 s at 800 processes). Voters that lose power forget what they heard in the last 0.1 s or so, and a new voter knows only the logged watermarks (every 5 s for each 100 nodes). Corruption of a store's last commits, before their seal has followed within 20 ms, can [look like such a loss](store.md#torn-or-rotten).
+     that the voters have heard (every 0.6 s; up to 1.9 s at 800 processes). Voters that lose power forget what they heard in the last 0.1 s or so, and a new voter knows only the logged watermarks (every 5 s for each 100 nodes).
      A third copy on a replica that [hands the slot over](bugs/both-drives-lose-a-write.md#during-a-move) before either has rejoined does not help.
   2. **One drive loses it unnoticed, and the operator gives up the other** with `accept-loss`, or has set `recovery whole-copies accept`. What that one has left still counts if it is running, and has gone back no further than its last start and its last move or verification.
   3. **A host is reverted together with its memory, its [hardware clock](../docs/operating.md#nodes-in-virtual-machines) does not show that,** and it does not find out in time. It finds out before it serves if the voters that heard it between the write and the revert include one of every majority, not counting itself.

@@ -2,6 +2,7 @@
 
 Each entry says which tests were changed after they failed, why, and whether they are as strict as before.
 
+- [An absent replica's space](absent-replica-s-space.md)
 - [Tests that changed with `accept-loss`](accepted-losses.md)
 - [Tests that failed in the first full run on seats and the page store](after-the-first-full-run.md)
 - [Orders that nothing enforced](assumed-orders.md)

@@ -203,13 +203,3 @@ impl Write for Text {
 fn an_accepted_loss_that_keeps_a_slot_s_copies_does_not_end_their_wait_for_verification() {
     run_aimed(510_023_904, Some(Aim::LateRollbacks), None).unwrap_or_else(|failure| panic!("{failure}"));
 }
-
-/// No story stages this yet. If a change makes the seed take another course, write one.
-#[test]
-fn a_write_ends_beside_a_lost_seat_and_a_full_stand_in() {
-    paddock_known_issue::expect_failure("waits for a quorum to reserve space", || {
-        if let Err(failure) = paddock_sim::run_aimed(6_043_525, None, None) {
-            panic!("{failure}");
-        }
-    });
-}

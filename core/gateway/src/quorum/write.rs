@@ -156,7 +156,7 @@ impl QuorumWrite {
         }
         let Write { token, index, ref blocks, cause } = self.write;
         // If a replica that had space has fallen silent since, a required repair needs another to take its
-        // place, even out of the reserve. So does a guest's write in a slot that is nearly full: it would
+        // place, even out of the reserve. So does a guest's write in a slot that is nearly full: it might
         // have been refused had the silence been known, and can no longer be.
         let needs_other_replicas = (matches!(cause, WriteCause::RequiredRepair(_))
             || (cause == WriteCause::Guest && self.is_nearly_full(tracker)))
@@ -213,33 +213,39 @@ impl QuorumWrite {
     /// Whether so many replicas are full that no write quorum is left among those worth waiting for.
     fn is_refused(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
         let call = &self.call;
+        let is_asked = |drive| call.slot.all_replicas().any(|it| it == drive);
         let is_awaited = |drive| match (self.write.cause, &self.stage) {
             (WriteCause::OptionalRepair, _)
             | (WriteCause::RequiredRepair(_) | WriteCause::Transfer(_), Stage::Reserving(_)) => {
                 tracker.may_answer(cx, drive)
             }
-            // The absent replica is probably full too, and the write would hold up reads of its blocks for
-            // nothing.
-            (WriteCause::Guest, Stage::Reserving(_)) if self.is_nearly_full(tracker) => {
-                tracker.may_answer(cx, drive)
+            // A drive that cannot be asked is taken at its last word.
+            (WriteCause::Guest, Stage::Reserving(_)) if tracker.was_full(drive) => {
+                is_asked(drive) && tracker.may_answer(cx, drive)
             }
             // A replica that may yet rejoin is waited for, because a reboot must cause no I/O error.
             _ => cx.view.drive(drive).is_some_and(|record| record.state != MemberState::Out),
         };
-        let is_asked = |drive| call.slot.all_replicas().any(|it| it == drive);
         let is_full = |drive| is_asked(drive) && call.is_full(drive);
         let may_store = |drive| !is_full(drive) && is_awaited(drive);
-        // So is a home drive that has lost its seat meanwhile, unless it is back and its fill may never fit.
+        // So is a home drive that has lost its seat or is losing it, unless it is back and its fill may never fit.
         // A drive with ample space refuses writes too, until its fill has reached their objects.
         let may_be_early = call.slot.unneeded_home().is_some() && matches!(self.stage, Stage::Storing { .. });
+        // A fill that fails is opened again under a later epoch.
+        let is_first_try =
+            |drive| call.slot.assignment(drive) == cx.view.drive(drive).map(|it| it.rejoin_epoch);
         let is_stuck = |drive| {
             (call.has_refused(drive) && !may_be_early)
-                || (is_asked(drive) && call.has_answered(drive) && !tracker.has_ample_space(drive))
+                || (is_asked(drive)
+                    && call.has_answered(drive)
+                    && !tracker.has_ample_space(drive)
+                    && !is_first_try(drive))
         };
         let may_return = |drive| call.slot.is_holder(drive) || !cx.view.is_present(drive) || !is_stuck(drive);
+        let is_levelling = call.slot.moving.is_some_and(|it| it.successor().is_none());
         let awaits_home_drive = || {
             self.write.cause == WriteCause::Guest
-                && !call.slot.seats.iter().all(|seat| seat.is_at_home())
+                && (is_levelling || !call.slot.seats.iter().all(|seat| seat.is_at_home()))
                 && ReplicaSet::new(call.slot.homes())
                     .is_write_quorum(|drive| may_store(drive) && may_return(drive))
         };

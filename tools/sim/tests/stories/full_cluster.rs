@@ -1,7 +1,6 @@
 //! A full cluster refuses writes that need space, and does everything else.
 
 use paddock_gateway::IoError;
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, MemberState, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
@@ -671,17 +670,20 @@ fn after_an_accepted_loss_a_read_waits_for_the_old_drive_that_has_the_only_data(
 }
 
 #[test]
-fn with_one_replica_full_and_one_absent_a_write_is_refused_if_the_slot_is_nearly_full_and_waits_if_not() {
-    for (capacity, is_refused) in [(2 * SMALL_BYTES, true), (1 << 40, false)] {
+fn with_one_replica_full_and_one_absent_a_write_is_refused_if_that_was_full_too_and_waits_if_not() {
+    for (capacities, is_refused) in
+        [([SMALL_BYTES, 2 * SMALL_BYTES], true), ([SMALL_BYTES, 1 << 40], true), ([1 << 40; 2], false)]
+    {
         let (mut cluster, guest, block) = monday(Sim::new());
         let [full, absent, third] = cluster.replicas(block);
         cluster.set_capacity(full, SMALL_BYTES);
-        for node in [absent, third] {
+        for (node, capacity) in [absent, third].into_iter().zip(capacities) {
             cluster.set_capacity(node, capacity);
         }
         cluster.settle();
         for number in 1..=70 {
-            cluster.write(guest, block.plus(number), "tuesday");
+            let write = cluster.begin_write(guest, block.plus(number), "tuesday");
+            assert!(cluster.finish(write).is_ok() || is_refused);
         }
         cluster.stop(absent, Ending::PowerLoss);
 
@@ -711,23 +713,25 @@ fn a_write_gets_no_error_while_one_replica_is_full_and_another_that_has_space_re
     cluster.run_for(cluster.lease());
     cluster.launch_with_capacity(rebooting, 2 * SMALL_BYTES);
 
-    let outcome = cluster.finish(write);
-    expect_failure("a reboot fails a write", || assert_eq!(outcome, Ok(""), "a reboot fails a write"));
+    assert_eq!(cluster.finish(write), Ok(""));
 }
 
 #[test]
 fn a_write_waits_for_the_home_drive_of_a_vacant_seat_if_another_holder_is_full() {
-    let (mut cluster, guest, block) = monday(Sim::new());
-    let [full, rebooting, _] = cluster.replicas(block);
-    cluster.set_capacity(full, SMALL_BYTES);
-    cluster.settle();
-    cluster.stop(rebooting, Ending::Goodbye);
-    cluster.wait_until(|cluster| cluster.standing(rebooting, block) == Some(Standing::Vacant));
-    let writes = Vec::from_iter((1..=100).map(|it| cluster.begin_write(guest, block.plus(it), "tuesday")));
-    cluster.run_for(cluster.lease());
-    cluster.start(rebooting);
+    for capacity in [1 << 40, 4 * SMALL_BYTES] {
+        let (mut cluster, guest, block) = monday(Sim::new());
+        let [full, rebooting, _] = cluster.replicas(block);
+        cluster.set_capacity(full, SMALL_BYTES);
+        cluster.settle();
+        cluster.stop(rebooting, Ending::Goodbye);
+        cluster.wait_until(|cluster| cluster.standing(rebooting, block) == Some(Standing::Vacant));
+        let writes =
+            Vec::from_iter((1..=100).map(|it| cluster.begin_write(guest, block.plus(it), "tuesday")));
+        cluster.run_for(cluster.lease());
+        cluster.launch_with_capacity(rebooting, capacity);
 
-    assert!(writes.into_iter().all(|write| cluster.finish(write).is_ok()));
+        assert!(writes.into_iter().all(|write| cluster.finish(write).is_ok()));
+    }
 }
 
 #[test]

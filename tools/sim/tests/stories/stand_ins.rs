@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use paddock_gateway::IoError;
 use paddock_health::Code;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, MemberState, Pass, Standing};
@@ -471,4 +472,28 @@ fn a_returned_drive_answers_for_a_limping_one_at_once_in_a_slot_that_it_has_fill
     let read = cluster.begin_read(guest, block);
     assert!(cluster.comes_within(Duration::from_millis(8), |cluster| cluster.has_ended(read)));
     assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
+/// The fills of the two home drives fail in turn, so one of the two can never be asked.
+#[test]
+fn a_write_ends_beside_a_lost_seat_and_a_full_stand_in() {
+    let mut wave = Wave::among(4);
+    let Wave { guest, block, home, others: [wiped, _], .. } = wave;
+    let spare = wave.cluster.nodes_but(&wave.cluster.replicas(block))[0];
+    wave.cluster.set_capacity(spare, SMALL_BYTES);
+    wave.cluster.settle();
+    wave.begin();
+    let cluster = &mut wave.cluster;
+    for nth in 1..=100 {
+        cluster.write(guest, block.plus(nth), "tuesday");
+    }
+    cluster.wipe(wiped);
+    cluster.launch_with_capacity(wiped, SMALL_BYTES);
+    cluster.wait_until(|cluster| cluster.standing(wiped, block) == Some(Standing::Lost));
+    cluster.set_capacity(home, SMALL_BYTES);
+    cluster.run_for(cluster.lease() * 4);
+
+    let write = cluster.begin_long_write(guest, block.plus(200), 16, "wednesday");
+    assert!(cluster.comes_within(minutes(2), |cluster| cluster.has_ended(write)));
+    assert_eq!(cluster.finish(write), Err(IoError::NoSpace));
 }

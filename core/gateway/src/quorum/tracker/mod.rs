@@ -89,8 +89,8 @@ struct TrackedReplica {
     recently_late_until: Time,
     /// When a late answer last counted towards the hedge delay.
     sampled_late_at: Time,
-    /// The epoch under which the replica said that it has ample space, unless it has said otherwise since.
-    ample_space_under: Option<Epoch>,
+    /// What the replica has said of its space, and under which epoch.
+    space: (Space, Epoch),
     /// Hints are not sent before this time, because the replica has been slow.
     hints_after: Time,
     /// Operations that could not send their request, because the replica was down or its window was full.
@@ -102,6 +102,15 @@ struct TrackedReplica {
     hinted_under: Epoch,
     hints_in_flight: usize,
     hint_accepted_at: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Space {
+    Ample,
+    #[default]
+    Unknown,
+    /// It has refused a write, and has not had ample space since.
+    Full,
 }
 
 #[derive(Debug)]
@@ -346,8 +355,10 @@ impl ReplicaTracker {
             _ => Health::Responsive,
         };
         match reply.body {
-            ReplyBody::Done => replica.ample_space_under = Some(reply.epoch),
-            ReplyBody::DoneLowOnSpace | ReplyBody::Refused(Refusal::Full) => replica.ample_space_under = None,
+            ReplyBody::Done => replica.space = (Space::Ample, reply.epoch),
+            ReplyBody::Refused(Refusal::Full) => replica.space = (Space::Full, reply.epoch),
+            // A full replica still takes overwrites.
+            ReplyBody::DoneLowOnSpace if replica.space.0 == Space::Ample => replica.space.0 = Space::Unknown,
             _ => {}
         }
         let has_room = replica.is_window_half_empty(cx) && replica.transit.is_half_empty();
@@ -388,8 +399,8 @@ impl ReplicaTracker {
         let Context { now, view, .. } = cx;
         for (&drive, replica) in &mut self.replicas {
             let rejoin_epoch = view.drive(drive).map(|record| record.rejoin_epoch).unwrap_or_default();
-            if replica.ample_space_under.is_some_and(|epoch| epoch < rejoin_epoch) {
-                replica.ample_space_under = None;
+            if replica.space.1 < rejoin_epoch {
+                replica.space.0 = Space::Unknown;
             }
             // The node may have restarted so quickly that no epoch showed it as absent.
             if replica.hinted_under < rejoin_epoch {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use paddock_types::{DriveId, Sample, Time};
 use paddock_wire::{Reply, RequestId};
 
-use super::ReplicaTracker;
+use super::{ReplicaTracker, Space};
 use crate::context::Context;
 use crate::quorum::health::Health;
 
@@ -78,7 +78,11 @@ impl ReplicaTracker {
     }
 
     pub(crate) fn has_ample_space(&self, drive: DriveId) -> bool {
-        self.replicas.get(&drive).is_some_and(|replica| replica.ample_space_under.is_some())
+        self.replicas.get(&drive).is_some_and(|replica| replica.space.0 == Space::Ample)
+    }
+
+    pub(crate) fn was_full(&self, drive: DriveId) -> bool {
+        self.replicas.get(&drive).is_some_and(|replica| replica.space.0 == Space::Full)
     }
 
     /// Whether a request for `node` would leave together with an earlier one.
