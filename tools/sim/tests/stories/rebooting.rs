@@ -174,3 +174,24 @@ fn a_write_that_a_node_refuses_only_after_its_rejoin_leaves_no_hint() {
 
     assert_eq!(repaired(&cluster), before);
 }
+
+#[test]
+fn drives_that_were_removed_take_no_share_of_the_cap_on_recovery() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [node, ..] = cluster.replicas(block);
+    for _ in 0..3 {
+        cluster.add_drive(node);
+    }
+    cluster.wait_until(|cluster| cluster.state().drives_of(cluster.id(node)).count() == 4);
+    for drive in [2, 3, 4].map(|number| cluster.id(node).drive(number)) {
+        cluster.command(Command::RemoveDrive { drive });
+        cluster.wait_until(|cluster| cluster.state().is_given_up(drive));
+    }
+    cluster.command(Command::CapRecovery(Some(1 << 20)));
+    fill_object(&mut cluster, guest, block);
+
+    let began = cluster.age();
+    cluster.scrub(node);
+    cluster.wait_until(|cluster| cluster.scrub_progress(node).scrubbed_bytes >= 4 << 20);
+    assert!((2500 * MILLISECOND..6000 * MILLISECOND).contains(&(cluster.age() - began)));
+}
