@@ -37,6 +37,7 @@ So each answer now carries an XXH3 checksum. The gateway checks it after it has 
 Sending a partial write's old bytes along, so that the node could check the rest against its tag, would have covered only the write.
 
 **What is not covered.** The moments between the store's check and that checksum, and between the gateway's check and the guest. Only memory that corrects errors closes those. Zeroes have no tag, and nothing covers their stamps.
+Most of that [was later closed](bugs/flipped-bit-reaches-the-guest.md).
 
 ## A disk that changes hosts is unclean
 

@@ -6,7 +6,7 @@ use std::io;
 use paddock_store_api::{Action, BlockStore, Device, Done, Identity, MemoryDevice, Op, OpError, Outcome};
 use paddock_types::{
     BlockRange, Blocks, Content, Digest, Generation, LayerId, NodeId, ObjectId, ReserveAccess, SlotId, Stamp,
-    StoreId, Time, Version,
+    StoreId, Time, Version, Voucher,
 };
 
 use crate::Engine;
@@ -80,7 +80,7 @@ impl<E: Engine> Bench<E> {
     pub fn attempt(&mut self, op: Op) -> Result<Done, OpError> {
         self.store.submit(0, op);
         self.run_until(Time::NEVER);
-        self.store.poll_done().expect("the operation finishes").1
+        self.store.poll_done().expect("the operation finishes").1.map(checked)
     }
 
     pub fn apply(&mut self, op: Op) {
@@ -172,4 +172,11 @@ impl Device for Dying<'_> {
     fn fixed_bytes(&self) -> Option<u64> {
         self.device.fixed_bytes()
     }
+}
+
+/// A store's answer without its checksum, which must match.
+pub fn checked(done: Done) -> Done {
+    let Done::Blocks(answer) = done else { return done };
+    assert!(answer.voucher != Voucher::None && answer.matches_checksum(), "no checksum covers the answer");
+    Done::Blocks(Blocks { voucher: Voucher::None, ..answer })
 }

@@ -30,7 +30,7 @@ pub(crate) fn background_work_does_not_write_under_a_slow_read<E: Engine>() {
     bench.apply(write(object(0, 0, 0), 0..20, version(2, Data)));
     bench.apply(write(object(0, 0, 0), 0..20, version(3, Data)));
     let old = build(FIRST, true, |_| version(1, Data));
-    assert_eq!(finish(&mut bench, &slow), (7, Ok(Done::Blocks(old))));
+    assert_eq!(finish(&mut bench, &slow), (7, Ok(Done::Blocks(old.with_checksum()))));
 }
 
 pub(crate) fn damage_found_late_does_not_mark_a_newer_write_as_damaged<E: Engine>() {

@@ -8,7 +8,7 @@ use paddock_types::{
 };
 
 use crate::Engine;
-use crate::bench::{Bench, MIB, read, settings, version, write};
+use crate::bench::{Bench, MIB, checked, read, settings, version, write};
 use crate::model::{build_at, object};
 use crate::seeds::{SEEDS_WITH_MERGES, SEEDS_WITH_REPLACEMENTS, SEEDS_WITH_STREAMS, SEEDS_WITH_VARIED_CACHE};
 
@@ -70,7 +70,7 @@ impl<E: Engine> Workload<E> {
             (0..steps).map(|_| device.step(Time::ZERO, store)).find(|step| !matches!(step, Ok(true)));
         store.check_invariants();
         while let Some((token, result)) = store.poll_done() {
-            let earlier = self.history[usize::try_from(token).unwrap()].1.replace(result);
+            let earlier = self.history[usize::try_from(token).unwrap()].1.replace(result.map(checked));
             assert_eq!(earlier, None, "an operation finished twice");
         }
         result.transpose().map(drop)

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Blocks, BlocksBuilder, DigestKey, ObjectIndex, Stamp, Version};
+use crate::{Blocks, BlocksBuilder, DigestKey, ObjectIndex, Span, Stamp, Version};
 
 /// Each step of a hash waits for the one before. So this many blocks take short turns, and the processor overlaps them.
 const LANES: usize = 4;
@@ -71,7 +71,7 @@ pub enum Voucher {
     /// All the data has tags, or its sender asks for no check.
     #[default]
     None,
-    /// A checksum of all the data, which is new or answers a read.
+    /// A checksum of all the data, which is new or answers a read. Without data, it is one of the versions.
     Checksum(u64),
     /// The data was read, and is written again under a new stamp. These are the versions that the untagged
     /// blocks had.
@@ -111,14 +111,28 @@ impl Blocks {
         self.matches_voucher(key, index).then(|| Self { data: self.data.clone(), ..tagged.finish() })
     }
 
-    /// These blocks with a checksum of their data, if they have any.
+    /// These blocks with a checksum of their data, or of their versions if they have none.
     #[must_use]
     pub fn with_checksum(self) -> Self {
-        if self.data.is_empty() { self } else { Self { voucher: Voucher::checksum(&self.data), ..self } }
+        Self { voucher: self.checksum(), ..self }
     }
 
+    /// Only blocks without data may come without a checksum.
     pub fn matches_checksum(&self) -> bool {
-        self.data.is_empty() || self.voucher == Voucher::checksum(&self.data)
+        (self.data.is_empty() && self.voucher == Voucher::None) || self.voucher == self.checksum()
+    }
+
+    /// A tag covers the stamp of data. Nothing else would cover that of zeroes.
+    fn checksum(&self) -> Voucher {
+        if !self.data.is_empty() {
+            return Voucher::checksum(&self.data);
+        }
+        let words =
+            self.spans.iter().flat_map(|&Span { count, version: Version { stamp, tag, content } }| {
+                [count.into(), stamp.generation.0, stamp.sequence, tag.0, content as u64]
+            });
+        let words = SmallVec::<[_; 6]>::from_iter(words.chain([self.start.into()]).map(u64::to_le_bytes));
+        Voucher::checksum(words.as_flattened())
     }
 
     fn matches_voucher(&self, key: DigestKey, index: ObjectIndex) -> bool {

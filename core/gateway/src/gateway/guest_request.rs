@@ -178,6 +178,11 @@ impl GuestRequest {
                     }
                     append_extent(extents, wanted.len().try_into().expect("it is part of the request"), true);
                 }
+                // The data may have waited for long, for its repair or for the other pieces.
+                (_, PieceResult::Blocks(blocks)) if !blocks.matches_checksum() => {
+                    tracing::error!("a read has failed, because its data has changed in this host's memory");
+                    return Err(IoError::Damaged);
+                }
                 (Outcome::Data(data), PieceResult::Blocks(blocks)) => append_data(data, &blocks, &wanted),
                 (Outcome::Extents(extents), PieceResult::Zeroes(zeroes)) => {
                     append_extents(extents, &zeroes, &wanted)
@@ -286,5 +291,27 @@ fn append_extent(out: &mut Vec<Extent>, length: u32, zero: bool) {
     match out.last_mut() {
         Some(last) if last.zero == zero => last.length += length,
         _ => out.push(Extent { length, zero }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_membership::SnapshotId;
+    use paddock_types::DiskId;
+
+    use super::*;
+    use crate::operation::compose::tests::sound_and_flipped;
+
+    #[test]
+    fn a_bit_that_flips_while_a_piece_waits_for_the_others_does_not_reach_the_guest() {
+        let errors = sound_and_flipped().map(|blocks| {
+            let target = IoTarget::Snapshot { disk: DiskId(1), id: SnapshotId(1) };
+            let read = Io::Read { offset: 0, length: 4096 };
+            let mut request = GuestRequest::new(Time::ZERO, ClientId(1), 1, FlowId(0), target, &read);
+            let result = Some(Ok(PieceResult::Blocks(blocks)));
+            request.parts.push(Part { wanted: 0..BLOCK_BYTES, weight: None, result });
+            request.finish(|| Some(target)).err()
+        });
+        assert_eq!(errors, [None, Some(IoError::Damaged)]);
     }
 }

@@ -81,7 +81,7 @@ pub struct Fairness {
 
 /// The requests of all the clients of one disk or snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct FlowId(usize);
+pub(crate) struct FlowId(pub(crate) usize);
 
 #[derive(Debug)]
 pub(crate) struct Job<T> {

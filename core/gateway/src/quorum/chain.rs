@@ -167,7 +167,9 @@ impl ChainRead {
                     None
                 }
             };
-            if let Some(result) = found.and_then(|found| self.take_in(cx, found)) {
+            if let Some(found) = found
+                && let Some(result) = self.take_in(cx, found)?
+            {
                 return Ok(Some(result));
             }
             let Descent { bases, depth, .. } = self.descent.as_mut().expect("the clone has been read");
@@ -198,7 +200,7 @@ impl ChainRead {
     }
 
     /// Takes in what one lineage has. Returns the result if no base can add to it.
-    fn take_in(&mut self, cx: &mut Context, found: ReadResult) -> Option<ReadResult> {
+    fn take_in(&mut self, cx: &mut Context, found: ReadResult) -> Result<Option<ReadResult>, IoError> {
         let Some(Descent { above, bases, depth }) = &mut self.descent else {
             // A reconciliation reads one layer alone, and a base is older than any snapshot of its clone.
             let goes_on = !matches!(self.spec.target, Target::OwnCopy(_))
@@ -206,17 +208,17 @@ impl ChainRead {
                 && has_gaps(&found.blocks);
             let base = goes_on.then(|| cx.view.base(self.layer)).flatten();
             cx.object_maps.note_read(self.spec.disk, base.is_some());
-            let Some(base) = base else { return Some(found) };
+            let Some(base) = base else { return Ok(Some(found)) };
             self.descent =
                 Some(Descent { above: found, bases: cx.object_maps.of_bases(&cx.view, base), depth: 0 });
-            return None;
+            return Ok(None);
         };
         bases[*depth].get().learn(cx, self.spec.index, &found.blocks);
         if let Step::Reading(_) = self.step {
-            above.blocks = overlay(&above.blocks, &found.blocks);
+            above.blocks = overlay(&above.blocks, &found.blocks)?;
             *depth += 1;
         }
-        self.descent.take_if(|descent| !has_gaps(&descent.above.blocks)).map(|descent| descent.above)
+        Ok(self.descent.take_if(|descent| !has_gaps(&descent.above.blocks)).map(|descent| descent.above))
     }
 
     /// Begins the read of the first base, if it is likely to be needed.

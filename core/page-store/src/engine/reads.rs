@@ -4,13 +4,13 @@
 //! and they may be the last copy.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter;
+use std::{iter, mem};
 
 use bytes::Bytes;
 use paddock_store_api::{Action, Outcome, PAGE_BYTES, Requester};
 use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, Content, DigestKey, LayerId, ObjectId, ObjectIndex, SlotId, Stamp,
-    Tag, Version,
+    Tag, Version, Voucher,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -93,6 +93,8 @@ struct Read {
     /// What has come, each with the number of fetched pages before it.
     pieces: SmallVec<[(usize, Bytes); 1]>,
     missing_pages: usize,
+    /// The pieces end to end, once all have come.
+    pages: Bytes,
     has_unreadable: bool,
 }
 
@@ -179,6 +181,7 @@ impl Reads {
             resolved,
             pieces: SmallVec::new(),
             missing_pages,
+            pages: Bytes::new(),
             has_unreadable: false,
         });
         if commit <= state.log.sealed() {
@@ -231,6 +234,10 @@ impl Reads {
         read.missing_pages -= piece.count;
         if read.missing_pages == 0 {
             read.pieces.sort_unstable_by_key(|&(pages_before, _)| pages_before);
+            read.pages = match &mem::take(&mut read.pieces)[..] {
+                [(_, only)] => only.clone(),
+                pieces => Vec::from_iter(pieces.iter().map(|(_, bytes)| &bytes[..])).concat().into(),
+            };
             self.unchecked.extend(self.open.remove(&piece.read).map(|read| *read));
         }
     }
@@ -244,15 +251,18 @@ impl Reads {
         if self.unchecked.is_empty() {
             return Vec::new();
         }
+        // The checksums come first. Otherwise they would vouch for a bit that flipped after its tag was checked.
+        let checksums = Vec::from_iter(self.unchecked.iter().map(|read| Voucher::checksum(&read.pages)));
         let mut tags = Tag::of_each(self.key, self.unchecked.iter().flat_map(Read::fetched)).into_iter();
-        let finished = self.unchecked.iter().map(|read| read.finish(&mut tags)).collect();
+        let finished =
+            iter::zip(&self.unchecked, &checksums).map(|(read, it)| read.finish(it, &mut tags)).collect();
         self.unchecked.clear();
         finished
     }
 
     fn fetch(&mut self, id: ReadId, read: Box<Read>) -> Option<Finished> {
         if read.missing_pages == 0 {
-            return Some(read.finish(iter::empty()));
+            return Some(read.finish(&Voucher::None, iter::empty()));
         }
         let (pages, mut pages_before) = (SmallVec::<[_; 4]>::from_iter(read.resolved.pages()), 0);
         for run in pages.chunk_by(|a, b| a + 1 == *b) {
@@ -266,18 +276,17 @@ impl Reads {
 }
 
 impl Read {
-    /// The place, stamp and bytes of each block that has been fetched. The pieces must be sorted.
+    /// The place, stamp and bytes of each block that has been fetched.
     fn fetched(&self) -> impl Iterator<Item = (ObjectIndex, u16, Stamp, &[u8])> {
         let blocks = self.resolved.range.iter().zip(&self.resolved.winners);
         let blocks = blocks.filter(|&(_, &(_, entry))| self.resolved.page_to_fetch(entry).is_some());
-        let pages = self.pieces.iter().flat_map(|(_, bytes)| bytes.chunks(PAGE_BYTES));
         blocks
-            .zip(pages)
+            .zip(self.pages.chunks(PAGE_BYTES))
             .map(|((block, (object, entry)), bytes)| (object.index, block, entry.stored.stamp, bytes))
     }
 
-    /// Takes as many tags as it has [fetched](Self::fetched) blocks.
-    fn finish(&self, tags: impl Iterator<Item = Tag>) -> Finished {
+    /// Takes as many tags as it has [fetched](Self::fetched) blocks. `checksum` is that of its pages.
+    fn finish(&self, checksum: &Voucher, tags: impl Iterator<Item = Tag>) -> Finished {
         let (resolved, mut fetched) = (&self.resolved, self.fetched().zip(tags));
         let (mut answer, mut verdicts) = (BlocksBuilder::new(resolved.range.start), Vec::new());
         let mut sound = SmallVec::<[_; 4]>::new();
@@ -294,13 +303,17 @@ impl Read {
             }
             answer.push(version, None);
         }
-        let data = match &self.pieces[..] {
-            _ if resolved.wanted == Wanted::Versions => Bytes::new(),
-            [(_, only)] if only.len() == sound.len() * PAGE_BYTES => only.clone(),
-            _ => sound.concat().into(),
-        };
         let answer = answer.finish();
-        let has_unreadable = self.has_unreadable && answer.has_damage();
-        Finished { token: self.token, answer: Blocks { data, has_unreadable, ..answer }, verdicts }
+        let answer = Blocks { has_unreadable: self.has_unreadable && answer.has_damage(), ..answer };
+        let answer = if resolved.wanted == Wanted::Versions || sound.is_empty() {
+            answer.with_checksum()
+        } else if sound.len() * PAGE_BYTES == self.pages.len() {
+            Blocks { data: self.pages.clone(), voucher: checksum.clone(), ..answer }
+        } else {
+            let answer = Blocks { data: sound.concat().into(), ..answer }.with_checksum();
+            let has_changed = Voucher::checksum(&self.pages) != *checksum;
+            if has_changed { Blocks { voucher: Voucher::None, ..answer } } else { answer }
+        };
+        Finished { token: self.token, answer, verdicts }
     }
 }

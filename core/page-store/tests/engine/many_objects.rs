@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use paddock_page_store::{Inspection, Settings, log};
 use paddock_store_api::{BlockStore, Done, MemoryDevice, Op, OpError};
-use paddock_store_conformance::bench::{MIB, version};
+use paddock_store_conformance::bench::{MIB, checked, version};
 use paddock_store_conformance::for_seeds;
 use paddock_store_conformance::model::{SlotModel, build_at, object};
 use paddock_types::Content::{Damaged, Data, Zero};
@@ -88,7 +88,7 @@ impl Run {
         assert_eq!(results.len(), ops.len(), "an operation never finished");
         for (op, (_, result)) in ops.iter().zip(results) {
             let model = &mut self.models[op.slot().unwrap().0 as usize];
-            match result {
+            match result.map(checked) {
                 Ok(Done::Blocks(blocks)) => assert!(model.read(op) == Some(blocks), "{op:?} is wrong"),
                 Ok(Done::Ok) => _ = model.apply(op),
                 Err(error) => assert_eq!(error, OpError::Full),

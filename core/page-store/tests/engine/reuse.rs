@@ -24,7 +24,7 @@ fn a_page_is_not_reused_under_a_slow_read() {
     bench.run_until_idle();
     assert_eq!(
         bench.store.poll_done(),
-        Some((7, Ok(Done::Blocks(build(FIRST, true, |_| version(1, Data))))))
+        Some((7, Ok(Done::Blocks(build(FIRST, true, |_| version(1, Data)).with_checksum()))))
     );
 }
 
