@@ -58,3 +58,10 @@ even if it is the only one. Before, a single drive that lost only its last secon
 `right_although_one_replica_that_stays_loses_a_write_just_before_a_handover` passes. The simulator proves such runs from the drives, and counts them apart.
 `no_older_data_is_read_when_both_drives_lose_a_write_in_a_blackout_before_its_watermarks_are_logged` passes, and fails without the notes.
 Also expected to fail, where the operator accepts the loss of one such drive or of both: `right_although_one_drive_loses_a_write_and_the_operator_gives_up_the_other` and `a_write_outlasts_the_loss_of_both_drives_that_acknowledged_it`.
+
+## Later
+
+An independent review pointed out that the proof needs the gateway to die. A gateway that survives now [remembers its writes](../floors.md), and fails their blocks. That also covers `accept-loss` and `recovery whole-copies accept`.
+The stories are in `old_drives/floors.rs`. The expected failures now end the gateway too, which is run 1 above.
+
+Still open, and not covered by the proof: another host that reads the disk or its snapshot while the writing gateway runs. Gateways do not talk to each other, and the cluster cannot act on one's word.

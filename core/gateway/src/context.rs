@@ -8,6 +8,7 @@ use paddock_types::{DiskId, Generation, ObjectIndex, Stamp, Time};
 
 use crate::jobs::pacer::Pacer;
 use crate::object_map::ObjectMaps;
+use crate::quorum::floors::Floors;
 use crate::quorum::rollbacks::Rollbacks;
 use crate::{Output, Tuning};
 
@@ -30,6 +31,7 @@ pub(crate) struct Context {
     /// abandons it again.
     pub abandoned: BTreeSet<Stamp>,
     pub rollbacks: Rollbacks,
+    pub floors: Floors,
     pub object_maps: ObjectMaps,
     pub transfer_pacer: Pacer,
     /// Until when each disk's reads wait for a levelling, instead of restamping.
@@ -58,6 +60,7 @@ impl Context {
             out: VecDeque::new(),
             abandoned: BTreeSet::new(),
             rollbacks: Rollbacks::default(),
+            floors: Floors::default(),
             object_maps: ObjectMaps::default(),
             levelling_waits: BTreeMap::new(),
             sequence: 0,

@@ -13,11 +13,12 @@ use std::iter;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use paddock_membership::State;
-use paddock_types::{DiskId, Epoch, Generation, LayerId, ObjectIndex, Position};
+use paddock_types::{BlockRange, DiskId, Epoch, Generation, LayerId, ObjectIndex, Position};
 
 use self::lineage::LineageMap;
 use crate::context::Context;
 use crate::operation::target::IoTarget;
+use crate::quorum::floors::Place;
 
 /// All maps are dropped when they take about this much.
 const MAX_BYTES: usize = 64 << 20;
@@ -141,7 +142,11 @@ impl Coverage {
     pub(crate) fn lacks(&self, cx: &Context, index: ObjectIndex) -> bool {
         let is_touched =
             self.io_target.fencing_token().is_some_and(|it| cx.object_maps.is_touched(it.disk, index));
-        !is_touched && self.lineages().all(|map| map.get().lacks(index))
+        let has_floor = |layer| {
+            cx.floors.has_any(&cx.view, Place { layer, index, range: BlockRange::OBJECT, since: self.since })
+        };
+        !is_touched
+            && self.lineages().map(SharedMap::get).all(|map| map.lacks(index) && !has_floor(map.layer))
     }
 
     fn lineages(&self) -> impl Iterator<Item = &SharedMap> {

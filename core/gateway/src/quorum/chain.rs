@@ -17,6 +17,7 @@ use crate::object_map::lineage::Presence;
 use crate::object_map::{SharedMap, Stack};
 use crate::operation::compose::overlay;
 use crate::quorum::call::QuorumCall;
+use crate::quorum::floors::Place;
 use crate::quorum::listing::Listing;
 use crate::quorum::read::{QuorumRead, ReadLevel, ReadSpec, Wanted, target_now};
 use crate::quorum::resolver::ReadResult;
@@ -255,7 +256,9 @@ fn next_step(
         // The last base has most of the data, and a map of it would seldom save a read.
         let is_clone = *depth + 1 < bases.len();
         return Ok(Some(match map.presence(cx.now, index, range) {
-            Presence::Unwritten => {
+            Presence::Unwritten
+                if !cx.floors.has_any(&cx.view, Place { layer, index, range, since: None }) =>
+            {
                 *depth += 1;
                 continue;
             }
@@ -284,7 +287,7 @@ fn read_lineage(
     layer: LayerId,
 ) -> Result<QuorumRead, Halt> {
     check_reconciled(cx, spec.target, layer)?;
-    Ok(QuorumRead::new(QuorumCall::for_object(cx, caller, layer, spec.index)?, spec))
+    Ok(QuorumRead::new(QuorumCall::for_object(cx, caller, layer, spec.index)?, spec, layer))
 }
 
 /// Begins to list the slot that has this object of the layer, for a reader of `disk`.

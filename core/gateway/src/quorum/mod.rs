@@ -8,6 +8,7 @@
 
 pub(crate) mod call;
 pub(crate) mod chain;
+pub(crate) mod floors;
 mod health;
 pub(crate) mod listing;
 mod ranking;

@@ -3,7 +3,8 @@
 //! Any number of crashes, pauses, losses of power and network faults excuse nothing, nor does harm to one of a slot's
 //! drives. A slot is *beyond* the model once a second seat lacks its data before the first is repaired. Even then:
 //!
-//! - a read may fail only if one of the two harms is bit rot, and the block has not been written since;
+//! - a read may fail only if one of the two harms is bit rot or the answer could be wrong, and the block has not been
+//!   written since;
 //! - an answer may be wrong only if both drives went back unnoticed, or for a write that an operator has given up.
 //!
 //! One failure lies within the model. If a block's only copy of a write rots while another seat is unverified, nothing
@@ -146,7 +147,20 @@ impl World {
 
     /// The same for a disk or snapshot of the other loads, whose tags cannot be compared with the main load's.
     pub(crate) fn may_be_damaged(&self, export: &str, block: u64) -> bool {
-        self.disks_named(export).any(|disk| self.may_be_unreadable(disk, block, 0))
+        self.disks_named(export)
+            .any(|disk| self.may_be_unreadable(disk, block, 0) || self.may_be_gone(disk, block, 0))
+    }
+
+    /// Whether a drive may have lost the write `tag` unnoticed, while the other that had it did so too, or was given up.
+    pub(crate) fn may_be_gone(&self, disk: &Disk, block: u64, tag: u64) -> bool {
+        self.line_of(disk).map(|disk| locate(disk, block).0.slot).any(|slot| {
+            self.fault_model.beyond.get(&slot).into_iter().flatten().any(|harms| {
+                let unnoticed =
+                    harms.iter().map(|&at| &self.harms[at]).filter(|it| it.is_unnoticed && tag < it.next_tag);
+                let hosts = BTreeSet::from_iter(unnoticed.map(|harm| harm.drive.host()));
+                hosts.len() + usize::from(self.has_accepted_loss(slot)) >= 2
+            })
+        })
     }
 
     /// Whether some block may be damaged for good.

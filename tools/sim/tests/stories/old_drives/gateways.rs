@@ -1,4 +1,4 @@
-//! What a gateway has seen or missed of a rollback decides neither its answers nor its waits.
+//! What a gateway has seen or missed of one drive's rollback decides neither its answers nor its waits.
 
 use paddock_membership::MemberState;
 use paddock_sim::story::{Ending, Thread, Traffic};

@@ -1,6 +1,6 @@
 //! Hosts that are reverted together with their memory, so that a running process forgets what it has done.
 
-use paddock_known_issue::assert_limit;
+use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Thread, Traffic};
 use paddock_wire::RequestBody;
@@ -194,7 +194,7 @@ fn right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_wr
 fn a_revert_that_is_hidden_from_the_hardware_clock_and_that_no_voter_can_see_gives_older_data() {
     let (mut cluster, guest, block, [_, partner]) = revert_a_replica(|_, _| {});
     cluster.stop(guest.gateway, Ending::Kill);
-    assert_limit("promise 2", || awaits(&mut cluster, block, |cluster| cluster.resume(partner)));
+    expect_failure("promise 2", || awaits(&mut cluster, block, |cluster| cluster.resume(partner)));
 }
 
 /// Its note went back with it, and proves the drive. Only the voters can tell.

@@ -1,0 +1,237 @@
+//! Remembers the stamps of this gateway's latest writes, so that no read returns an older block (floor rule).
+//!
+//! The cluster notices that a drive has lost a write only once the voters have heard that drive's next heartbeat. If both
+//! drives that acknowledged a write lose it before that, only the gateway knows that it existed. The write's stamp is
+//! the block's *floor*, and a version below the floor counts as a damaged copy of that write.
+
+use std::collections::BTreeMap;
+use std::iter;
+use std::ops::Range;
+
+use paddock_membership::{MemberState, State};
+use paddock_types::{
+    BlockRange, Blocks, BlocksBuilder, DiskId, DriveId, Epoch, Generation, LayerId, OBJECT_BLOCKS,
+    ObjectIndex, Position, SlotId, Stamp, Time, Version,
+};
+use rangemap::RangeMap;
+use smallvec::SmallVec;
+
+/// By this sweep after a write, its drives have had a later heartbeat answered, or have been reported gone. Sweeps are at
+/// least a lease apart, and come only with answers, so a blackout does not count.
+const SWEEPS_UNTIL_HEARD: u64 = 4;
+/// A disk keeps at most this many batches for one slot, and as many again that are in doubt.
+const MAX_BATCHES: usize = 4;
+const MAX_RUNS_IN_A_BATCH: usize = 4096;
+/// Beyond this many batches in doubt, over all disks, the oldest are forgotten.
+const MAX_BATCHES_IN_DOUBT: usize = 1024;
+
+#[derive(Debug, Default)]
+pub(crate) struct Floors {
+    /// Oldest first. Each slot has its own, so that the writes to others push out nothing while its drives are down.
+    batches: BTreeMap<(DiskId, SlotId), Vec<Batch>>,
+    sweeps: u64,
+    sweep_at: Time,
+}
+
+/// Floors that are forgotten together.
+#[derive(Debug)]
+struct Batch {
+    origin: Origin,
+    /// How many sweeps there had been. It takes floors until the next.
+    began: u64,
+    /// By the block's number on its disk.
+    stamps: RangeMap<u64, Stamp>,
+}
+
+/// Where a batch's writes went.
+#[derive(Debug, PartialEq, Eq)]
+struct Origin {
+    layer: LayerId,
+    /// See [`overrides`].
+    overrides: (Position, Epoch),
+    /// The slot's holders, each with its latest rejoin. Empty for blocks that are known to be lost.
+    holders: SmallVec<[(DriveId, Epoch); 3]>,
+}
+
+/// Some blocks of one object, as a layer and those below it show them.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Place {
+    pub layer: LayerId,
+    pub index: ObjectIndex,
+    pub range: BlockRange,
+    /// Only stamps of this generation and later ones matter.
+    pub since: Option<Generation>,
+}
+
+impl Floors {
+    /// Notes a write to the layer that a quorum has acknowledged.
+    pub(crate) fn note_write(
+        &mut self,
+        view: &State,
+        now: Time,
+        layer: LayerId,
+        index: ObjectIndex,
+        blocks: &Blocks,
+    ) {
+        let slot = view.disk_of_layer(layer).and_then(|disk| view.slot(disk.slot_of(index)));
+        let holders = slot.into_iter().flat_map(|slot| slot.holders());
+        let holders = holders.filter_map(|drive| Some((drive, view.drive(drive)?.rejoin_epoch))).collect();
+        if let Some(batch) = self.open_batch(view, now, (layer, index), holders) {
+            batch.stamps.extend(
+                runs(index, blocks).filter(|it| it.1 != Version::UNWRITTEN).map(|it| (it.0, it.1.stamp)),
+            );
+        }
+    }
+
+    /// Notes the damaged versions among these, which must have been acknowledged. The next read may miss their only copy.
+    /// Returns whether any is news.
+    pub(crate) fn note_damage(
+        &mut self,
+        view: &State,
+        now: Time,
+        layer: LayerId,
+        index: ObjectIndex,
+        blocks: &Blocks,
+    ) -> bool {
+        let Some(Batch { stamps, .. }) = self.open_batch(view, now, (layer, index), SmallVec::new()) else {
+            return false;
+        };
+        let mut is_news = false;
+        for (run, version) in runs(index, blocks).filter(|(_, version)| version.is_damaged()) {
+            is_news |= stamps.get(&run.start) != Some(&version.stamp);
+            stamps.insert(run, version.stamp);
+        }
+        is_news
+    }
+
+    pub(crate) fn has_any(&self, view: &State, place: Place) -> bool {
+        self.at(view, place).next().is_some()
+    }
+
+    /// What was `found` at the place, with a damaged version for each block that is below its floor. `None` if none is.
+    pub(crate) fn enforce(&self, view: &State, place: Place, found: &Blocks) -> Option<Blocks> {
+        let mut known = self.at(view, place).peekable();
+        known.peek()?;
+        let numbers = numbers(place.index, place.range);
+        let mut floors = SmallVec::<[_; 16]>::from_elem(Stamp::default(), place.range.count().into());
+        let offset = |number: u64| {
+            usize::try_from(number.clamp(numbers.start, numbers.end) - numbers.start)
+                .expect("it is within an object")
+        };
+        for (run, stamp) in known {
+            for floor in &mut floors[offset(run.start)..offset(run.end)] {
+                *floor = stamp.max(*floor);
+            }
+        }
+        if iter::zip(found.versions(), &floors).all(|(version, &floor)| version.stamp >= floor) {
+            return None;
+        }
+        let mut raised = BlocksBuilder::new(found.start);
+        for ((_, version, data), floor) in iter::zip(found.iter(), floors) {
+            if version.stamp >= floor {
+                raised.push(version, data);
+            } else {
+                raised.push(Version::untagged(floor).damaged(), None);
+            }
+        }
+        Some(raised.finish().with_checksum())
+    }
+
+    fn at(&self, view: &State, place: Place) -> impl Iterator<Item = (Range<u64>, Stamp)> {
+        let Place { layer, index, range, since } = place;
+        let batches =
+            view.disk_of_layer(layer).and_then(|disk| self.batches.get(&(disk.id, disk.slot_of(index))));
+        let batches = batches.into_iter().flatten();
+        batches
+            .filter(move |it| it.stamps.overlaps(&numbers(index, range)) && it.origin.shows_in(view, layer))
+            .flat_map(move |it| it.stamps.overlapping(numbers(index, range)))
+            .map(|(run, &stamp)| (run.clone(), stamp))
+            .filter(move |(_, stamp)| since.is_none_or(|since| stamp.generation >= since))
+    }
+
+    fn open_batch(
+        &mut self,
+        view: &State,
+        now: Time,
+        (layer, index): (LayerId, ObjectIndex),
+        holders: SmallVec<[(DriveId, Epoch); 3]>,
+    ) -> Option<&mut Batch> {
+        if self.sweep_at <= now {
+            self.sweep(view, now);
+        }
+        let (disk, origin) =
+            (view.disk_of_layer(layer)?, Origin { layer, overrides: overrides(view, layer)?, holders });
+        let batches = self.batches.entry((disk.id, disk.slot_of(index))).or_default();
+        let is_open = |it: &Batch| {
+            it.origin == origin
+                && it.stamps.len() < MAX_RUNS_IN_A_BATCH
+                && (it.began == self.sweeps || origin.holders.is_empty())
+        };
+        if let Some(open) = batches.iter().rposition(is_open) {
+            return batches.get_mut(open);
+        }
+        let is_alike = |it: &Batch| it.origin.is_in_doubt(view) == origin.is_in_doubt(view);
+        if let Some(oldest) = batches.iter().position(is_alike)
+            && batches.iter().filter(|it| is_alike(it)).count() >= MAX_BATCHES
+        {
+            batches.remove(oldest);
+        }
+        batches.push(Batch { origin, began: self.sweeps, stamps: RangeMap::new() });
+        batches.last_mut()
+    }
+
+    /// Forgets the writes whose loss the cluster would notice by now.
+    fn sweep(&mut self, view: &State, now: Time) {
+        (self.sweeps, self.sweep_at) = (self.sweeps + 1, now + view.settings().lease);
+        let in_doubt = self.batches.values().flatten().filter(|it| it.origin.is_in_doubt(view));
+        let mut beginnings = Vec::from_iter(in_doubt.map(|it| it.began));
+        beginnings.sort_unstable();
+        let too_old = beginnings.into_iter().nth_back(MAX_BATCHES_IN_DOUBT);
+        self.batches.retain(|_, batches| {
+            batches.retain(|it| {
+                self.sweeps < it.began + SWEEPS_UNTIL_HEARD
+                    || (it.origin.is_in_doubt(view) && Some(it.began) > too_old)
+            });
+            !batches.is_empty()
+        });
+    }
+}
+
+impl Origin {
+    /// Whether a read of this layer must show the writes.
+    fn shows_in(&self, view: &State, layer: LayerId) -> bool {
+        overrides(view, layer) == Some(self.overrides)
+            && view.resolve_layer(self.layer).is_some_and(|written| view.chain(layer).any(|it| it == written))
+    }
+
+    /// Whether the writes may be gone unnoticed: two of the holders have stopped since, or one has yet to catch up.
+    fn is_in_doubt(&self, view: &State) -> bool {
+        let (mut steady, mut is_catching_up) = (0, false);
+        for &(drive, rejoin_epoch) in &self.holders {
+            let Some(record) = view.drive(drive) else { continue };
+            if record.rejoin_epoch == rejoin_epoch {
+                steady += usize::from(record.state.is_present());
+            } else {
+                is_catching_up |= record.state == MemberState::CatchingUp;
+            }
+        }
+        steady == 0 || self.holders.len() - steady >= 2 || is_catching_up
+    }
+}
+
+/// This changes when an operator gives up writes to the layer, by accepting their loss or by forcing a quorum.
+fn overrides(view: &State, layer: LayerId) -> Option<(Position, Epoch)> {
+    Some((view.disk_of_layer(layer)?.history.rewritten_at, view.forced_at()))
+}
+
+fn numbers(index: ObjectIndex, range: BlockRange) -> Range<u64> {
+    let first = u64::from(index.0) * u64::from(OBJECT_BLOCKS);
+    first + u64::from(range.start)..first + u64::from(range.end)
+}
+
+fn runs(index: ObjectIndex, blocks: &Blocks) -> impl Iterator<Item = (Range<u64>, Version)> {
+    blocks.spans.iter().scan(blocks.start, move |end, span| {
+        *end += span.count;
+        Some((numbers(index, BlockRange::new(*end - span.count, *end)), span.version))
+    })
+}

@@ -1,0 +1,26 @@
+# A block gave `EIO`, and then older data
+
+## How it showed
+
+One drive goes back together with its note, and the write's other copy rots. A read that hears the rotten copy fails. The next one, which does not, returned the older data.
+A story pinned that as a limit, and an independent review of the tests listed it as a bug.
+
+## Cause
+
+While a disk is attached, its replicas cannot tell a lone damaged version from a write in progress, so they spread no mark. The gateway knew better, and forgot it with the read.
+
+## Fix
+
+The damaged version becomes the block's [floor](../floors.md). Once the disk is closed, the replicas spread the mark as before.
+
+## What remains
+
+If the gateway crashes first, the disk is unclean, and the lone damaged version is undone as an orphan. Every drive then holds what it would after a write that was never answered.
+
+## Cost
+
+A read of such a block waits for every replica that is not `Out`.
+
+## Test
+
+`a_block_that_has_failed_gives_no_older_data_to_a_read_that_misses_its_rotten_last_copy`, which replaces `older_data_is_read_without_the_rotten_last_copy_of_a_write_that_another_drive_lost_unnoticed`.

@@ -1,0 +1,11 @@
+# Tests that changed with floors
+
+A gateway now [fails a read that is older than its own write](../floors.md).
+
+| Test | What it assumed | What changed |
+| --- | --- | --- |
+| `older_data_is_read_without_the_rotten_last_copy_of_a_write_that_another_drive_lost_unnoticed` | The stale read. | `a_block_that_has_failed_gives_no_older_data_to_a_read_that_misses_its_rotten_last_copy` demands the error both times. |
+| `older_data_is_read_if_both_drives_that_acknowledged_a_write_lose_it_unnoticed` | It failed at the audit of the drives, before its read. | It ends the gateway, and is expected to fail at the read. |
+| `older_data_is_read_if_one_drive_loses_a_write_and_the_operator_gives_up_the_other` | It passed on the stale read. | It is an expected failure. |
+| The simulator's check of errors | That only rot explains `EIO`. | It also excuses a block that was last written before two drives of its slot went back unnoticed, or one did beside an accepted loss. |
+| Its audit of two copies | That such a run ends there, as having lost a write twice. | It excuses the same writes, so the run goes on to its reads. |

@@ -1,0 +1,90 @@
+//! A gateway that has seen a write acknowledged returns nothing older, whatever the drives have lost (floor rule).
+
+use paddock_gateway::IoError;
+use paddock_membership::{Command, MemberState};
+use paddock_sim::story::{Block, Cluster, Guest};
+use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
+
+use super::Scene;
+use crate::layers::take_snapshot;
+use crate::{minutes, monday, seven_nodes};
+
+/// Two replicas acknowledge "tuesday", and lose it before their next heartbeats.
+pub(super) fn lose_a_write_twice(cluster: &mut Cluster, guest: Guest, block: Block) {
+    let [first, second, _] = cluster.replicas(block);
+    cluster.run_for(cluster.lease() * 2);
+    let backups = [first, second].map(|node| (node, cluster.back_up(node)));
+    cluster.write_to(&[first, second], guest, block, "tuesday");
+    for (node, backup) in backups {
+        cluster.restore(node, backup);
+    }
+    cluster.start(first);
+    cluster.start(second);
+    cluster
+        .wait_until(|cluster| [first, second].iter().all(|&it| cluster.member(it).state == MemberState::Up));
+}
+
+fn without_tuesday() -> (Cluster, Guest, Block) {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    lose_a_write_twice(&mut cluster, guest, block);
+    (cluster, guest, block)
+}
+
+#[track_caller]
+fn assert_fails(cluster: &mut Cluster, guest: Guest, block: Block) {
+    let read = cluster.begin_read(guest, block);
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_write_that_both_drives_lose_unnoticed_reads_as_an_error_until_it_is_overwritten() {
+    let (mut cluster, guest, block) = without_tuesday();
+    for _ in 0..12 {
+        cluster.write(guest, block.plus(1), "later");
+        cluster.run_for(cluster.lease());
+    }
+    cluster.close(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+
+    let guest = cluster.open(guest.gateway, block);
+    assert_fails(&mut cluster, guest, block);
+    assert_eq!(cluster.read(guest, block.plus(1)), "later");
+    cluster.write(guest, block, "wednesday");
+    assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+#[test]
+fn a_clone_on_the_same_host_does_not_show_the_data_before_such_a_write() {
+    let (mut cluster, guest, block) = without_tuesday();
+    take_snapshot(&mut cluster, block, "daily");
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    let reader = cluster.open(guest.gateway, clone);
+    assert_fails(&mut cluster, reader, clone);
+}
+
+#[test]
+fn a_block_status_shows_no_hole_in_place_of_such_a_write() {
+    let mut cluster = seven_nodes().start();
+    let block = cluster.create_disk_of("web-1", 2 * OBJECT_BYTES).plus(OBJECT_BLOCKS.into());
+    let guest = cluster.open(cluster.gateway(1), block);
+    lose_a_write_twice(&mut cluster, guest, block);
+
+    let status = cluster.begin_long_status(guest, block, None);
+    assert_eq!(cluster.shows_hole(status), Ok(false));
+}
+
+#[test]
+fn a_write_that_one_drive_loses_reads_as_an_error_once_the_other_is_given_up() {
+    for is_automatic in [false, true] {
+        let mut scene = Scene::with_a_lost_message();
+        scene.black_out(&scene.cluster.nodes());
+        let Scene { mut cluster, guest, block, partner, .. } = scene;
+        if is_automatic {
+            cluster.command(Command::TrustWholeCopies(true));
+            assert!(cluster.comes_within(minutes(30), |it| !it.state().is_stalled(it.slot_id(block))));
+        } else {
+            cluster.accept_loss_of(&[partner]);
+        }
+        assert_fails(&mut cluster, guest, block);
+    }
+}
