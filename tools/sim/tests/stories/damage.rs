@@ -610,6 +610,15 @@ fn a_flattening_gives_up_no_block_while_a_replica_that_is_out_may_have_it() {
 }
 
 #[test]
+fn a_flattening_gives_up_no_block_while_a_drive_that_was_replaced_may_have_it() {
+    let (mut cluster, block, clone) = with_a_clone(seven_nodes().grace(minutes(1)));
+    let [sound, first, second] = cluster.replicas(block);
+    corrupt(&mut cluster, &[first, second], block, |cluster| cluster.stop(sound, Ending::Goodbye));
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&sound));
+    assert_flattening_waits(&mut cluster, clone, |cluster| cluster.start(sound));
+}
+
+#[test]
 fn a_flattening_gives_up_no_block_while_an_incoming_replica_may_have_it() {
     let (mut cluster, block, clone) = with_a_clone(seven_nodes());
     let (incoming, replicas) = (begin_move(&mut cluster, block).incoming_replica, cluster.replicas(block));
