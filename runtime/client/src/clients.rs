@@ -122,6 +122,8 @@ impl Clients {
             }
         }
         for key in to_reconnect {
+            // A request that waits for its slot would otherwise keep the client from all other slots.
+            self.to_hang_up.insert((now + LAST_REPLIES_TIMEOUT, self.clients[key].usage.id));
             self.dismiss(now, core, key);
         }
     }

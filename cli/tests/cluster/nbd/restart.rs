@@ -85,6 +85,25 @@ fn a_client_that_does_not_read_its_reply_is_still_hung_up_on_when_its_disk_grows
     });
 }
 
+/// The connection takes no new request meanwhile, so the stalled one would stop all the disk's other slots.
+#[test]
+fn a_client_with_a_stalled_request_is_still_hung_up_on_when_its_disk_grows() {
+    let rig = Rig::with(&paddock_dev::Options { nodes: 6, ..crate::rig::options() });
+    reconfigure_gateway(&rig, "g1", "reconnect_on_growth = true");
+    rig.run("disk create vm 16M");
+    rig.settle();
+    let mut reader = raw::open(&rig, "vm");
+    let replicas = rig.admin().locate("vm", 0).unwrap().replicas;
+    rig.stop(&[&replicas[0], &replicas[1]]).unwrap();
+    reader.write_all(&[raw::request(raw::READ, 0, 4096), raw::request(raw::FLUSH, 0, 0)].concat()).unwrap();
+    // The flush's answer shows that the gateway has taken the read.
+    raw::await_replies(&mut reader, 1);
+
+    rig.run("disk grow vm 32M");
+
+    assert_eq!(io::copy(&mut reader, &mut io::sink()).unwrap(), 0);
+}
+
 /// Returns a connection on which a read's data comes next.
 fn begin_large_reply(rig: &Rig) -> UnixStream {
     let mut stream = raw::open(rig, "vm");
