@@ -84,3 +84,20 @@ fn a_named_client_resumes_at_another_gateway_and_then_at_the_first() {
 
     expect_failure("Revoked", || _ = back.unwrap());
 }
+
+#[test]
+fn a_host_opens_a_disk_that_was_attached_to_it_although_a_voter_has_just_fallen_silent() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let (disk, access) = (block.disk, Access::Only(cluster.gateway_id(old.gateway)));
+    for voter in cluster.voters().repeat(8) {
+        order(&mut cluster, Command::TakeOver { disk });
+        order(&mut cluster, Command::SetAccess { disk, access: Access::Nobody });
+        let entries = cluster.intercept(Traffic::Events, &[voter], &[old.gateway]);
+        cluster.command(Command::SetAccess { disk, access });
+        cluster.wait_until(|cluster| cluster.disk(block).access == access);
+
+        cluster.open(old.gateway, block);
+
+        cluster.release(entries);
+    }
+}
