@@ -1,6 +1,6 @@
 # A gateway that ended during a live migration over vhost-user-blk left the guest with wrong data
 
-[The keeper](../keeper.md) has since cured this, and replaced the notes that are described here.
+[The keeper](../keeper.md) has since cured this, and replaced the notes that are described here. [A flag](#a-socket-that-closes-in-spite-of-the-keeper) covers most of what the keeper does not.
 
 ## How it showed
 
@@ -48,3 +48,20 @@ The trial found the two refusals of intact guests above, and two gaps:
 One older fault showed too. QEMU starts the queues of a paused VM when it reconnects, and if the gateway then answers a request, that VM's migration fails with an error from QEMU. Resume the VM before you migrate it.
 
 A third trial migrated a VM with two disks 292 times without a fault, also paused, cancelled and reset, and 84 times with restarts of the gateway. None was refused, and no read was wrong.
+
+## A socket that closes in spite of the keeper
+
+A review of the stated limits found that nothing replaced the notes if the socket closed after all: at a `yank`, or if keeper and gateway were killed without systemd. 35 of 46 such guests had arrived with wrong memory, and were served.
+
+**Fix.** Before it answers a request during a migration, the gateway sets a flag in the first used ring. It clears that at an orderly stop, or when the log is turned off. The keeper gets the memory's file too, and clears the flag when it takes an open socket over.
+A guest that brings the flag to a new hypervisor is not served until it resets its device. A hypervisor is new if it asks for the disk's size first, which QEMU does only at its start. So there is no hash that can collide, and no need for event indices.
+
+Failing the migration instead is not in the gateway's power: QEMU 10.0 takes the ring's index from the guest's memory once the socket has closed, and that is always consistent.
+
+**Cost.** An intact guest is refused too, if its marks had been collected before the socket closed. So is one whose gateway died while a keeper of 0.2.0 ran. Each answer tests one more boolean.
+
+**What remains.** The guest runs with its wrong memory, and only the devices that were used during the migration are protected.
+A keeper that is killed after it has taken the socket over, without systemd and before the pass has ended, goes unnoticed. It cannot clear the flag later, because its first answer may be the one that lets QEMU end the migration,
+and it must send that at once, in case the gateway died with a message unanswered. Sparing that answer whenever the gateway was between messages would narrow this, and was not built.
+
+**Tests.** `a_guest_whose_socket_closes_during_its_migration_is_served_only_at_its_source`, with QEMU. `a_guest_whose_keeper_is_killed_after_its_gateway_is_served_only_at_its_source` is expected to fail.

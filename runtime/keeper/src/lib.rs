@@ -8,11 +8,13 @@
 //! All that the keeper knows lies in its links to gateways, which it puts in systemd's descriptor store. So a keeper
 //! that is killed closes nothing, and the next one goes on where it was.
 
+mod flag;
 mod link;
 mod orphan;
 mod service;
 mod systemd;
 
+pub use flag::FlagPlace;
 pub use link::{Link, LogId};
 pub use service::{StartError, run};
 pub use systemd::inherited;

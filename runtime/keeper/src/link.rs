@@ -1,6 +1,6 @@
 //! Both ends of the link between a gateway and the keeper. Each link is about one hypervisor's socket and log.
 //!
-//! The gateway sends one byte with the two files, and the keeper confirms with a byte. The gateway sends a second before
+//! The gateway sends one byte with the files, and the keeper confirms with a byte. The gateway sends a second before
 //! it marks the log, and two more if the keeper is to forget the files. When the link closes, the keeper counts them.
 //!
 //! The keeper only peeks. So the files stay in the link, and are open for as long as anybody has its end.
@@ -19,6 +19,8 @@ use rustix::net::{
     SendFlags, recv, recvmsg, send, sendmsg,
 };
 use socket2::{Domain, SockAddr, Socket, Type};
+
+use crate::FlagPlace;
 
 /// The value of every byte on a link.
 const VERSION: u8 = 1;
@@ -39,6 +41,7 @@ pub struct LogId(u64, u64);
 pub(crate) struct Files {
     pub(crate) socket: UnixStream,
     pub(crate) log: File,
+    pub(crate) flag: Option<FlagPlace>,
 }
 
 /// How far a gateway had come when it closed its link.
@@ -56,11 +59,17 @@ impl LogId {
 
 impl Link {
     /// Gives copies of a hypervisor's socket and log to the keeper that listens at `keeper`.
-    pub fn hand_over(keeper: &Path, socket: &UnixStream, log: &File) -> io::Result<Self> {
+    pub fn hand_over(
+        keeper: &Path,
+        socket: &UnixStream,
+        log: &File,
+        flag: Option<&FlagPlace>,
+    ) -> io::Result<Self> {
         let stream = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
         stream.connect(&SockAddr::unix(keeper)?)?;
-        let files = [socket.as_fd(), log.as_fd()];
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut files = vec![socket.as_fd(), log.as_fd()];
+        files.extend(flag.iter().flat_map(|flag| [flag.memory.as_fd(), flag.offset.as_fd()]));
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(&files));
         sendmsg(&stream, &[IoSlice::new(&[VERSION])], &mut control, AT_ONCE)?;
@@ -96,7 +105,7 @@ impl Link {
 
 /// Copies of the files in the keeper's end of a link. `None` if they have yet to arrive.
 pub(crate) fn peek_files(link: &OwnedFd) -> io::Result<Option<Files>> {
-    let (mut version, mut space) = ([0], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
+    let (mut version, mut space) = ([0], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))]);
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
     match recvmsg(link, &mut [IoSliceMut::new(&mut version)], &mut control, flags) {
@@ -105,11 +114,17 @@ pub(crate) fn peek_files(link: &OwnedFd) -> io::Result<Option<Files>> {
         outcome => outcome?,
     };
     let files = control.drain().find_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(mut files) => files.next().zip(files.next()),
+        RecvAncillaryMessage::ScmRights(mut files) => {
+            let (socket, log) = (files.next()?.into(), files.next()?.into());
+            let flag = files.next().zip(files.next());
+            let flag =
+                flag.map(|(memory, offset)| FlagPlace { memory: memory.into(), offset: offset.into() });
+            Some(Files { socket, log, flag })
+        }
         _ => None,
     });
     match (version, files) {
-        ([VERSION], Some((socket, log))) => Ok(Some(Files { socket: socket.into(), log: log.into() })),
+        ([VERSION], Some(files)) => Ok(Some(files)),
         _ => Err(io::Error::other("it does not begin with this version, a socket and a log")),
     }
 }

@@ -9,10 +9,12 @@ use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::unix::fs::FileExt;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv, send};
 use vhost::vhost_user::message::{FrontendReq, VhostUserHeaderFlag, VhostUserVringAddr};
 
+use crate::FlagPlace;
 use crate::link::{AT_ONCE, Files};
 
 /// A header alone: no request's code, the flags of a reply in version 1, and no body.
@@ -20,6 +22,17 @@ const ANSWER: [u32; 3] = [0, 1 | VhostUserHeaderFlag::REPLY.bits(), 0];
 const CHUNK_BYTES: usize = 64 << 10;
 
 impl Files {
+    /// Clears the [flag](crate::flag), unless the hypervisor has hung up and so thrown its log away. It must precede any
+    /// answer, which may let the migration end.
+    pub(crate) fn vouch(&self) {
+        let mut socket = [PollFd::new(&self.socket, PollFlags::RDHUP)];
+        if poll(&mut socket, Some(&Timespec::default())) == Ok(0)
+            && let Some(Err(error)) = self.flag.as_ref().map(FlagPlace::clear)
+        {
+            tracing::warn!("cannot write a migrating guest's memory, so it will have to be reset: {error}");
+        }
+    }
+
     pub(crate) fn answer(&self) {
         // A hypervisor that has gone, or that has left a socket full of answers, awaits none.
         let _ = send(&self.socket, ANSWER.map(u32::to_ne_bytes).as_flattened(), AT_ONCE);

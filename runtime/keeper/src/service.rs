@@ -158,6 +158,9 @@ impl Held {
 
     /// Acts on the event that this stage has waited for.
     fn advance(&mut self) {
+        if let (Stage::Served(files), Closed::InUse) = (&self.stage, link::how_closed(&self.link)) {
+            files.vouch();
+        }
         let hang_up = |files: &Files| {
             files.hang_up();
             Stage::Finished

@@ -96,15 +96,21 @@ impl Reader {
         self.limit_migration(64 << 10);
     }
 
-    /// Lets the migration run to its end, and compares the buffers.
+    /// Lets the migration run to its end.
     #[track_caller]
-    pub(crate) fn arrives_intact_at(&mut self, destination: &mut Self) {
+    pub(crate) fn arrives_at(&mut self, destination: &mut Self) {
         self.limit_migration(1 << 30);
         until("the guest has moved", || {
             let migration = self.tell("query-migrate");
             assert!(migration["status"] != "failed", "{migration}");
             migration["status"] == "completed" && destination.tell("query-status")["status"] == "paused"
         });
+    }
+
+    /// Likewise, and compares the buffers.
+    #[track_caller]
+    pub(crate) fn arrives_intact_at(&mut self, destination: &mut Self) {
+        self.arrives_at(destination);
         let (left, arrived) = (self.memory(), destination.memory());
         let unanswered = 16 * usize::from(u16::from_le_bytes(*left[SEGMENT..].first_chunk().unwrap()));
         let is_wrong = |&at: &usize| at != unanswered && left[at..][..PAGE] != arrived[at..][..PAGE];

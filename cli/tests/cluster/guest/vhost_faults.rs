@@ -68,6 +68,46 @@ fn a_guest_that_migrates_without_a_keeper_has_all_that_it_has_read_although_its_
     destination.reader.keeps_reading();
 }
 
+#[test]
+fn a_guest_whose_socket_closes_during_its_migration_is_served_only_at_its_source() {
+    for is_yanked in [false, true] {
+        let rig = cluster();
+        let (mut source, mut destination) = begin_migration(&rig, &DISKS[..1]);
+        source.reader.keeps_reading();
+        if is_yanked {
+            rig.pause(&["g1"]).unwrap();
+            source.reader.monitor.ask("yank", &json!({ "instances": [{ "type": "chardev", "id": "d0" }] }));
+        } else {
+            rig.kill(&["keeper"]).unwrap();
+        }
+        rig.kill(&["g1"]).unwrap();
+
+        assert_is_refused_on_arrival(&rig, &mut source, &mut destination);
+
+        drop(destination);
+        rig.start(&["keeper", "g1"]).unwrap();
+        rig.run("disk migrate vm --cancel");
+        source.reader.tell("cont");
+        source.reader.keeps_reading();
+    }
+}
+
+#[test]
+fn a_guest_whose_keeper_is_killed_after_its_gateway_is_served_only_at_its_source() {
+    let rig = cluster();
+    let (mut source, mut destination) = begin_migration(&rig, &DISKS[..1]);
+    source.reader.keeps_reading();
+    rig.kill(&["g1"]).unwrap();
+    until("the keeper has taken over", || {
+        fs::read_to_string(rig.process("keeper").log).unwrap().contains("has let go")
+    });
+    rig.kill(&["keeper"]).unwrap();
+
+    expect_failure("is served with wrong memory", || {
+        assert_is_refused_on_arrival(&rig, &mut source, &mut destination)
+    });
+}
+
 /// QEMU never collects the log of such a migration.
 #[test]
 fn a_guest_whose_migration_is_cancelled_after_its_gateway_was_killed_is_served_again() {
@@ -148,6 +188,19 @@ fn migrate(disks: &[&str], fault: impl FnOnce(&Rig, &mut Reader)) {
     rig.start(&["g1"]).unwrap();
     destination.reader.tell("cont");
     destination.reader.keeps_reading();
+}
+
+#[track_caller]
+fn assert_is_refused_on_arrival(rig: &Rig, source: &mut Vm, destination: &mut Vm) {
+    source.reader.arrives_at(&mut destination.reader);
+    // One read may have been answered at the source, and not been counted yet.
+    let reads = destination.reader.reads() + 1;
+    destination.reader.tell("cont");
+    let is_refused =
+        || fs::read_to_string(rig.process("g2").log).unwrap().contains("not served until it is reset");
+    until("the guest is refused or served", || is_refused() || destination.reader.reads() > reads);
+    rig.run("disk info vm");
+    assert!(destination.reader.reads() <= reads, "the guest is served with wrong memory");
 }
 
 fn cluster() -> Rig {

@@ -19,6 +19,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use paddock_client::{Disconnect, Export, secondary_token};
 use vhost::vhost_user::message::FrontendReq;
+use vm_memory::GuestMemoryBackend;
 
 use crate::VhostError;
 use crate::alarm::Alarm;
@@ -154,6 +155,15 @@ impl Control {
         Ok(progress)
     }
 
+    /// Call it before a request's result is written to the guest's memory.
+    pub(crate) fn prepare_answer(&mut self) -> Result<MutexGuard<'_, Device>, VhostError> {
+        let device = lock(&self.device);
+        if device.log.is_enabled() && !self.are_rings_paused {
+            self.custody.flag.set(&device).map_err(VhostError::Flag)?;
+        }
+        Ok(device)
+    }
+
     /// Whether a ring may have been stopped since the last call, and so have forgotten its requests in flight.
     pub(crate) fn take_ring_stops(&mut self) -> bool {
         mem::take(&mut self.has_stopped_rings)
@@ -168,6 +178,11 @@ impl Control {
         let Some(message) = self.messages.waiting()? else { return Ok(Progress::Idle) };
         match message.request {
             Some(FrontendReq::GET_CONFIG) if !self.is_open => return Ok(Progress::Idle),
+            // QEMU does not ask for that when it reconnects, until it is told to.
+            Some(FrontendReq::GET_CONFIG) => {
+                self.custody.flag.is_hypervisor_new |= lock(&self.device).memory.num_regions() == 0;
+            }
+            Some(FrontendReq::RESET_OWNER) => self.custody.flag.clear(&lock(&self.device))?,
             Some(FrontendReq::GET_VRING_BASE) => {
                 let is_busy =
                     has_io_in_flight || lock(&self.device).queues.iter().any(|it| !it.ring.is_idle());
@@ -175,10 +190,11 @@ impl Control {
                     return Ok(Progress::Draining);
                 }
                 self.has_announced = false;
+                self.custody.flag.clear(&lock(&self.device))?;
             }
             Some(FrontendReq::SET_LOG_BASE) => {
                 if let Some(log) = &message.file {
-                    self.custody.prepare(&self.messages.stream, log);
+                    self.custody.prepare(&self.messages.stream, log, &lock(&self.device));
                 }
             }
             Some(FrontendReq::SET_VRING_KICK) => self.stopping_since = None,
@@ -191,7 +207,12 @@ impl Control {
 
     fn run_or_pause_rings(&mut self) -> Result<(), VhostError> {
         let device = &mut *lock(&self.device);
-        let must_pause = !self.custody.follow(&self.messages.stream, device) || !self.is_open;
+        if !device.log.is_enabled() {
+            self.custody.flag.clear(device).map_err(VhostError::Flag)?;
+        }
+        let must_pause = !self.custody.follow(&self.messages.stream, device)
+            || self.custody.refuses_guest(device)
+            || !self.is_open;
         let were_paused = mem::replace(&mut self.are_rings_paused, must_pause);
         if !must_pause {
             Queue::run_all(&mut device.queues, &device.memory, &device.log)?;

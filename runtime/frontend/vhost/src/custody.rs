@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use paddock_keeper::{Link, LogId};
 
 use crate::device::Device;
+use crate::flag::Flag;
 
 /// How long a disk may wait for the keeper, which may have to be started, before that is logged.
 const WARN_AFTER: Duration = Duration::from_secs(1);
@@ -20,6 +21,8 @@ pub(crate) struct Custody {
     /// With the log that the keeper was given.
     link: Option<(Link, LogId)>,
     pause: Option<Pause>,
+    pub(crate) flag: Flag,
+    has_refused: bool,
 }
 
 struct Pause {
@@ -29,15 +32,22 @@ struct Pause {
 
 impl Custody {
     pub(crate) fn new(disk: &str, keeper: Arc<Path>) -> Self {
-        Self { disk: disk.to_owned(), keeper, link: None, pause: None }
+        Self {
+            disk: disk.to_owned(),
+            keeper,
+            link: None,
+            pause: None,
+            flag: Flag::default(),
+            has_refused: false,
+        }
     }
 
     /// Call it before a log that the hypervisor shares is acknowledged. QEMU then turns the log on, and may abort if its
     /// gateway ends meanwhile, unless the keeper closes the socket in good order.
-    pub(crate) fn prepare(&mut self, socket: &UnixStream, log: &File) {
+    pub(crate) fn prepare(&mut self, socket: &UnixStream, log: &File, device: &Device) {
         if self.link.is_none() {
             // `follow` tries again, and reports a failure.
-            self.link = self.hand_over(socket, log).ok();
+            self.link = self.hand_over(socket, log, device).ok();
         }
     }
 
@@ -60,8 +70,21 @@ impl Custody {
         may_write
     }
 
+    /// Whether the guest may have wrong data in its memory, which it would write to its disk.
+    pub(crate) fn refuses_guest(&mut self, device: &Device) -> bool {
+        let is_refused = self.flag.was_brought(device);
+        if is_refused && !std::mem::replace(&mut self.has_refused, true) {
+            tracing::error!(
+                disk = self.disk,
+                "the guest lost its socket while it migrated, and may lack data that it has read; \
+                 it is not served until it is reset: reset it, or end it and resume it at its source"
+            );
+        }
+        is_refused
+    }
+
     fn keep(&mut self, socket: &UnixStream, log: &File, device: &Device) -> io::Result<bool> {
-        let (mut link, id) = self.link.take().map_or_else(|| self.hand_over(socket, log), Ok)?;
+        let (mut link, id) = self.link.take().map_or_else(|| self.hand_over(socket, log, device), Ok)?;
         // The keeper fails every request that it answers, and QEMU aborts if one fails while it turns the log on.
         let is_ready = !device.has_unlogged_queue();
         if is_ready {
@@ -72,8 +95,8 @@ impl Custody {
         Ok(is_ready && is_confirmed)
     }
 
-    fn hand_over(&self, socket: &UnixStream, log: &File) -> io::Result<(Link, LogId)> {
-        Ok((Link::hand_over(&self.keeper, socket, log)?, LogId::of(log)?))
+    fn hand_over(&mut self, socket: &UnixStream, log: &File, device: &Device) -> io::Result<(Link, LogId)> {
+        Ok((Link::hand_over(&self.keeper, socket, log, self.flag.place(device)?)?, LogId::of(log)?))
     }
 
     fn note_pause(&mut self, cause: Option<io::Error>) {

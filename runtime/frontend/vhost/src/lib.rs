@@ -14,6 +14,7 @@ mod connection;
 mod control;
 mod custody;
 mod device;
+mod flag;
 mod mapping;
 mod messages;
 mod queue;
@@ -34,6 +35,8 @@ pub(crate) enum VhostError {
     Queue(#[from] QueueError),
     #[error("the guest cannot be interrupted: {0}")]
     Interrupt(io::Error),
+    #[error("the keeper cannot be told of a migrating guest's reads: {0}")]
+    Flag(io::Error),
     #[error("the hypervisor does not read its replies")]
     RepliesUnread,
     #[error("the hypervisor has taken away memory that it had shared")]
