@@ -13,9 +13,11 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 pub(crate) use self::bridge::bridge;
 use paddock_admin_types::Disk;
+use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Disks, Uri};
 use rustix::process::Pid;
 
@@ -41,6 +43,26 @@ fn a_migrating_hypervisor_is_told_of_every_page_that_a_read_has_changed() {
         log.read_exact_at(&mut bits, 0).unwrap();
         u64::from_le_bytes(bits) == 1 << 0 | 1 << 2 | 1 << 16
     });
+}
+
+#[test]
+fn a_hypervisor_that_makes_its_interrupts_block_does_not_hang_the_gateway() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 4M");
+    let mut hypervisor = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    // The gateway shares this flag, and an event file takes no more than this.
+    rustix::io::read(&hypervisor.call, &mut [0; 8]).unwrap();
+    hypervisor.call.write_all(&(u64::MAX - 1).to_ne_bytes()).unwrap();
+    rustix::io::ioctl_fionbio(&hypervisor.call, false).unwrap();
+
+    hypervisor.queue(false);
+    hypervisor.kick();
+    hypervisor.await_success();
+
+    hypervisor.stream.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+    expect_failure("the worker hangs", || hypervisor.await_turn().expect("the worker hangs"));
+    rustix::io::read(&hypervisor.call, &mut [0; 8]).unwrap();
 }
 
 /// The gateway has noted in it how many queues there are, before it had the log.
