@@ -70,7 +70,10 @@ impl Command {
                     Err(Problem::new(Kind::Invalid, "bad_request", "a token decides whether it writes")
                         .next("map a token from `paddock attachment create` with that option"))
                 }
-                Some(token) => map(context, &token, portal, DEFAULT_PORTAL),
+                Some(token) => {
+                    check_disk_of(context, &token, &disk)?;
+                    map(context, &token, portal, DEFAULT_PORTAL)
+                }
                 None => {
                     let writer = NewAttachment::writer(&disk, &host.gateway, LABEL);
                     attach_and_map(context, &NewAttachment { read_only, standby, ..writer }, portal)
@@ -82,6 +85,21 @@ impl Command {
                 Ok(())
             }
         }
+    }
+}
+
+/// The kernel gives the gateway only the token of `DISK~TOKEN`, so only an admin can see that it is another disk's.
+fn check_disk_of(context: &Context, token: &str, name: &str) -> Outcome {
+    if !context.config().exists() {
+        return Ok(());
+    }
+    let all = context.client()?.attachments(None, None)?;
+    match all.iter().find(|it| it.token.as_deref() == Some(token)) {
+        Some(it) if name != format!("{}{}{token}", it.disk, Token::SEPARATOR) => {
+            Err(Problem::new(Kind::Invalid, "bad_token", format!("the token of {name} is for {}", it.disk))
+                .next("paddock attachment list"))
+        }
+        _ => Ok(()),
     }
 }
 
@@ -135,6 +153,7 @@ fn unmap(context: &Context, name: &str, host: &Host, force: bool) -> Outcome {
         let tokens = own_tokens(&client, Some(name), Some(&host.gateway))?;
         if tokens.is_empty() {
             client.await_fences()?;
+            disconnect_ended_tokens(&client)?;
         }
         for OwnToken { token, is_connected } in tokens {
             if is_connected && Mapping::of_token(&token).is_none() {
@@ -145,6 +164,21 @@ fn unmap(context: &Context, name: &str, host: &Host, force: bool) -> Outcome {
             }
             remove_device(&token)?;
             client.remove_attachment(&token)?;
+        }
+    }
+    Ok(())
+}
+
+/// The kernel stays connected after a token has ended, as by a migration, and nothing then tells whose disk it was.
+fn disconnect_ended_tokens(client: &Client) -> Outcome {
+    let (mappings, listed) = (Vec::from_iter(Mapping::all()), client.attachments(None, None)?);
+    for mapping in mappings {
+        // Another project's token is not listed either.
+        if !listed.iter().any(|it| it.token.as_ref() == Some(&mapping.token)) && mapping.is_dead() {
+            match mapping.unmap() {
+                Ok(()) | Err(Error::InUse(_)) => {}
+                Err(error) => return Err(failed("cannot_unmap")(error)),
+            }
         }
     }
     Ok(())

@@ -222,3 +222,20 @@ fn as_root_the_gateway_hangs_up_on_any_other_user() {
         assert_eq!(socket.peek(&mut [0]).unwrap_or(0), 0);
     }
 }
+
+#[test]
+fn a_host_that_only_reads_is_made_to_reconnect_after_another_has_had_its_disk() {
+    let rig = Rig::with(&Options { nodes: 3, gateways: 2, ..rig::options() });
+    rig.run("disk create vm 4M");
+    let (reader, read) = (rig.issue("vm --host g1 --read-only"), Command::read(0, 512));
+    let mut host = connect(&reader);
+    host.io.call(&read).unwrap();
+
+    let writer = rig.issue("vm --host g2");
+    crate::tokens::open(&writer).unwrap().write(0, &[1; 512]).unwrap();
+    rig.withdraw(&writer);
+
+    assert_eq!(status_of(host.io.call(&read)), DENIED & !DO_NOT_RETRY);
+    assert!(matches!(host.io.call(&read), Err(Error::Socket(_))) && host.io.is_hung_up_on());
+    assert_eq!(fetch(&mut connect(&reader).io, &read), [1; 512]);
+}

@@ -74,6 +74,22 @@ fn a_mapped_disk_zeroes_discards_grows_keeps_its_identity_and_fails_once_its_tok
 }
 
 #[test]
+fn a_device_that_is_open_under_another_name_is_not_unmapped_and_a_token_maps_only_its_own_disk() {
+    let (rig, host) = host_with_a_disk();
+    let device = host.run("paddock disk map data");
+    let other_name = format!("cp --archive {device} /dev/other; exec 3</dev/other");
+    for user in [other_name, format!("losetup --find {device}")] {
+        assert!(complaint(&host, &format!("{user}; paddock disk unmap data")).contains("is in use"));
+    }
+    let token = rig.admin().attachments(None, None).unwrap().remove(0).token.unwrap();
+    assert!(complaint(&host, &format!("paddock disk map scratch~{token}")).contains("is for data"));
+
+    host.run("losetup --detach-all");
+    rig.run(&format!("attachment remove {token}"));
+    assert_eq!(host.run("paddock disk unmap data >&2; ls /sys/class/nvme"), "");
+}
+
+#[test]
 fn ext4_verifies_while_zones_and_the_gateway_fail_and_is_clean_after_the_host_s_shutdown() {
     let (rig, mut host) = host_with_a_disk();
     host.run(

@@ -2,10 +2,11 @@
 //!
 //! The kernel then reconnects by itself, so no process has to stay. All of this needs root, and can be repeated.
 
+mod users;
+
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Read, Write};
 use std::net::SocketAddrV4;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
@@ -13,6 +14,8 @@ use std::time::{Duration, Instant};
 
 use paddock_nvme::identity;
 pub use paddock_nvme::identity::uuid_of;
+use users::is_in_use;
+pub use users::loop_devices_on;
 
 const FABRICS: &str = "/dev/nvme-fabrics";
 const SUBSYSTEMS: &str = "/sys/class/nvme-subsystem";
@@ -115,6 +118,13 @@ impl Mapping {
         Some(Path::new("/dev").join(disk.file_name()?))
     }
 
+    /// Whether the device is gone, or fails a read as it does once its token has ended.
+    pub fn is_dead(&self) -> bool {
+        let read = |device| File::open(device)?.read_exact(&mut [0]);
+        self.device()
+            .is_none_or(|device| read(device).is_err_and(|error| error.raw_os_error() == Some(libc::EIO)))
+    }
+
     /// Removes the device, unless something has it mounted or open.
     pub fn unmap(&self) -> Result<(), Error> {
         if let Some(device) = self.device()
@@ -132,16 +142,6 @@ impl Mapping {
         }
         Ok(())
     }
-}
-
-/// A file system or a volume manager claims its device. A program such as QEMU merely opens it.
-fn is_in_use(device: &Path) -> bool {
-    let claimed = File::options().read(true).custom_flags(libc::O_EXCL).open(device).map(drop);
-    let partition = format!("{}p", device.display());
-    let is_of_device = |file: PathBuf| file == device || file.to_string_lossy().starts_with(&partition);
-    let descriptors = entries("/proc").flat_map(|process| entries(process.join("fd")));
-    claimed.is_err_and(|error| error.kind() == ErrorKind::ResourceBusy)
-        || descriptors.flat_map(fs::read_link).any(is_of_device)
 }
 
 fn entries<P: AsRef<Path>>(folder: P) -> impl Iterator<Item = PathBuf> + use<P> {

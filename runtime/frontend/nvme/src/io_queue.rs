@@ -34,6 +34,8 @@ pub(crate) struct Opening {
 struct Open {
     queue: IoQueue,
     association: Weak<Association>,
+    /// The token only reads, and another host has had its disk. Only a new connection can find that free again.
+    must_reconnect: bool,
 }
 
 impl PendingClient for Opening {
@@ -56,8 +58,11 @@ impl PendingClient for Opening {
             send(&mut self.socket, &mut self.handshake.transport)?;
             return Err(Disconnect::protocol(violation));
         }
-        let mut open =
-            Open { queue: self.handshake.open_io_queue(&self.connect, None), association: self.association };
+        let mut open = Open {
+            queue: self.handshake.open_io_queue(&self.connect, None),
+            association: self.association,
+            must_reconnect: false,
+        };
         open.set_export(export);
         Ok(Box::new(Connection::new(self.socket, open, Vec::new())))
     }
@@ -91,6 +96,9 @@ impl Protocol for Open {
         if self.association.strong_count() == 0 {
             return Err(Disconnect::Left);
         }
+        if self.must_reconnect && !input.is_empty() {
+            return Err(Disconnect::Left);
+        }
         Ok(match self.queue.decode(input, admit).map_err(Disconnect::protocol)? {
             paddock_nvme::Step::Request(tag, request) => Step::Io(tag, as_io(request)),
             paddock_nvme::Step::NeedsInput => Step::NeedsInput,
@@ -104,7 +112,11 @@ impl Protocol for Open {
 
     fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io> {
         let data = |outcome| if let Outcome::Data(pieces) = outcome { pieces } else { Default::default() };
-        self.queue.complete(tag, result.map(data).map_err(as_status)).map(as_io)
+        self.must_reconnect |=
+            matches!(result, Err(IoError::Fenced)) && self.queue.namespace.is_some_and(|it| it.read_only);
+        let status =
+            |error| if self.must_reconnect { as_status(error).with_retry() } else { as_status(error) };
+        self.queue.complete(tag, result.map(data).map_err(status)).map(as_io)
     }
 
     fn unsent(&self) -> impl Iterator<Item = &[u8]> {
