@@ -33,6 +33,10 @@ impl Access {
         access.ok_or_else(|| missing("volume capability"))
     }
 
+    pub(crate) fn is_read_only(&self) -> bool {
+        self.sharing.unwrap_or_default().mode() == Mode::OneNodeReads
+    }
+
     /// `None` for a raw block device.
     pub(crate) fn kind(&self) -> Outcome<Option<FileSystem>> {
         match (&self.file_system, self.block) {

@@ -1,18 +1,17 @@
 //! A mapped disk, and the file system on it.
 
 use std::fs::{self, File};
-use std::io::{Read, Seek, SeekFrom};
+use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use paddock_mapper::Mapping;
-use rustix::fs::StatVfsMountFlags;
+use rustix::fs::{StatVfsMountFlags, major, minor};
 use tonic::Status;
 
 use super::failed;
-use super::mounts::run;
-use crate::access::FileSystem;
+use super::mounts::{ask, run};
 use crate::services::Outcome;
 
 /// A path such as `/dev/nvme1n1`.
@@ -22,7 +21,7 @@ impl Device {
     /// The device that a volume's path is, or whose file system it is on.
     pub(super) fn at(path: &Path) -> Outcome<Self> {
         let mut all = Mapping::all().filter_map(|mapping| mapping.device().map(Self));
-        all.find(|it| it.is_at(path))
+        all.find(|it| it.is_at(path) || it.view_at(path).is_some())
             .ok_or_else(|| Status::not_found(format!("there is no volume at {}", path.display())))
     }
 
@@ -36,23 +35,34 @@ impl Device {
         File::open(&self.0).and_then(|mut device| device.seek(SeekFrom::End(0))).map_err(failed)
     }
 
-    /// `blkid` also finds nothing if it cannot read, or if the data is of a kind that it does not know. So a disk counts
-    /// as blank only if its first block also reads as zeroes.
-    pub(super) fn format_if_blank(&self, kind: FileSystem) -> Outcome<()> {
-        const NOTHING_FOUND: i32 = 2;
-        let mut first_block = [0; paddock_types::BLOCK_BYTES];
-        File::open(&self.0).and_then(|mut device| device.read_exact(&mut first_block)).map_err(failed)?;
-        let probe = || Command::new("blkid").arg("--probe").arg(&self.0).output().map_err(failed);
-        if first_block.iter().any(|&byte| byte != 0) || probe()?.status.code() != Some(NOTHING_FOUND) {
-            return Ok(());
-        }
-        // A new disk has nothing to discard.
-        match kind {
-            FileSystem::Ext4 => {
-                run(Command::new("mkfs.ext4").args(["-q", "-m0", "-E", "nodiscard"]).arg(&self.0))
-            }
-            FileSystem::Xfs => run(Command::new("mkfs.xfs").args(["-q", "-K"]).arg(&self.0)),
-        }
+    /// Makes a *view*: a read-only loop device. A read-only mount of a device's file does not keep anybody from writing it.
+    pub(super) fn new_view(&self) -> Outcome<Self> {
+        let path = ask(Command::new("losetup").args(["--find", "--show", "--read-only"]).arg(&self.0))?;
+        Ok(Self(path.trim_end().into()))
+    }
+
+    /// The kubelet has loop devices of its own on a published volume, which it removes before it unpublishes that.
+    pub(super) fn views(&self) -> impl Iterator<Item = Self> {
+        paddock_mapper::loop_devices_on(&self.0).into_iter().map(Self)
+    }
+
+    pub(super) fn view_at(&self, path: &Path) -> Option<Self> {
+        self.views().find(|view| view.is_at(path))
+    }
+
+    /// The view that is bound to the path, even if its volume has been detached since.
+    pub(super) fn loop_at(path: &Path) -> Option<Self> {
+        let number = fs::metadata(path).ok().filter(|it| it.file_type().is_block_device())?.rdev();
+        let folder = fs::canonicalize(format!("/sys/dev/block/{}:{}", major(number), minor(number))).ok()?;
+        folder.join("loop").exists().then_some(Self(Path::new("/dev").join(folder.file_name()?)))
+    }
+
+    pub(super) fn remove_view(view: &Self) -> Outcome<()> {
+        run(Command::new("losetup").arg("--detach").arg(&view.0))
+    }
+
+    pub(super) fn grow_views(&self) -> Outcome<()> {
+        self.views().try_for_each(|view| run(Command::new("losetup").arg("--set-capacity").arg(view.0)))
     }
 
     /// Makes the file system that is mounted in `folder` fill the device, unless it is read-only.

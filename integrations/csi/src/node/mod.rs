@@ -4,6 +4,7 @@
 //! Its only state is a file with the token in the staging folder, under the mount, since unstaging is told no token.
 
 mod device;
+mod format;
 mod mounts;
 
 use std::collections::HashMap;
@@ -16,8 +17,7 @@ use paddock_mapper::Mapping;
 use tonic::Status;
 
 use self::device::Device;
-use crate::access::{PORTAL, TOKEN};
-use crate::proto::access::Mode;
+use crate::access::{FileSystem, PORTAL, TOKEN};
 use crate::proto::usage::Unit;
 use crate::proto::{
     Access, Capabilities, Empty, Id, NodeGrown, NodeGrowth, Publish, Stage, Statistics, Usage, VolumePath,
@@ -59,17 +59,20 @@ impl Node {
     pub(crate) fn node_publish_volume(&self, wanted: &Publish) -> Outcome {
         let (staging, target, access) =
             (path(&wanted.staging_path)?, path(&wanted.path)?, Access::required(wanted.access.as_ref())?);
-        let read_only = wanted.read_only || access.sharing.unwrap_or_default().mode() == Mode::OneNodeReads;
+        let read_only = wanted.read_only || access.is_read_only();
         // A kubelet that was cut off does not know that the volume has been elsewhere, and has a new token.
         let device = stage(staging, &wanted.attachment, access)?;
-        if !device.is_at(target) {
-            mounts::unmount(target)?;
-            if access.kind()?.is_some() {
+        let is_raw = access.kind()?.is_none();
+        let is_published =
+            if is_raw && read_only { device.view_at(target).is_some() } else { device.is_at(target) };
+        if !is_published {
+            unpublish(target)?;
+            if is_raw {
+                File::create(target).map_err(failed)?;
+                mounts::bind(&if read_only { device.new_view()? } else { device }.0, target)?;
+            } else {
                 fs::create_dir_all(target).map_err(failed)?;
                 mounts::bind(staging, target)?;
-            } else {
-                File::create(target).map_err(failed)?;
-                mounts::bind(&device.0, target)?;
             }
         }
         if read_only {
@@ -80,7 +83,7 @@ impl Node {
 
     pub(crate) fn node_unpublish_volume(&self, published: &VolumePath) -> Outcome {
         let target = path(&published.path)?;
-        mounts::unmount(target)?;
+        unpublish(target)?;
         match if target.is_dir() { fs::remove_dir(target) } else { fs::remove_file(target) } {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(failed(error)),
             _ => Ok(Empty {}),
@@ -120,6 +123,7 @@ impl Node {
                 "this node's gateway has yet to tell its kernel of the new size",
             ));
         }
+        device.grow_views()?;
         if published.is_dir() {
             // A pod's mount may be read-only.
             device.grow_file_system(if device.is_at(staging) { staging } else { published })?;
@@ -139,9 +143,7 @@ fn stage(staging: &Path, attachment: &HashMap<String, String>, access: &Access) 
     unstage(staging, Some(token))?;
     fs::write(staging.join(TOKEN), token).map_err(failed)?;
     if let (Some(kind), Some(wanted)) = (kind, &access.file_system)
-        && let Err(refusal) = device
-            .format_if_blank(kind)
-            .and_then(|()| mounts::mount(&device.0, staging, kind, &wanted.options))
+        && let Err(refusal) = mount(&device, staging, kind, &wanted.options, access.is_read_only())
     {
         // The kubelet does not unstage what it could not stage.
         unstage(staging, None)?;
@@ -150,12 +152,40 @@ fn stage(staging: &Path, attachment: &HashMap<String, String>, access: &Access) 
     Ok(device)
 }
 
+/// What is only to be read is neither formatted nor grown.
+fn mount(
+    device: &Device,
+    folder: &Path,
+    kind: FileSystem,
+    options: &[String],
+    is_read_only: bool,
+) -> Outcome<()> {
+    let options = [options, is_read_only.then(|| "ro".to_owned()).as_slice()].concat();
+    if !options.iter().flat_map(|it| it.split(',')).any(|it| it == "ro") {
+        format::format_if_blank(device, kind)?;
+    }
+    mounts::mount(&device.0, folder, kind, &options)
+}
+
+/// A view goes only after its mount, since the next loop device gets its number.
+fn unpublish(target: &Path) -> Outcome<()> {
+    let view = Device::loop_at(target);
+    mounts::unmount(target)?;
+    view.as_ref().map_or(Ok(()), Device::remove_view)
+}
+
 /// Unmounts and unmaps what is staged in this folder, but leaves the device of the token `kept`.
 fn unstage(staging: &Path, kept: Option<&str>) -> Outcome<()> {
     mounts::unmount(staging)?;
     match fs::read_to_string(staging.join(TOKEN)) {
         Ok(token) if Some(&*token) != kept => {
-            Mapping::of_token(&token).map_or(Ok(()), |mapping| mapping.unmap()).map_err(failed)?;
+            if let Some(mapping) = Mapping::of_token(&token) {
+                // A call that was interrupted may have left a view.
+                for view in mapping.device().map(Device).iter().flat_map(Device::views) {
+                    Device::remove_view(&view)?;
+                }
+                mapping.unmap().map_err(failed)?;
+            }
             fs::remove_file(staging.join(TOKEN)).map_err(failed)
         }
         Err(error) if error.kind() != ErrorKind::NotFound => Err(failed(error)),

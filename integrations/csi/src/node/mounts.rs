@@ -40,9 +40,14 @@ pub(super) fn unmount(path: &Path) -> Outcome<()> {
 }
 
 pub(super) fn run(command: &mut Command) -> Outcome<()> {
+    ask(command).map(drop)
+}
+
+/// Returns what the program has printed.
+pub(super) fn ask(command: &mut Command) -> Outcome<String> {
     let output = command.output().map_err(|error| failed(format!("cannot run {command:?}: {error}")))?;
     if output.status.success() {
-        return Ok(());
+        return Ok(String::from_utf8_lossy(&output.stdout).into_owned());
     }
     Err(failed(format!("{command:?} has failed: {}", String::from_utf8_lossy(&output.stderr).trim())))
 }

@@ -1,6 +1,7 @@
 //! The driver, installed by its Helm chart, under two real kubelets. `cargo xtask platforms` runs this.
 
 mod kubernetes;
+mod node_plugin;
 mod sidecars;
 #[path = "../support/mod.rs"]
 mod support;
