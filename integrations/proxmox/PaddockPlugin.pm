@@ -22,6 +22,8 @@ my $BASE = 'template.base';
 # Has a link to the device of each disk that is mapped on this host.
 my $MAPPED = '/run/paddock-proxmox';
 my $STREAM = 'raw+size';
+# How long a start waits for the gateway of a disk's last host to return, or for that host's hold to end.
+our $HOLD_SECONDS = 60;
 
 sub api ($class) {
     my $version = PVE::Storage::APIVER();
@@ -64,16 +66,22 @@ my sub setting ($scfg, $name) {
 
 my sub command ($scfg, @words) { ('paddock', '--config', setting($scfg, 'config'), @words) }
 
-# Returns a command's result, or dies with its refusal.
-my sub paddock ($scfg, @words) {
+# Returns a command's result, or dies with its refusal. It returns nothing if the refusal's code matches the pattern.
+my sub paddock_unless ($pattern, $scfg, @words) {
     open(my $pipe, '-|', command($scfg, '--json', @words)) or die "cannot run paddock: $!\n";
     # The match is for Proxmox's daemons, which run in taint mode.
     my ($json) = join('', <$pipe>) =~ /(.+)/s or die "paddock @words has failed\n";
     close($pipe);
     my $result = decode_json($json);
     return $result if ref($result) ne 'HASH' || !$result->{error};
+    return if $pattern && $result->{error}{code} =~ $pattern;
     die join('; ', grep {defined} $result->{error}->@{qw(message cause next)}) . "\n";
 }
+
+my sub paddock (@command) { paddock_unless(undef, @command) }
+
+# For what Proxmox may repeat after the disk or the snapshot has been removed.
+my sub paddock_unless_gone (@command) { paddock_unless(qr/^no_such_(disk|snapshot)$/, @command) }
 
 my sub stream ($scfg, $input, $output, @words) {
     # open3 closes the descriptor that it is given as input.
@@ -103,9 +111,14 @@ my sub new_name ($class, $storeid, $scfg, $vmid, $name) {
     return $name;
 }
 
+# Proxmox rewrites this image while QEMU has it open, and two programs can share a disk only as a device.
+my sub is_always_mapped ($export) { scalar($export =~ /^[^@]*-cloudinit$/) }
+
+# Proxmox may ask for the path before it activates the volume.
 sub path ($class, $scfg, $volname, $storeid, $snapshot = undef, @) {
     my ($export, $socket) = (export_of($storeid, $volname, $snapshot), setting($scfg, 'socket'));
-    my $path = -b "$MAPPED/$export" ? "$MAPPED/$export" : "nbd+unix:///$export?socket=$socket";
+    my $is_mapped = is_always_mapped($export) || -b "$MAPPED/$export";
+    my $path = $is_mapped ? "$MAPPED/$export" : "nbd+unix:///$export?socket=$socket";
     return wantarray ? ($path, ($class->parse_volname($volname))[2, 0]) : $path;
 }
 
@@ -161,7 +174,7 @@ sub alloc_image ($class, $storeid, $scfg, $vmid, $format, $name, $kibibytes, @) 
 # The disk goes to Paddock's trash. Its clones go on working.
 sub free_image ($class, $storeid, $scfg, $volname, @) {
     $class->deactivate_volume($storeid, $scfg, $volname);
-    paddock($scfg, qw(disk remove --yes --with-snapshots), disk($storeid, $volname));
+    paddock_unless_gone($scfg, qw(disk remove --yes --with-snapshots), disk($storeid, $volname));
     return undef;
 }
 
@@ -197,9 +210,21 @@ my sub await_size ($path, $bytes) {
     die "the disk has grown, but this host's gateway has not told the kernel\n";
 }
 
+my sub has_standby ($scfg, $disk) {
+    return any { $_->{role} eq 'standby' && $_->{connected} } paddock($scfg, qw(attachment list), $disk)->@*;
+}
+
+# A VM that has not written a disk since it migrated is still its standby. If the source has died, nothing else ends that.
+my sub finish_migration ($scfg, $disk) {
+    return if !has_standby($scfg, $disk);
+    paddock_unless(qr/^in_use$/, $scfg, qw(disk migrate --finish), $disk);
+}
+
 sub volume_resize ($class, $scfg, $storeid, $volname, $bytes, $is_running = 0, $snapshot = undef, @) {
     die "a snapshot cannot be resized\n" if $snapshot;
+    die "a template cannot be resized, since its clones start from its snapshot\n" if $volname =~ /^base-/;
     my $disk = disk($storeid, $volname);
+    finish_migration($scfg, $disk);
     paddock($scfg, qw(disk grow), $disk, $bytes);
     if (-b "$MAPPED/$disk") {
         await_size("$MAPPED/$disk", $bytes);
@@ -226,7 +251,7 @@ sub volume_snapshot_rollback ($class, $scfg, $storeid, $volname, $snapshot, @) {
 
 sub volume_snapshot_delete ($class, $scfg, $storeid, $volname, $snapshot, @) {
     $class->deactivate_volume($storeid, $scfg, $volname, $snapshot);
-    paddock($scfg, qw(disk remove --yes), disk($storeid, $volname) . "\@$snapshot");
+    paddock_unless_gone($scfg, qw(disk remove --yes), disk($storeid, $volname) . "\@$snapshot");
     return undef;
 }
 
@@ -249,15 +274,28 @@ sub clone_image ($class, $scfg, $storeid, $volname, $vmid, $snapshot = undef, @)
 
 # Using a volume on this host
 
-# If another host has the disk, this one becomes its standby, which takes the disk with its first write. That serves
-# both a live migration and a restart after that host's death. A copy only reads, and so takes nothing.
+# Whether the disk's VM may be about to migrate from that host. While its gateway is away, that is not known yet.
+my sub may_run_on ($scfg, $disk, $host) {
+    my $deadline = time() + $HOLD_SECONDS;
+    while (paddock($scfg, qw(disk info), $disk)->{in_use}) {
+        return 1 if any { $_->{host} eq $host && !$_->{gateway_away} } paddock($scfg, qw(attachment list), $disk)->@*;
+        die "$disk is held for $host, whose gateway is away; try again, or run `paddock disk take-over $disk`\n"
+            if time() >= $deadline;
+        sleep(1);
+    }
+    return 0;
+}
+
+# If another host uses the disk, this one becomes its standby, which takes the disk with its first write. A copy only
+# reads, and so takes nothing. After a host's death, its VM must get all its disks at once, as their only client.
 sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my ($disk, $host) = (export_of($storeid, $volname, $snapshot), PVE::INotify::nodename());
     return 1 if $disk =~ /@/ || -b "$MAPPED/$disk";
-    # Proxmox rewrites this image while QEMU has it open, and two programs can share a disk only as a device.
-    return $class->map_volume($storeid, $scfg, $volname) if $volname =~ /-cloudinit$/;
+    return $class->map_volume($storeid, $scfg, $volname) if is_always_mapped($disk);
+    finish_migration($scfg, $disk);
     my $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@* or return 1;
     if ($writer->{host} ne $host) {
+        return 1 if !$writer->{token} && !may_run_on($scfg, $disk, $writer->{host});
         paddock($scfg, qw(disk migrate --to), $host, $disk);
     } elsif ($writer->{token}) {
         # The disk was mapped when this host went down.
@@ -270,8 +308,8 @@ sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
 sub deactivate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my ($disk, $host) = (export_of($storeid, $volname, $snapshot), PVE::INotify::nodename());
     $class->unmap_volume($storeid, $scfg, $volname, $snapshot);
-    return 1 if $disk =~ /@/ || (paddock($scfg, qw(disk info), $disk)->{migrating_to} // '') ne $host;
-    return 1 if any { $_->{role} eq 'standby' && $_->{connected} } paddock($scfg, qw(attachment list), $disk)->@*;
+    return 1 if $disk =~ /@/ || ((paddock_unless_gone($scfg, qw(disk info), $disk) // {})->{migrating_to} // '') ne $host;
+    return 1 if has_standby($scfg, $disk);
     paddock($scfg, qw(disk migrate --cancel), $disk);
     return 1;
 }
@@ -290,7 +328,7 @@ sub map_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
 
 sub unmap_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my $export = export_of($storeid, $volname, $snapshot);
-    paddock($scfg, qw(disk unmap --host), PVE::INotify::nodename(), $export);
+    paddock_unless_gone($scfg, qw(disk unmap --host), PVE::INotify::nodename(), $export);
     unlink("$MAPPED/$export");
     return 1;
 }

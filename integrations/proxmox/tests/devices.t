@@ -30,9 +30,10 @@ subtest "a container's volume grows while it is mounted, and its snapshot can be
 subtest 'a mapped volume follows its VM from another host, and is freed after a reboot' => sub {
     my $volume = $plugin->alloc_image('pool', $scfg, 101, 'raw', 'vm-101-cloudinit', 4096);
     succeeds("paddock attachment create pool.$volume --host g1 >/dev/null");
+    my $path = $plugin->path($scfg, $volume, 'pool');
     $plugin->activate_volume('pool', $scfg, $volume);
     is($plugin->qemu_blockdev_options($scfg, 'pool', $volume)->{driver}, 'host_device');
-    succeeds('echo data | dd conv=fsync of=' . $plugin->path($scfg, $volume, 'pool'));
+    succeeds("echo data | dd conv=fsync,nocreat of=$path");
     succeeds('paddock attachment list | grep "host *writer"');
 
     my $state = $plugin->alloc_image('pool', $scfg, 101, 'raw', undef, 4096);

@@ -84,6 +84,7 @@ subtest 'a VM survives a failed migration, and then migrates' => sub {
 
 subtest 'a template is streamed to another storage, and its clone outlives it' => sub {
     my $template = $plugin->create_base('pool', $scfg, $volume);
+    like(refusal(sub { $plugin->volume_resize($scfg, 'pool', $template, 32 << 20) }), qr/template/);
     my $clone = $plugin->clone_image($scfg, 'pool', $template, 101);
     open(my $output, '|-', 'dd', 'status=none', "of=$folder/stream");
     $plugin->volume_export($scfg, 'pool', $output, $template, 'raw+size', undef, undef, 0);
@@ -96,6 +97,33 @@ subtest 'a template is streamed to another storage, and its clone outlives it' =
     open(my $file, '<', "$folder/stream");
     $plugin->volume_import($scfg, 'pool', $_, $clone, 'raw+size', undef, undef, 0, 1) for $pipe, $file;
     holds(5, "vm-101-disk-$_") for 1, 2;
+};
+
+subtest 'a volume can be freed twice, and a cloud-init drive has its path before it is mapped' => sub {
+    my $drive = $plugin->alloc_image('pool', $scfg, 102, 'raw', 'vm-102-cloudinit', 4096);
+    is(scalar($plugin->path($scfg, $drive, 'pool')), "/run/paddock-proxmox/pool.$drive");
+    is(refusal(sub { $plugin->free_image('pool', $scfg, $drive) }), 'none') for 1, 2;
+};
+
+subtest 'a VM that is restarted on another host alone has a disk that it only reads, and can grow it' => sub {
+    my $paddock = "paddock --config $folder/admin.toml";
+    my $archive = $plugin->alloc_image('pool', $scfg, 103, 'raw', undef, 8192);
+    my $old = start($archive);
+    $old->io('write -q -P 1 0 4k');
+    system("$paddock dev pause --dir $folder g1");
+    sleep(0.1) while `$paddock --json attachment list pool.$archive` =~ /"connected": ?true/;
+    on('g2');
+    {
+        no warnings 'once';
+        local $PVE::Storage::Custom::PaddockPlugin::HOLD_SECONDS = 0;
+        like(refusal(sub { start($archive) }), qr/held for g1/);
+    }
+    is(system("$paddock gateway hold 1s >/dev/null"), 0);
+    my $new = start($archive);
+    $new->io('read -q -P 1 0 4k');
+    like(`$paddock attachment list pool.$archive`, qr/g2 +writer/);
+    is(refusal(sub { $plugin->volume_resize($scfg, 'pool', $archive, 16 << 20) }), 'none');
+    system("$paddock dev resume --dir $folder g1");
 };
 
 done_testing;

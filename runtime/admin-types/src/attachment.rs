@@ -21,6 +21,9 @@ super::json! {
         /// The client's process on its host, if that is its key.
         pub pid: Option<u32>,
         pub connected: bool,
+        /// The host's gateway does not run, so its client may be dead, or only unable to reconnect.
+        #[serde(default)]
+        pub gateway_away: bool,
     }
 
     pub enum AttachmentRole {

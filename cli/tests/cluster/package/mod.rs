@@ -248,6 +248,12 @@ fn check_what_is_installed(host: &Host) {
     let verdict =
         host.run("systemd-analyze verify --man=no paddock-node.service paddock-gateway.service paddock-keeper.service paddock-keeper.socket paddock-nvme.service paddock-nvme.socket 2>&1");
     assert!(!verdict.contains("paddock"), "{verdict}");
+    for unit in ["node", "gateway", "keeper", "nvme"] {
+        let stopped_earlier = host.run(&format!("systemctl show --property Before paddock-{unit}.service"));
+        for guests in ["libvirt-guests.service", "pve-guests.service", "pve-ha-lrm.service"] {
+            assert!(stopped_earlier.contains(guests), "{unit} may stop before {guests}");
+        }
+    }
     let service = host.run("systemctl show paddock-node");
     for property in ["User=paddock", "StatusText=serving", "UnitFileState=enabled", "WatchdogUSec=1min"] {
         assert!(service.lines().any(|line| line == property), "no {property} in {service}");

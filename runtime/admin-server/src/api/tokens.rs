@@ -162,5 +162,6 @@ fn describe(view: &View, export: &str, attachment: &Attachment) -> DiskAttachmen
         pid: attachment.key.process().map(|process| process.pid),
         connected: attachment.state == KeyState::Connected
             && view.gateway(attachment.host).is_some_and(is_running),
+        gateway_away: !view.gateway(attachment.host).is_some_and(|gateway| gateway.live),
     }
 }
