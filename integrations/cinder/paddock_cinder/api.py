@@ -11,6 +11,9 @@ from typing import Any
 
 import tomllib
 
+from paddock_cinder import revocations
+from paddock_cinder.revocations import Identity, Revocation
+
 # Every node's certificate has this name.
 NODE_NAME = "node.paddock"
 # A node that is frozen accepts connections, so this covers the TLS handshake too.
@@ -19,6 +22,8 @@ CONNECT_SECONDS = 2
 ANSWER_SECONDS = 30
 # Long enough for an election.
 PATIENCE_SECONDS = 60
+# A cluster with this many nodes has a quorum only while two run.
+MIN_NODES_FOR_TWO_WITNESSES = 3
 
 
 class Refused(Exception):
@@ -37,6 +42,7 @@ class Api:
         self._config = tomllib.loads(path.read_text())
         self._credential = path.parent / self._config["credential"]
         self._nodes: list[str] = self._config["nodes"]
+        self._revoked: frozenset[Revocation] = frozenset()
 
     def socket_of(self, gateway: str) -> str | None:
         """Where the gateway serves NBD, if the configuration says."""
@@ -64,9 +70,12 @@ class Api:
         deadline = time.monotonic() + PATIENCE_SECONDS
         failure = None
         while time.monotonic() < deadline:
+            if failure := self._inquire(tls):
+                time.sleep(0.2)
+                continue
             for node in self._nodes:
                 try:
-                    status, answer = self._exchange(tls, node, method, path, body, headers)
+                    _, status, answer = self._exchange(tls, node, method, path, body, headers)
                 except (OSError, http.client.HTTPException) as error:
                     failure = f"{node}: {error}"
                     continue
@@ -78,14 +87,35 @@ class Api:
             time.sleep(0.2)
         raise Refused({"code": "unreachable", "message": "no node answered for the cluster", "cause": failure})
 
+    def _inquire(self, tls: ssl.SSLContext) -> str | None:
+        """Asks nodes who is revoked, until two agree. Returns why no node can be believed, if none can."""
+        heard: dict[str, frozenset[Revocation]] = {}
+        failure = "one that answers alone may be revoked"
+        for node in self._nodes:
+            try:
+                witness, status, answer = self._exchange(tls, node, "GET", "/self/credentials", None, {})
+                if status != http.HTTPStatus.OK:
+                    raise Refused(answer)
+            except (OSError, http.client.HTTPException, Refused) as error:
+                failure = f"{node}: {error}"
+                continue
+            heard[witness.name] = revoked = revocations.of_nodes(answer)
+            if list(heard.values()).count(revoked) > 1:
+                self._revoked |= revoked
+                return None
+        return f"no two nodes answer alike; {failure}" if len(self._nodes) >= MIN_NODES_FOR_TWO_WITNESSES else None
+
     def _exchange(
         self, tls: ssl.SSLContext, node: str, method: str, path: str, body: str | None, headers: dict[str, str]
-    ) -> tuple[int, Any]:
+    ) -> tuple[Identity, int, Any]:
         host, port = node.rsplit(":", 1)
         with (
             socket.create_connection((host.strip("[]"), int(port)), CONNECT_SECONDS) as plain,
             tls.wrap_socket(plain, server_hostname=NODE_NAME) as stream,
         ):
+            identity = Identity.of(stream.getpeercert())
+            if any(it.covers(identity) for it in self._revoked):
+                raise ConnectionError(f"{identity.name} has been revoked")
             stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             stream.settimeout(ANSWER_SECONDS)
             connection = http.client.HTTPConnection(NODE_NAME)
@@ -95,5 +125,7 @@ class Api:
                 answer = json.loads(response.read() or "null")
         if response.status == http.HTTPStatus.OK:
             voters = response.getheader("Paddock-Nodes", "").split()
-            self._nodes = list(dict.fromkeys([node, *voters, *self._config["nodes"]]))
-        return response.status, answer
+            # Those that have answered last come first, so that a node that is down delays only one request.
+            wanted = [*voters, *self._config["nodes"]]
+            self._nodes = list(dict.fromkeys([node, *self._nodes[:MIN_NODES_FOR_TWO_WITNESSES], *wanted]))
+        return identity, response.status, answer

@@ -62,13 +62,24 @@ class Disks:
     def roll_back(self, disk: str, snapshot: str) -> None:
         self._change("POST", f"{_path(disk, snapshot)}/rollback")
 
-    def attach(self, export: str, host: str, label: str, *, standby: bool = False) -> Json:
-        wanted = {"disk": export, "host": host, "label": label, "standby": standby, "socket": self.api.socket_of(host)}
+    def attach(self, export: str, host: str, label: str, **role: bool) -> Json:
+        wanted = {"disk": export, "host": host, "label": label, "socket": self.api.socket_of(host), **role}
         with _ignoring("no_such_gateway"):
             issued: Json = self._change("POST", "/attachments", wanted)
             return {**issued, "portal": self.api.portal_of(host) or issued["portal"]}
         advice = "on that host, run `paddock join gateway` with this name"
         raise Refused({"code": "no_such_gateway", "message": f"no gateway is named {host!r}", "next": advice})
+
+    def attach_reader(self, disk: str, host: str, label: str) -> Json:
+        """Only one host can read a disk at a time, so a migration has to fail before it disturbs its source."""
+        for it in self._attachments(disk):
+            if it["host"] != host:
+                message = f"{disk} is attached to {it['host']}, and a read-only attachment cannot migrate"
+                raise Refused({"code": "in_use", "message": message, "next": "detach it there first"})
+        return self.attach(disk, host, label, read_only=True)
+
+    def has_token(self, disk: str, label: str) -> bool:
+        return any(it["label"] == label for it in self._attachments(disk))
 
     def detach(self, disk: str, host: str | None, *labels: str) -> None:
         """Returns once the host, or with None every host, can no longer write under these labels."""
@@ -78,14 +89,16 @@ class Disks:
 
     def remove_tokens(self, disk: str, host: str | None, *labels: str) -> bool:
         """Returns whether there were any."""
-        attachments = []
-        with _ignoring(*GONE):
-            attachments = self.api.get(f"/attachments?disk={quote(disk, safe='')}")
-        own = [it for it in attachments if it["disk"] == disk and it["label"] in labels and host in (None, it["host"])]
+        own = [it for it in self._attachments(disk) if it["label"] in labels and host in (None, it["host"])]
         # Removing the writer first would promote its standby.
         for it in sorted(own, key=lambda it: it["role"] == "writer"):
             self._change("DELETE", f"/attachments/{it['token']}")
         return bool(own)
+
+    def _attachments(self, disk: str) -> list[Json]:
+        with _ignoring(*GONE):
+            return [it for it in self.api.get(f"/attachments?disk={quote(disk, safe='')}") if it["disk"] == disk]
+        return []
 
     def _change(self, method: str, path: str, body: object = None) -> Any:
         for _ in _patiently(f"{method} {path}"):

@@ -37,6 +37,7 @@ cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
 # The labels of the driver's tokens.
 CONNECTION = "cinder"
+READER = "cinder reader"
 IMAGE_COPY = "cinder image"
 # The snapshot from which a volume is copied to an image.
 UPLOAD = "cinder-upload"
@@ -162,7 +163,11 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
         """Cinder allows a second attachment only for the same instance, so one on another host is for its migration."""
         self._disks.remove_tokens(volume.name, None, IMAGE_COPY)
         self._apply_limits(volume)
-        issued = self._disks.attach(volume.name, connector["host"], CONNECTION, standby=True)
+        # Cinder does not say the mode of an attachment that is created and connected in one call, as for a migration.
+        if _is_read_only(volume, connector) or self._disks.has_token(volume.name, READER):
+            issued = self._disks.attach_reader(volume.name, connector["host"], READER)
+        else:
+            issued = self._disks.attach(volume.name, connector["host"], CONNECTION, standby=True)
         records.begin(connector)
         address, port = issued["portal"].rsplit(":", 1)
         data = {"target_nqn": issued["nqn"], "vol_uuid": issued["uuid"], "portals": [[address, port, "tcp"]]}
@@ -171,9 +176,9 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
     @_reported
     def terminate_connection(self, volume: Volume, connector: Json | None, **kwargs: Any) -> None:
         if connector is None:
-            self._disks.detach(volume.name, None, CONNECTION)
+            self._disks.detach(volume.name, None, CONNECTION, READER)
         elif records.end(volume, connector):
-            self._disks.detach(volume.name, connector["host"], CONNECTION)
+            self._disks.detach(volume.name, connector["host"], CONNECTION, READER)
 
     def validate_connector(self, connector: Json) -> None:
         if not connector.get("host"):
@@ -222,6 +227,11 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
         """A volume whose type has no limits keeps those that an operator has set."""
         if limits := _limits(volume.volume_type_id):
             self._disks.limit(volume.name, limits)
+
+
+def _is_read_only(volume: Volume, connector: Json) -> bool:
+    """Cinder also says `ro` if a volume's flag was set to False, although it tells Nova to write that volume."""
+    return connector.get("mode") == "ro" and volume.admin_metadata.get("readonly") != "False"
 
 
 def _new_disk(volume: Volume) -> Json:

@@ -1,8 +1,10 @@
 """The driver with Cinder's own objects and database, against a real cluster. QEMU uses its tokens over NBD."""
 
+import ssl
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 from cinder import context, exception, objects, privsep, rpc
@@ -12,6 +14,7 @@ objects.register_all()
 
 from cinder.db import migration  # noqa: E402
 from cinder.volume import manager, qos_specs, volume_types, volume_utils  # noqa: E402
+from paddock_cinder.api import Api  # noqa: E402
 from paddock_cinder.driver import GIB  # noqa: E402
 
 
@@ -226,6 +229,49 @@ def test_a_copy_that_cinder_makes_onto_a_volume_replaces_its_data_with_zeroes_to
         str(source), str(target), 2, "1M", sparse=sparse, execute=lambda *dd, **_: subprocess.run([*dd, "conv=notrunc"])
     )
     assert not any(target.read_bytes())
+
+
+def test_a_read_only_attachment_cannot_write_and_is_for_one_host_at_a_time(backend, cluster):
+    volume = backend.volume(pattern=1)
+    for host, other in ("g1", "g2"), ("g2", "g1"):
+        record = backend.attachment(volume, host, "ro")
+        with pytest.raises(exception.VolumeBackendAPIException, match="cannot migrate"):
+            backend.attachment(volume, other)
+        uri = cluster.uri(volume.name, host)
+        assert not works(uri, "write 0 4k")
+        subprocess.run(["qemu-io", "-r", "-f", "raw", "-c", "read -P 1 0 1M", uri], check=True)
+        backend.end(record)
+
+
+def test_a_volume_whose_read_only_flag_was_cleared_can_be_written(backend, cluster):
+    volume = backend.volume()
+    volume.admin_metadata_update({"readonly": "False"}, False)
+    backend.attachment(volume, "g1", "ro")
+    assert works(cluster.uri(volume.name, "g1"), "write 0 4k")
+
+
+def test_a_revoked_node_is_not_believed(backend, cluster):
+    class Liar(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b'{"revocations": []}' if "credentials" in self.path else b"[]")
+
+    volume, stolen, config = backend.volume(), cluster.folder / "stolen.pem", cluster.folder / "misled.toml"
+    backend.attach(volume, "g1")
+    cluster.run(f"credential issue node stolen {stolen} --authority {cluster.folder / 'authority.pem'}")
+    cluster.run("credential revoke node stolen --force --yes")
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(stolen)
+    with HTTPServer(("127.0.0.1", 0), Liar) as liar, ThreadPoolExecutor() as pool:
+        liar.socket = tls.wrap_socket(liar.socket, server_side=True)
+        first = f'nodes = ["127.0.0.1:{liar.server_port}", '
+        config.write_text(cluster.driver_config.read_text().replace("nodes = [", first))
+        pool.submit(liar.serve_forever, 0.01)
+        try:
+            assert Api(config).get(f"/attachments?disk={volume.name}")
+        finally:
+            liar.shutdown()
 
 
 def test_a_host_without_a_gateway_is_refused_with_that_reason(backend):
