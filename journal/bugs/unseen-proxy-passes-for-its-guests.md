@@ -22,6 +22,9 @@ The packaged gateway can look into no other user's process, so there plain names
 
 These were only reasoned through.
 
+The first version judged every connection anew. An independent test of the fix showed that it locked out a client which had dialed another machine after opening its disk, once the gateway restarted.
+A process that the export has on record is now refused only for an accepted connection, as before. That also carries running clients through the upgrade.
+
 ## What remains
 
 A gateway that can look into an unknown proxy misses it, if that uses only pipes or local connections that it has dialed. Scripts have those too.
@@ -32,4 +35,4 @@ Unlisted programs of other users need a name, and so do all programs under `hide
 
 ## Test
 
-*cluster* the two tests in `nbd/plain_names.rs`, which fail without the fix, and `a_tunnel_is_recognised_by_its_connection_to_another_machine`. No real `ssh -R` was run.
+*cluster* the three tests in `nbd/plain_names.rs`, which fail without the fix, and `a_tunnel_is_recognised_by_its_connection_to_another_machine`. No real `ssh -R` was run.

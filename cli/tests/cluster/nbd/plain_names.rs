@@ -29,6 +29,18 @@ fn with_snapshot() -> Rig {
     rig
 }
 
+/// Restarts the gateway without the right to look into other processes.
+fn restart_without_insight(rig: &Rig) -> Background {
+    rig.stop(&["g1"]).unwrap();
+    let log = fs::File::options().append(true).open(rig.process("g1").log).unwrap();
+    let mut gateway = tool("setpriv --bounding-set -sys_ptrace");
+    let gateway =
+        Background::spawn(gateway.args(rig.process("g1").command).stdout(Stdio::null()).stderr(log));
+    let look = format!("qemu-img info {}", rig.uri("vm@first"));
+    until("the gateway serves QEMU", || tool(&look).output().unwrap().status.success());
+    gateway
+}
+
 #[test]
 fn a_known_proxy_needs_a_name_although_it_has_accepted_no_connection() {
     let rig = with_snapshot();
@@ -42,15 +54,19 @@ fn a_known_proxy_needs_a_name_although_it_has_accepted_no_connection() {
 #[test]
 fn a_process_that_the_gateway_cannot_look_into_needs_a_name_unless_its_program_is_listed_as_root() {
     let rig = with_snapshot();
-    rig.stop(&["g1"]).unwrap();
-    let log = fs::File::options().append(true).open(rig.process("g1").log).unwrap();
-    let mut gateway = tool("setpriv --bounding-set -sys_ptrace");
-    let _gateway =
-        Background::spawn(gateway.args(rig.process("g1").command).stdout(Stdio::null()).stderr(log));
-    let look = format!("qemu-img info {}", rig.uri("vm@first"));
-    until("the gateway serves QEMU", || tool(&look).output().unwrap().status.success());
+    let _gateway = restart_without_insight(&rig);
 
     assert!(!is_admitted(&rig, "tunnel", "vm@first"));
     assert!(is_admitted(&rig, "tunnel", "vm@first/guest"));
     assert!(is_admitted(&rig, "nbdcopy", "vm@first"));
+}
+
+#[test]
+fn a_process_that_has_its_disk_gets_it_back_although_it_would_now_need_a_name_as_root() {
+    let rig = with_snapshot();
+    let mut lost = rig.client("vm");
+    lost.write(0, &[1]).unwrap();
+    let _gateway = restart_without_insight(&rig);
+
+    assert_eq!(rig.client("vm").read(0, 1).unwrap(), [1]);
 }

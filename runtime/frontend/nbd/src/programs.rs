@@ -81,13 +81,23 @@ impl PlainNames {
     }
 
     /// Ask only once the client has named its disk. Until then a proxy may have had no client.
-    pub(crate) fn key_of(&mut self, peer: Process) -> io::Result<Result<Key, Anonymous>> {
+    ///
+    /// A process whose key `is_known` to the export has been admitted before, and must be able to reconnect.
+    pub(crate) fn key_of(
+        &mut self,
+        peer: Process,
+        is_known: impl FnOnce(Key) -> bool,
+    ) -> io::Result<Result<Key, Anonymous>> {
         let names = keys::names_of(peer)?;
         if let Some(key) = self.programs.special_key(peer, &names) {
             return Ok(Ok(key));
         }
         let sign = self.relays.sign_of(peer.pid)?;
-        Ok(self.programs.check_direct(&names, sign).map(|()| keys::of_program(peer, &self.socket)))
+        let key = keys::of_program(peer, &self.socket);
+        if sign != Sign::Accepted && is_known(key) {
+            return Ok(Ok(key));
+        }
+        Ok(self.programs.check_direct(&names, sign).map(|()| key))
     }
 }
 
