@@ -11,13 +11,13 @@ from cinder.image import image_utils
 from cinder.objects.snapshot import Snapshot
 from cinder.objects.volume import Volume
 from cinder.volume import configuration, driver, volume_types, volume_utils
-from oslo_concurrency import processutils
+from oslo_concurrency import lockutils, processutils
 from oslo_config import cfg
 from oslo_log import log
 
-from paddock_cinder import records
 from paddock_cinder.api import Api, Refused
 from paddock_cinder.disks import Disks, Json
+from paddock_cinder.records import Records
 
 LOG = log.getLogger(__name__)
 GIB = 1 << 30
@@ -77,6 +77,7 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def do_setup(self, context: RequestContext) -> None:
         self._disks = Disks(Api(self.configuration.paddock_config))
+        self._records = Records()
         self._gateway: str = self.configuration.paddock_gateway or socket.gethostname()
 
     @_reported
@@ -163,22 +164,24 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
         """Cinder allows a second attachment only for the same instance, so one on another host is for its migration."""
         self._disks.remove_tokens(volume.name, None, IMAGE_COPY)
         self._apply_limits(volume)
-        # Cinder does not say the mode of an attachment that is created and connected in one call, as for a migration.
-        if _is_read_only(volume, connector) or self._disks.has_token(volume.name, READER):
-            issued = self._disks.attach_reader(volume.name, connector["host"], READER)
-        else:
-            issued = self._disks.attach(volume.name, connector["host"], CONNECTION, standby=True)
-        records.begin(connector)
+        with lockutils.lock(f"paddock-{volume.id}"):
+            # Cinder does not say the mode of an attachment that is created and connected in one call, as for a migration.
+            if _is_read_only(volume, connector) or self._disks.has_token(volume.name, READER):
+                issued = self._disks.attach_reader(volume.name, connector["host"], READER)
+            else:
+                issued = self._disks.attach(volume.name, connector["host"], CONNECTION, standby=True)
+            self._records.begin(volume, connector)
         address, port = issued["portal"].rsplit(":", 1)
         data = {"target_nqn": issued["nqn"], "vol_uuid": issued["uuid"], "portals": [[address, port, "tcp"]]}
         return {"driver_volume_type": "nvmeof", "data": {**data, "discard": True}}
 
     @_reported
     def terminate_connection(self, volume: Volume, connector: Json | None, **kwargs: Any) -> None:
-        if connector is None:
-            self._disks.detach(volume.name, None, CONNECTION, READER)
-        elif records.end(volume, connector):
-            self._disks.detach(volume.name, connector["host"], CONNECTION, READER)
+        with lockutils.lock(f"paddock-{volume.id}"):
+            if connector is None:
+                self._disks.detach(volume.name, None, CONNECTION, READER)
+            elif self._records.end(volume, connector):
+                self._disks.detach(volume.name, connector["host"], CONNECTION, READER)
 
     def validate_connector(self, connector: Json) -> None:
         if not connector.get("host"):

@@ -5,6 +5,7 @@ say which of them it ends, and deletes the record only afterwards. But it stores
 back. So the driver puts an id into the connector, and notes there that the attachment has ended.
 """
 
+import time
 import uuid
 
 from cinder import context
@@ -15,25 +16,40 @@ from paddock_cinder.disks import Json
 
 ID = "paddock_id"
 HAS_ENDED = "paddock_has_ended"
+# How long Cinder may take to store a connector. It stores none for its own copies and backups.
+STORE_SECONDS = 2
 
 
-def begin(connector: Json) -> None:
-    connector.update({ID: uuid.uuid4().hex, HAS_ENDED: False})
+class Records:
+    """The calls about one volume must come one at a time."""
 
+    def __init__(self) -> None:
+        # The id of the latest attachment of each volume and host, and when it will have been stored.
+        self._latest: dict[tuple[str, str], tuple[str, float]] = {}
 
-def end(volume: Volume, connector: Json) -> bool:
-    """Returns whether the connector's host is to be fenced."""
-    meant = [it for it in _of_host(volume, connector["host"]) if it.connector.get(ID) == connector.get(ID)]
-    if not meant:
-        # A forced detachment names only a host.
-        return True
-    if len(meant) > 1:
-        # They are from before the driver gave ids, and one of them goes on.
+    def begin(self, volume: Volume, connector: Json) -> None:
+        connector.update({ID: uuid.uuid4().hex, HAS_ENDED: False})
+        self._latest[volume.id, connector["host"]] = (connector[ID], time.monotonic() + STORE_SECONDS)
+
+    def end(self, volume: Volume, connector: Json) -> bool:
+        """Returns whether the connector's host is to be fenced."""
+        host, own = connector["host"], connector.get(ID)
+        latest, deadline = self._latest.pop((volume.id, host), (own, 0))
+        records = _of_host(volume, host)
+        while own and latest not in (own, *(it.connector.get(ID) for it in records)) and time.monotonic() < deadline:
+            time.sleep(0.02)
+            records = _of_host(volume, host)
+        meant = [it for it in records if it.connector.get(ID) == own]
+        if own is None and len(meant) != 1:
+            # A forced detachment has no record. Two records are from before the driver gave ids, and one goes on.
+            return not meant
+        if all(it.connector.get(HAS_ENDED) for it in records if it.connector.get(ID) != own):
+            # Nothing is noted, since the attachment goes on if the fencing fails.
+            return True
+        for record in meant:
+            record.connector = {**record.connector, HAS_ENDED: True}
+            record.save()
         return False
-    meant[0].connector = {**meant[0].connector, HAS_ENDED: True}
-    meant[0].save()
-    # Of two calls at once, at least one sees both notes.
-    return all(it.connector.get(HAS_ENDED) for it in _of_host(volume, connector["host"]))
 
 
 def _of_host(volume: Volume, host: str) -> list[VolumeAttachment]:

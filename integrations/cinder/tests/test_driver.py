@@ -5,6 +5,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from unittest import mock
 
 import pytest
 from cinder import context, exception, objects, privsep, rpc
@@ -190,6 +191,30 @@ def test_two_attachments_of_one_host_that_end_at_once_fence_it_but_one_that_ends
     for record, is_kept in (first, True), (first, True), (second, False):
         backend.end(record)
         assert works(uri, "write 0 4k") == is_kept
+
+
+def test_neither_a_failed_detachment_nor_a_late_repeat_of_another_ends_an_attachment(backend, cluster, monkeypatch):
+    volume = backend.volume()
+    lasting, uri = backend.attachment(volume, "g1"), cluster.uri(volume.name, "g1")
+    with monkeypatch.context() as outage, pytest.raises(exception.VolumeBackendAPIException):
+        outage.setattr("paddock_cinder.api.PATIENCE_SECONDS", 0)
+        backend.end(lasting)
+    passing = objects.VolumeAttachment.get_by_id(backend.context, backend.attachment(volume, "g1").id)
+    backend.end(passing)
+    passing.destroy()
+    backend.driver.terminate_connection(volume, passing.connector)
+    assert works(uri, "write 0 4k")
+
+
+def test_an_attachment_that_cinder_has_yet_to_store_keeps_its_token(backend, cluster):
+    volume, connector = backend.volume(), {"host": "g1"}
+    old, new = backend.attachment(volume, "g1"), objects.VolumeAttachment(backend.context, volume_id=volume.id)
+    new.create()
+    backend.driver.initialize_connection(volume, connector)
+    uri, new.connector = cluster.uri(volume.name, "g1"), connector
+    with mock.patch("paddock_cinder.records.time", monotonic=lambda: 0, sleep=lambda _: new.save()):
+        backend.end(old)
+    assert works(uri, "write 0 4k")
 
 
 def test_a_forced_detachment_fences_a_host_that_has_two_attachments(backend, cluster):
