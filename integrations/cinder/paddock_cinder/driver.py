@@ -165,7 +165,7 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
         self._disks.remove_tokens(volume.name, None, IMAGE_COPY)
         self._apply_limits(volume)
         with lockutils.lock(f"paddock-{volume.id}"):
-            # Cinder does not say the mode of an attachment that is created and connected in one call, as for a migration.
+            # Cinder gives no mode if one call creates and connects the attachment, as for a migration.
             if _is_read_only(volume, connector) or self._disks.has_token(volume.name, READER):
                 issued = self._disks.attach_reader(volume.name, connector["host"], READER)
             else:
