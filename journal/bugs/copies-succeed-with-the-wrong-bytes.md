@@ -25,3 +25,11 @@ A raw image that looks like another format needs `--raw`. That includes the back
 ## Test
 
 `cli/tests/cluster/images.rs`, and `no_command_takes_a_dash_for_a_path`.
+
+## Images that are cut short, and old tar archives
+
+A review of the stated limits listed both. `import` now knows a V7 tar archive by its header's sum, and refuses an image that ends before its partition table does. A GPT is covered by its protective entry, up to 2 TiB.
+An image that was shortened on purpose needs `--raw`. The tests are `a_file_that_is_no_raw_image_is_imported_only_on_the_operator_s_word` and `a_raw_image_that_ends_before_its_partitions_do_is_imported_only_on_the_operator_s_word`.
+
+The rest has no cure. Every string of bytes is the whole raw image of some disk, so for a damaged file there is a run in which the same file is right, and `import` sees no difference.
+`a_raw_image_without_a_partition_table_is_refused_if_it_is_cut_short` is expected to fail.

@@ -34,6 +34,7 @@ fn a_file_that_is_no_raw_image_is_imported_only_on_the_operator_s_word() {
         ("gzip < guest.raw > file".into(), "gzip -dc"),
         ("xz -0 < guest.raw > file".into(), "xz -dc"),
         ("tar -cf file guest.raw".into(), "unpack it"),
+        ("tar --format v7 -cf file guest.raw".into(), "unpack it"),
         ("python3 -m zipfile -c file guest.raw".into(), "unpack it"),
         ("cp diff file".into(), "paddock disk apply file copy"),
     ] {
@@ -44,6 +45,32 @@ fn a_file_that_is_no_raw_image_is_imported_only_on_the_operator_s_word() {
 
     assert_eq!(rig.json::<Vec<Disk>>("disk list").len(), 1);
     run(&rig, "disk import file copy --raw");
+}
+
+#[test]
+fn a_raw_image_that_ends_before_its_partitions_do_is_imported_only_on_the_operator_s_word() {
+    let rig = small_cluster(1);
+    let mut image = vec![0; 4 << 20];
+    // The one entry that protects a GPT covers all sectors but the first.
+    image[446..462].copy_from_slice(b"\0\0\x02\0\xee\xff\xff\xff\x01\0\0\0\xff\x1f\0\0");
+    image[510..512].copy_from_slice(b"\x55\xaa");
+    fs::write(rig.dir().join("whole"), &image).unwrap();
+    fs::write(rig.dir().join("short"), &image[..image.len() - 512]).unwrap();
+
+    assert!(refusal(&rig, "disk import short short").contains("is cut short"));
+
+    run(&rig, "disk import whole whole");
+    run(&rig, "disk import short short --raw");
+}
+
+#[test]
+fn a_raw_image_without_a_partition_table_is_refused_if_it_is_cut_short() {
+    let rig = cluster_with_an_image();
+    shell(&rig, "truncate --size 512K guest.raw");
+    let import = command(&rig, "disk import guest.raw vm").output().unwrap();
+    paddock_known_issue::expect_failure("it was imported", || {
+        assert!(!import.status.success(), "it was imported")
+    });
 }
 
 #[test]

@@ -291,8 +291,8 @@ fn a_diff_that_does_not_fit_a_disk_leaves_it_as_it_was() {
     rig.client("vm").write(0, b"new").unwrap();
     rig.run("disk snapshot vm tuesday");
     let [diff, quick] = ["diff", "quick"].map(|name| rig.dir().join(name).display().to_string());
-    rig.run(&format!("disk export vm@tuesday {diff} --since monday"));
     rig.run(&format!("disk export vm@tuesday {quick} --since monday --quick"));
+    rig.run(&format!("disk export vm@tuesday {diff} --since monday"));
     let refuses = |file: &str, disk: &str, reason: &str| {
         let said = refusal(&rig, &format!("disk apply {file} {disk}"));
         assert!(said.contains(reason), "{said}");
@@ -300,6 +300,7 @@ fn a_diff_that_does_not_fit_a_disk_leaves_it_as_it_was() {
     };
 
     refuses(&diff, "cousin", "is not what the diff was made from");
+    refuses(&quick, "cousin", "is not what the diff was made from");
     refuses(&quick, "stranger", "is not what the diff was made from");
     let guest = rig.client("copy");
     refuses(&diff, "copy", "is in use");

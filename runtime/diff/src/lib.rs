@@ -78,7 +78,7 @@ pub struct Full {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Check {
     Whole,
-    /// Only the blocks that the diff replaces.
+    /// Only the blocks that the diff replaces. `export --quick` wrote this up to release 0.2.0.
     Replaced,
 }
 

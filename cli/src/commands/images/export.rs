@@ -14,7 +14,7 @@ use paddock_diff::{Check, Checksum, Diff, Full, Header, Record, Writer};
 use paddock_nbd_client::{self as nbd, Map};
 
 use super::files::{Output, file_error};
-use super::{Copier, check_still_open, checksum_of_ranges, copy, recorded_checksum, snapshot_of};
+use super::{Copier, check_still_open, checksum_of_ranges, copy, snapshot_of};
 use crate::commands::snapshots::{SnapshotName, await_reconciliation};
 use crate::context::Outcome;
 
@@ -26,12 +26,9 @@ pub(crate) struct ExportOptions {
     /// An earlier snapshot of the same disk
     #[arg(long, value_name = "SNAPSHOT")]
     pub(super) since: Option<String>,
-    // Off by default, because another disk then passes for the base if it agrees in the replaced blocks. It
-    // spares one read of an earlier snapshot that has no checksum yet. Use it for a large disk that another program has
-    // copied, if the base is certain. See journal/backup-streams.md.
-    /// Do not read the earlier snapshot if it was never exported. `apply` then checks only the blocks that the diff replaces
-    #[arg(long, requires = "since")]
-    quick: bool,
+    /// Has no effect, since every diff checks its whole base
+    #[arg(long = "quick", requires = "since", hide = true)]
+    _quick: bool,
     // Off by default, because a broken-into writer can make such a snapshot read in two ways. It spares the wait
     // for the comparison. Use it on the writer's host, if that is trusted and the backup cannot wait. The gain
     // was not measured. See journal/bugs/unreconciled-snapshot-reads-two-ways.md.
@@ -110,21 +107,16 @@ impl Copier<'_> {
                 )
             })?;
 
-        let (check, checksum) = if options.quick && recorded_checksum(from).is_none() {
-            (Check::Replaced, checksum_of_ranges(&mut base, &ranges)?)
-        } else {
-            (Check::Whole, self.checksum_of(&disk.name, from, &mut base)?)
-        };
+        let checksum = self.checksum_of(&disk.name, from, &mut base)?;
         let diff = Diff {
             source: parsed.disk,
             from: from.name.clone(),
             to: parsed.snapshot,
             size: to.size,
-            check,
+            check: Check::Whole,
             checksum,
         };
-        let needs_old =
-            check == Check::Whole && to.checksum.is_none() && Checksum::survives_growth(from.size, to.size);
+        let needs_old = to.checksum.is_none() && Checksum::survives_growth(from.size, to.size);
         // It is not joined if the export fails, which would otherwise have to wait for it.
         let old = needs_old
             .then(|| ranges.clone())

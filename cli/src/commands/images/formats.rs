@@ -94,7 +94,8 @@ impl Format {
             bytes.is_some_and(|bytes| bytes.starts_with(signature))
         });
         let is_cut_within_magic = FULL_MAGIC.starts_with(head);
-        found.map(|&(format, ..)| format).or(is_cut_within_magic.then_some(Full))
+        let unsigned = is_cut_within_magic.then_some(Full).or(is_tar_header(head).then_some(Archive("tar")));
+        found.map(|&(format, ..)| format).or(unsigned)
     }
 
     /// What the file is, and how to get it into the disk `name`, which is at `uri`. `file` is quoted for a shell.
@@ -118,6 +119,30 @@ impl Format {
             Other(what) => (what.to_owned(), "get a raw image, and import that".to_owned()),
         }
     }
+}
+
+/// The oldest format of tar has no signature, but each header has the sum of its bytes, in octal.
+fn is_tar_header(head: &[u8]) -> bool {
+    let Some(field) = head.get(148..156) else { return false };
+    let sum = |bytes: &[u8]| bytes.iter().map(|&byte| u32::from(byte)).sum::<u32>();
+    let stated = u32::from_str_radix(String::from_utf8_lossy(field).trim_matches([' ', '\0']), 8);
+    stated == Ok(sum(head) - sum(field) + sum(&[b' '; 8]))
+}
+
+/// How long a raw image must be, if its first sector is a partition table, and otherwise zero. A GPT has such a table
+/// too, with one entry for the whole disk.
+pub(super) fn end_of_partitions(head: &[u8]) -> u64 {
+    let Some([table @ .., 0x55, 0xaa]) = head.get(446..512) else { return 0 };
+    let entries = table.as_chunks::<16>().0;
+    // The boot sector of a file system has the same mark, and code or text in this place.
+    if entries.iter().any(|entry| !matches!(entry[0], 0 | 0x80)) {
+        return 0;
+    }
+    let end = |entry: &[u8; 16]| {
+        let [start, sectors] = [2, 3].map(|word| u32::from_le_bytes(entry.as_chunks().0[word]));
+        (entry[4] != 0 && sectors != u32::MAX).then_some((u64::from(start) + u64::from(sectors)) * 512)
+    };
+    entries.iter().filter_map(end).max().unwrap_or(0)
 }
 
 /// The ending of the name, if that promises another format.

@@ -15,7 +15,7 @@ use paddock_diff::{Check, Checksum, Diff, DiffError, Header, Reader, Record, Wri
 use paddock_nbd_client::{self as nbd, BULK_REQUEST_BYTES, Map, Uri};
 
 use super::files::{Input, file_error};
-use super::formats::{Format, SIGNATURE_BYTES};
+use super::formats::{Format, SIGNATURE_BYTES, end_of_partitions};
 use super::{
     Copier, check_still_open, checksum_of_ranges, data_bytes, interrupt, nbd_error, recorded_checksum, runs,
     snapshot_of,
@@ -53,6 +53,11 @@ impl Copier<'_> {
             _ if head.is_empty() => {
                 Err(Problem::new(Kind::Invalid, "file", format!("{} is empty", input.path.display())))
             }
+            None if !is_raw && size.or(input.length).is_some_and(|it| it < end_of_partitions(&head)) => Err(
+                Problem::new(Kind::Invalid, "wrong_size", format!("{} is cut short", input.path.display()))
+                    .because(format!("its partitions need {} bytes", end_of_partitions(&head)))
+                    .next("fetch it again; if it was shortened on purpose, add --raw"),
+            ),
             None => self.import_image(input, stream, name, size),
             Some(Format::Full) => self.import_backup(input, Reader::new(stream).map_err(bad_backup)?, name),
             Some(format) => {
@@ -155,7 +160,7 @@ impl Copier<'_> {
         filled
     }
 
-    pub(super) fn apply(&self, input: &Input, name: &str) -> Outcome<u64> {
+    pub(super) fn apply(&self, input: &Input, name: &str, force: bool) -> Outcome<u64> {
         // A file is checked first, so that a damaged one does not even grow the disk.
         if input.length.is_some() {
             let (_, mut backup) = read_diff(input)?;
@@ -163,6 +168,12 @@ impl Copier<'_> {
             (&input.file).rewind().map_err(file_error(input.path))?;
         }
         let (diff, mut backup) = read_diff(input)?;
+        if diff.check == Check::Replaced && !force {
+            let Diff { source, from, .. } = &diff;
+            return Err(Problem::new(Kind::Unsafe, "unchecked_base", format!("the diff may not fit {name}"))
+                .because("it was exported with --quick, and has no checksum of its whole base")
+                .next(format!("if {name}@{from} is certainly a copy of {source}@{from}, add --force")));
+        }
         self.await_unused(name, "stop its VM first")?;
         let mut held = self.open(name)?;
         let base = self.check_base(name, &mut held, &diff)?;

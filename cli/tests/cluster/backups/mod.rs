@@ -334,13 +334,16 @@ fn the_diffs_of_an_earlier_release_still_apply_and_still_know_their_base() {
     tuesday[10 * 4096..].fill(3);
     let diffs: [&[u8]; 2] = [include_bytes!("d397aac3.diff"), include_bytes!("d397aac3-quick.diff")];
 
-    for (number, diff) in diffs.into_iter().enumerate() {
+    for (number, (diff, option)) in diffs.into_iter().zip(["", "--force"]).enumerate() {
         let stranger = vec![9; tuesday.len()];
         for (name, base, expected) in [("right", &monday, &tuesday), ("wrong", &stranger, &stranger)] {
             let disk = format!("{name}-{number}");
             feed(&rig, &format!("import - {disk} --size {}", base.len()), base).unwrap();
             rig.run(&format!("disk snapshot {disk} monday"));
-            assert_eq!(feed(&rig, &format!("apply - {disk}"), diff).is_ok(), name == "right");
+            if !option.is_empty() {
+                assert!(feed(&rig, &format!("apply - {disk}"), diff).unwrap_err().contains(option));
+            }
+            assert_eq!(feed(&rig, &format!("apply - {disk} {option}"), diff).is_ok(), name == "right");
             assert!(contents(&rig, &disk) == *expected, "{disk}");
         }
     }
