@@ -5,8 +5,10 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use paddock_consensus::{LogError, Note};
 use paddock_credentials::Credential;
@@ -23,6 +25,8 @@ use crate::staging::{Staged, head_checksums};
 use crate::state::drive_of;
 use crate::store::{Space, Survey};
 use crate::{Error, Options, Plan, Summary, old, plan, record};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A stopped node with old data that has passed the checks. It cannot start for as long as this exists.
 pub struct Node {
@@ -203,6 +207,11 @@ impl Node {
             log: files.log.contents().to_vec(),
             without: Default::default(),
         };
+        // The others switch only once this node is prepared. If it knows nothing of that, it has gone back in time.
+        let taken = Plan::taken(files.credential.cluster(), &files.summaries)?;
+        if earlier.is_none() && Plan::latest(taken, std::slice::from_ref(&fresh)).is_some() {
+            paddock_durable::replace(&files.restored_path(), "").map_err(Error::io(&files.config.data))?;
+        }
         // Other nodes may have switched with the earlier summary, unless the cluster has run since.
         let mut summary = earlier.filter(|it| it.log_end() == fresh.log_end()).unwrap_or(fresh);
         summary.without.extend(options.without.iter().cloned());
@@ -239,6 +248,11 @@ impl Files {
 
     fn progress_path(&self) -> PathBuf {
         self.config.data.join("upgrade")
+    }
+
+    /// This file exists if the node may have voted with a later log than the one that it has.
+    fn restored_path(&self) -> PathBuf {
+        self.progress_path().with_added_extension("restored")
     }
 
     fn load(&self) -> io::Result<Option<Progress>> {
@@ -279,12 +293,19 @@ impl Files {
         let is_installed = |plan: &Plan| plan.log(0) == self.log.contents();
         if taken.iter().any(|(node, plan)| node == self.name() && is_installed(plan))
             && let Some(plan) = Plan::latest(taken, &[])
-            && let note = plan.note(self.name(), &options.without)
+            && let note = plan.note(self.name(), &options.without).filter(|_| !self.may_have_voted(&plan))
             && (note.is_some() || !is_installed(&plan))
         {
             return self.install(&plan, 0, note);
         }
         Ok(())
+    }
+
+    /// A copy from the middle of the upgrade shows no sign of its age. But a node votes only once others run.
+    fn may_have_voted(&self, plan: &Plan) -> bool {
+        let mut addresses = plan.addresses().filter_map(|address| address.parse().ok());
+        self.restored_path().exists()
+            || addresses.any(|address| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT).is_ok())
     }
 
     fn tidy(&self) -> io::Result<()> {

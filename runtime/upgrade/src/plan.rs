@@ -112,6 +112,12 @@ impl Plan {
         paddock_consensus::imported(self.state.clone(), self.term, self.boot.max(own_boot))
     }
 
+    /// Where the voters listen that go on by this plan.
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = &str> {
+        let voters = self.state.members().filter(|&(node, _)| self.state.is_voter(node));
+        voters.filter(|(_, it)| !self.without.contains(&it.name)).map(|(_, it)| it.address.as_str())
+    }
+
     /// Without the `absent` nodes, too few voters may be left to prove to each other that their logs are current. By naming
     /// them the operator vouches for this node's log. The plan alone does not: the node may have been restored since it voted.
     pub(crate) fn note(&self, node: &str, absent: &BTreeSet<String>) -> Option<Note> {

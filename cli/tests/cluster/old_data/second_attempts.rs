@@ -2,10 +2,12 @@
 
 use std::fs::{self, File};
 use std::iter;
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 
-use paddock_known_issue::assert_limit;
+use paddock_daemon::Config;
+use paddock_known_issue::expect_failure;
 
 use super::{assert_unchanged, reserve_addresses, shell, unpack};
 use crate::rig::{self, Background, Rig};
@@ -92,18 +94,40 @@ fn a_node_that_had_switched_alone_and_has_been_started_stops_and_can_be_rebuilt(
 }
 
 #[test]
-fn a_restored_node_is_vouched_for_only_if_the_operator_repeats_without_on_it() {
+fn a_node_that_is_restored_from_before_the_upgrade_is_not_vouched_for() {
     let scratch = unpack("varied");
     let dir = scratch.path();
     shell(dir, "cp -r n4/data copy");
     take_steps(dir, "n1 n3 n4", "--without n2");
-    let restore = |options: &str| {
-        shell(dir, "rm -r n4/data && cp -r copy n4/data && cp -r n1/data/summaries n4/data");
-        assert!(upgrade(dir, "n4", options).contains("upgraded n4"));
+    assert_restored_n4_may_not_vote(dir);
+}
+
+#[test]
+fn a_node_that_is_restored_from_the_middle_of_the_upgrade_is_not_vouched_for() {
+    let _turn = reserve_addresses("varied");
+    let scratch = unpack("varied");
+    let dir = scratch.path();
+    prepare_and_copy(dir, "n1 n3 n4", "--without n2");
+    shell(dir, "cp -r n4/data copy");
+    upgrade(dir, "n1 n3 n4", "--without n2");
+    let (mut command, events) = (Command::new(rig::PADDOCK), shell(dir, "cksum n1/data/events"));
+    let running = Background::spawn(command.args(["node", "run", "n1/node.toml"]).current_dir(dir));
+    let address = Config::load(&dir.join("n1/node.toml")).unwrap().node.unwrap().address;
+    rig::until("n1 runs", || {
+        shell(dir, "cksum n1/data/events") != events && TcpStream::connect(address).is_ok()
+    });
+    assert_restored_n4_may_not_vote(dir);
+
+    drop(running);
+    expect_failure("n4 may vote at once", || assert_restored_n4_may_not_vote(dir));
+}
+
+fn assert_restored_n4_may_not_vote(dir: &Path) {
+    shell(dir, "rm -r n4/data && cp -r copy n4/data && cp -r n1/data/summaries n4/data");
+    for answer in ["upgraded n4", "nothing is left"] {
+        assert!(upgrade(dir, "n4", "--without n2").contains(answer));
         assert_eq!(shell(dir, "find . -path '*-n4-*/*.voter'"), "", "n4 may vote at once");
-    };
-    restore("");
-    assert_limit("n4 may vote at once", || restore("--without n2"));
+    }
 }
 
 fn upgrade(dir: &Path, nodes: &str, options: &str) -> String {
