@@ -15,7 +15,7 @@ A node that names no zone joins the zone of the nodes at its IP address. If the 
 
 ## Cost
 
-A trial cluster on one IP address must name its zones. Nodes of one host with different addresses are not recognised.
+A trial cluster on one IP address must name its zones.
 
 ## Test
 
@@ -24,3 +24,11 @@ A trial cluster on one IP address must name its zones. Nodes of one host with di
 ## Attack
 
 The fix was read for siblings and races, and its tests were run again. Nothing was found.
+
+## Nodes of one host with different addresses
+
+A review of the stated limits listed these. The node that admits a new one now tells it the address and zone of each member, and `join` takes the zone of one whose address is its own host's. It warns if the operator names another.
+The list follows the old answer, where an older program reads nothing. A machine's id would not do: cloned VMs share theirs, and every trial on one machine would have one zone.
+
+Status still goes by addresses alone, so it does not name such a host if its nodes joined earlier, or were given different zones. That needs a new report from the nodes, which was not built. Containers and VMs of one host have networks of their own, and are not recognised at all.
+`as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_its_own` shows the fix, and its last step is expected to fail.

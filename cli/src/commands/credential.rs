@@ -12,7 +12,7 @@ use humantime::{format_duration, format_rfc3339_seconds};
 use paddock_admin_client::{AdminConfig, Client, KnownSerials};
 use paddock_admin_types::{Kind, ListedCredential, ListedToken, NewToken, Problem, Revocation};
 use paddock_credentials::{Authority, Credential, Role, Scope, Serial, Token, secret};
-use paddock_net::enrolment::{self, EnrolError};
+use paddock_net::enrolment::{self, Admission, EnrolError, Zones};
 use serde_json::json;
 
 use crate::context::{Confirmation, Context, Outcome, failed};
@@ -150,11 +150,7 @@ pub(crate) struct IssuedCredential {
 
 impl IssuedCredential {
     /// The node's credential and its contacts, if the operator gave them.
-    pub(super) fn load(
-        &self,
-        name: &str,
-        address: SocketAddr,
-    ) -> Outcome<Option<(Credential, Vec<SocketAddr>)>> {
+    pub(super) fn load(&self, name: &str, address: SocketAddr) -> Outcome<Option<Admission>> {
         let Some(file) = &self.credential else { return Ok(None) };
         let credential = load(file)?;
         if credential.identity().subject() != Role::Node.subject(name) {
@@ -163,7 +159,7 @@ impl IssuedCredential {
                 .next(format!("paddock credential issue node {name} FILE")));
         }
         check_reachable(address, &self.contacts)?;
-        Ok(Some((credential, self.contacts.clone())))
+        Ok(Some(Admission { credential, contacts: self.contacts.clone(), zones: Zones::new() }))
     }
 }
 
@@ -225,7 +221,7 @@ impl Command {
             }
             Self::Replace { file, token } => {
                 let old = load(&file)?;
-                let (new, _) =
+                let Admission { credential: new, .. } =
                     token.enrol(old.identity().role, &old.identity().name, Some(old.identity().serial.0))?;
                 if new.authority() != old.authority() {
                     return Err(Problem::new(
@@ -297,21 +293,12 @@ impl Command {
 impl TokenSource {
     /// Trades the token for a credential, and for the addresses of some nodes. The cluster notes the serial that
     /// it `replaces`, so that a revocation through that is not taken for a mistyped one.
-    pub(super) fn enrol(
-        &self,
-        role: Role,
-        name: &str,
-        replaces: Option<u64>,
-    ) -> Outcome<(Credential, Vec<SocketAddr>)> {
+    pub(super) fn enrol(&self, role: Role, name: &str, replaces: Option<u64>) -> Outcome<Admission> {
         enrolment::enrol(&self.token(role)?, name, replaces).map_err(not_enrolled)
     }
 
     /// As [`enrol`](Self::enrol). The address is checked first, since a token admits a node's name only once.
-    pub(super) fn enrol_node(
-        &self,
-        name: &str,
-        address: SocketAddr,
-    ) -> Outcome<(Credential, Vec<SocketAddr>)> {
+    pub(super) fn enrol_node(&self, name: &str, address: SocketAddr) -> Outcome<Admission> {
         let token = self.token(Role::Node)?;
         check_reachable(address, &[token.invitation.issuer])?;
         enrolment::enrol(&token, name, None).map_err(not_enrolled)

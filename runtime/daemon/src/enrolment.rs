@@ -51,7 +51,11 @@ pub(crate) async fn issue(
     let contacts = contacts_for_new_host(NodeId::of(&shared.plane.name), &view);
     let contacts: Vec<SocketAddr> =
         contacts.into_iter().filter_map(|node| shared.plane.views.address(node)).collect();
-    Ok(Enrolled { grant, contacts })
+    let members =
+        view.members().filter(|(_, it)| role == Role::Node && it.state != membership::MemberState::Out);
+    let zones =
+        members.filter_map(|(node, it)| Some((shared.plane.views.address(node)?.ip(), it.zone.clone())));
+    Ok(Enrolled { grant, contacts, zones: zones.collect() })
 }
 
 /// Has the log decide whether the token admits this name.

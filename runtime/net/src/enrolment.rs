@@ -2,8 +2,9 @@
 //!
 //! The exchange is one request and one response. The private key is made on the host that asks, and never leaves it.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +24,7 @@ use crate::{Dispatcher, LinkError};
 pub(crate) const ENROL: &[u8] = b"paddock/enrol/2";
 pub(crate) const RENEW: &[u8] = b"paddock/renew/1";
 const MAX_REQUEST_BYTES: u64 = 4 << 10;
-const MAX_RESPONSE_BYTES: u64 = 64 << 10;
+const MAX_RESPONSE_BYTES: u64 = 1 << 20;
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A request for a credential, as the issuing node gets it.
@@ -50,6 +51,20 @@ pub struct Enrolled {
     pub grant: IssuedCertificate,
     /// Some nodes through which to join.
     pub contacts: Vec<SocketAddr>,
+    /// Only a node is told. These travel after the answer, where release 0.2.0 neither sends nor reads anything.
+    #[serde(skip)]
+    pub zones: Zones,
+}
+
+/// The address and the zone of each node.
+pub type Zones = BTreeSet<(IpAddr, String)>;
+
+/// What a host has once it has enrolled. See [`Enrolled`].
+#[derive(Debug)]
+pub struct Admission {
+    pub credential: Credential,
+    pub contacts: Vec<SocketAddr>,
+    pub zones: Zones,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -110,19 +125,15 @@ struct WireRequest {
     public_key: Vec<u8>,
 }
 
-/// Returns the credential, and nodes through which to join. `replaces` is the serial of the subject's earlier one.
-pub fn enrol(
-    token: &Token,
-    name: &str,
-    replaces: Option<u64>,
-) -> Result<(Credential, Vec<SocketAddr>), EnrolError> {
+/// `replaces` is the serial of the subject's earlier credential.
+pub fn enrol(token: &Token, name: &str, replaces: Option<u64>) -> Result<Admission, EnrolError> {
     let config = pinned_client_config(token.authority);
     ask(token.invitation.issuer, config, ENROL, Some((token.clone(), name.to_owned(), replaces)))
 }
 
 /// Returns a credential for the same identity, with a new key and a new expiry.
 pub fn renew(credential: &Credential, issuer: SocketAddr) -> Result<Credential, EnrolError> {
-    ask(issuer, credential.client_config(), RENEW, None).map(|(credential, _)| credential)
+    ask(issuer, credential.client_config(), RENEW, None).map(|admission| admission.credential)
 }
 
 fn ask(
@@ -130,14 +141,15 @@ fn ask(
     mut config: ClientConfig,
     protocol: &[u8],
     token: Option<(Token, String, Option<u64>)>,
-) -> Result<(Credential, Vec<SocketAddr>), EnrolError> {
+) -> Result<Admission, EnrolError> {
     config.alpn_protocols = vec![protocol.to_vec()];
     let certificate_request = CertificateRequest::new()?;
     let request = WireRequest { token, public_key: certificate_request.public_key() };
     let answer =
         exchange(issuer, config, &request).map_err(|source| EnrolError::Unreachable { issuer, source })?;
-    let Enrolled { grant, contacts } = answer.map_err(|refusal| EnrolError::Refused { issuer, refusal })?;
-    Ok((certificate_request.complete(grant)?, contacts))
+    let Enrolled { grant, contacts, zones } =
+        answer.map_err(|refusal| EnrolError::Refused { issuer, refusal })?;
+    Ok(Admission { credential: certificate_request.complete(grant)?, contacts, zones })
 }
 
 /// Each side ends its message by closing its half of the connection.
@@ -156,7 +168,10 @@ fn exchange(
     stream.flush()?;
     let mut answer = Vec::new();
     stream.take(MAX_RESPONSE_BYTES).read_to_end(&mut answer)?;
-    postcard::from_bytes(&answer).map_err(io::Error::other)
+    let (answer, rest): (Result<_, _>, _) = postcard::take_from_bytes(&answer).map_err(io::Error::other)?;
+    let zones =
+        if rest.is_empty() { Zones::new() } else { postcard::from_bytes(rest).map_err(io::Error::other)? };
+    Ok(answer.map(|enrolled| Enrolled { zones, ..enrolled }))
 }
 
 /// The issuing node's side of the exchange.
@@ -170,6 +185,7 @@ pub(crate) async fn answer(mut stream: TlsStream, dispatcher: &dyn Dispatcher) -
         None => Proof::Credential(identity_of(stream.get_ref().1)?),
     };
     let answer = dispatcher.enrol(Request { proof, public_key }).await;
-    stream.write_all(&postcard::to_stdvec(&answer).expect("an answer can be encoded")).await?;
+    let zones = answer.as_ref().map(|enrolled| enrolled.zones.clone()).unwrap_or_default();
+    stream.write_all(&postcard::to_stdvec(&(answer, zones)).expect("an answer can be encoded")).await?;
     Ok(stream.shutdown().await?)
 }

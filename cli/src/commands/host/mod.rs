@@ -9,6 +9,7 @@ mod run;
 mod service;
 mod setup;
 mod storage;
+mod zone;
 
 use std::path::{Path, PathBuf};
 

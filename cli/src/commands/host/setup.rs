@@ -10,12 +10,13 @@ use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::{Authority, Credential, Role, Serial};
 use paddock_daemon::{Config, GatewayConfig, MetricsAddress, NodeConfig};
 use paddock_membership::Settings;
+use paddock_net::enrolment::Admission;
 use serde_json::json;
 
 use super::draft::Draft;
 use super::service::Service;
 use super::storage::{Storage, StorageArgs};
-use super::{DEFAULT_FOLDER, absolute};
+use super::{DEFAULT_FOLDER, absolute, zone};
 use crate::commands::credential::{IssuedCredential, TokenSource};
 use crate::context::{Context, Outcome, failed, spinner};
 use crate::format::{DEFAULT_PORT, parse_address, parse_lease, parse_name, parse_time};
@@ -186,7 +187,7 @@ impl Join {
             }
             Self::Admin { home, token } => {
                 let file = home.unused_file("admin.toml")?;
-                let (credential, contacts) = token.enrol(Role::Admin, &home.name, None)?;
+                let Admission { credential, contacts, .. } = token.enrol(Role::Admin, &home.name, None)?;
                 home.save(&credential)?;
                 let nodes = contacts.iter().map(ToString::to_string).collect();
                 let config = AdminConfig::new(nodes, paddock_admin_types::DEFAULT_SOCKET.into());
@@ -239,13 +240,14 @@ impl Host {
         &self,
         context: &Context,
         node: Option<NodeArgs>,
-        enrol: impl FnOnce(&str) -> Outcome<(Credential, Vec<SocketAddr>)>,
+        enrol: impl FnOnce(&str) -> Outcome<Admission>,
     ) -> Outcome {
         let role = if node.is_some() { Role::Node } else { Role::Gateway };
         Draft::discard(&self.home.dir)?;
         let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
         let (node, storage) = node.map(|node| node.check(&self.home)).transpose()?.unzip();
-        let (credential, contacts) = enrol(name)?;
+        let Admission { credential, contacts, zones } = enrol(name)?;
+        let node = node.map(|node| NodeConfig { zone: zone::choose(node.zone, &zones), ..node });
         self.check_socket()?;
         self.home.save(&credential)?;
         let storage_note =

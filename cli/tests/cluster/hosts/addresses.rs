@@ -4,8 +4,10 @@ use std::fs;
 use std::net::SocketAddr;
 use std::process::Command;
 
+use paddock_admin_types::Node;
+
 use super::{Site, free_address, join_gateway, node_arguments};
-use crate::rig::{PADDOCK, until};
+use crate::rig::{PADDOCK, succeed, until};
 
 #[test]
 fn a_node_that_is_moved_as_the_guide_says_takes_its_metrics_along() {
@@ -84,7 +86,35 @@ fn a_node_that_joins_with_a_mistyped_zone_is_told_that_it_is_new() {
     let output = site.feed(&site.run("token create"), &join);
 
     assert!(output.status.success());
-    paddock_known_issue::expect_failure("no remark", || {
-        assert!(String::from_utf8_lossy(&output.stderr).contains("is a new zone"), "no remark");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("is a new zone"), "no remark");
+    let join = format!("join node --zone n2 {}", node_arguments("n5", free_address()));
+    assert!(!String::from_utf8_lossy(&site.feed(&site.run("token create"), &join).stderr).contains("zone"));
+}
+
+#[test]
+fn as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_its_own() {
+    #[expect(unsafe_code, reason = "a thread may also unshare its descriptors with this call")]
+    // SAFETY: the table of descriptors stays shared.
+    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNET) }
+        .expect("this test needs root");
+    let script = "ip link set lo up; for host in 1 2 3; do ip address add 10.0.0.$host/32 dev lo; done";
+    succeed(Command::new("sh").args(["-ec", script]));
+    let address = |host| SocketAddr::from(([10, 0, 0, host], 7400));
+    let mut site = Site::founded_at(address(1), |_| ());
+    site.start("node", "n1");
+    let token = site.run("token create");
+    until("n1 is up", || site.status().nodes.up == 1);
+
+    site.run_with(&token, &format!("join node {}", node_arguments("n2", address(2))));
+    let third = site.feed(&token, &format!("join node --zone other {}", node_arguments("n3", address(3))));
+
+    assert!(String::from_utf8_lossy(&third.stderr).contains("several copies"));
+    site.start("node", "n2");
+    site.start("node", "n3");
+    until("all are up", || site.status().nodes.up == 3);
+    let nodes: Vec<Node> = serde_json::from_str(&site.run("node list --json")).unwrap();
+    assert_eq!(Vec::from_iter(nodes.iter().map(|node| &node.zone)), ["n1", "n1", "other"]);
+    paddock_known_issue::expect_failure("no warning", || {
+        assert!(site.status().exceptions.iter().any(|it| it.code == "HOST_SPANS_ZONES"), "no warning");
     });
 }

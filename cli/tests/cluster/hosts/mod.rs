@@ -51,8 +51,12 @@ impl Site {
     }
 
     fn founded_with(prepare: impl FnOnce(&mut Command)) -> Self {
+        Self::founded_at(free_address(), prepare)
+    }
+
+    fn founded_at(founder: SocketAddr, prepare: impl FnOnce(&mut Command)) -> Self {
         let (scratch, memory) = (Scratch::new(), Scratch::under("/dev/shm".as_ref()));
-        let site = Self { scratch, memory, running: Vec::new(), founder: free_address() };
+        let site = Self { scratch, memory, running: Vec::new(), founder };
         let mut init = site.command(&format!("init --lease 3s {}", node_arguments("n1", site.founder)));
         prepare(&mut init);
         succeed(&mut init);
