@@ -47,7 +47,7 @@ fn the_page_names_a_failed_drive_with_its_path_as_text_and_marks_its_node() {
     let rig = Rig::with(&Options { nodes: 3, ..options() });
     let folder = rig.dir().join("<i>bay");
     std::fs::create_dir(&folder).unwrap();
-    rig.run(&format!("drive add n2 {} --wait", folder.display()));
+    rig.run(&format!("drive add n2 {} --capacity 1G --wait", folder.display()));
     rig.fail_drive("n2/2", Some(Fault::Errors)).unwrap();
     rig.until_status("the idle drive is missed", |status| status.drives.failed == 1);
 

@@ -34,7 +34,9 @@ pub(crate) fn check(device: &File) -> io::Result<()> {
 
 /// A mapped disk may get the name of a drive that has been pulled, and a new one is as blank as a replacement.
 fn check_model(folder: &Path) -> io::Result<()> {
-    if fs::read_to_string(folder.join("device/model")).is_ok_and(|model| model.trim() == MAPPED_MODEL) {
+    let is_mapped = |file| fs::read_to_string(folder.join(file)).is_ok_and(|it| it.trim() == MAPPED_MODEL);
+    // A partition has the model of its whole device.
+    if is_mapped("device/model") || is_mapped("../device/model") {
         let message = "it is a mapped disk of Paddock's, and no drive; nothing was changed";
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
@@ -76,10 +78,13 @@ mod tests {
     fn a_mapped_disk_is_no_drive() {
         let sys = tempfile::tempdir().unwrap();
         fs::create_dir(sys.path().join("device")).unwrap();
+        let partition = sys.path().join("nvme0n1p1");
+        fs::create_dir(&partition).unwrap();
         check_model(sys.path()).unwrap();
         for (model, is_drive) in [("Paddock    \n", false), ("QEMU NVMe Ctrl\n", true)] {
             fs::write(sys.path().join("device/model"), model).unwrap();
             assert_eq!(check_model(sys.path()).is_ok(), is_drive);
+            assert_eq!(check_model(&partition).is_ok(), is_drive);
         }
     }
 }

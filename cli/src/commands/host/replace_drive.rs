@@ -72,7 +72,7 @@ impl ReplaceDrive {
             .next("paddock drive replace, or paddock drive add"));
         }
         let data = self.new_folder(old)?;
-        let storage = self.storage.check(&data)?;
+        let storage = self.storage.check()?;
 
         let cluster = match Cluster::ask(context, &credential) {
             Ok(cluster) => Some(cluster),

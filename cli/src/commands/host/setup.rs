@@ -319,7 +319,7 @@ impl NodeArgs {
             return Err(problem.next("ip -brief address"));
         }
         let data = absolute(&self.data)?;
-        let storage = self.storage.check(&data)?;
+        let storage = self.storage.check()?;
         let notes = Some(home.new_notes_folder());
         let node = NodeConfig::new(self.address, data, storage.capacity_bytes);
         paddock_daemon::check_unused(&node)

@@ -11,12 +11,8 @@ use paddock_admin_types::{Kind, Problem};
 use paddock_daemon::{DriveConfig, DriveError, Offer};
 
 use super::absolute;
-use crate::context::{Outcome, failed};
+use crate::context::Outcome;
 use crate::format::{parse_capacity, size};
-
-/// The default capacity, as a share of a file system's free space. The rest is for the store's metadata, and
-/// for whatever else uses that file system.
-const FREE_SPACE_PERCENT: u64 = 80;
 
 #[derive(clap::Args)]
 pub(crate) struct StorageArgs {
@@ -28,7 +24,7 @@ pub(crate) struct StorageArgs {
     /// Destroy what the devices hold. Without this, one that is not blank is refused
     #[arg(long, requires = "devices")]
     erase: bool,
-    /// The most data for each drive, such as 10T [default: all of it; in the data folder, 80% of the free space]
+    /// The most data for each drive, such as 10T [default: all of a device, or 90% of a folder's file system]
     #[arg(long, value_name = "SIZE", value_parser = parse_capacity)]
     capacity: Option<u64>,
 }
@@ -41,11 +37,7 @@ pub(super) struct Storage {
 }
 
 impl StorageArgs {
-    pub(super) fn check(&self, data: &Path) -> Outcome<Storage> {
-        if self.devices.is_empty() {
-            let capacity_bytes = self.capacity.map_or_else(|| default_capacity_in(data), Ok)?;
-            return Ok(Storage { capacity_bytes: Some(capacity_bytes), offers: Vec::new() });
-        }
+    pub(super) fn check(&self) -> Outcome<Storage> {
         if self.devices.len() > DriveConfig::MAX_NUMBER.into() {
             return Err(drive_problem(DriveError::NoNumber));
         }
@@ -61,10 +53,14 @@ impl StorageArgs {
         }
         let check =
             |path: &PathBuf| Offer::check(&absolute(path)?, self.capacity, self.erase).map_err(drive_problem);
-        Ok(Storage {
-            capacity_bytes: self.capacity,
-            offers: self.devices.iter().map(check).collect::<Outcome<_>>()?,
-        })
+        let offers: Vec<_> = self.devices.iter().map(check).collect::<Outcome<_>>()?;
+        for (index, offer) in offers.iter().enumerate() {
+            offers[..index]
+                .iter()
+                .try_for_each(|other| offer.check_beside(other.path()))
+                .map_err(drive_problem)?;
+        }
+        Ok(Storage { capacity_bytes: self.capacity, offers })
     }
 }
 
@@ -83,6 +79,12 @@ impl Storage {
         let line = |bytes, path: &Path| format!("\n  it stores up to {} in {}", size(bytes), path.display());
         match self.capacity_bytes {
             Some(bytes) if self.offers.is_empty() => line(bytes, &paddock_daemon::store_in(data)),
+            None if self.offers.is_empty() => {
+                format!(
+                    "\n  it stores in {}, up to 90% of that file system",
+                    paddock_daemon::store_in(data).display()
+                )
+            }
             _ => self
                 .offers
                 .iter()
@@ -96,10 +98,4 @@ impl Storage {
     pub(super) fn set_aside(self) -> Outcome {
         self.offers.into_iter().try_for_each(Offer::set_aside).map_err(drive_problem)
     }
-}
-
-fn default_capacity_in(folder: &Path) -> Outcome<u64> {
-    let existing = folder.ancestors().find(|path| path.exists()).unwrap_or(folder);
-    let space = rustix::fs::statvfs(existing).map_err(failed("bad_path"))?;
-    Ok(space.f_bavail * space.f_frsize / 100 * FREE_SPACE_PERCENT)
 }

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use serde_json::Value;
 
 use super::{Site, free_address, node_arguments};
-use crate::rig::{LoopDevice, WAIT_TIMEOUT, succeed, until};
+use crate::rig::{LoopDevice, PADDOCK, WAIT_TIMEOUT, succeed, until};
 
 #[test]
 fn as_root_a_device_that_holds_a_file_system_is_formatted_only_when_the_operator_says_so() {
@@ -75,6 +75,66 @@ fn as_root_a_node_joins_with_several_drives_and_finds_them_under_other_names() {
     assert!(!site.run("epochs --node n1").contains("data missing"));
     site.stop("n2");
     assert_eq!(site.client("n1", "web-1").read(0, 32 << 20).unwrap(), vec![7; 32 << 20]);
+}
+
+#[test]
+fn as_root_a_blank_device_that_has_taken_a_drive_s_place_is_found_under_another_name_too() {
+    let mut site = Site::with_nodes(2);
+    ["a", "b"].into_iter().for_each(|folder| fs::create_dir(site.path(folder)).unwrap());
+    let ([old, new], bay) = (["a", "b"].map(|folder| LoopDevice::new(&site.path(folder))), site.path("sda"));
+    let plug = |device: &LoopDevice| succeed(Command::new("ln").args(["-sf", &device.path]).arg(&bay));
+    plug(&old);
+    let join = format!("join node {} --device sda", node_arguments("n3", free_address()));
+    site.run_with(&site.run("token create"), &join);
+    plug(&new);
+    // No device has the old serial number any more.
+    fs::remove_file(site.path("a/device")).unwrap();
+    site.start("node", "n3");
+    until("it has recorded the new serial number", || {
+        fs::read_to_string(site.path("n3/node.toml")).unwrap().contains("b/device")
+    });
+    site.stop("n3");
+
+    fs::remove_file(bay).unwrap();
+    site.start("node", "n3");
+
+    until("it has found the drive", || site.run("drive list").contains(&new.path));
+}
+
+#[test]
+fn folders_on_one_file_system_become_drives_only_if_each_is_given_its_capacity() {
+    let site = Site::with_nodes(1);
+    ["a", "b"].into_iter().for_each(|folder| fs::create_dir(site.path(folder)).unwrap());
+    let init = format!("init {} --device a b", node_arguments("n2", free_address()));
+
+    for line in [&init.replace("--capacity 1G", ""), "drive add n1 a"] {
+        assert!(site.refusal("", line).contains("is on the same file system as"));
+    }
+
+    site.run(&init);
+}
+
+#[test]
+fn as_root_a_store_in_the_data_folder_grows_with_its_file_system() {
+    let mut site = Site::with_nodes(1);
+    let join = format!("join node {}", node_arguments("n2", free_address())).replace("--capacity 1G", "");
+    site.run_with(&site.run("token create"), &join);
+    let script =
+        r#"mkdir -p n2/data; mount -t tmpfs -o size=1000M none n2/data; exec "$0" node run n2/node.toml"#;
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "sh", "-ec", script, PADDOCK]).current_dir(site.path(""));
+    site.start_with("n2", command);
+    until("it is up", || site.status().drives.up == 2);
+
+    let (node, data) = (site.pid("n2").as_raw_nonzero().to_string(), site.path("n2/data"));
+    succeed(
+        Command::new("nsenter").args(["--mount", "-t", &node, "mount", "-o", "remount,size=2000M"]).arg(data),
+    );
+
+    until("it has grown", || {
+        let drives: Value = serde_json::from_str(&site.run("drive list n2 --json")).unwrap();
+        drives[0]["size_bytes"] == 1800 << 20
+    });
 }
 
 /// Loop devices can have such sectors since Linux 6.15.

@@ -70,7 +70,9 @@ fn as_root_a_service_is_given_drives_while_it_runs_and_no_other_device() {
         other.numbers()
     ));
 
-    host.run("mkdir folder && paddock drive add host1 /dev/new && paddock drive add host1 folder");
+    host.run(
+        "mkdir folder && paddock drive add host1 /dev/new && paddock drive add host1 folder --capacity 1G",
+    );
     has_drives("drives  3 up");
     host.run("paddock is-drive /etc/paddock/node.toml /dev/new");
     host.run("! paddock is-drive /etc/paddock/node.toml /dev/other");

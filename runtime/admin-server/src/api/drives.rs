@@ -227,6 +227,7 @@ pub fn drive_problem(error: DriveError) -> Problem {
     let (kind, code) = match error {
         DriveError::Device(CandidateError::InUse(_)) => (Kind::Conflict, "device_in_use"),
         DriveError::Device(CandidateError::NotADevice(_) | CandidateError::TooSmall(_))
+        | DriveError::SharedFileSystem { .. }
         | DriveError::RelativePath(_) => (Kind::Invalid, "bad_device"),
         DriveError::Device(CandidateError::Io { .. })
         | DriveError::Unanswered(_)

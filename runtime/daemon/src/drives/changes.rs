@@ -44,6 +44,11 @@ pub enum DriveError {
     FileExists(PathBuf),
     #[error("{path} is, or is a copy of, the drive {name}\n  next:  paddock drive list")]
     Duplicate { path: PathBuf, name: String },
+    #[error(
+        "{path} is on the same file system as {other}, so that space would count twice\n  \
+         next:  mount a drive there, or give the folder its share with --capacity"
+    )]
+    SharedFileSystem { path: PathBuf, other: PathBuf },
     #[error("{0} is not an absolute path")]
     RelativePath(PathBuf),
     #[error("{0} does not answer\n  next:  look for its errors in the kernel's log")]
@@ -150,8 +155,8 @@ impl Drives {
         })
     }
 
-    /// Closes each drive that the cluster has emptied and removed.
-    pub(super) async fn follow_removals(self: Arc<Self>) {
+    /// Closes each drive that the cluster has emptied and removed, and records the hardware that has taken a drive's place.
+    pub(super) async fn follow_changes(self: Arc<Self>) {
         let mut members = BTreeSet::new();
         loop {
             sleep(REMOVAL_INTERVAL).await;
@@ -160,11 +165,34 @@ impl Drives {
                 let Some(record) = view.drive(drive.id) else { continue };
                 if !record.is_removed() {
                     members.insert(drive.id);
+                    self.record_new_hardware(&drive).await;
                 } else if members.remove(&drive.id) || !self.may_be_newcomer(&drive, record) {
                     self.remove(drive).await;
                 }
             }
         }
+    }
+
+    /// The next start looks for each drive by its listed serial number, wherever that device is by then.
+    async fn record_new_hardware(&self, drive: &Drive) {
+        let (path, serial) = {
+            let state = drive.state();
+            if state.open().is_none() || state.config.serial.is_none() || state.serial.is_empty() {
+                return;
+            }
+            (state.path.clone(), Some(state.serial.clone()))
+        };
+        if self.all().iter().any(|it| it.config().serial == serial) {
+            return;
+        }
+        let config = DriveConfig { path, serial, ..drive.config() };
+        if let Err(error) = self.record(config.number, Some(config.clone())).await {
+            warn!(
+                "{} is new hardware; correct its `serial` in the configuration ({error})",
+                self.describe(drive)
+            );
+        }
+        drive.state().config = config;
     }
 
     /// A new drive may have been given the number of a removed one, and have yet to join.
@@ -200,7 +228,14 @@ impl Drives {
             Contents::Drive(number) => self.get(number),
             Contents::Blank | Contents::Other => None,
         };
-        let Some(drive) = known else { return Offer::check(offered, capacity, false).map(Found::Blank) };
+        let Some(drive) = known else {
+            let offer = Offer::check(offered, capacity, false)?;
+            for other in self.all().iter().filter(|it| self.answers(it)) {
+                let store = other.state().path.clone();
+                offer.check_beside(&store)?;
+            }
+            return Ok(Found::Blank(offer));
+        };
         let current = drive.state().path.clone();
         if self.answers(&drive) && !is_same(&current, &path) {
             return Err(DriveError::Duplicate { path, name: self.host.drive_name(drive.id.number()) });

@@ -136,10 +136,11 @@ impl Config {
                 document["contacts"] = value(Array::from_iter(contacts));
             }
             let is_default = drive.number == NonZeroU16::MIN && drive.path == store_in(data);
-            let Some(bytes) = drive.capacity_bytes.filter(|_| is_default) else {
+            let bytes = drive.capacity_bytes.map(i64::try_from).transpose().map_err(io::Error::other)?;
+            document["node"]["capacity"] = bytes.map_or(Item::None, value);
+            if !is_default {
                 return list_drives(document, &[drive]);
-            };
-            document["node"]["capacity"] = value(i64::try_from(bytes).map_err(io::Error::other)?);
+            }
             list_drives(document, &[])
         })
     }

@@ -14,12 +14,14 @@ use paddock_replica::{Counters, ScrubProgress};
 use paddock_types::{DriveId, Time};
 use tokio::sync::{Notify, oneshot};
 
-use super::DriveConfig;
+use super::{DriveConfig, SLOW_OPENING};
 use crate::usage::Counter;
 
 /// One entry of the node's configuration, from the start until the drive is removed or replaced.
 pub(crate) struct Drive {
     pub(super) id: DriveId,
+    /// Runs while the supervisor waits for the first answers of a drive that it opens.
+    pub(super) first_reads: Stopwatch,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -103,7 +105,7 @@ impl Drive {
             last_report: None,
             config,
         };
-        Self { id, state: Mutex::new(state), changed: Condvar::new() }
+        Self { id, first_reads: Stopwatch::default(), state: Mutex::new(state), changed: Condvar::new() }
     }
 
     /// Never hold this across a call that may wait for the device.
@@ -121,7 +123,9 @@ impl Drive {
 
     pub(crate) fn status(&self, now: Time) -> DriveStatus {
         let state = self.state();
+        let stalled_for = self.first_reads.busy_for(now);
         let condition = match &state.phase {
+            Phase::Opening if stalled_for > SLOW_OPENING => Condition::Serving { stalled_for },
             Phase::Opening => Condition::Opening,
             Phase::Open(open) => Condition::Serving { stalled_for: open.stalled_for(now) },
             Phase::Stopped => Condition::Stopped,

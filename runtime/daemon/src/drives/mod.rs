@@ -118,7 +118,7 @@ impl Drives {
     /// Starts the replicas.
     pub(crate) fn serve(self: &Arc<Self>, handle: &Handle) {
         self.handle.get_or_init(|| handle.clone());
-        tokio::spawn(Arc::clone(self).follow_removals());
+        tokio::spawn(Arc::clone(self).follow_changes());
         tokio::spawn(Arc::clone(self).log_hangs());
     }
 

@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use paddock_device::{Candidate, CandidateError, serial_of};
+use paddock_device::{Candidate, CandidateError, is_block_device, serial_of};
 
 use super::config::capacity_of;
 use super::{DriveConfig, DriveError};
@@ -40,6 +40,19 @@ impl Offer {
             .map_err(|cause| CandidateError::Io { path: path.into(), cause })?;
         let serial = device.as_ref().and_then(|_| serial_of(path));
         Ok(Self { path: store, serial, configured_bytes: capacity_bytes, capacity_bytes: bytes, device })
+    }
+
+    /// Refuses a folder that would take all of a file system on which the node has, or will have, the `other` store.
+    pub fn check_beside(&self, other: &Path) -> Result<(), DriveError> {
+        let [own, others] = [&self.path, other].map(|store| store.parent().and_then(file_system));
+        if self.device.is_none()
+            && self.configured_bytes.is_none()
+            && !is_block_device(other)
+            && own == others
+        {
+            return Err(DriveError::SharedFileSystem { path: self.path.clone(), other: other.into() });
+        }
+        Ok(())
     }
 
     /// The device itself, or the store's file in a folder.
@@ -78,9 +91,12 @@ impl Offer {
     }
 }
 
+fn file_system(path: &Path) -> Option<u64> {
+    path.metadata().ok().map(|found| found.dev())
+}
+
 /// A folder among the devices is in memory, and only a device's name that was cut short leads to one.
 fn is_folder(path: &Path) -> bool {
-    let file_system = |path: &Path| path.metadata().ok().map(|found| found.dev());
     path.is_dir() && !(path.starts_with("/dev") && file_system(path) == file_system("/dev".as_ref()))
 }
 

@@ -117,6 +117,8 @@ impl Supervisor {
         if host.config.inject_faults {
             file.obey_faults();
         }
+        // Only the time counts here. The recovery reports any error, but may take long on a drive that works.
+        _ = self.timed(|| file.first_page());
         if let Some(seen) = seen {
             file.adopt_blank_part(&seen);
         }
@@ -138,10 +140,12 @@ impl Supervisor {
     /// Reads a device without locking it, so that the node keeps nobody from a device that is not its own. Nor does it
     /// keep the operator from setting a blank one aside, which ends the long read of that.
     fn look_at(&self, path: &Path, keys: &Keys) -> Result<Option<StoreFile>, DaemonError> {
-        let Some(mut device) = StoreFile::peek(path).ok().filter(|it| it.fixed_bytes().is_some()) else {
+        let Some(mut device) =
+            self.timed(|| StoreFile::peek(path)).ok().filter(|it| it.fixed_bytes().is_some())
+        else {
             return Ok(None);
         };
-        let refusal = match Superblock::find(&mut device) {
+        let refusal = match self.timed(|| Superblock::find(&mut device)) {
             Ok(found) => found.check(self.drives.host.identity(self.drive.id.number()), keys).err(),
             Err(cause) => matches!(cause, OpenError::Foreign).then_some(cause),
         };
@@ -154,6 +158,14 @@ impl Supervisor {
             }
         }
         Ok(Some(device))
+    }
+
+    /// Runs a step that a working drive ends at once, so that one that hangs from the start is known as such.
+    fn timed<T>(&self, step: impl FnOnce() -> T) -> T {
+        self.drive.first_reads.start(self.drives.host.clock.now());
+        let outcome = step();
+        self.drive.first_reads.stop();
+        outcome
     }
 
     /// Returns once the drive's thread has ended, and closed the store.

@@ -87,13 +87,13 @@ fn what_cannot_be_a_drive_is_refused_and_so_is_giving_up_one_that_may_be_needed(
     ] {
         rig.assert_refused(&line, reason);
     }
-    let new = NewDrive { path: blank.clone(), capacity_bytes: None };
+    let new = NewDrive { path: blank.clone(), capacity_bytes: Some(1 << 30) };
     assert_eq!(rig.admin().replace_drive(&rig.drive("n1/1"), &new, true).unwrap_err().code, "drive_works");
 
     rig.stop(&["n3"]).unwrap();
     rig.fail_drive("n1/1", Some(Fault::Errors)).unwrap();
     until("it has left", || rig.drive("n1/1").state != NodeState::Up);
-    rig.assert_refused(&format!("drive replace n1/1 {blank} --yes"), "it may be needed");
+    rig.assert_refused(&format!("drive replace n1/1 {blank} --capacity 1G --yes"), "it may be needed");
     rig.assert_refused("drive remove n1/1 --yes", "it may be needed");
 
     assert_eq!(rig.numbers_of("n1"), [1, 2, 3, 4]);
@@ -190,9 +190,7 @@ fn a_drive_that_hangs_from_the_start_is_named_as_hanging() {
     rig.start(&["n2"]).unwrap();
 
     until("the log names it", || rig.log_of("n2").contains("store-3) has not opened yet"));
-    until("status names it", || rig.run("status").contains("n2/3 ("));
-    paddock_known_issue::expect_failure("store-3, missing)", || {
-        let status = rig.run("status");
-        assert!(status.contains("store-3, hangs)"), "{status}");
-    });
+    until("status says that it hangs", || rig.run("status").contains("store-3, hangs)"));
+    rig.fail_drive("n2/3", None).unwrap();
+    rig.until_up("n2/3");
 }
