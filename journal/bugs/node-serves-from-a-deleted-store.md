@@ -34,9 +34,16 @@ A store that has shrunk has nothing left to save, so the process ends. So it doe
 - Three `stat` and four other small calls a second, and for each write of the event log.
 - A node whose deleted store nobody needs stays `Away` until an operator restarts it.
 - A full thin pool under a device now stops the node. Before, the node waited.
-- Writes are acknowledged for up to a second after the deletion. They are in the open file, like all earlier ones.
 - A store that is overwritten in place keeps its inode, and only its checksums show that.
 
 ## Tests
 
 `cli/tests/cluster/faults/drives/displaced.rs`, and `a_read_or_a_write_fails_the_driver_once_the_device_has_lost_its_size_as_root` for each backend. One test deletes the files of all three nodes, follows the logs' advice, and reads the data back.
+
+## The last second
+
+A review of the stated limits noted that writes were still acknowledged until the next check. A drive's thread now compares its file with its path after each turn that has committed something, before it sends the replies, and holds those until the file is back.
+That costs two `statx` calls in such a turn, for a store in a file only; it was not timed. They ask for no times, since Linux 6.13 and later would then update the inode at the next write.
+A store's earlier writes still go with a deleted file if the node restarts before that is copied back, as with any lost drive.
+
+`a_store_acknowledges_no_write_from_the_moment_that_it_has_left_its_place` shows it.

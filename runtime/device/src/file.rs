@@ -160,6 +160,11 @@ impl StoreFile {
         displaced(&self.file, &self.path)
     }
 
+    /// Whether this is a file that the next start would not find. A device keeps its data wherever it is.
+    pub fn has_left_its_place(&self) -> io::Result<bool> {
+        Ok(self.fixed_bytes.is_none() && displaced(&self.file, &self.path)?.is_some())
+    }
+
     fn open_with(path: &Path, options: &OpenOptions) -> Result<Self, FileError> {
         let failed = |cause| FileError::Io { path: path.into(), cause };
         let file = options.open(path).map_err(|cause| match cause.kind() {

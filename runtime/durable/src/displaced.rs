@@ -3,11 +3,15 @@
 //! Reads and writes of an open file go on working after it is deleted, renamed, replaced or mounted over. Only the next
 //! start would notice.
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::{fmt, io, process};
+
+use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags, statx};
+
+/// No times are asked for, since Linux would then record that of the file's very next write.
+const FIELDS: StatxFlags = StatxFlags::TYPE.union(StatxFlags::INO).union(StatxFlags::NLINK);
 
 /// An open file, folder or block device that its path does not lead to. It displays what to do about that.
 #[derive(Debug, PartialEq, Eq)]
@@ -26,21 +30,29 @@ enum Kind {
 
 /// Fails only if the open file itself cannot be examined.
 pub fn displaced(file: &File, path: &Path) -> io::Result<Option<Displaced>> {
-    let open = file.metadata()?;
-    if path.metadata().is_ok_and(|found| identity(&found) == identity(&open)) {
+    let open = statx(file, "", AtFlags::EMPTY_PATH, FIELDS)?;
+    if statx(CWD, path, AtFlags::empty(), FIELDS).is_ok_and(|found| identity(&found) == identity(&open)) {
         return Ok(None);
     }
-    let kind = match open.nlink() {
-        0 if open.is_dir() => Kind::DeletedFolder,
-        0 if open.is_file() => Kind::DeletedFile(file.as_raw_fd()),
+    let kind = match (open.stx_nlink, type_of(&open)) {
+        (0, FileType::Directory) => Kind::DeletedFolder,
+        (0, FileType::RegularFile) => Kind::DeletedFile(file.as_raw_fd()),
         _ => Kind::Moved,
     };
     Ok(Some(Displaced { path: path.into(), kind }))
 }
 
 /// A block device is the same through any of its nodes.
-fn identity(found: &Metadata) -> (u64, Option<u64>) {
-    if found.file_type().is_block_device() { (found.rdev(), None) } else { (found.dev(), Some(found.ino())) }
+fn identity(found: &Statx) -> (u32, u32, Option<u64>) {
+    if type_of(found) == FileType::BlockDevice {
+        (found.stx_rdev_major, found.stx_rdev_minor, None)
+    } else {
+        (found.stx_dev_major, found.stx_dev_minor, Some(found.stx_ino))
+    }
+}
+
+fn type_of(found: &Statx) -> FileType {
+    FileType::from_raw_mode(found.stx_mode.into())
 }
 
 impl fmt::Display for Displaced {

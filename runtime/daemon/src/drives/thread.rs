@@ -18,7 +18,7 @@ use paddock_page_store::Store;
 use paddock_process::{ReplicaEffect, ReplicaTask, ToReplica, Unsent};
 use paddock_replica::{Caller, Tuning};
 use paddock_store_api::BlockStore;
-use paddock_types::{DriveId, Peer, Time};
+use paddock_types::{DriveId, Peer, Time, Watermark};
 use paddock_wire::{Reply, Request, RequestBody};
 
 use super::Drives;
@@ -51,6 +51,8 @@ pub(super) struct DriveThread {
     replica: ReplicaTask<Store>,
     driver: Driver,
     note: StoreNote,
+    /// How far the store had come when its file was last seen in its place.
+    seen_in_place: Watermark,
     polling: Polling,
     inputs: Vec<ToReplica>,
     unsent: Unsent<Outgoing>,
@@ -75,6 +77,7 @@ impl DriveThread {
         let links = Links::new(handle.0.plane.endpoint.clone(), Lane::Data, event_loop.registry())?;
         store.set_memory(drives.memory_for_one_store());
         let (noted, opening) = (note.read(store.watermark().store), Session(rand::random()));
+        let seen_in_place = store.watermark();
         let mut replica =
             ReplicaTask::new(id, opening, store, handle.view(), handle.now(), Tuning::default());
         replica.set_note(noted);
@@ -93,6 +96,7 @@ impl DriveThread {
             replica,
             driver,
             note,
+            seen_in_place,
             polling,
             inputs,
             unsent,
@@ -179,6 +183,9 @@ impl DriveThread {
             self.run_replica();
             rounds += 1;
         }
+        if !self.await_place()? {
+            return Ok(false);
+        }
         self.write_note();
         self.replica.release(&mut self.open.report(), &mut self.unsent, &mut self.sendable);
         for item in self.sendable.drain(..) {
@@ -189,6 +196,22 @@ impl DriveThread {
         }
         self.links.flush();
         Ok(rounds < MAX_DEVICE_ROUNDS)
+    }
+
+    /// Holds the replies back while their commits are in a file that the next start would not find. The supervisor looks
+    /// only once a second, and then reports that. Returns false if the drive is to stop.
+    fn await_place(&mut self) -> Result<bool, DaemonError> {
+        let committed = self.replica.store_mut().watermark();
+        while committed != self.seen_in_place
+            && self.driver.file().has_left_its_place().map_err(DaemonError::Device)?
+        {
+            thread::sleep(THAW_INTERVAL);
+            if self.open.must_stop() {
+                return Ok(false);
+            }
+        }
+        self.seen_in_place = committed;
+        Ok(true)
     }
 
     /// Gives the replica its inputs, and queues its outputs.

@@ -57,6 +57,24 @@ fn as_root_a_node_whose_folder_is_mounted_over_serves_nothing_until_it_is_uncove
 }
 
 #[test]
+fn a_store_acknowledges_no_write_from_the_moment_that_it_has_left_its_place() {
+    let rig = three_nodes();
+    rig.run("disk create vm 4M");
+    let mut guest = rig.client("vm");
+    rig.settle();
+    rig.stop(&["n3"]).unwrap();
+    guest.write(0, &OLD).unwrap();
+
+    rig.shell("n1", "mv data/store aside");
+    let write = std::thread::spawn(move || guest.write(0, &NEW).unwrap());
+
+    until("the node notices", || rig.log_of("n1").contains(STOPPED));
+    assert!(!write.is_finished(), "a store that the next start would not find has acknowledged a write");
+    rig.shell("n1", "mv aside data/store");
+    write.join().unwrap();
+}
+
+#[test]
 fn status_names_the_nodes_that_have_lost_their_files_although_no_quorum_is_left() {
     let rig = three_nodes();
     rig.settle();
