@@ -45,6 +45,7 @@ The first version gave way when any of a store's three limits passed 75%, its fi
 It now goes by the store's use against the capacity that it reports, which is no more than the file system can give.
 
 The leader does not know what a disk would free. It purges the oldest, and twice as many every two seconds while that was not enough.
+That lost disks without warning, so [it was taken out](bugs/trash-is-purged-early.md).
 
 ## Several disks at one moment
 

@@ -178,25 +178,24 @@ fn the_trash_frees_a_disk_on_request_and_when_its_time_is_over() {
 }
 
 #[test]
-fn the_trash_gives_its_oldest_disk_up_before_the_cluster_is_nearly_full() {
+fn the_trash_keeps_its_disks_in_a_cluster_that_is_nearly_full_and_status_names_it() {
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 256 * MIB, ..options() });
-    for name in ["older", "newer"] {
-        filled(&rig, name);
-        rig.run(&format!("disk remove {name} --yes"));
-    }
+    let data = filled(&rig, "old");
+    rig.run("disk remove old --yes");
     rig.run("disk create vm 1G");
     let fullness = || rig.metric("n1", r#"paddock_store_utilization_percent{limit="capacity"}"#);
     let (mut guest, mut offsets) = (rig.client("vm"), (0..).map(|number| number * MIB));
-    until("a disk is purged", || {
-        let percent = fullness();
-        assert!(percent <= 80, "the cluster is nearly full");
-        if percent <= 75 {
+
+    until("status advises purging the trash", || {
+        while fullness() <= 82 {
             guest.write(offsets.next().unwrap(), &noise(MIB)).unwrap();
         }
-        trash(&rig).len() < 2
+        assert_eq!(trash(&rig), ["old"]);
+        rig.run("status").contains("purge")
     });
-    assert_eq!(trash(&rig), ["newer"]);
-    assert!(offsets.next() > Some(128 * MIB), "it was purged with room to spare");
+
+    rig.run("trash restore old");
+    assert!(contents(&rig, "old") == data);
 }
 
 #[test]

@@ -173,7 +173,7 @@ impl Balancer {
         events.extend(self.overdue_groups(now, state));
         events.extend(self.whole_copies.poll(now, state));
         events.extend(self.links.poll(now, state, reports));
-        events.extend(self.trash.poll(now, state, reports));
+        events.extend(self.trash.poll(now, state));
         if let Some(event) = self.watermarks(now, state, reports) {
             events.push(event);
         }

@@ -72,8 +72,8 @@ codes! {
     LinksBroken = "LINKS_BROKEN", Warning, "look at the MTU, cable, switch port and firewall of those hosts; stop no other zone until then";
     DrivesSlow = "DRIVES_SLOW", Warning, "paddock top, and look at those drives and their hosts; if it lasts, paddock drive replace";
     DrivesFailed = "DRIVES_FAILED", Warning, "paddock drive replace, or paddock drive remove; their copies are made anew meanwhile";
-    RecoveryHeld = "RECOVERY_HELD", Warning, "add nodes, or remove disks";
-    NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks";
+    RecoveryHeld = "RECOVERY_HELD", Warning, "add nodes, or remove disks and purge the trash";
+    NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks and purge the trash";
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
     HostSpansZones = "HOST_SPANS_ZONES", Warning, "give the nodes of one host one zone, with paddock node zone";
     RecoveryPaused = "RECOVERY_PAUSED", Warning, "paddock recovery resume";

@@ -172,7 +172,7 @@ fn no_disk_of_a_group_is_paused_or_sealed_while_another_awaits_its_consistency_c
 }
 
 #[test]
-fn a_guest_that_fills_the_drives_before_the_trash_is_purged_is_refused_until_then_and_loses_nothing() {
+fn a_full_cluster_keeps_its_trash_until_an_operator_purges_that() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(3));
     for node in cluster.nodes() {
         cluster.set_capacity(node, SMALL_BYTES);
@@ -188,11 +188,12 @@ fn a_guest_that_fills_the_drives_before_the_trash_is_purged_is_refused_until_the
     assert_eq!(cluster.state().trash().count(), 1, "the trash was purged with room to spare");
 
     let refused = fill(&mut cluster, guest, block);
-    assert_eq!(cluster.state().trash().count(), 1, "the trash was purged in time");
+    cluster.run_for(minutes(1));
+    assert_eq!(cluster.state().trash().count(), 1, "the trash was purged before its time");
     assert_eq!(cluster.read(guest, refused), "");
 
+    order(&mut cluster, Command::PurgeDisk { disk: old.disk });
     cluster.run_for(Duration::from_secs(10));
-    assert_eq!(cluster.state().trash().count(), 0);
     cluster.write(guest, refused, "tuesday");
     let earlier = (1..).map(|number| block.plus(number)).take_while(|&it| it != refused);
     for written in earlier.chain([refused]) {
