@@ -13,7 +13,7 @@ use bytes::Bytes;
 use paddock_durable::{Displaced, displaced, sync_name};
 use paddock_store_api::{Action, Device, OpenError, Outcome};
 use rustix::buffer::spare_capacity;
-use rustix::fs::{FallocateFlags, FsWord};
+use rustix::fs::{FallocateFlags, FsWord, seek};
 use rustix::io::{Errno, ReadWriteFlags};
 use smallvec::SmallVec;
 
@@ -116,7 +116,30 @@ impl StoreFile {
 
     /// `None` if the drive cannot read it.
     pub fn first_page(&self) -> io::Result<Option<Bytes>> {
-        Ok(match self.execute(&Action::Read { offset: 0, length: direct::ALIGNMENT })? {
+        self.page_at(0)
+    }
+
+    /// Tries pages all over the file or device, to tell a drive that can read nothing from one with bad sectors.
+    pub fn has_readable_data(&self) -> io::Result<bool> {
+        // The offsets double, since a new store has all its data near its start.
+        let size = block_device::size(&self.file)?;
+        for start in (0..).map(|power| (direct::ALIGNMENT as u64) << power).take_while(|&start| start < size)
+        {
+            // A file's holes are read without its drive.
+            let data = self
+                .fixed_bytes
+                .map_or_else(|| seek(&self.file, rustix::fs::SeekFrom::Data(start)), |_| Ok(start));
+            if let Ok(offset) = data
+                && self.page_at(offset - offset % direct::ALIGNMENT as u64)?.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn page_at(&self, offset: u64) -> io::Result<Option<Bytes>> {
+        Ok(match self.execute(&Action::Read { offset, length: direct::ALIGNMENT })? {
             Outcome::Read(bytes) => Some(bytes),
             _ => None,
         })

@@ -3,11 +3,11 @@
 //! To the cluster, opening a drive again is what a restart of its node would be: the store is recovered from the
 //! device alone, and rejoins with its note as proof (rejoin rule).
 
-use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
+use std::{io, mem};
 
 use paddock_client::Environment;
 use paddock_device::{Driver, FileError, StoreFile, serial_of, shows_its_twins};
@@ -37,6 +37,8 @@ const MAX_RETRY: Duration = Duration::from_secs(20);
 const RELAPSE_FACTOR: u32 = 8;
 /// The longest that such a drive waits, and how long it must serve for its failures to be forgotten.
 const PROBATION: Duration = Duration::from_secs(24 * 3600);
+/// Such a drive waits no longer than this while the cluster cannot do without it.
+const NEEDED_RETRY: Duration = Duration::from_secs(5);
 /// One check in this many looks whether the drive has grown.
 const CHECKS_FOR_GROWTH: u32 = 10;
 /// The size of some file systems varies with what else is in their pool.
@@ -84,6 +86,7 @@ impl Supervisor {
                     }
                     pause = if began.elapsed() < PROBATION { after_relapse } else { FIRST_RETRY };
                     after_relapse = (pause * RELAPSE_FACTOR).min(PROBATION);
+                    self.wait_unless_needed(mem::take(&mut pause));
                 }
                 Err(error) => {
                     let phase =
@@ -92,6 +95,17 @@ impl Supervisor {
                     // Finding that a device is not blank can take hours of reading.
                     pause = (2 * pause).clamp(CHECK_INTERVAL, MAX_RETRY).max(began.elapsed());
                 }
+            }
+        }
+    }
+
+    fn wait_unless_needed(&self, pause: Duration) {
+        let end = Instant::now() + pause;
+        while let Some(left) = end.checked_duration_since(Instant::now()) {
+            if self.drive.wait_until(left.min(NEEDED_RETRY), |state| state.is_retired)
+                || self.drives.view().reason_to_keep(self.drive.id).is_some()
+            {
+                return;
             }
         }
     }
@@ -210,6 +224,9 @@ impl Supervisor {
         loop {
             open.probe.start(self.drives.host.clock.now());
             let (displaced, page) = (file.displaced()?, file.first_page()?);
+            if page.is_none() && !file.has_readable_data()? {
+                return Err(io::Error::other("it fails every read"));
+            }
             open.probe.stop();
 
             // A failed read is only damage. But a scrub writes the superblock again, and that shows whether the drive works.

@@ -137,3 +137,39 @@ fn as_root_an_event_log_that_hangs_costs_its_node_the_vote_and_not_its_drives() 
         });
     });
 }
+
+#[test]
+fn a_drive_that_keeps_failing_is_tried_again_soon_while_guests_wait_for_it() {
+    let rig = three_nodes();
+    rig.run("disk create vm 4M");
+    let mut guest = rig.client("vm");
+    rig.settle();
+    rig.stop(&["n3"]).unwrap();
+    for failure in 1..=3 {
+        rig.fail_drive("n1/1", Some(Fault::Errors)).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| guest.write(0, &[failure; 4096]).unwrap());
+            until("it has left", || rig.drive("n1/1").state != NodeState::Up);
+            rig.fail_drive("n1/1", None).unwrap();
+            rig.until_up("n1/1");
+        });
+    }
+    assert_eq!(guest.read(0, 4096).unwrap(), [3; 4096]);
+}
+
+#[test]
+fn as_root_a_drive_that_takes_writes_but_can_read_nothing_has_failed() {
+    with_private_mounts(|| {
+        let rig = three_nodes();
+        let drives =
+            [("n1", Kind::Raw), ("n2", Kind::Ext4)].map(|(node, kind)| Drive::install(&rig, node, kind));
+        rig.filled_disks(1);
+        for drive in &drives {
+            let name = format!("{}/1", drive.node);
+            drive.medium().is_unreadable = true;
+            until("it has failed", || rig.drive(&name).failed);
+            drive.medium().is_unreadable = false;
+            rig.until_up(&name);
+        }
+    });
+}

@@ -19,6 +19,8 @@ pub(super) struct Medium {
     unflushed: Vec<(usize, Vec<Sector>)>,
     /// These sectors cannot be read until they are written again.
     pub(super) bad: BTreeSet<usize>,
+    /// Every read fails, whatever is written.
+    pub(super) is_unreadable: bool,
     /// A write that contains these bytes fails.
     pub(super) poison: Option<Vec<u8>>,
     pub(super) failed_reads: usize,
@@ -29,7 +31,7 @@ pub(super) struct Medium {
 impl Medium {
     pub(super) fn read(&mut self, offset: usize, length: usize) -> Result<Vec<u8>, Errno> {
         let sectors = offset / SECTOR_BYTES..(offset + length) / SECTOR_BYTES;
-        if self.bad.range(sectors.clone()).next().is_some() {
+        if self.is_unreadable || self.bad.range(sectors.clone()).next().is_some() {
             self.failed_reads += 1;
             return Err(Errno::IO);
         }
