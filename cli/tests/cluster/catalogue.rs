@@ -225,3 +225,20 @@ fn asking_for_a_disk_s_limits_leaves_them_as_they_are() {
         );
     }
 }
+
+#[test]
+fn the_trash_s_next_page_begins_after_the_last_name_unless_several_disks_had_that() {
+    let rig = three_nodes();
+    for name in ["web", "web-2", "zed", "zed"] {
+        rig.run(&format!("disk create {name} 1M"));
+        rig.run(&format!("disk remove {name} --yes"));
+    }
+    let after = |name| {
+        let page: Vec<TrashedDisk> = rig.json(&format!("trash list --after {name}"));
+        Vec::from_iter(page.into_iter().map(|disk| disk.name))
+    };
+
+    assert_eq!(after("web-2"), ["web", "zed", "zed"]);
+    assert_eq!(after("web"), ["zed", "zed"]);
+    assert!(refusal(&rig, "trash list --after zed").contains("zed:ID"));
+}

@@ -58,11 +58,11 @@ impl Copier<'_> {
         let (mut source, disk, snapshot) = match name.parse::<SnapshotName>() {
             Ok(name) => {
                 let (source, disk) = self.open_snapshot(&name, options)?;
-                (source, name.disk, snapshot_of(&disk, &name.snapshot).cloned())
+                (source, disk.name.clone(), snapshot_of(&disk, &name.snapshot).cloned())
             }
             Err(_) => {
                 self.await_unused(name, &format!("paddock disk snapshot {name} SNAPSHOT, and export that"))?;
-                (self.open(name)?, name.to_owned(), None)
+                (self.open(name)?, self.admin.disk(name)?.name, None)
             }
         };
         let (size, mut checksum) = (source.export().size, Checksum::default());
@@ -109,7 +109,7 @@ impl Copier<'_> {
 
         let checksum = self.checksum_of(&disk.name, from, &mut base)?;
         let diff = Diff {
-            source: parsed.disk,
+            source: disk.name.clone(),
             from: from.name.clone(),
             to: parsed.snapshot,
             size: to.size,

@@ -13,6 +13,7 @@ use std::{env, slice};
 use paddock_admin_types::{Kind, NewDiff, NewImport, Problem, Snapshot};
 use paddock_diff::{Check, Checksum, Diff, DiffError, Header, Reader, Record, Writer};
 use paddock_nbd_client::{self as nbd, BULK_REQUEST_BYTES, Map, Uri};
+use paddock_types::BLOCK_BYTES;
 
 use super::files::{Input, file_error};
 use super::formats::{Format, SIGNATURE_BYTES, end_of_partitions};
@@ -59,7 +60,9 @@ impl Copier<'_> {
                     .next("fetch it again; if it was shortened on purpose, add --raw"),
             ),
             None => self.import_image(input, stream, name, size),
-            Some(Format::Full) => self.import_backup(input, Reader::new(stream).map_err(bad_backup)?, name),
+            Some(Format::Full) => {
+                self.import_backup(input, Reader::new(stream).map_err(bad_backup)?, name, size)
+            }
             Some(format) => {
                 let uri = Uri::unix(&self.socket, self.in_this_cluster(name)).to_string();
                 let path = if input.path.is_file() { input.path.to_string_lossy() } else { "FILE".into() };
@@ -121,7 +124,18 @@ impl Copier<'_> {
         })
     }
 
-    fn import_backup(&self, input: &Input, mut backup: Reader<impl Read>, name: &str) -> Outcome<u64> {
+    fn import_backup(
+        &self,
+        input: &Input,
+        mut backup: Reader<impl Read>,
+        name: &str,
+        size: Option<u64>,
+    ) -> Outcome<u64> {
+        if size.is_some_and(|size| size != backup.header().size()) {
+            let message = format!("the backup is of a disk of {} bytes", backup.header().size());
+            return Err(Problem::new(Kind::Invalid, "wrong_size", message)
+                .next("leave out --size; for a larger disk, run paddock disk grow afterwards"));
+        }
         self.fill_new_disk(input, name, backup.header().size(), |disk| {
             let written = write_backup(disk, &mut backup)?;
             match backup.header().snapshot() {
@@ -225,10 +239,13 @@ impl Copier<'_> {
         }
         check_still_open(&mut export)?;
         let checksum = match diff.check {
-            Check::Whole if self.checksum_of(name, &snapshot, &mut export)? != diff.checksum => {
-                return Err(other_base(name, diff));
+            Check::Whole => {
+                let whole = self.checksum_of(name, &snapshot, &mut export)?;
+                if whole != diff.checksum && before_growth(whole, &mut export, diff.size)? != diff.checksum {
+                    return Err(other_base(name, diff));
+                }
+                Some(whole)
             }
-            Check::Whole => Some(diff.checksum),
             Check::Replaced => recorded_checksum(&snapshot),
         };
         Ok(Base { snapshot, export, checksum })
@@ -281,6 +298,19 @@ impl Copier<'_> {
         }
         Ok(())
     }
+}
+
+/// The checksum that the export would have if its block at `size` were still short, as it is in a smaller source.
+fn before_growth(whole: Checksum, export: &mut nbd::Client, size: u64) -> Outcome<Checksum> {
+    if size >= export.export().size {
+        return Ok(whole);
+    }
+    let (start, end) = (size - size % BLOCK_BYTES as u64, size.next_multiple_of(BLOCK_BYTES as u64));
+    let mut sum = |range| checksum_of_ranges(export, &[range]);
+    if sum(size..end)? != Checksum::default() {
+        return Ok(whole);
+    }
+    Ok(whole.replacing(sum(start..end)?, sum(start..size)?))
 }
 
 /// Copies the ranges of a raw image to a new disk, and returns the bytes of data.

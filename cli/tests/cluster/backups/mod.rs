@@ -5,10 +5,12 @@ mod s3;
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use paddock_admin_types::Disk;
+use paddock_known_issue::expect_failure;
 use rand::prelude::*;
 
 use crate::nbd::small_cluster;
@@ -347,4 +349,72 @@ fn the_diffs_of_an_earlier_release_still_apply_and_still_know_their_base() {
             assert!(contents(&rig, &disk) == *expected, "{disk}");
         }
     }
+}
+
+#[test]
+fn a_copy_that_names_its_disk_s_id_takes_no_other_disk_of_that_name() {
+    let rig = small_cluster(1);
+    let [_, full, diff] = two_nights(&rig);
+    let [vm, copy] = ["vm", "copy"].map(|name| rig.admin().disk(name).unwrap().id);
+
+    assert!(export(&rig, &format!("vm:{vm}@monday -")) == full);
+    assert!(export(&rig, &format!("vm:{vm}@tuesday - --since monday")) == diff);
+    for line in ["export vm:ID@monday -", "export vm:ID@tuesday - --since monday", "export vm:ID -"] {
+        assert!(
+            feed(&rig, &line.replace("ID", &copy.to_string()), &[]).unwrap_err().contains("no disk named")
+        );
+    }
+    assert!(feed(&rig, &format!("apply - copy:{vm}"), &diff).unwrap_err().contains("no disk named"));
+    feed(&rig, &format!("apply - copy:{copy}"), &diff).unwrap();
+}
+
+#[test]
+fn a_chain_goes_on_although_its_disk_ends_within_a_block_and_the_copy_has_grown() {
+    let rig = small_cluster(1);
+    let mut guest = Guest::new(&rig, 4096 + 512);
+    let full = guest.back_up("0", "");
+    assert!(feed(&rig, "import - copy --size 1M", &full).unwrap_err().contains("paddock disk grow"));
+    feed(&rig, "import - copy", &full).unwrap();
+    rig.run("disk grow copy 1M");
+
+    for night in 1..=3 {
+        guest.write(4096, 512);
+        let diff = guest.back_up(&night.to_string(), &format!("--since {}", night - 1));
+        feed(&rig, "apply - copy", &diff).unwrap();
+        assert!(contents(&rig, "copy").starts_with(&guest.image));
+    }
+}
+
+#[test]
+fn a_diff_that_is_killed_leaves_its_disk_at_the_old_size() {
+    let rig = small_cluster(1);
+    let (mut guest, file) = (Guest::new(&rig, MIB), rig.dir().join("diff"));
+    feed(&rig, "import - copy", &guest.back_up("monday", "")).unwrap();
+    guest.grow(7 * MIB);
+    guest.write(0, 8 * MIB);
+    fs::write(&file, guest.back_up("tuesday", "--since monday")).unwrap();
+    rig.run("disk limit copy --bytes 64K");
+
+    let mut apply = begin_feeding(&rig, &format!("apply {} copy", file.display()), &[]);
+    until("it has begun", || !has_nothing_half_made(&rig));
+    apply.kill().and_then(|()| apply.wait()).unwrap();
+
+    until("it is undone", || has_nothing_half_made(&rig));
+    let size = rig.admin().disk("copy").unwrap().size;
+    expect_failure("it has grown", || assert_eq!(size, MIB as u64, "it has grown"));
+}
+
+#[test]
+fn an_import_that_is_killed_before_it_has_opened_its_disk_leaves_none() {
+    let rig = small_cluster(1);
+    let socket = rig.dir().join("silent.sock");
+    let silent_gateway = UnixListener::bind(&socket).unwrap();
+
+    let mut import =
+        begin_feeding(&rig, &format!("import - new --size 1M --socket {}", socket.display()), &[1; 512]);
+    let _connection = silent_gateway.accept().unwrap();
+    import.kill().and_then(|()| import.wait()).unwrap();
+
+    rig.settle();
+    expect_failure("it is left", || assert!(rig.admin().disk("new").is_err(), "it is left"));
 }

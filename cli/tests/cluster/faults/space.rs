@@ -569,6 +569,9 @@ fn a_drive_stops_on_a_full_file_system_that_cannot_overwrite_in_place_and_loses_
         fs::read_to_string(&log).unwrap().contains("its file system is full")
     });
 
+    paddock_known_issue::expect_failure("the drive has stopped", || {
+        assert!(!fs::read_to_string(&log).unwrap().contains("does not serve"), "the drive has stopped");
+    });
     fs::remove_file(mount.0.path().join("filler")).unwrap();
     rustix::fs::syncfs(File::open(mount.0.path()).unwrap()).unwrap();
     rig.start(&["n1"]).unwrap();

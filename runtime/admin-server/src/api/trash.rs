@@ -17,9 +17,15 @@ use super::{ApiError, JsonResult};
 )]
 pub(super) async fn list(
     State(cluster): State<Cluster>,
-    Query(filter): Query<DiskFilter>,
+    Query(mut filter): Query<DiskFilter>,
 ) -> JsonResult<Vec<TrashedDisk>> {
     let view = cluster.view().await?;
+    // The list shows plain names, and is in order of the whole ones.
+    if let Some(last) =
+        filter.after.as_deref().map(|name| only_one_in_trash(&view, name)).transpose()?.flatten()
+    {
+        filter.after = Some(last.name.clone());
+    }
     run_blocking(move || {
         let page = page_of_disks(&view, &filter, membership::Disk::is_in_trash)?;
         Ok(Json(page.filter_map(|disk| describe(&view, disk)).collect()))
@@ -56,18 +62,22 @@ pub(super) async fn purge(
     Path(name): Path<String>,
     key: IdempotencyKey,
 ) -> Result<(), ApiError> {
-    let command = |view: &View| match Vec::from_iter(in_trash(view, &name))[..] {
-        [] => Err(not_in_trash(&name).into()),
-        [disk] => Ok(Command::PurgeDisk { disk: disk.id }),
-        _ => Err(Problem::new(
-            Kind::Conflict,
-            "ambiguous",
-            format!("the trash has several disks named {name}"),
-        )
-        .next(format!("paddock trash list, and then give {name}:ID"))
-        .into()),
+    let command = |view: &View| {
+        Ok(Command::PurgeDisk {
+            disk: only_one_in_trash(view, &name)?.ok_or_else(|| not_in_trash(&name))?.id,
+        })
     };
     cluster.command(key, command).await.map(drop)
+}
+
+fn only_one_in_trash<'a>(view: &'a View, name: &'a str) -> Result<Option<&'a membership::Disk>, Problem> {
+    let mut disks = in_trash(view, name);
+    let (first, None) = (disks.next(), disks.next()) else {
+        let message = format!("the trash has several disks named {name}");
+        return Err(Problem::new(Kind::Conflict, "ambiguous", message)
+            .next(format!("paddock trash list, and then give {name}:ID")));
+    };
+    Ok(first)
 }
 
 /// The disks in the trash that `NAME` or `NAME:ID` may mean.
