@@ -11,6 +11,8 @@ A drive waits eight times as long after each relapse, since every return costs e
 ## Fix
 
 The wait ends within five seconds once the drive may be needed, by the rule that also keeps an operator from giving it up.
+That first version ended the stall, but the test's script still failed: one drive returned, and the other, no longer needed, left every slot with two copies.
+So the wait also ends after twenty seconds if no other drive is to take its copies.
 
 ## Cost
 
@@ -18,4 +20,4 @@ A needed drive that keeps failing costs two epochs every five seconds. Status st
 
 ## Test
 
-`a_drive_that_keeps_failing_is_tried_again_soon_while_guests_wait_for_it`
+`a_drive_that_keeps_failing_is_tried_again_soon_while_it_is_needed`

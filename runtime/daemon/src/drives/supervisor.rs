@@ -99,11 +99,16 @@ impl Supervisor {
         }
     }
 
+    /// The wait is cut short if guests may be waiting for the drive, or if no other drive is to take its copies.
     fn wait_unless_needed(&self, pause: Duration) {
-        let end = Instant::now() + pause;
-        while let Some(left) = end.checked_duration_since(Instant::now()) {
-            if self.drive.wait_until(left.min(NEEDED_RETRY), |state| state.is_retired)
-                || self.drives.view().reason_to_keep(self.drive.id).is_some()
+        let (began, id) = (Instant::now(), self.drive.id);
+        while let Some(left) = pause.checked_sub(began.elapsed())
+            && !self.drive.wait_until(left.min(NEEDED_RETRY), |state| state.is_retired)
+        {
+            let view = self.drives.view();
+            let stays = |slot| view.target(slot).is_some_and(|drives| drives.contains(&id));
+            if view.reason_to_keep(id).is_some()
+                || (began.elapsed() >= MAX_RETRY && view.slots_of(id).any(stays))
             {
                 return;
             }

@@ -139,7 +139,7 @@ fn as_root_an_event_log_that_hangs_costs_its_node_the_vote_and_not_its_drives() 
 }
 
 #[test]
-fn a_drive_that_keeps_failing_is_tried_again_soon_while_guests_wait_for_it() {
+fn a_drive_that_keeps_failing_is_tried_again_soon_while_it_is_needed() {
     let rig = three_nodes();
     rig.run("disk create vm 4M");
     let mut guest = rig.client("vm");
@@ -155,6 +155,14 @@ fn a_drive_that_keeps_failing_is_tried_again_soon_while_guests_wait_for_it() {
         });
     }
     assert_eq!(guest.read(0, 4096).unwrap(), [3; 4096]);
+
+    // Nobody waits now, but no other drive can hold the third copy.
+    rig.start(&["n3"]).unwrap();
+    rig.settle();
+    rig.fail_drive("n1/1", Some(Fault::Errors)).unwrap();
+    until("it has left", || rig.drive("n1/1").state != NodeState::Up);
+    rig.fail_drive("n1/1", None).unwrap();
+    rig.until_up("n1/1");
 }
 
 #[test]
