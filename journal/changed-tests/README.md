@@ -18,6 +18,7 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Credentials that are issued in place](credentials-in-place.md)
 - [Tests of devices, the event log's file and the set-up of hosts](devices-and-hosts.md)
 - [Diffs](diffs.md)
+- [Tests that pinned the early purge, quick diffs and shared folders](trash-diffs-and-folders.md)
 - [Tests that changed with floors](floors.md)
 - [The names of the nightly job's objects](nightly-job-s-names.md)
 - [Tests that changed when drives began to fail alone](drives-fail-alone.md)
