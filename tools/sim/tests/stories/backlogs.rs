@@ -203,6 +203,26 @@ fn a_write_that_waits_for_a_full_window_is_not_overtaken_for_ever() {
     }
 }
 
+#[test]
+fn the_pings_of_a_long_round_trip_do_not_keep_a_window_shut() {
+    let (mut cluster, guest, block) = monday(Sim::new().tune(|it| it.gateway.window_bytes = 2 << 10));
+    let ends = [vec![guest.gateway], cluster.nodes()];
+    let hold =
+        |cluster: &mut Cluster, from: usize| cluster.intercept(Traffic::Io, &ends[from], &ends[1 - from]);
+    let mut held = [0, 1].map(|from| hold(&mut cluster, from));
+    let writes = [0, 4].map(|at| cluster.begin_long_write(guest, block.plus(at), 4, "tuesday"));
+
+    // Whenever the replies arrive, further requests are on their way.
+    for _ in 0..20 {
+        cluster.run_for(Duration::from_millis(300));
+        for from in [1, 0] {
+            cluster.release(held[from]);
+            held[from] = hold(&mut cluster, from);
+        }
+    }
+    assert_eq!(writes.map(|write| cluster.has_ended(write)), [true; 2]);
+}
+
 /// How many writes end in half a minute, over a link that could carry 300, while epochs follow each other. Three copies
 /// of each write take 0.1 s, and `depth` of them are under way.
 fn writes_over_a_slow_link(depth: u64, has_epoch_at_once: bool) -> u64 {

@@ -29,6 +29,8 @@ use crate::quorum::transit::Transit;
 
 /// What a request costs beyond its data, so that small ones fill a window too.
 const REQUEST_BYTES: usize = 512;
+/// Pings are sent for as long as a window is shut, so they must not keep it shut. But silence to one counts.
+const PING_BYTES: usize = 1;
 /// A node that was late is likely to be late again, so reads avoid it for this many times as long as its
 /// answer took.
 const AVOID_FACTOR: u32 = 4;
@@ -278,14 +280,14 @@ impl ReplicaTracker {
         (class, ask): (Class, RequestBody),
         purpose: RequestPurpose,
     ) -> RequestId {
-        let bytes = REQUEST_BYTES
-            + match &ask {
-                RequestBody::Write { blocks, .. } => blocks.data.len(),
-                RequestBody::Read { range, with_data: true, .. } | RequestBody::ReadBeneath { range, .. } => {
-                    range.bytes()
-                }
-                _ => 0,
-            };
+        let bytes = match &ask {
+            RequestBody::Write { blocks, .. } => REQUEST_BYTES + blocks.data.len(),
+            RequestBody::Read { range, with_data: true, .. } | RequestBody::ReadBeneath { range, .. } => {
+                REQUEST_BYTES + range.bytes()
+            }
+            RequestBody::Ping => PING_BYTES,
+            _ => REQUEST_BYTES,
+        };
         let replica = self.replicas.entry(drive).or_default();
         if replica.unanswered_bytes == 0 {
             replica.heard_at = cx.now;
