@@ -3,10 +3,13 @@
 //! The state says which slots may have one, so a slot that comes into use while a node is away gets one too. A slot
 //! whose levelling has failed waits ever longer for the next, or a full drive would cause epochs without end.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use paddock_membership::{Event, Levelling, MAX_LEVELLINGS_OPENED, Reports, SpaceEstimate, Spares, State};
+use paddock_membership::{
+    Disk, Event, Levelling, MAX_LEVELLINGS_OPENED, Reports, SpaceEstimate, Spares, State,
+};
 use paddock_types::{Epoch, Position, SlotId, Time};
 
 use crate::Tuning;
@@ -91,12 +94,17 @@ impl Leveller {
         let space = SpaceEstimate::of(state, reports);
         let is_wave = state.drives().any(|(drive, _)| state.is_stopping(drive));
         let crowded = if is_wave { state.crowded_nodes(reports) } else { Vec::new() };
+        // Beside a lost seat, each read of an unclean disk needs space. The estimate misses a slot that is larger than most.
+        let unclean = LazyCell::new(|| {
+            BTreeSet::from_iter(state.disks().filter(|disk| disk.unclean).flat_map(Disk::slots))
+        });
         for Levelling { slot, seat, .. } in state.levellings_due(&Spares::of(state, &crowded)) {
             let tries = self.tries.entry(slot).or_insert(tries_of(slot));
             if tries.count > 0 && is_being_refilled(state, slot, seat) {
                 let turn = self.tuning.tick * (PATIENCE_TICKS << tries.count.min(MAX_DOUBLINGS));
                 let incoming = state.move_in(slot).and_then(|moving| moving.incoming());
-                if now < tries.next + turn || incoming.is_none_or(|it| space.free_slots_on(it) != Some(0)) {
+                let may_not_fit = || incoming.is_some_and(|it| space.free_slots_on(it) == Some(0));
+                if now < tries.next + turn || !(may_not_fit() || unclean.contains(&slot)) {
                     except.push(slot);
                     self.due = self.due.min(now + self.tuning.tick * PATIENCE_TICKS);
                     continue;

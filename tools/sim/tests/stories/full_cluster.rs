@@ -5,6 +5,7 @@ use paddock_membership::{Command, MemberState, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 
+use crate::layers::take_snapshot;
 use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
 /// A small store holds 64 blocks, two of them as its reserve.
@@ -754,4 +755,33 @@ fn an_unclean_disk_is_read_in_a_full_cluster_although_one_fill_does_not_fit() {
 
     let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
+}
+
+/// Most slots are empty, so the wiped drive seems to have room for more of them.
+#[test]
+fn an_unclean_disk_is_read_in_a_full_cluster_although_the_first_levelling_of_a_lost_seat_has_failed() {
+    let (mut cluster, guest, block) = monday(Sim::new().auditing_one_write_in(1000));
+    cluster.create_disk_of("large", 400 << 30);
+    let [wiped, others @ ..] = cluster.replicas(block);
+    let write = cluster.begin_long_write(guest, block, 200, "tuesday");
+    assert_eq!(cluster.finish(write), Ok(""));
+    for node in others {
+        cluster.settle();
+        cluster.set_capacity(node, SMALL_BYTES);
+    }
+    cluster.settle();
+    take_snapshot(&mut cluster, block, "first");
+    cluster.settle();
+    let levelling = cluster.intercept(Traffic::Resyncs, &others, &others);
+    cluster.wipe(wiped);
+    cluster.set_capacity(wiped, SMALL_BYTES);
+    cluster.run_for(cluster.lease() * 4);
+    assert_eq!(cluster.incoming_replica(block), Some(wiped));
+    cluster.lose(levelling);
+    cluster.stop(guest.gateway, Ending::Kill);
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let read = cluster.begin_long_read(guest, block, 200);
+    assert!(cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
