@@ -49,3 +49,8 @@ no clients releases the disk, and so waits for the guest's write, which waited f
 In seed 400198361 at commit 10b6bd8 both replicas that a read heard said that the block had never been written. That was a stale read within the limit of
 promise 7. But a zeroing of the same sector had failed before, so the checker blamed that write for reappearing, and looked for a rollback of the wrong write.
 It now names both explanations. The run still fails unless a rollback took one of the two.
+
+## An accepted loss whose slot goes out of use
+
+Seed 73100018732, at 81fcd6f6, reported seats that were unverified without a fault. Its last entry had an `accept-loss`, which doubts the holders, and one of their slots was no longer in use at the end.
+The check finds acceptances by their slots' records, which go with the slot. It now also allows for an entry that has the command and puts a slot out of use. The seed takes another course by now, so only its trace supports this.

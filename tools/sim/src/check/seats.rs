@@ -4,7 +4,7 @@
 //! The other checks and the healing phase allow for such seats. Without this one, a cluster that gave up seats
 //! needlessly would excuse itself.
 
-use paddock_membership::{Event, Standing, State};
+use paddock_membership::{Command, Event, Standing, State};
 use paddock_types::DriveId;
 
 use super::Violation;
@@ -19,8 +19,13 @@ impl World {
         head: &State,
         events: &[&Event],
     ) -> Result<(), Violation> {
-        let is_overridden =
-            head.forced_at() > earlier.epoch() || !head.losses_accepted_since(earlier).is_empty();
+        // A slot that goes out of use takes the record of its accepted loss with it.
+        let is_acceptance = |event: &&Event| matches!(event, Event::Command(Command::AcceptLoss { .. }, _));
+        let may_hide_acceptance =
+            events.iter().any(is_acceptance) && earlier.slots().any(|(slot, _)| head.slot(slot).is_none());
+        let is_overridden = head.forced_at() > earlier.epoch()
+            || !head.losses_accepted_since(earlier).is_empty()
+            || may_hide_acceptance;
         for (drive, was) in earlier.drives() {
             let has_rejoined = head.drive(drive).is_some_and(|is| is.rejoin_epoch != was.rejoin_epoch);
             let host = || self.label(drive);
