@@ -65,3 +65,15 @@ An independent review pointed out that the proof needs the gateway to die. A gat
 The stories are in `old_drives/floors.rs`. The expected failures now end the gateway too, which is run 1 above.
 
 Still open, and not covered by the proof: another host that reads the disk or its snapshot while the writing gateway runs. Gateways do not talk to each other, and the cluster cannot act on one's word.
+
+### Both drives are wiped
+
+`a_write_is_lost_with_both_drives_that_acknowledged_it` is an expected failure again. No copy of that write is left, so nothing can bring it back. The loss is loud: the slot stalls, and `accept-loss` cuts its guests off.
+
+The third drive may then show a write that a read had gone without. These two runs leave the same drives and the same log:
+
+1. Only C stores a write, and its gateway dies. C stops. A read on another host returns the older data. That host restarts, and A and B are wiped.
+2. A and C acknowledge the write, and its gateway dies. C stops. A read on another host returns the write. That host restarts, and A and B are wiped.
+
+C has only the newer data, which the second run must return. `an_orphan_write_that_a_read_went_without_does_not_show_after_an_accepted_loss` is the first run without that restart, and is expected to fail.
+A gateway that remembered all that it had read could give an error there. That was not tried.

@@ -53,3 +53,6 @@ The code was read for an orphan above an acknowledged write that only a verifier
 ## Later
 
 [Marks](../marks.md) keep the older data. The block still fails until `paddock disk recover`.
+
+`a_write_beneath_a_corrupt_orphan_is_read_without_a_recovery_although_other_drives_were_unverified` shows that, and is expected to fail.
+A review suggested recovering such blocks automatically, since a drive must keep what it has synced. We did not: the second run above would then give a stale read after one old drive and one bad sector.

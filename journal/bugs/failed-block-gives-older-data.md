@@ -24,3 +24,4 @@ A read of such a block waits for every replica that is not `Out`.
 ## Test
 
 `a_block_that_has_failed_gives_no_older_data_to_a_read_that_misses_its_rotten_last_copy`, which replaces `older_data_is_read_without_the_rotten_last_copy_of_a_write_that_another_drive_lost_unnoticed`.
+`a_failed_read_leaves_a_floor_at_a_gateway_that_has_restarted_since_the_write` shows it without the floor of the write itself.

@@ -111,3 +111,4 @@ Old, swapped, truncated and damaged `heard` files got no sound drive distrusted 
 ## Later
 
 [The clock guard](../clock-guard.md) cures this where the virtual machine has a hardware clock that follows the hypervisor.
+The gateway that made the write now [refuses older data](../floors.md), even if other writes have raised the fallen watermark again: `a_hidden_revert_gives_no_older_data_to_the_gateway_that_wrote_the_newer`.

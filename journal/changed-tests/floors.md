@@ -9,3 +9,4 @@ A gateway now [fails a read that is older than its own write](../floors.md).
 | `older_data_is_read_if_one_drive_loses_a_write_and_the_operator_gives_up_the_other` | It passed on the stale read. | It is an expected failure. |
 | The simulator's check of errors | That only rot explains `EIO`. | It also excuses a block that was last written before two drives of its slot went back unnoticed, or one did beside an accepted loss. |
 | Its audit of two copies | That such a run ends there, as having lost a write twice. | It excuses the same writes, so the run goes on to its reads. |
+| `a_write_is_lost_with_both_drives_that_acknowledged_it` | It passed on the older data. | It is an expected failure, which names that very data. |

@@ -3,6 +3,7 @@
 
 use paddock_gateway::IoError;
 use paddock_health::Code;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event, Intent, MemberState, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
@@ -41,7 +42,26 @@ fn a_write_is_lost_with_both_drives_that_acknowledged_it() {
     let read = cluster.begin_read(guest, block);
     assert_eq!(cluster.finish(read), Err(IoError::Fenced));
     let guest = cluster.take_over(cluster.gateway(2), block);
+    let word = cluster.read(guest, block);
+    expect_failure("it reads monday", || assert_eq!(word, "tuesday", "it reads {word}"));
+}
+
+/// The drives hold just what they would if the write had been acknowledged.
+#[test]
+fn an_orphan_write_that_a_read_went_without_does_not_show_after_an_accepted_loss() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [levelled, wiped @ ..] = cluster.replicas(block);
+    orphan_tuesday(&mut cluster, guest, block, &[levelled]);
+    cluster.stop(levelled, Ending::Goodbye);
+    let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "monday");
+    replace_drives(&mut cluster, &wiped);
+    cluster.start(levelled);
+    cluster.accept_loss();
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let word = cluster.read(guest, block);
+    expect_failure("it reads tuesday", || assert_eq!(word, "monday", "it reads {word}"));
 }
 
 /// If the empty drives went on alone, it would return, find them verified, and be made equal to them.

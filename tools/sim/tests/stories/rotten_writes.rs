@@ -2,6 +2,7 @@
 //! fails, and keeps the older data for the operator (damage rule).
 
 use paddock_gateway::IoError;
+use paddock_known_issue::expect_failure;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Traffic};
 use paddock_types::Version;
 
@@ -74,6 +75,12 @@ fn read_after_verifications_beside_a_corrupt_orphan(is_written_before_loss: bool
 #[test]
 fn a_write_that_unverified_drives_acknowledged_stays_beneath_a_corrupt_orphan() {
     assert_eq!(read_after_verifications_beside_a_corrupt_orphan(false), Found::Recovered("wednesday"));
+}
+
+#[test]
+fn a_write_beneath_a_corrupt_orphan_is_read_without_a_recovery_although_other_drives_were_unverified() {
+    let found = read_after_verifications_beside_a_corrupt_orphan(false);
+    expect_failure("the read fails", || assert_eq!(found, Found::Read("wednesday"), "the read fails"));
 }
 
 #[test]

@@ -197,6 +197,23 @@ fn a_revert_that_is_hidden_from_the_hardware_clock_and_that_no_voter_can_see_giv
     expect_failure("promise 2", || awaits(&mut cluster, block, |cluster| cluster.resume(partner)));
 }
 
+/// The later writes carry its store past the watermark that the gateway has seen.
+#[test]
+fn a_hidden_revert_gives_no_older_data_to_the_gateway_that_wrote_the_newer() {
+    let (mut cluster, guest, block, [reverted, partner]) = revert_a_replica(|_, _| {});
+    let replies = cluster.intercept(Traffic::Io, &[reverted], &[guest.gateway]);
+    for nth in 1..=3 {
+        cluster.begin_write(guest, block.plus(nth), "later");
+        cluster.wait_for_copy(reverted, block.plus(nth), "later");
+    }
+    cluster.lose(replies);
+
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    cluster.resume(partner);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
 /// Its note went back with it, and proves the drive. Only the voters can tell.
 #[test]
 fn a_reverted_node_that_is_killed_before_it_finds_out_is_not_trusted() {
