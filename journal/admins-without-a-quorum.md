@@ -14,7 +14,7 @@ and could lock an honest admin out by a revocation that never took effect.
 - **Prove access to a node's credential, in a header.** Chosen. The proof is an HMAC under the secret that all nodes share, so one host's file serves for every node.
   Whoever has that file could destroy any disk anyway, so no revocation needs to keep them out. The voters' search of their logs is deleted.
 
-The proof never changes. An admin who once had a node's credential may have kept the secret itself, so a challenge would gain nothing.
+The proof never changes. An admin who once had a node's credential may have kept the secret itself, so a challenge would gain nothing. [A signature has since replaced it](bugs/revoked-admin-keeps-the-node-proof.md).
 
 ## The cost
 

@@ -99,15 +99,14 @@ impl Client {
         // quorum, after the caller had been told that it failed.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let node = Credential::load(&config.node_credential).ok();
-        let node_proof =
-            node.filter(|it| it.authority() == credential.authority()).and_then(|it| it.node_proof());
+        let node = node.filter(|it| it.authority() == credential.authority());
         let credential = Arc::new(credential);
         let contacts = Arc::new(Contacts::new(config.nodes, config.remember));
         Ok(Self {
             runtime: Arc::new(runtime.map_err(|error| Problem::new(Kind::Failed, "system", error))?),
             transport: Arc::new(Transport::new(
                 Arc::clone(&credential),
-                node_proof,
+                node,
                 revoked,
                 Arc::clone(&contacts),
             )),

@@ -19,10 +19,12 @@ use http_body_util::{BodyExt, Full};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODE_PROOF_HEADER, NODES_HEADER, SEEN_HEADER};
+use paddock_admin_types::{
+    IDEMPOTENCY_KEY_HEADER, NODE_PROOF_HEADER, NODE_SIGNATURE_HEADER, NODES_HEADER, SEEN_HEADER,
+};
 use paddock_admin_types::{Kind, KnownCredentials, Problem, Revocation, Role};
 use paddock_credentials::{
-    Credential, Identity, MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNode, RevokedNodes, Testimony,
+    Credential, Identity, MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNode, RevokedNodes, SignedRequest, Testimony,
 };
 use serde::Serialize;
 use tokio::time::{self, Instant, sleep_until};
@@ -51,8 +53,8 @@ type Http = hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Fu
 
 pub(crate) struct Transport {
     credential: Arc<Credential>,
-    /// Shows that this client can read a node's credential.
-    node_proof: Option<String>,
+    /// A node's credential, if this client can read one.
+    node: Option<Credential>,
     http: Http,
     revoked: Arc<RevokedNodes>,
     /// The nodes that are asked who is revoked.
@@ -132,14 +134,14 @@ impl Request {
 impl Transport {
     pub(crate) fn new(
         credential: Arc<Credential>,
-        node_proof: Option<String>,
+        node: Option<Credential>,
         revoked: RevokedNodes,
         witnesses: Arc<Contacts>,
     ) -> Self {
         let revoked = Arc::new(revoked);
         let list = Arc::clone(&revoked);
         let http = http_client(credential.client_config_without(move |node| list.contains(node)));
-        Self { credential, node_proof, http, revoked, witnesses, last_inquiry: Mutex::default() }
+        Self { credential, node, http, revoked, witnesses, last_inquiry: Mutex::default() }
     }
 
     /// Stops believing the nodes among these subjects.
@@ -345,16 +347,22 @@ impl Transport {
         address: &str,
         request: &Request,
     ) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
+        let path = format!("/v1{}", request.path);
         let mut builder = http::Request::builder()
             .method(&request.method)
-            .uri(format!("https://{address}/v1{}", request.path))
+            .uri(format!("https://{address}{path}"))
             .header(CONTENT_TYPE, "application/json")
             .header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", request.idempotency_key));
         if let Some(seen) = request.seen {
             builder = builder.header(SEEN_HEADER, seen);
         }
-        if let Some(proof) = self.node_proof.as_ref().filter(|_| request.needs_no_quorum()) {
-            builder = builder.header(NODE_PROOF_HEADER, proof);
+        let (caller, method) = (self.credential.identity(), request.method.as_str());
+        let signed = SignedRequest { caller, method, path: &path, body: &request.body };
+        // A node of the second format knows only the proof.
+        if let Some(node) = self.node.as_ref().filter(|_| request.needs_no_quorum())
+            && let Some((proof, signature)) = node.node_proof().zip(node.sign_request(&signed))
+        {
+            builder = builder.header(NODE_PROOF_HEADER, proof).header(NODE_SIGNATURE_HEADER, signature);
         }
         let (head, body) = http.request(builder.body(Full::new(request.body.clone()))?).await?.into_parts();
         Ok(Response::from_parts(head, body.collect().await?.to_bytes()))

@@ -84,7 +84,8 @@ impl Credential {
         self.digest_key
     }
 
-    /// Text that only the holder of a node's credential can make, and that tells nothing of the nodes' secret.
+    /// Text that only the holder of a node's credential can make, and that tells nothing of the nodes' secret. It never
+    /// changes, so a cluster of the third format asks for [a signature](Self::sign_request) instead.
     pub fn node_proof(&self) -> Option<String> {
         Some(URL_SAFE_NO_PAD.encode(hmac::sign(&self.proof_key()?, NODE_PROOF_MESSAGE)))
     }

@@ -7,6 +7,7 @@
 mod authority;
 mod credential;
 mod identity;
+mod request_signature;
 mod revoked_nodes;
 pub mod secret;
 mod tls;
@@ -20,6 +21,7 @@ pub use authority::{Authority, Fingerprint};
 pub use credential::{CertificateRequest, Credential, IssuedCertificate};
 pub use identity::{Identity, Role, Serial, check_name};
 pub use paddock_types::Scope;
+pub use request_signature::SignedRequest;
 pub use revoked_nodes::{MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNode, RevokedNodes, Testimony};
 pub use tls::{Denied, NODE_HOST_NAME, pinned_client_config, provider};
 pub use token::{Invitation, Token, TokenError};

@@ -63,7 +63,17 @@ impl Handle {
     }
 
     pub fn accepts_node_proof(&self, proof: &[u8]) -> bool {
-        self.0.credential.accepts_node_proof(proof)
+        self.view().format() < paddock_membership::Format::THIRD
+            && self.0.credential.accepts_node_proof(proof)
+    }
+
+    /// Whether a node's credential has signed the request, and is not known to be revoked.
+    pub fn accepts_node_signature(
+        &self,
+        request: &paddock_credentials::SignedRequest,
+        signature: &str,
+    ) -> bool {
+        self.0.credential.signer_of(request, signature).is_some_and(|node| !self.is_revoked(&node))
     }
 
     pub async fn until_revoked(&self, identity: &Identity) {

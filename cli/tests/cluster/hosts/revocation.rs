@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Health, Status};
-use paddock_admin_types::{NODE_PROOF_HEADER, Revoked, VoterState, VoterStatus};
-use paddock_credentials::{Authority, Credential, RevokedNode, Role, Serial};
+use paddock_admin_types::{NODE_PROOF_HEADER, NODE_SIGNATURE_HEADER, Revoked, VoterState, VoterStatus};
+use paddock_credentials::{Authority, Credential, RevokedNode, Role, Serial, SignedRequest};
 use paddock_daemon::Config;
-use paddock_known_issue::assert_limit;
+use paddock_known_issue::expect_failure;
 use paddock_net::Lane;
 use paddock_types::NodeId;
 use rustix::process::Signal;
@@ -39,12 +39,25 @@ impl Site {
     /// The first admin's folder is n1's, and so has a node's credential.
     fn await_answer_without_quorum(&self) {
         let admin = Api::new(&self.path("n1/admin.pem"), self.founder);
-        let proof = Credential::load(&self.path("n1/node.pem")).unwrap().node_proof().unwrap();
-        let header = format!("{NODE_PROOF_HEADER}: {proof}");
+        let header = self.signature("n1", "n1", "GET /self/epochs", "");
         until("n1 answers", || {
             TcpStream::connect(self.founder).is_ok()
                 && admin.call("GET /self/epochs", &[&header], "").0 == 200
         });
+    }
+
+    /// The header with which the admin of one folder shows that it can read the node's credential in another.
+    fn signature(&self, admin: &str, node: &str, request: &str, body: &str) -> String {
+        let [admin, node] = [format!("{admin}/admin.pem"), format!("{node}/node.pem")]
+            .map(|it| Credential::load(&self.path(&it)).unwrap());
+        let (method, path) = request.split_once(' ').unwrap();
+        let signed = SignedRequest {
+            caller: admin.identity(),
+            method,
+            path: &format!("/v1{path}"),
+            body: body.as_bytes(),
+        };
+        format!("{NODE_SIGNATURE_HEADER}: {}", node.sign_request(&signed).unwrap())
     }
 
     fn signal(&self, names: &[&str], signal: Signal) {
@@ -227,6 +240,26 @@ fn a_quorum_is_forced_only_with_a_node_s_credential() {
 
     site.run("force-quorum --yes");
     assert!(site.run("credential revoked").contains("thief"));
+}
+
+#[test]
+fn nothing_that_an_admin_has_kept_of_a_node_s_credential_forces_a_quorum() {
+    const FORCE: &str = "POST /self/force-quorum";
+    let mut site = Site::with_nodes(4);
+    let thief = site.add_admin("thief");
+    let body = json!({ "voters": [] }).to_string();
+    let is_obeyed = |header: &str, body: &str| thief.call(FORCE, &[header], body).0 == 200;
+    let signature = site.signature("thief", "n4", FORCE, &body);
+    assert!(is_obeyed(&signature, &body));
+
+    let proof = Credential::load(&site.path("n4/node.pem")).unwrap().node_proof().unwrap();
+    assert!(!is_obeyed(&format!("{NODE_PROOF_HEADER}: {proof}"), &body), "the nodes' secret is enough");
+    let later = json!({ "voters": site.status().voters }).to_string();
+    assert!(!is_obeyed(&signature, &later), "an earlier request's signature is enough");
+    assert!(!is_obeyed(&site.signature("n1", "n4", FORCE, &body), &body), "another admin's is enough");
+    site.stop("n4");
+    site.run("credential revoke node n4 --yes");
+    until("a revoked node's credential is refused", || !is_obeyed(&signature, &body));
 }
 
 #[test]
@@ -681,7 +714,7 @@ fn a_node_that_answers_alone_gives_a_credential_no_basis_unless_the_operator_say
 #[test]
 fn an_admin_who_can_reach_only_a_revoked_node_and_never_heard_of_that_believes_it() {
     in_own_process(|| {
-        assert_limit("the revoked node is believed", || {
+        expect_failure("the revoked node is believed", || {
             let mut site = Site::with_nodes(4);
             site.add_admin("away");
             site.stop("n4");

@@ -32,7 +32,7 @@ pub(super) async fn epochs(State(cluster): State<Cluster>) -> JsonResult<Vec<Epo
     Ok(Json(records.map(describe).collect()))
 }
 
-/// Let the waiting voters vote without proof that their logs are current. It needs the header `Paddock-Node-Proof`
+/// Let the waiting voters vote without proof that their logs are current. It needs the header `Paddock-Node-Signature`
 #[utoipa::path(post, path = "/self/force-quorum", request_body = ForceQuorum, responses((status = OK)))]
 pub(super) async fn force_quorum(
     State(cluster): State<Cluster>,
