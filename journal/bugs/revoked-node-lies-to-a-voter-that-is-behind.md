@@ -33,9 +33,17 @@ But **it cannot make an honest process record its revocation and listen on:**
 
 So whoever has the true record has got all its later events from processes that had it too, and none from the liar.
 
+A review of the stated limits then found that the proof below covers only a liar that may be part of the whole quorum. So **a process whose lease has ended asks for a second node's word.**
+It holds back entries, snapshots and excerpts, and asks the voters whom they have revoked. It believes a sender that nobody accuses, once another node with a lease has answered, or else a majority of the voters.
+A witness that a third node accuses does not count, or the liar could accuse all the others.
+
+- Any second node's word would not do: a zone that is cut off with the liar has several nodes that know nothing.
+- The first version also doubted a process that had just started with no state. `a_gateway_starts_and_looks_a_disk_up_while_any_one_node_runs` failed. Such a process has just asked, so it now doubts only once it has had a lease.
+
 ## What remains
 
-A revoked node can still give false entries, a false snapshot or false blocks to a node or gateway that missed the revocation while it was paused or cut off, or to a node that started while no two contacts that knew answered within a second.
+A revoked node can still give false entries, a false snapshot or false blocks to a process that is cut off or paused, while its lease lasts. With three voters, a revoked voter can do so to a node that reaches no other.
+A process that was misled so, or before the revocation, can pass that on.
 
 No rule can keep that node from believing it. Take a second run in which nobody is revoked, and the sender is honest, and the only node in reach. The receiver has the same drive, and gets the same bytes. It must install them there: with three voters, the two may be
 the whole quorum (`a_voter_that_is_behind_cannot_tell_a_revoked_node_from_the_only_one_that_it_can_reach`). The same two runs show that it must pass them on to another node that has missed the revocation.
@@ -58,6 +66,9 @@ The operator has two ways out. A node that is given another's `revoked-` file be
 
 ## Cost
 
+A process that returns takes one more round trip, or 0.2 s if no second node has a lease and a voter is silent. A gateway without a lease gets no excerpt from a node that is alone.
+While the liar talks to a node that reaches only one other, each of the two accuses the other, and that node waits. Two messages need format 3.
+
 A node's start takes a few more handshakes, and up to a second if fewer than two contacts answer while another is silent.
 An election just after a revocation may wait for its candidate to fetch that. A node whose credential is replaced by one with a lower serial must be restarted.
 
@@ -74,6 +85,8 @@ That false events are not passed on: `a_node_that_knows_of_a_revocation_gets_no_
 `a_voter_whose_false_entries_hide_or_put_off_a_revocation_is_stopped_and_misleads_nobody`, `entries_that_a_misled_voter_pushes_are_not_installed` and
 `a_voter_is_not_elected_for_an_empty_entry_that_a_revoked_node_put_after_its_revocation`. Each rule has a mutant. That honest nodes are not held up:
 `a_revocation_that_was_not_committed_before_a_blackout_holds_up_no_leader` and `one_sequence_of_entries_survives_random_faults_while_nodes_are_revoked`.
+
+The second word: `a_voter_whose_lease_has_ended_believes_no_revoked_node_that_it_hears_alone` and `a_gateway_whose_lease_has_ended_takes_no_excerpt_that_no_second_node_confirms`.
 
 What remains is in `a_voter_that_is_behind_installs_no_entry_that_a_revoked_node_calls_committed`, `a_gateway_that_starts_gets_no_false_state_from_a_voter_that_was_misled_before_the_revocation` and
 `an_empty_entry_of_a_revoked_node_does_not_replace_one_whose_leader_died_as_it_was_committed`, which are expected to fail.

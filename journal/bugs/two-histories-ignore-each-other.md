@@ -13,7 +13,8 @@ A fork was dealt with between two processes, and never reached the state.
 
 A node with a quorum logs each process that it meets in another history. Status shows `OTHER_HISTORY` until `accept-loss`, on both sides, and there is an alert.
 
-Neither side stops. If the later era won, a copy of the cluster that was forced for a trial would stop the real one on meeting it.
+No rule picks a side to stop, since only the operator knows which has the writes that matter. One does stop if its log is both shorter and of an earlier term: it cannot see the fork, yields to the other's term, and so loses its quorum.
+The first version of the test met that by chance, once other changes had shifted the lengths. The other side then names it.
 
 With the new entries, `a_voter_whose_false_entries_hide_or_put_off_a_revocation_is_stopped_and_misleads_nobody` failed: the misled voter no longer stopped. A voter that hears a leader counted that as its own quorum,
 even against that very leader, whose messages do not all show the fork. Now a quorum does not count against the node that leads it, and the test passes unchanged.

@@ -44,6 +44,7 @@ mod output;
 pub mod proposer;
 mod quorum_status;
 mod registration;
+mod vetting;
 
 pub use codec::{FormatError, MAX_MESSAGE_BYTES, fits_an_entry};
 pub use config::{Config, Role, Tuning};

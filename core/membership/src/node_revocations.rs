@@ -82,6 +82,12 @@ impl State {
         history.rfind(|(it, _)| it.position <= position).map(|&(_, digest)| digest).unwrap_or_default()
     }
 
+    /// Each with the serial through which its credentials were revoked.
+    pub fn nodes_revoked_after(&self, position: Position) -> impl Iterator<Item = (NodeId, u64)> {
+        let history = self.credentials.node_revocations().history.iter().rev();
+        history.take_while(move |(it, _)| it.position > position).map(|(it, _)| (it.node, it.through))
+    }
+
     pub fn has_revoked_any_node(&self) -> bool {
         !self.credentials.node_revocations().history.is_empty()
     }

@@ -166,8 +166,10 @@ impl<M: ControlMachine> ControlThread<M> {
                     self.links.send_to_peer(to, address, |_| self.encoder.encode(message));
                 }
                 ControlEffect::Contact { address, message } => {
-                    let address = address.parse().expect("contacts were parsed when they were loaded");
-                    self.links.send_to_address(address, |_| self.encoder.encode(message));
+                    // A revoked node may have named it.
+                    if let Ok(address) = address.parse() {
+                        self.links.send_to_address(address, |_| self.encoder.encode(message));
+                    }
                 }
                 ControlEffect::Storage(effect) => self.node().store(&self.plane, effect),
                 ControlEffect::Install(view) => self.install(view),

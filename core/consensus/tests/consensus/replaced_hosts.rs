@@ -3,7 +3,7 @@
 use std::mem;
 
 use paddock_consensus::{Exit, LivenessMessage, Tuning};
-use paddock_known_issue::assert_limit;
+use paddock_known_issue::expect_failure;
 use paddock_membership::Session;
 use paddock_types::{GatewayId, Peer};
 
@@ -526,7 +526,7 @@ fn a_voter_that_was_wiped_and_forced_after_a_forced_replacement_does_not_help_to
 #[test]
 fn an_old_drive_and_a_host_that_was_given_up_can_begin_a_second_history_among_six_voters() {
     let mut cluster = return_four_voters_of_six(true, |cluster| cluster.kill([3, 4, 5]));
-    assert_limit("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }
 
 /// Why no rule can prevent that.
@@ -673,7 +673,7 @@ fn a_voter_that_is_reverted_with_its_memory_begins_no_second_history() {
 #[test]
 fn one_of_three_voters_whose_revert_is_hidden_from_its_hardware_clock_can_begin_a_second_history() {
     let mut cluster = return_two_voters_of_three(true);
-    assert_limit("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }
 
 /// Why only the hardware clock can prevent that.
@@ -730,7 +730,7 @@ fn six_voters_survive_one_that_is_reverted_with_its_memory() {
 #[test]
 fn voters_that_a_forced_replacement_never_reached_can_elect_the_first_host() {
     let mut cluster = return_three_voters_of_five(true);
-    assert_limit("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }
 
 #[test]
@@ -744,7 +744,8 @@ fn two_histories_that_each_have_a_quorum_name_each_other_once_they_meet() {
     cluster.run_for(seconds(3));
     cluster.force_quorum(0);
     cluster.create_disk(0, "one");
-    cluster.create_disk(2, "other");
+    // With the shorter log, this side's leader would yield to the later terms, and the side would stop.
+    (0..30).for_each(|disk| cluster.create_disk(2, &format!("other-{disk}")));
 
     cluster.cuts.retain(|&(from, to)| from >= 4 || to >= 4);
     cluster.run_for(LEASE * 2);
@@ -758,7 +759,7 @@ fn two_histories_that_each_have_a_quorum_name_each_other_once_they_meet() {
 #[test]
 fn a_voter_that_a_forced_copy_never_reached_can_elect_the_original() {
     let mut cluster = return_two_killed_voters_of_three(true);
-    assert_limit("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }
 
 #[test]

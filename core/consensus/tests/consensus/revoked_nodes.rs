@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_consensus::{Exit, Message, Tuning};
-use paddock_known_issue::assert_limit;
+use paddock_known_issue::expect_failure;
 use paddock_learner::applied::Snapshot;
 use paddock_learner::liveness::KnownBoots;
 use paddock_learner::message::{
-    Newcomers, RaftKind, RaftMessage, RecoveryReply, Request, SnapshotChunk, Statement,
+    Newcomers, RaftKind, RaftMessage, RecoveryReply, Request, SnapshotChunk, Statement, Testimony,
 };
 use paddock_membership::{Command, Entry, Event, Proposal, ProposalId, Session, Subject, VoterBoot};
 use paddock_types::{Peer, Position};
@@ -106,7 +106,55 @@ fn a_revoked_node_does_not_use_up_the_terms_by_way_of_a_voter_that_is_behind() {
 fn a_voter_that_is_behind_installs_an_entry_that_a_revoked_node_calls_committed() {
     let mut scene = Scene::after_revocation();
     let entries = scene.forged_entries();
-    assert_limit("two entries were installed at one position", move || scene.lie(entries));
+    expect_failure("two entries were installed at one position", move || scene.lie(entries));
+}
+
+#[test]
+fn a_voter_whose_lease_has_ended_believes_no_revoked_node_that_it_hears_alone() {
+    type Lie = fn(&mut Scene, Vec<Arc<Entry>>);
+    let lies: [Lie; 4] = [
+        |scene, forged| scene.lie(entries(forged)),
+        |scene, forged| scene.append(forged),
+        |scene, forged| scene.give_snapshot(&forged),
+        |scene, forged| scene.cluster.tell(scene.behind, |process, now| process.control.offer(now, &forged)),
+    ];
+    for (number, lie) in lies.into_iter().enumerate() {
+        let mut scene = Scene::ready_for_forgery();
+        scene.cluster.run_for(LEASE);
+        let last = scene.last_entry();
+        lie(&mut scene, vec![forged_entry(last.position.next(), last.term)]);
+        scene.accuse_the_others();
+        scene.cluster.run_for(seconds(1));
+        assert!(!scene.is_misled(scene.behind), "lie {number}");
+
+        scene.cluster.may_fork = false;
+        scene.cluster.cuts.clear();
+        scene.cluster.settle(LEASE);
+        assert_eq!(scene.misled(), [], "lie {number}");
+    }
+}
+
+/// The voter that is cut off with the gateway knows no more, and has no lease either.
+#[test]
+fn a_gateway_whose_lease_has_ended_takes_no_excerpt_that_no_second_node_confirms() {
+    let mut cluster = Cluster::of(4, 3);
+    let gateway = cluster.add_gateway();
+    cluster.start([gateway]);
+    cluster.settle(seconds(3));
+    let (behind, sender) =
+        (cluster.voters()[1], cluster.all().find(|it| !cluster.voters().contains(it)).unwrap());
+    cluster.cut_off(&[gateway]);
+    cluster.cut_off(&[behind]);
+    cluster.create_disk(sender, "unconfirmed");
+    cluster.run_for(LEASE * 2);
+
+    let before = cluster.position(gateway);
+    cluster.cuts.retain(|&(from, to)| from.max(to) != gateway || ![behind, sender].contains(&from.min(to)));
+    cluster.run_for(LEASE);
+    assert_eq!(cluster.position(gateway), before);
+
+    cluster.cuts.clear();
+    cluster.settle(LEASE);
 }
 
 /// Why no rule can prevent that: in this run the sender is honest, and the voter must believe it.
@@ -248,7 +296,7 @@ fn a_gateway_that_starts_gets_a_false_state_from_a_voter_that_was_misled_before_
     scene.cluster.run_for(seconds(2));
 
     let is_misled = scene.is_misled(gateway);
-    assert_limit("a false state was passed on", || assert!(!is_misled, "a false state was passed on"));
+    expect_failure("a false state was passed on", || assert!(!is_misled, "a false state was passed on"));
 }
 
 /// An excerpt replaces all that the gateway had, so its knowing of the revocation does not help.
@@ -275,7 +323,7 @@ fn a_gateway_that_runs_gets_a_false_state_from_a_voter_that_was_misled_before_th
     scene.cluster.run_for(seconds(2));
 
     let is_misled = scene.is_misled(gateway);
-    assert_limit("a false state was passed on", || assert!(!is_misled, "a false state was passed on"));
+    expect_failure("a false state was passed on", || assert!(!is_misled, "a false state was passed on"));
 }
 
 #[test]
@@ -294,7 +342,7 @@ fn an_empty_entry_of_a_revoked_node_can_replace_one_whose_leader_died_as_it_was_
     let Scene { mut cluster, behind, .. } = lose_the_leader_after_an_empty_entry(Duration::ZERO);
     cluster.run_for(seconds(3));
     let is_kept = keeps_the_true_disk(cluster, behind);
-    assert_limit("a committed entry is lost", || assert!(is_kept, "a committed entry is lost"));
+    expect_failure("a committed entry is lost", || assert!(is_kept, "a committed entry is lost"));
 }
 
 /// The leader dies `delay` after it has committed the true entry at that position. The misled voter is then back, and
@@ -368,6 +416,14 @@ fn a_voter_keeps_no_false_boots_from_a_reply_whose_sender_it_has_since_found_to_
     let (entries, head) = (cluster.newest.entries_after(cluster.position(3)), cluster.newest.position());
     let (from, news) = (Peer::Node(cluster.id(1)), Statement::Entries { entries, head });
     cluster.tell(3, |process, now| process.control.receive(now, from, news.into()));
+    let testimony = Testimony {
+        asked: cluster.now,
+        has_lease: true,
+        revoked: vec![(cluster.id(4), 1)],
+        voters: Vec::new(),
+    };
+    let (from, confirmation) = (Peer::Node(cluster.id(0)), Statement::Testimony(testimony));
+    cluster.tell(3, |process, now| process.control.receive(now, from, confirmation.into()));
     force_voter_3_and_find_no_boots(cluster);
 }
 
@@ -461,6 +517,12 @@ impl Scene {
         let mut message = Message::from(lie);
         message.link_serial = Some(1);
         self.cluster.tell(self.behind, |process, now| process.control.receive(now, from, message));
+    }
+
+    fn accuse_the_others(&mut self) {
+        let revoked = self.informed.map(|host| (self.cluster.id(host), u64::MAX)).into();
+        let (asked, voters) = (self.cluster.now, vec!["nowhere".into()]);
+        self.lie(Statement::Testimony(Testimony { asked, has_lease: true, revoked, voters }));
     }
 
     fn missed_entries(&self) -> Vec<Arc<Entry>> {

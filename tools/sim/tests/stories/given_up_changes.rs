@@ -2,7 +2,7 @@
 //! they have recorded no epoch (voter-recovery rule).
 
 use paddock_health::Code;
-use paddock_known_issue::assert_limit;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent, Role};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Interception, Sim, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
@@ -265,7 +265,7 @@ fn a_guest_without_a_token_reconnects_to_another_disk_if_a_swap_of_their_names_w
 
     assert!(cluster.open_with(token, guest.gateway, "web-1").is_err());
     let is_refused = cluster.open_as(1, guest.gateway, "web-1").is_err();
-    assert_limit("another disk", || assert!(is_refused, "the guest has reached another disk"));
+    expect_failure("another disk", || assert!(is_refused, "the guest has reached another disk"));
 }
 
 /// A block is written beyond the disk's old end, in the slot of its first.
