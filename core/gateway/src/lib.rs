@@ -26,6 +26,7 @@ mod io;
 mod jobs;
 mod numbered;
 mod object_map;
+mod old_copies;
 mod operation;
 mod probes;
 mod qos;

@@ -3,6 +3,7 @@
 //! ```text
 //! Listing, or Surveying
 //! Reading ─► Writing
+//! Reading ─► AwaitingOffers ─► Reading ─► Writing
 //! ```
 //!
 //! A block with no good copy is copied as a mark, and then the data beneath it follows. In the other order, a read of a
@@ -20,6 +21,7 @@ use paddock_wire::{Class, FencingToken, IndexPage, Reply, Target};
 
 use super::transfer::{self, Step};
 use crate::context::{Context, OperationId};
+use crate::old_copies::OldCopies;
 use crate::quorum::call::QuorumCall;
 use crate::quorum::chain::{ChainRead, Halt};
 use crate::quorum::listing::Listing;
@@ -43,6 +45,8 @@ pub(crate) struct RunningStep {
     pub(super) step: Step,
     /// The versions that were read, if some are damaged, until the data beneath those has been read too.
     lost: Option<Blocks>,
+    /// No drive had an old copy of the source left when the present read began.
+    are_offers_made: bool,
     phase: Phase,
 }
 
@@ -55,6 +59,7 @@ enum Phase {
     Paced(Time),
     Listing(Listing),
     Reading(ChainRead),
+    AwaitingOffers(OldCopies),
     Surveying(Survey),
     Writing(QuorumWrite),
 }
@@ -69,7 +74,7 @@ pub(crate) enum StepResult {
 impl RunningStep {
     pub(super) fn new(id: OperationId, (disk, transfer): (DiskId, Transfer), step: Step) -> Self {
         let (turn, phase) = (Turn::first_of(id, Class::Background), Phase::Resting(Time::ZERO));
-        Self { id, turn, disk, transfer, step, lost: None, phase }
+        Self { id, turn, disk, transfer, step, lost: None, are_offers_made: false, phase }
     }
 
     pub(super) fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
@@ -77,6 +82,7 @@ impl RunningStep {
             Phase::Resting(_) | Phase::Paced(_) => {}
             Phase::Listing(listing) => listing.accept(cx, drive, reply),
             Phase::Reading(chain) => chain.accept(cx, drive, reply),
+            Phase::AwaitingOffers(old_copies) => old_copies.accept(cx, drive, reply),
             Phase::Surveying(survey) => survey.accept(cx, drive, reply),
             Phase::Writing(write) => write.accept(cx, drive, reply),
         }
@@ -135,6 +141,7 @@ impl RunningStep {
             Phase::Resting(_) | Phase::Paced(_) => None,
             Phase::Reading(chain) => Some(chain.call()),
             Phase::Listing(Listing { call, .. })
+            | Phase::AwaitingOffers(OldCopies { call, .. })
             | Phase::Surveying(Survey { call, .. })
             | Phase::Writing(QuorumWrite { call, .. }) => Some(call),
         }
@@ -154,6 +161,14 @@ impl RunningStep {
                 Phase::Reading(chain) => {
                     let Some(found) = chain.advance(cx, tracker)? else { return Ok(None) };
                     self.after_read(cx, found.blocks)?
+                }
+                Phase::AwaitingOffers(old_copies) => {
+                    if !old_copies.advance(cx, tracker) {
+                        return Ok(None);
+                    }
+                    old_copies.call.end(tracker);
+                    (self.phase, self.are_offers_made) = (self.read(cx, Wanted::Copy)?, true);
+                    None
                 }
                 Phase::Surveying(survey) => {
                     return Ok(survey.advance(cx, tracker).map(|unsettled| match unsettled {
@@ -195,7 +210,7 @@ impl RunningStep {
     }
 
     fn begin(&mut self, cx: &Context) -> Result<(), Halt> {
-        self.lost = None;
+        (self.lost, self.are_offers_made) = (None, false);
         let call = |slot| QuorumCall::new(cx, (self.id, self.turn), slot).ok_or(IoError::Fenced);
         self.phase =
             match (self.transfer.from, self.step) {
@@ -221,11 +236,14 @@ impl RunningStep {
         match (self.step, self.lost.take()) {
             (Step::FindBlocks { .. }, _) => return Ok(Some(StepResult::Versions(blocks))),
             (_, Some(lost)) => self.write(cx, older_data(&lost, &blocks))?,
-            (_, None) => {
-                if blocks.has_damage() && !self.transfer.from.is_reconciliation() {
-                    self.lost = Some(blocks.without_data());
-                }
+            _ if !blocks.has_damage() || self.transfer.from.is_reconciliation() => self.write(cx, blocks)?,
+            _ if self.are_offers_made => {
+                self.lost = Some(blocks.without_data());
                 self.write(cx, blocks)?;
+            }
+            _ => {
+                let (call, (index, _)) = (self.call_to(cx, self.transfer.into)?, self.blocks());
+                self.phase = Phase::AwaitingOffers(OldCopies::of_sources(cx, call, self.transfer, index)?);
             }
         }
         Ok(None)

@@ -4,7 +4,7 @@
 //!
 //! Blocks keep their stamps, so a copy never changes what any read returns. It needs no lock and no
 //! attachment, and may be given up at any point. A block with no good copy is copied as a
-//! mark. But the transfer waits while a copy is only unreadable, because its end lets the source go.
+//! mark. But the transfer waits while any drive may yet have a good one, because its end lets the source go.
 //!
 //! The work goes from coarse to fine, so that its cost follows the data that is stored: it lists the objects
 //! in each slot, finds the written blocks of each object, and copies those. A reconciliation copies within its layer,
@@ -227,7 +227,7 @@ pub(crate) fn source(state: &State, transfer: Transfer, lineage: Lineage) -> Opt
 }
 
 /// The layers that the transfer copies from, one for each lineage, from the top down.
-fn sources(state: &State, transfer: Transfer) -> impl Iterator<Item = (Lineage, LayerId)> {
+pub(crate) fn sources(state: &State, transfer: Transfer) -> impl Iterator<Item = (Lineage, LayerId)> {
     let (first, most) = match transfer.from {
         TransferSource::Replicas(layer) => (layer, 1),
         TransferSource::Base(base) => (base, usize::MAX),

@@ -93,6 +93,17 @@ impl QuorumCall {
         slot.and_then(|slot| Self::new(cx, caller, slot)).ok_or(IoError::Fenced)
     }
 
+    /// Puts the question to all present drives of the cluster, in place of the slot's replicas.
+    pub(crate) fn with_every_drive(self, cx: &Context) -> Self {
+        let present = cx.view.drives().filter(|(_, record)| record.state.is_present());
+        Self { entries: present.map(|(drive, _)| ReplicaCall::new(drive)).collect(), ..self }
+    }
+
+    /// The drives that have yet to answer.
+    pub(crate) fn unanswered(&self) -> Vec<DriveId> {
+        self.entries.iter().filter(|it| it.state != CallState::Answered).map(|it| it.drive).collect()
+    }
+
     pub(crate) fn replicas(&self) -> ReplicaSet {
         self.slot.replica_set()
     }

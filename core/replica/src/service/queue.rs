@@ -58,7 +58,13 @@ impl Ticket {
     pub(super) fn of(now: Time, request: &Request) -> Option<Self> {
         let lane = match (request.class, &request.body) {
             (Class::Quiet | Class::Ordinary, _)
-            | (_, RequestBody::Ping | RequestBody::Probe | RequestBody::Hint { .. }) => return None,
+            | (
+                _,
+                RequestBody::Ping
+                | RequestBody::Probe
+                | RequestBody::Hint { .. }
+                | RequestBody::CheckOffers { .. },
+            ) => return None,
             (Class::Bulk, _) => LaneId::Bulk,
             (Class::Background, _) => LaneId::Background,
         };

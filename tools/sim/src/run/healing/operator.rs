@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use paddock_consensus::VoterState;
 use paddock_membership::{Command, Intent, MemberState, Seat, Slot, Standing};
+use paddock_types::NodeId;
 
 use crate::check::Violation;
 use crate::host::{HostId, Input, ToControl, ToNodeControl};
@@ -39,6 +40,8 @@ impl Run {
         } else if is_complete(world) && may_accept_loss(world) {
             world.totals.add_work(Work::StallsForLoss, 1);
             world.command(through, world.head().plan_loss(&[]).expect("no node is named").command());
+        } else if let Some(node) = awaited_by_flattening(world) {
+            world.command(through, Command::RemoveNode { node, force: true, clock: 0 });
         } else {
             return Ok(false);
         }
@@ -85,6 +88,14 @@ fn needs_forced_quorum(world: &World) -> bool {
     };
     world.quorum_status.as_deref().is_some_and(waits)
         && (world.may_lack_a_log() || world.head().voters().len() == 1)
+}
+
+/// A node that is gone for good, and has not been given up. A flattening waits for it if bit rot has lost a block (fill rule).
+fn awaited_by_flattening(world: &World) -> Option<NodeId> {
+    let head = world.head();
+    let mut gone = world.retired.iter().filter_map(|&host| world.host(host).node());
+    gone.find(|&node| head.member(node).is_some_and(|member| !member.is_given_up))
+        .filter(|_| head.disks().any(|disk| disk.history.flattening) && world.has_lost_blocks())
 }
 
 /// Whether every node that will ever come back has, and the others are `Out`.
