@@ -115,7 +115,13 @@ pub fn run(bytes: &[u8]) -> Reached {
                 }
                 is_accepted
             }
-            144..224 => {
+            // Random events would hardly name a transfer exactly.
+            144..152 => {
+                let ends = state.disks().filter_map(|disk| Some((disk.id, first_transfer(&state, disk.id)?)));
+                let ends = Vec::from_iter(ends.map(|(disk, transfer)| Event::Transferred { disk, transfer }));
+                apply(&mut state, ends)
+            }
+            152..224 => {
                 let events: Vec<Event> = dictionary.generate(input).unwrap_or_default();
                 let is_accepted = apply(&mut state, events.into_iter().take(4));
                 if state.epoch() > before.epoch() {
@@ -141,7 +147,8 @@ pub fn run(bytes: &[u8]) -> Reached {
             if cause.contains("handed over") {
                 reached.insert("a slot is handed over");
             }
-            if state.disks().any(|disk| has_aliases(&state, disk)) {
+            let coalesced = |state: &State| state.disks().filter(|disk| has_aliases(state, disk)).count();
+            if coalesced(&state) > coalesced(&before) {
                 reached.insert("a layer is coalesced");
             }
         }
