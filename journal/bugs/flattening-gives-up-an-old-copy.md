@@ -11,17 +11,21 @@ A flattening waited for the slot's replicas and home drives. After the move the 
 
 ## Fix
 
-A flattening takes a block for lost only once every drive is up or given up, and has been so for four leases. A returned drive offers its old copies in that time.
+A step that meets a lost block asks every drive of the cluster whether it has an old copy of the base's slot (`CheckOffers`). A drive deletes such a copy only once it has offered it. When all have said no, in one epoch, the step reads again, and only then copies a mark.
+A drive that is absent cannot be asked, so the step waits until it returns or is given up.
 
-## What remains
+The other transfers let no source go. A reconciliation writes its marks into the layer that it reads, and a coalesce stays in its slot, so an offer still reaches both.
 
-No event says that a drive has made its offers, so the four leases are a guess. A drive with very many old copies, or a paused recovery, can need longer.
-Never copying a lost block would need no guess. But a flattening copies even what the clone has overwritten, so it could then never end.
+## What else was tried
+
+- The first fix (6156f9c0) waited until every drive had been up for four leases. That was a guess. With the returned drive's resyncs held back for ten leases, the block was lost as before.
+- Never copying a lost block would need no question. But a flattening copies even what the clone has overwritten, so it could then never end.
+- The new request first went through the background lane of the drive's queue, whose invariant failed: only requests that reach the store may have a ticket.
 
 ## Cost
 
-A flattening that meets a lost block waits for four leases, and for every absent drive of the cluster. Others do not wait.
+A flattening that meets a lost block waits for every absent drive of the cluster, and during an upgrade for format 3. It then sends one request to each drive, for each page with a lost block. Other flattenings are unchanged.
 
 ## Test
 
-`a_flattening_gives_up_no_block_while_a_drive_that_was_replaced_may_have_it`.
+`a_flattening_gives_up_no_block_while_a_drive_that_was_replaced_may_have_it`, and `a_flattening_waits_for_an_old_copy_however_late_that_is_offered`, which fails with the first fix.

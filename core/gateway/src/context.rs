@@ -6,7 +6,6 @@ use std::sync::Arc;
 use paddock_membership::{Event, GatewayProcess, MoveKind, View};
 use paddock_types::{DiskId, Generation, ObjectIndex, Stamp, Time};
 
-use crate::jobs::old_copies::OldCopies;
 use crate::jobs::pacer::Pacer;
 use crate::object_map::ObjectMaps;
 use crate::quorum::floors::Floors;
@@ -35,7 +34,6 @@ pub(crate) struct Context {
     pub floors: Floors,
     pub object_maps: ObjectMaps,
     pub transfer_pacer: Pacer,
-    pub old_copies: OldCopies,
     /// Until when each disk's reads wait for a levelling, instead of restamping.
     levelling_waits: BTreeMap<DiskId, Time>,
     /// The sequence number of the latest stamp. It is shared by all disks and never reset, so that no order
@@ -57,7 +55,6 @@ impl Context {
             now: Time::ZERO,
             view,
             transfer_pacer: Pacer::new(tuning.transfer_bytes_per_second),
-            old_copies: OldCopies::default(),
             tuning,
             is_stopping: false,
             out: VecDeque::new(),

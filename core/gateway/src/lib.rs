@@ -26,7 +26,6 @@ mod io;
 mod jobs;
 mod numbered;
 mod object_map;
-mod old_copies;
 mod operation;
 mod probes;
 mod qos;

@@ -2,7 +2,7 @@
 //! [`transfer`] needs no attachment, and falls to the gateway inside one of the disk's replicas.
 
 pub(crate) mod consistency_check;
-pub(crate) mod old_copies;
+mod old_copies;
 pub(crate) mod pacer;
 pub(crate) mod recovery;
 mod step;

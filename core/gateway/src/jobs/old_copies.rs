@@ -1,26 +1,51 @@
-//! Decides when a flattening may take a block for lost. A drive that has lost its seat may still have the block, and
-//! offers it only to the slot of the clone's base (fill rule). The state does not know which drives have such old copies.
+//! Waits until a flattening may take a block for lost. A drive that has lost its seat may still have the block, and
+//! offers it only to the slot of the clone's base (fill rule). The state does not know which drives have such old copies,
+//! so all are asked.
 
-use paddock_membership::{MemberState, State};
-use paddock_types::{Epoch, Time};
+use paddock_membership::{Format, Transfer};
+use paddock_types::{DriveId, ObjectIndex, SlotId};
+use paddock_wire::{Reply, RequestBody};
 
-/// An old copy is offered within seconds, once the slot's holders are running and verified.
-const LEASES_FOR_OFFERS: u32 = 4;
+use super::transfer::sources;
+use crate::IoError;
+use crate::context::Context;
+use crate::quorum::call::QuorumCall;
+use crate::quorum::tracker::ReplicaTracker;
 
-#[derive(Debug, Default)]
-pub(crate) struct OldCopies {
-    /// The last epoch in which a drive left or rejoined, and since when all drives are known to be up after that.
-    all_up: Option<(Epoch, Time)>,
+#[derive(Debug)]
+pub(super) struct OldCopies {
+    pub(super) call: QuorumCall,
+    slots: Vec<SlotId>,
 }
 
 impl OldCopies {
-    /// Whether every drive that the operator has not given up has had the time to offer its old copies.
-    pub(crate) fn are_offered(&mut self, view: &State, now: Time) -> bool {
-        if view.drives().any(|(drive, it)| it.state != MemberState::Up && !view.is_given_up(drive)) {
-            return false;
+    /// Those of the slots that have this object of the transfer's sources. Fails if some drive cannot be asked, unless
+    /// the operator has given it up.
+    pub(super) fn of_sources(
+        cx: &Context,
+        call: QuorumCall,
+        transfer: Transfer,
+        index: ObjectIndex,
+    ) -> Result<Self, IoError> {
+        let view = &cx.view;
+        let is_awaited = |drive| !view.is_present(drive) && !view.is_given_up(drive);
+        if view.format() < Format::THIRD || view.drives().any(|(drive, _)| is_awaited(drive)) {
+            return Err(IoError::Damaged);
         }
-        self.all_up.take_if(|&mut (epoch, _)| epoch != view.last_departure());
-        let &mut (_, since) = self.all_up.get_or_insert((view.last_departure(), now));
-        now >= since + view.settings().lease * LEASES_FOR_OFFERS
+        let disks = sources(view, transfer).filter_map(|(lineage, _)| view.disk_of(lineage));
+        Ok(Self { call: call.with_every_drive(cx), slots: disks.map(|disk| disk.slot_of(index)).collect() })
+    }
+
+    pub(super) fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
+        self.call.accept(cx, drive, reply, |answer| answer.is_done().then_some(()));
+    }
+
+    /// Sends whatever requests are needed now, and returns whether all have been offered.
+    pub(super) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> bool {
+        let unanswered = self.call.unanswered();
+        for &drive in &unanswered {
+            self.call.ask(cx, tracker, drive, || RequestBody::CheckOffers { slots: self.slots.clone() });
+        }
+        unanswered.is_empty()
     }
 }

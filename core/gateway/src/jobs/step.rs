@@ -19,9 +19,9 @@ use paddock_types::{
 };
 use paddock_wire::{Class, FencingToken, IndexPage, Reply, Target};
 
+use super::old_copies::OldCopies;
 use super::transfer::{self, Step};
 use crate::context::{Context, OperationId};
-use crate::old_copies::OldCopies;
 use crate::quorum::call::QuorumCall;
 use crate::quorum::chain::{ChainRead, Halt};
 use crate::quorum::listing::Listing;

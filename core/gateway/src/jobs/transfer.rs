@@ -227,7 +227,7 @@ pub(crate) fn source(state: &State, transfer: Transfer, lineage: Lineage) -> Opt
 }
 
 /// The layers that the transfer copies from, one for each lineage, from the top down.
-pub(crate) fn sources(state: &State, transfer: Transfer) -> impl Iterator<Item = (Lineage, LayerId)> {
+pub(super) fn sources(state: &State, transfer: Transfer) -> impl Iterator<Item = (Lineage, LayerId)> {
     let (first, most) = match transfer.from {
         TransferSource::Replicas(layer) => (layer, 1),
         TransferSource::Base(base) => (base, usize::MAX),
