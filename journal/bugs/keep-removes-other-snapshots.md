@@ -18,6 +18,7 @@ A new command with the new rule would have needed one event for 256 disks. But a
 ## Cost
 
 Each removal is a command. A nightly job of 40,000 disks so adds 40,000 of the 250,000 records that the audit log keeps.
+The first version removed 256 for each request, and a review found that a large backlog then crawled. It is now 2,048.
 Names with a word that changes, such as `night-2027-Mar-14`, need `--prefix`.
 
 ## Test

@@ -11,6 +11,7 @@ Old snapshots were removed only after the new one had been taken, for which ther
 ## Fix
 
 A disk that has no room first loses the oldest snapshot of the series, if that would go anyway. Only one goes, and never the series' last, because the new snapshot may yet fail.
+The first version took the oldest even if a clone kept its layer. That made no room, so each repeat removed another, as a review showed. It now passes such snapshots over.
 
 ## Cost
 

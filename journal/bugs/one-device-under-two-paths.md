@@ -27,6 +27,7 @@ Two smaller guards cover devices without a serial number. A node formats such bl
 ## Cost
 
 Blank drives in an enclosure that gives them all one serial number and WWID must be added one at a time. A blank device without a serial number that hangs holds up the formatting of others like it.
+A spare that holds a copy of a serving drive must be cleared by hand, as the refusal says. Another serial number proves nothing, since a mapping over a path has one too.
 Without a serial number, `init` and `join` still accept both paths, and the node leaves the second out. `join --erase` erases what it is told to, although another node may use that through another path.
 
 ## Tests

@@ -14,6 +14,7 @@ The script skips a disk that has the night's list. That alone would leave two ru
 Uploading under a temporary name and renaming would not do: a repeat that succeeds may have other contents than the later diffs need.
 
 The restore script had a fault of the same kind, since it had never been tried with a failure. If a diff failed, it left a finished disk of an earlier night under the wanted name, and could not be run again. It now moves that disk to the trash.
+The first version did so by name, and a review had it remove another disk under its VM. The script now goes by the id that `import --json` prints, which `a_restore_that_fails_removes_no_other_disk_that_has_got_its_name` checks.
 
 ## Cost
 

@@ -137,6 +137,11 @@ fn a_job_goes_on_when_its_disk_has_the_most_snapshots_that_it_may() {
     assert!(refusal(&rig, "disk snapshot --all day-2 --keep 1").contains("256"));
     rig.run("disk snapshot --all hour-256 --keep 255");
     assert_eq!(snapshots_of(&rig, "vm")[..2], ["day-1", "hour-2"]);
+    for hour in [2, 3] {
+        rig.run(&format!("disk clone vm@hour-{hour} clone-{hour}"));
+    }
+    assert!(refusal(&rig, "disk snapshot vm hour-257 --keep 254").contains("256"));
+    assert_eq!(snapshots_of(&rig, "vm").len(), 256, "snapshots went although that made no room");
     rig.run("disk snapshot --all hour-257 --keep 2");
     assert_eq!(snapshots_of(&rig, "vm"), ["day-1", "hour-256", "hour-257"]);
 }

@@ -98,7 +98,7 @@ impl LocalDrive {
         let Some(same) = serving.find(|it| first_page(it.path.as_ref()).as_ref() == Some(&offered)) else {
             return Ok(());
         };
-        Err(drive_problem(DriveError::Duplicate { path: self.offer.path().into(), name: same.name.clone() }))
+        Err(drive_problem(DriveError::Duplicate { path: self.offer.path().into(), name: same.name.clone() }).next("if it is certainly another device, clear it with blkdiscard --zeroout --length 1M, and repeat this"))
     }
 
     /// Makes the drive ready for the node, and then calls `tell_node`.

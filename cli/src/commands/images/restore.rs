@@ -39,9 +39,20 @@ struct Base {
     checksum: Option<Checksum>,
 }
 
-/// `import` and `apply` return the bytes of data that they copied.
+/// The disk that an import has made, and the bytes of data in it.
+pub(super) struct Imported {
+    pub(super) id: u64,
+    pub(super) bytes: u64,
+}
+
 impl Copier<'_> {
-    pub(super) fn import(&self, input: &Input, name: &str, is_raw: bool, size: Option<u64>) -> Outcome<u64> {
+    pub(super) fn import(
+        &self,
+        input: &Input,
+        name: &str,
+        is_raw: bool,
+        size: Option<u64>,
+    ) -> Outcome<Imported> {
         let (failed, mut head) = (file_error(input.path), Vec::new());
         (&input.file).take(SIGNATURE_BYTES as u64).read_to_end(&mut head).map_err(failed)?;
         let mut tail = vec![0; input.length.map_or(0, |_| head.len())];
@@ -85,7 +96,7 @@ impl Copier<'_> {
         mut stream: impl Read,
         name: &str,
         size: Option<u64>,
-    ) -> Outcome<u64> {
+    ) -> Outcome<Imported> {
         let path = input.path.display();
         let Some(size) = size.or(input.length) else {
             return Err(Problem::new(
@@ -130,7 +141,7 @@ impl Copier<'_> {
         mut backup: Reader<impl Read>,
         name: &str,
         size: Option<u64>,
-    ) -> Outcome<u64> {
+    ) -> Outcome<Imported> {
         if size.is_some_and(|size| size != backup.header().size()) {
             let message = format!("the backup is of a disk of {} bytes", backup.header().size());
             return Err(Problem::new(Kind::Invalid, "wrong_size", message)
@@ -153,13 +164,17 @@ impl Copier<'_> {
         name: &str,
         size: u64,
         fill: impl FnOnce(&mut nbd::Client) -> Outcome<u64>,
-    ) -> Outcome<u64> {
+    ) -> Outcome<Imported> {
         input.catch_signals()?;
         // An import that was killed a moment ago may still have the name.
         if self.admin.disk(name).is_ok_and(|disk| disk.unfinished.is_some()) {
             _ = self.await_unused(name, "");
         }
-        self.admin.begin_import(name, self.id.0, &NewImport { size, labels: self.labels.clone().into() })?;
+        let new = self.admin.begin_import(
+            name,
+            self.id.0,
+            &NewImport { size, labels: self.labels.clone().into() },
+        )?;
         let filled = self.open(name).and_then(|mut disk| {
             // The name may have gone to another disk before the open.
             if self.admin.disk(name)?.unfinished.is_none_or(|unfinished| unfinished.copy != self.id.0) {
@@ -171,9 +186,10 @@ impl Copier<'_> {
         if filled.is_err() {
             _ = self.admin.abandon_import(name, self.id.0);
         }
-        filled
+        filled.map(|bytes| Imported { id: new.id, bytes })
     }
 
+    /// Returns the bytes of data that it copied.
     pub(super) fn apply(&self, input: &Input, name: &str, force: bool) -> Outcome<u64> {
         // A file is checked first, so that a damaged one does not even grow the disk.
         if input.length.is_some() {

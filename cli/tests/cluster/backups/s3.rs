@@ -250,3 +250,18 @@ fn a_restore_that_fails_leaves_no_disk_of_an_earlier_night_and_can_be_repeated()
     jobs.assert_every_night_restores();
     assert!(jobs.fails(&jobs.restore(2)) && contents(&rig, "copy-2") == jobs.images[1]);
 }
+
+#[test]
+fn a_restore_that_fails_removes_no_other_disk_that_has_got_its_name() {
+    let rig = small_cluster(1);
+    let mut jobs = Jobs::new(&rig);
+    jobs.day_and_night();
+    jobs.day_and_night();
+    let replace = "[[ $* != *.diff.zst ]] || { paddock disk remove copy-2 --with-snapshots --force --yes; \
+                   paddock disk create copy-2 1M; } >&2";
+    succeed(bash(&rig, r#"sed -i "1a $1" bin/rclone"#).arg(replace));
+
+    assert!(jobs.fails(&jobs.restore(2)));
+
+    assert_eq!(rig.admin().disk("copy-2").unwrap().size, MIB as u64);
+}

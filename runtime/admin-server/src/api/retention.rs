@@ -52,7 +52,10 @@ impl<'a> Retention<'a> {
         }
         match view.check_group(&[disk.id], self.newest) {
             // The new snapshot may yet fail, so only one makes room for it, and never the last of the series.
-            Err(Refusal::TooManySnapshots { .. }) => Vec::from_iter(all_but((self.keep - 1).max(1)).pop()),
+            Err(Refusal::TooManySnapshots { .. }) => {
+                let makes_room = |it: &&Snapshot| view.clones_of(it.layer).next().is_none();
+                Vec::from_iter(all_but((self.keep - 1).max(1)).into_iter().rfind(makes_room))
+            }
             _ => Vec::new(),
         }
     }

@@ -1,11 +1,14 @@
 //! Snapshots of many disks in one request.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
-use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use paddock_admin_types::{BatchProgress, Kind, Problem, RefusedGroup, SnapshotBatch};
 use paddock_membership::{Command, View};
 use paddock_types::DiskId;
+use tokio::time::timeout;
 
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader};
 use super::disks::find_disk;
@@ -14,7 +17,8 @@ use super::snapshots::await_seals;
 use super::{ApiError, JsonResult};
 
 /// Bounds the proposals of one request. Further snapshots go with its repeats.
-const MAX_REMOVALS: usize = SnapshotBatch::MAX_DISKS;
+const MAX_REMOVALS: usize = 2048;
+const REMOVALS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Snapshot many disks, those of each group at one moment, and remove their oldest snapshots. It may be repeated
 #[utoipa::path(
@@ -75,7 +79,8 @@ async fn remove_surplus(
         let command = Command::RemoveSnapshot { disk, name: snapshot.name.clone() };
         cluster.commit_command(key.with(&snapshot.id), view, command)
     }));
-    join_all(removals).await;
+    _ = timeout(REMOVALS_TIMEOUT, stream::iter(removals).buffer_unordered(SnapshotBatch::MAX_DISKS).count())
+        .await;
 }
 
 fn find_group(view: &View, names: &[String]) -> Result<Vec<DiskId>, Problem> {
