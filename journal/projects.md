@@ -27,5 +27,5 @@ A check in each handler would be forgotten in the next handler. So there are thr
 A command that breaks a quota is applied and undone, which is cheap since the state's collections are persistent. Checking beforehand would have needed code for creating, batches, imports,
 clones, growth, diffs that grow a disk, restoring from the trash and relabelling.
 
-A quota counts sizes, and not used bytes. Those are not in the state, and refusing a guest's write is far worse than refusing a command. Snapshots do not count,
-since an operator's seven nightly snapshots would take seven eighths of each customer's quota.
+A quota counts sizes, and not used bytes. Those are not in the state, and refusing a guest's write is far worse than refusing a command. An operator's snapshots do not count,
+since seven nightly snapshots would take seven eighths of each customer's quota. The project's own, and its trash, [count since format 3](bugs/project-escapes-its-limits-and-quota.md).

@@ -15,7 +15,7 @@ A disk is in the project that its label `project` names.")]
 pub(crate) enum Command {
     /// List the projects, with their disks and quotas
     List,
-    /// Limit the sum of the sizes of a project's disks
+    /// Limit the sum of the sizes of a project's disks, snapshots and trash
     Quota {
         #[arg(value_parser = parse_name)]
         name: String,
@@ -50,10 +50,11 @@ fn rows(projects: &[Project]) -> String {
             it.name.clone(),
             it.disks.to_string(),
             size(it.provisioned_bytes),
+            size(it.footprint_bytes),
             it.quota_bytes.map_or("none".to_owned(), size),
         ]
     };
-    table(["NAME", "DISKS", "PROVISIONED", "QUOTA"], projects.iter().map(row))
+    table(["NAME", "DISKS", "PROVISIONED", "FOOTPRINT", "QUOTA"], projects.iter().map(row))
 }
 
 fn parse_quota(text: &str) -> Result<Option<u64>, String> {

@@ -68,10 +68,11 @@ impl Command {
                 client.purge_disk(&name)?;
                 context.show(&json!({ "purged": 1 }), format!("purged {name}"));
             }
-            Self::Purge { confirmation, .. } => purge_all(context, &client, &confirmation)?,
+            Self::Purge { confirmation, .. } => purge_all(context, &client.as_of_now()?, &confirmation)?,
             Self::Keep { time, confirmation } => {
                 let settings = match time {
                     Some(time) => {
+                        let client = client.as_of_now()?;
                         confirm_shortening(&client, time, &confirmation)?;
                         let change = SettingsChange::TrashMs(time.as_millis().try_into().unwrap_or(u64::MAX));
                         client.change_settings(&change)?

@@ -6,8 +6,11 @@ use std::process::{Command, Stdio};
 
 use paddock_admin_types::{AuditEntry, Disk, ListedCredential, ListedToken, Project, Status, Token};
 use paddock_dev::Options;
+use paddock_known_issue::expect_failure;
+use paddock_load::Client;
 use serde::de::DeserializeOwned;
 
+use crate::api::Api;
 use crate::rig::{self, Rig, succeed};
 
 /// An admin who has joined with a limited token.
@@ -180,16 +183,79 @@ fn no_way_of_adding_bytes_passes_a_quota() {
         rig.command(&format!("disk import {} more --label project=shop", image.display())),
         "over_quota",
     );
-    shop.run("disk create fits 8M");
-    let full =
-        Project { name: "shop".into(), disks: 2, provisioned_bytes: 24 << 20, quota_bytes: Some(24 << 20) };
+    shop.is_refused("over_quota", &["disk create fits 8M", "disk snapshot web more"]);
+    rig.run("disk create fits 8M --label project=shop");
+    let full = Project {
+        name: "shop".into(),
+        disks: 2,
+        provisioned_bytes: 24 << 20,
+        footprint_bytes: 40 << 20,
+        quota_bytes: Some(24 << 20),
+    };
     assert_eq!(shop.json::<Vec<Project>>("project list"), [full]);
 
     rig.run("project quota shop 1M");
-    shop.run("disk snapshot web still-works");
+    rig.run("disk snapshot web still-works");
     shop.run("disk remove fits --yes");
     rig.run("project quota shop none");
     shop.run("trash restore old");
+}
+
+#[test]
+fn neither_a_repeat_nor_a_clone_shows_a_project_the_disk_of_another() {
+    let rig = small();
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    let api = Api::new(&shop.config.with_file_name("admin.pem"), rig.member("n1").address.parse().unwrap());
+    let create = || api.call("POST /disks", &["idempotency-key: 1"], r#"{"name": "web", "size": 1048576}"#);
+    assert_eq!(create().0, 200);
+
+    rig.run("disk label web project=bank");
+    rig.run("disk rename web secret");
+    rig.run("disk snapshot secret secret-plan");
+    rig.run("disk clone secret@secret-plan gift --label project=shop");
+
+    assert_eq!(create().1["code"], "forgotten");
+    let origin = shop.json::<Vec<Disk>>("disk list").remove(0).clone_of.unwrap();
+    assert!(!origin.contains("secret"), "{origin}");
+}
+
+#[test]
+fn a_project_can_lower_the_limits_that_an_operator_set_and_cannot_lift_them() {
+    let rig = small();
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    shop.run("disk create web 16M");
+    let limit = |how: &str| shop.json::<Disk>(&format!("disk limit web {how}")).limits.operations_per_second;
+    rig.run("disk limit web --operations 100");
+
+    assert_eq!(limit("--operations 50"), Some(50));
+    for how in ["--operations 200", "--none", "--bytes 1M"] {
+        assert_eq!(limit(how), Some(100), "{how}");
+    }
+
+    rig.run("disk limit web --none");
+    assert_eq!(limit("--operations 200"), Some(200));
+    assert_eq!(limit("--none"), None);
+}
+
+#[test]
+fn a_revoked_gateway_gets_no_token_that_would_keep_the_disk_from_other_hosts() {
+    let rig = small();
+    rig.run("disk create web 16M");
+    rig.run("credential revoke gateway g1 --yes");
+
+    assert_refused(rig.command("attachment create web --host g1"), "host_revoked");
+
+    rig.run("attachment create web --host n1");
+}
+
+#[test]
+fn a_project_s_disk_cannot_be_opened_at_a_gateway_that_it_was_never_given_to() {
+    let rig = small();
+    Limited::join(&rig, "shop-script", "--project shop").run("disk create web 16M");
+
+    let stranger = Client::open(&rig.uri("web"), rig::WAIT_TIMEOUT);
+
+    expect_failure("any gateway", || assert!(stranger.is_err(), "any gateway can open the disk"));
 }
 
 #[test]

@@ -112,7 +112,7 @@ impl Proposer {
         self.resend_all();
         let mut settled = Vec::new();
         self.unsent.retain(|&Proposal { id, ref event }| {
-            if let (Event::Command(..), Some(outcome)) = (event, state.outcome_of(id)) {
+            if let (Some(_), Some(outcome)) = (event.as_command(), state.outcome_of(id)) {
                 settled.push((id, outcome.clone()));
                 self.open.remove(&checksum(event));
                 return false;

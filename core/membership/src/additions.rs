@@ -5,33 +5,47 @@
 
 use std::fmt;
 
+use imbl::OrdMap;
+use paddock_types::{DiskId, Position};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::lost_entries::LostEntries;
-use crate::{Format, State};
+use crate::{Format, Limits, State};
 
 /// Only events of [`Format::THIRD`] or later add to these, so they are empty in an earlier format.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Additions {
     pub(crate) lost_entries: LostEntries,
+    /// The limits that operators have set, which a disk's project cannot raise.
+    pub(crate) ceilings: OrdMap<DiskId, Limits>,
+    /// When a project's credential asked for snapshots of each disk. Those count against its quota.
+    pub(crate) project_snapshots: OrdMap<DiskId, Vec<Position>>,
 }
 
 /// One field of [`Additions`], as it is encoded. A new kind goes last.
 #[derive(Serialize, Deserialize)]
 enum Table {
     LostEntries(LostEntries),
+    Ceilings(OrdMap<DiskId, Limits>),
+    ProjectSnapshots(OrdMap<DiskId, Vec<Position>>),
 }
 
 impl Additions {
     fn tables(&self) -> Vec<Table> {
-        let Self { lost_entries } = self.clone();
-        vec![Table::LostEntries(lost_entries)]
+        let Self { lost_entries, ceilings, project_snapshots } = self.clone();
+        vec![
+            Table::LostEntries(lost_entries),
+            Table::Ceilings(ceilings),
+            Table::ProjectSnapshots(project_snapshots),
+        ]
     }
 
     fn with(mut self, table: Table) -> Self {
         match table {
             Table::LostEntries(table) => self.lost_entries = table,
+            Table::Ceilings(table) => self.ceilings = table,
+            Table::ProjectSnapshots(table) => self.project_snapshots = table,
         }
         self
     }

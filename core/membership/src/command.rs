@@ -354,6 +354,10 @@ impl Command {
         }
     }
 
+    pub(crate) fn creates_a_disk(&self) -> bool {
+        matches!(self, Self::CreateDisk(_) | Self::CreateDisks(_) | Self::BeginImport { .. })
+    }
+
     /// Every existing disk that the command names.
     pub fn disks(&self) -> impl Iterator<Item = DiskId> {
         let groups = if let Self::SnapshotDisks { groups, .. } = self { groups.as_slice() } else { &[] };
@@ -367,6 +371,7 @@ impl Command {
             Self::CreateDisk(new) | Self::BeginImport { new, .. } => new.labels.bytes(),
             Self::CreateDisks(disks) => disks.iter().map(of_new).sum(),
             Self::Clone { labels, .. } => labels.bytes(),
+            Self::CreateToken { token, .. } => 128 + token.label.len(),
             Self::LabelDisk { set, unset, .. } => {
                 set.bytes() + unset.iter().map(|key| key.len() + 3).sum::<usize>()
             }

@@ -4,7 +4,7 @@
 
 use paddock_types::{DiskId, Scope};
 
-use crate::{Command, Disk, Label, LabelTotals, Labels, Outcome, Refusal, State, View};
+use crate::{Command, Disk, Label, LabelTotals, Labels, Moment, Outcome, Refusal, State, View};
 
 const KEY: &str = "project";
 
@@ -16,6 +16,38 @@ impl State {
 
     pub fn project_totals(&self, project: &str) -> LabelTotals {
         self.label_totals(&Label::new(KEY, project))
+    }
+
+    /// The most data that the project can have stored: in its disks, its own snapshots and the trash. The state does
+    /// not know how much was written, so each layer counts at its disk's size.
+    pub fn footprint(&self, project: &str) -> u64 {
+        let disks = self.disks.labels().disks_with(&Label::new(KEY, project)).filter_map(|id| self.disk(id));
+        disks
+            .map(|disk| disk.size.saturating_mul(self.counted_layers(disk) as u64))
+            .fold(0, u64::saturating_add)
+    }
+
+    /// Leaves out operators' snapshots, and layers that only wait to be coalesced, so that a removal makes room at once.
+    fn counted_layers(&self, disk @ Disk { history, .. }: &Disk) -> usize {
+        let own = self.additions.project_snapshots.get(&disk.id);
+        let is_own = |requested: Moment| own.is_some_and(|own| own.contains(&requested.position));
+        let of_operators = history.snapshots.iter().filter(|it| !is_own(it.requested)).count();
+        let is_coming =
+            (history.pending.is_some() && is_own(history.requested)) || !history.pending_clones.is_empty();
+        let leaving = self.hidden_layers(disk).filter(|(_, children)| children.len() < 2).count();
+        usize::from(!disk.is_purged()) + usize::from(is_coming) + history.sealed.len()
+            - leaving
+            - of_operators
+    }
+
+    /// Like [`Self::check_quotas`], for a command of the project's own.
+    pub(crate) fn check_footprint(&self, before: &Self, project: &str) -> Outcome {
+        let Some(quota) = self.quota(project) else { return Ok(()) };
+        let needed = self.footprint(project);
+        if needed > quota && needed > before.footprint(project) {
+            return Err(Refusal::FootprintOverQuota { project: project.to_owned(), quota, needed });
+        }
+        Ok(())
     }
 
     /// The projects that have a quota, and then those that have a disk. One may so come twice.

@@ -218,6 +218,17 @@ pub enum Refusal {
     LabelTaken { name: String, token: Token },
     #[error("{name} has {max} tokens, which is the limit\n  next:  paddock attachment list {name}")]
     TooManyTokens { name: String, max: usize },
+    #[error(
+        "the disks, snapshots and trash of project {project} would count for {needed} bytes, and its quota is {quota}\n  \
+         cause: each snapshot that the project took counts at its disk's size\n  \
+         next:  paddock trash purge NAME, or remove snapshots"
+    )]
+    FootprintOverQuota { project: String, quota: u64, needed: u64 },
+    #[error(
+        "{host} cannot use a token, because its credential was revoked\n  \
+         next:  give it a new credential, and start its gateway"
+    )]
+    HostRevoked { host: String },
 }
 
 /// Why nodes may not stop now.

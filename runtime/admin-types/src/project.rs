@@ -7,7 +7,10 @@ super::json! {
         pub disks: u64,
         /// The sum of the disks' sizes. Snapshots and the trash do not count.
         pub provisioned_bytes: u64,
-        /// The most that `provisioned_bytes` may grow to.
+        /// That sum with the trash, and with each snapshot that the project took, at its disk's size.
+        #[serde(default)]
+        pub footprint_bytes: u64,
+        /// The most that `provisioned_bytes` may grow to, and that the project itself may raise `footprint_bytes` to.
         pub quota_bytes: Option<u64>,
     }
 

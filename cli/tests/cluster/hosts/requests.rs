@@ -49,6 +49,34 @@ fn a_late_removal_spares_a_newer_snapshot_whose_name_ends_like_the_path_of_a_pre
 }
 
 #[test]
+fn a_late_purge_spares_a_disk_with_a_snapshot_that_its_caller_never_saw() {
+    let site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    let purge = "DELETE /disks/vm?purge=true&snapshots=remove";
+    let seen = format!("paddock-seen: {}", site.api().call("GET /position", &[], "").1);
+    let without_position = site.api().hold_up(purge, &[]);
+
+    site.run("disk snapshot vm keep-this");
+
+    assert_eq!(site.api().call(purge, &[&seen], "").1["code"], "overtaken");
+    assert_eq!(without_position.finish().1["code"], "held_up");
+    assert!(site.run("disk snapshots vm").contains("keep-this"));
+}
+
+#[test]
+fn a_repeated_request_for_a_token_gets_the_first_token_with_its_expiry() {
+    let site = Site::with_nodes(1);
+    let wanted = r#"{"role": "admin", "lasts_seconds": 1}"#;
+    let create = || site.api().call("POST /tokens", &["idempotency-key: 51ab"], wanted);
+    let first = create();
+    let expires = first.1["expires"].as_u64().unwrap();
+
+    until("the token has expired", || paddock_daemon::unix_time() >= expires);
+
+    assert_eq!(create(), first);
+}
+
+#[test]
 fn a_change_that_gets_no_answer_says_that_its_outcome_is_unknown() {
     let mut site = Site::with_nodes(3);
     let client =

@@ -17,17 +17,24 @@ impl Change<'_> {
         id: ProposalId,
         command: &Command,
         from: &Provenance,
+        carry_out: fn(&mut Self, &Command, &Provenance) -> Outcome,
     ) -> Outcome {
         let words =
             if self.state.outcome_of(id).is_none() { self.state.records_for(command) } else { Vec::new() };
-        let outcome = self.command_once(id, command, from);
+        let outcome = self.command_once(id, command, from, carry_out);
         let in_part = self.state.partial_refusal(&std::mem::take(&mut self.passed_over));
         let refusal = outcome.as_ref().err().map(ToString::to_string).or(in_part);
         self.audited.extend(words.into_iter().map(|words| self.state.audit(words, from, refusal.clone())));
         outcome
     }
 
-    fn command_once(&mut self, id: ProposalId, command: &Command, from: &Provenance) -> Outcome {
+    fn command_once(
+        &mut self,
+        id: ProposalId,
+        command: &Command,
+        from: &Provenance,
+        carry_out: fn(&mut Self, &Command, &Provenance) -> Outcome,
+    ) -> Outcome {
         self.state.check_caller(from.caller.as_ref())?;
         if let Some(earlier) = self.state.outcome_of(id) {
             return earlier.clone();
@@ -45,7 +52,7 @@ impl Change<'_> {
         let outcome = if self.state.has_overtaken(command, from.seen) {
             Err(Refusal::Overtaken)
         } else {
-            self.command_within_limits(command, from.caller.as_ref())
+            carry_out(self, command, from)
         };
         let (command, product) = match outcome {
             Ok(()) => (

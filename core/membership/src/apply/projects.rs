@@ -1,18 +1,53 @@
-//! Holds commands to their callers' scopes, and projects to their quotas.
+//! Holds commands to their callers' scopes, and projects to their quotas and to the limits that operators have set.
+
+use paddock_types::DiskId;
 
 use super::{Change, Outcome, check_name};
-use crate::{Caller, Command};
+use crate::{Command, Limits, Provenance};
 
 impl Change<'_> {
     /// A command that breaks a quota is applied and then undone, so no command needs to know of quotas.
-    pub(super) fn command_within_limits(&mut self, command: &Command, caller: Option<&Caller>) -> Outcome {
-        caller.map_or(Ok(()), |caller| self.state.check_scope(&caller.scope, command))?;
+    pub(super) fn command_within_limits(&mut self, command: &Command, from: &Provenance) -> Outcome {
+        from.caller.as_ref().map_or(Ok(()), |caller| self.state.check_scope(&caller.scope, command))?;
         if self.state.quotas.is_empty() {
             return self.command(command);
         }
         let before = (self.state.clone(), self.causes.clone());
         self.command(command)?;
         self.state.check_quotas(&before.0, command).inspect_err(|_| (*self.state, self.causes) = before)
+    }
+
+    /// Follows a project's command for the disk, which may have asked for a snapshot.
+    pub(super) fn note_project_snapshot(&mut self, disk: DiskId) {
+        let now = self.state.position;
+        let Some(disk) = self.state.disks.share(disk).filter(|it| it.history.requested.position == now)
+        else {
+            return;
+        };
+        let own = self.state.additions.project_snapshots.entry(disk.id).or_default();
+        own.retain(|&earlier| disk.history.snapshots.iter().any(|it| it.requested.position == earlier));
+        own.push(now);
+    }
+
+    /// Records an operator's limits, which the disk's project cannot raise.
+    pub(super) fn set_ceiling(&mut self, disk: DiskId, limits: Limits) {
+        if limits.operations_per_second.or(limits.bytes_per_second).is_some() {
+            self.state.additions.ceilings.insert(disk, limits);
+        } else {
+            self.state.additions.ceilings.remove(&disk);
+        }
+    }
+
+    /// Lowers the limits that a project has set. A refusal would fail the attachment for which a driver sets them.
+    pub(super) fn hold_to_ceiling(&mut self, disk: DiskId) {
+        let Some(&ceiling) = self.state.additions.ceilings.get(&disk) else { return };
+        let lower = |rates: [Option<_>; 2]| rates.into_iter().flatten().min();
+        let wanted = *self.disk_mut(disk).limits;
+        self.disk_mut(disk).limits.set(Limits {
+            operations_per_second: lower([wanted.operations_per_second, ceiling.operations_per_second]),
+            bytes_per_second: lower([wanted.bytes_per_second, ceiling.bytes_per_second]),
+            burst: wanted.burst.min(ceiling.burst),
+        });
     }
 
     pub(super) fn set_quota(&mut self, project: &str, bytes: Option<u64>) -> Outcome {

@@ -354,3 +354,8 @@ pub fn vm_on(process: GatewayProcess) -> Key {
 pub fn name(number: u8) -> Key {
     Key::Name([number; 16])
 }
+
+pub fn admin_of(project: &str) -> Caller {
+    let scope = Scope { read_only: false, project: Some(project.into()) };
+    Caller { subject: format!("admin/{project}"), serial: 1, basis: 0, scope }
+}

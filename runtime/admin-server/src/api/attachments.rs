@@ -92,7 +92,7 @@ pub(super) async fn await_gateway(cluster: &Cluster, is_behind: impl Fn(&View) -
     let wait = async {
         let mut view = cluster.view().await?;
         while is_behind(&view)? {
-            view = cluster.handle.view_at(view.position().next()).await;
+            view = cluster.view_after(&view).await;
         }
         Ok::<_, ApiError>(())
     };

@@ -11,9 +11,13 @@ use paddock_admin_types::{Kind, Problem, VoterProcess, VoterState};
 use paddock_consensus::{self as consensus, QuorumStatus, fits_an_entry};
 use paddock_credentials::Identity;
 use paddock_daemon::{Handle, unix_time};
-use paddock_membership::{Caller, Command, Disk, Era, Event, Outcome, ProposalId, Provenance, Reports, View};
+use paddock_membership::{
+    Caller, Command, Disk, Era, Event, Format, JoinToken, Outcome, ProposalId, Provenance, Refusal, Reports,
+    View,
+};
 use paddock_types::{Generation, NodeId, Position, Scope};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 use xxhash_rust::xxh3::xxh3_128;
@@ -43,6 +47,8 @@ pub(crate) struct Cluster {
     pub(super) opened_at: Generation,
     /// The method and path of the connection's one request, for the audit log.
     pub(super) request: Arc<OnceLock<String>>,
+    /// Keeps the commands of a batch in their order, and from taking a thread each.
+    pub(super) dry_runs: Arc<Mutex<()>>,
     pub(super) last_count: Arc<super::usage::LastCount>,
 }
 
@@ -50,6 +56,7 @@ pub(crate) struct Cluster {
 pub(super) struct Committed {
     pub(super) view: Arc<View>,
     id: ProposalId,
+    scope: Scope,
 }
 
 /// The replicated state, together with what the voters know from heartbeats.
@@ -99,6 +106,7 @@ impl Cluster {
             handle,
             caller: None,
             request: Arc::default(),
+            dry_runs: Arc::default(),
             last_count: Arc::default(),
         }
     }
@@ -116,6 +124,11 @@ impl Cluster {
             self.commit(ProposalId(rand::random()), introduction).await.ok_or_else(no_quorum)??;
         }
         Ok(self.within_scope(view))
+    }
+
+    /// Waits for a later view than this one.
+    pub(super) async fn view_after(&self, view: &View) -> Arc<View> {
+        self.within_scope(self.handle.view_at(view.position().next()).await)
     }
 
     pub(super) fn scope(&self) -> Scope {
@@ -171,11 +184,11 @@ impl Cluster {
         let view = self.view().await?;
         if let Some(outcome) = key.outcome_in(&view) {
             outcome.clone()?;
-            return Ok(Committed { view, id: key.id });
+            return Ok(Committed { view, id: key.id, scope: self.scope() });
         }
         let command = make_command(&view).unwrap_or_else(|ApiError(problem)| self.logged_refusal(problem));
         self.commit_command(key, &view, command).await?;
-        Ok(Committed { view: self.within_scope(self.handle.view()), id: key.id })
+        Ok(Committed { view: self.within_scope(self.handle.view()), id: key.id, scope: self.scope() })
     }
 
     /// Waits until no quorum of replicas can serve a host that is fenced in this view. Replicas that are cut off
@@ -213,12 +226,17 @@ impl Cluster {
             return Err(bad_position().into());
         }
         let provenance = self.provenance(key.seen.unwrap_or(self.opened_at));
+        let destroys_unseen = view.would_destroy_unseen(&command, provenance.seen);
         // This node may have been behind when the connection was opened, and the client may know of the change. So
         // the refusal stays out of the log, where it would also decide the client's next copy of the request.
-        if key.seen.is_none() && view.has_overtaken(&command, provenance.seen) {
+        if key.seen.is_none() && (destroys_unseen || view.has_overtaken(&command, provenance.seen)) {
             return Err(held_up().into());
         }
-        let event = Event::Command(command, provenance);
+        // An earlier format has no event that is checked for this where it is applied.
+        if destroys_unseen && view.format() < Format::THIRD {
+            command = self.logged_refusal(ApiError::from(Refusal::Overtaken).0);
+        }
+        let event = view.event_for(command, provenance);
         // The voters silently drop an event that is too large or of too new a format, so it is refused here.
         self.handle.view().admits(&event)?;
         if !fits_an_entry(&event) {
@@ -229,7 +247,15 @@ impl Cluster {
             )
             .into());
         }
+        self.dry_run(key.id, event.clone()).await;
         Ok(self.commit(key.id, event).await.ok_or_else(|| no_quorum().with_unknown_outcome())??)
+    }
+
+    /// If applying the event panics, that happens here. From the log it would stop every node, again at each start.
+    async fn dry_run(&self, id: ProposalId, event: Event) {
+        let _turn = self.dry_runs.lock().await;
+        let view = self.handle.view();
+        run_blocking(move || view.dry_run_event(id, &event)).await;
     }
 
     fn provenance(&self, seen: Generation) -> Provenance {
@@ -268,14 +294,18 @@ impl Cluster {
 }
 
 impl Committed {
-    /// The disk that the command made or changed, even if it has been removed since.
+    /// The disk that the command made or changed, even if it has been removed since. One that has left the caller's
+    /// project is not shown.
     pub(super) fn disk(&self) -> Result<&Disk, Problem> {
-        self.view.disk_of_command(self.id).ok_or_else(forgotten)
+        let is_visible =
+            |disk: &&Disk| self.scope.project.as_deref().is_none_or(|it| disk.project() == Some(it));
+        self.view.disk_of_command(self.id).filter(is_visible).ok_or_else(forgotten)
     }
 
-    /// The serial of the token that the command made.
-    pub(super) fn serial(&self) -> Result<u64, Problem> {
-        self.view.serial_of_command(self.id).ok_or_else(forgotten)
+    /// The token that the command made, and its serial.
+    pub(super) fn join_token(&self) -> Result<(u64, &JoinToken), Problem> {
+        let serial = self.view.serial_of_command(self.id).ok_or_else(forgotten)?;
+        Ok((serial, self.view.join_token(serial).ok_or_else(forgotten)?))
     }
 }
 

@@ -8,6 +8,7 @@ use paddock_admin_types::{
     Kind, KnownCredentials, ListedCredential, ListedToken, NewToken, Problem, Revocation, Revoked, Token,
 };
 use paddock_credentials::{Identity, Invitation, Role, Scope, Serial, check_name};
+use paddock_daemon::unix_time;
 use paddock_membership::{Command, JoinToken, View};
 use paddock_types::{GatewayId, NodeId, Position};
 use serde::Deserialize;
@@ -52,18 +53,20 @@ pub(super) async fn create_token(
         .next("start the node on which `paddock init` ran, and list it in admin.toml")
         .into());
     };
-    let expires = SystemTime::now() + Duration::from_secs(request.lasts_seconds.into());
-    let seconds = expires.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     let token = Box::new(JoinToken {
         role: role.to_string(),
         name: request.name.clone(),
         scope: scope.clone(),
         maker: (maker.name.clone(), maker.serial.0),
-        expires: seconds,
+        expires: unix_time() + u64::from(request.lasts_seconds),
     });
     let make = |_: &View| Ok(Command::MakeToken { token, clock: Serial::now().0 });
-    let serial = Serial(cluster.command(key.with(&request), make).await?.serial()?);
-    let maker = (maker.subject(), maker.serial);
+    let committed = cluster.command(key.with(&request), make).await?;
+    // A repeat must get the first token, which expires when that does, and ends with its first maker's revocation.
+    let (serial, first) = committed.join_token()?;
+    let (serial, seconds) = (Serial(serial), first.expires);
+    let maker = (Role::Admin.subject(&first.maker.0), Serial(first.maker.1));
+    let expires = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
     let invitation = Invitation { role, name: request.name, serial, maker, expires, issuer, scope };
     Ok(Json(Token { token: authority.invite(invitation).reveal(), serial: serial.0, expires: seconds }))
 }

@@ -286,6 +286,10 @@ pub(super) fn describe(view: &View, disk: &membership::Disk, used: &Used) -> Dis
     let history = &disk.history;
     let clone_of = view.base(disk.top).and_then(|base| {
         let origin = view.disk_of(view.layer(base)?.lineage)?;
+        // A project does not see the names of another's disk and snapshot.
+        if view.listed_disk(origin.id).is_none() {
+            return Some(format!("{}{}", membership::Disk::ID_SEPARATOR, origin.id.0));
+        }
         let snapshot = origin.history.snapshots.iter().find(|snapshot| snapshot.layer == base);
         Some(snapshot.map_or_else(|| origin.name.clone(), |it| format!("{}@{}", origin.name, it.name)))
     });

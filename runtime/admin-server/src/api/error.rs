@@ -43,7 +43,8 @@ impl From<Refusal> for ApiError {
             Refusal::Forgotten => (Kind::TimedOut, "outcome_unknown"),
             Refusal::Revoked { .. } => (Kind::Failed, "revoked"),
             Refusal::Forbidden { .. } => (Kind::Failed, FORBIDDEN),
-            Refusal::OverQuota { .. } => (Kind::Conflict, "over_quota"),
+            Refusal::OverQuota { .. } | Refusal::FootprintOverQuota { .. } => (Kind::Conflict, "over_quota"),
+            Refusal::HostRevoked { .. } => (Kind::Conflict, "host_revoked"),
             Refusal::NoSuchToken => (Kind::NotFound, "no_such_token"),
             Refusal::Token(_) => (Kind::Failed, "not_enrolled"),
             Refusal::ByNode(ref problem) => match serde_json::from_str(problem) {

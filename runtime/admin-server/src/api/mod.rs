@@ -88,6 +88,7 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
             caller: Some(caller),
             opened_at,
             request: Arc::default(),
+            dry_runs: Arc::default(),
             last_count: last_count.clone(),
         };
         let router = router

@@ -39,6 +39,7 @@ fn describe(view: &View, name: &str) -> Project {
         name: name.to_owned(),
         disks: totals.disks,
         provisioned_bytes: totals.bytes.try_into().unwrap_or(u64::MAX),
+        footprint_bytes: view.footprint(name),
         quota_bytes: view.quota(name),
     }
 }

@@ -54,7 +54,7 @@ pub(super) async fn await_seals(
 ) -> Committed {
     let sealed = async {
         while is_pending(&committed) {
-            committed.view = cluster.handle.view_at(committed.position().next()).await;
+            committed.view = cluster.view_after(&committed).await;
         }
     };
     _ = timeout(SEAL_TIMEOUT, sealed).await;

@@ -1,0 +1,98 @@
+//! The checks that format 3 has added to commands about disks. An [`Event::Command`] lacks them, because a stored log
+//! must replay as it was first applied.
+
+use paddock_types::{DiskId, GatewayId, Position};
+
+use super::{Change, Outcome};
+use crate::tables::Product;
+use crate::{Command, Event, Format, Provenance, Refusal, State};
+
+impl Change<'_> {
+    /// Whichever step refuses the command, nothing is left of the earlier ones.
+    pub(super) fn strict_command(&mut self, command: &Command, from: &Provenance) -> Outcome {
+        let (before, causes) = (self.state.clone(), self.causes.clone());
+        let outcome = self.command_and_checks(command, from, &before);
+        if outcome.is_err() {
+            (*self.state, self.causes) = (before, causes);
+            self.ended_copies.clear();
+        }
+        outcome
+    }
+
+    /// The command's own refusals come first, since they say more.
+    fn command_and_checks(&mut self, command: &Command, from: &Provenance, before: &State) -> Outcome {
+        self.command_within_limits(command, from)?;
+        if before.would_destroy_unseen(command, from.seen) {
+            return Err(Refusal::Overtaken);
+        }
+        let project = from.caller.as_ref().and_then(|caller| caller.scope.project.as_deref());
+        match *command {
+            Command::CreateToken { ref token, .. } => before.check_host_is_not_revoked(token.host)?,
+            Command::LimitDisk { disk, .. } if project.is_some() => self.hold_to_ceiling(disk),
+            Command::LimitDisk { disk, limits } => self.set_ceiling(disk, limits),
+            // An operator's snapshot counts once only a clone keeps it, but that must not prevent its removal.
+            Command::RemoveSnapshot { .. } | Command::RemoveDisk { .. } | Command::PurgeDisk { .. } => {
+                return Ok(());
+            }
+            _ => {}
+        }
+        let Some(project) = project else { return Ok(()) };
+        for disk in command.disks() {
+            self.note_project_snapshot(disk);
+        }
+        self.state.check_footprint(before, project)
+    }
+}
+
+impl State {
+    /// The event that gives the command all the checks that the cluster's format has.
+    pub fn event_for(&self, command: Command, from: Provenance) -> Event {
+        let is_about_disks = command.disks().next().is_some()
+            || command.creates_a_disk()
+            || matches!(command, Command::SetTrash(_));
+        if is_about_disks && self.format() >= Format::THIRD {
+            Event::StrictCommand(command, from)
+        } else {
+            Event::Command(command, from)
+        }
+    }
+
+    /// Whether the command would destroy something that has come or changed after `seen` (command rule).
+    pub fn would_destroy_unseen(&self, command: &Command, seen: Position) -> bool {
+        match *command {
+            Command::RollBack { disk, .. } | Command::PurgeDisk { disk } => self.has_changed(disk, seen),
+            Command::RemoveDisk { disk, how } => {
+                let mut later = self.outcomes.after(seen);
+                self.has_changed(disk, seen)
+                    || self.has_new_snapshot_reader(disk, seen)
+                    || (!how.purge && later.any(|it| matches!(it.command, Some(Command::SetTrash(_)))))
+            }
+            Command::SetTrash(stay) => {
+                let last_removal = self.trash.oldest_first.get_max();
+                stay < self.settings.trash && last_removal.is_some_and(|&(removed, _)| removed > seen)
+            }
+            _ => false,
+        }
+    }
+
+    /// Any command counts, so that none can be overlooked. A batch of snapshots has no product, and shows in the history.
+    fn has_changed(&self, disk: DiskId, seen: Position) -> bool {
+        self.outcomes.after(seen).any(|record| record.product == Product::Disk(disk))
+            || self.disk(disk).is_some_and(|disk| disk.history.requested.position > seen)
+    }
+
+    fn has_new_snapshot_reader(&self, disk: DiskId, seen: Position) -> bool {
+        let snapshots = self.disk(disk).into_iter().flat_map(|disk| &disk.history.snapshots);
+        snapshots.flat_map(|it| self.owners.readers_of(it.id)).any(|reader| reader.since > seen)
+    }
+
+    /// The log may not know a credential that was made from the authority's file. So a host that has started since its
+    /// revocation counts as having a new one.
+    fn check_host_is_not_revoked(&self, host: GatewayId) -> Outcome {
+        let gateway = self.gateway(host).ok_or(Refusal::NoSuchGateway)?;
+        let subject = format!("{}/{}", if self.is_of_node(host) { "node" } else { "gateway" }, gateway.name);
+        let is_revoked = self.credentials.were_all_revoked_after(&subject, gateway.since)
+            && self.is_revoked(&subject, self.serial_of(&subject).unwrap_or(0));
+        if is_revoked { Err(Refusal::HostRevoked { host: gateway.name.clone() }) } else { Ok(()) }
+    }
+}

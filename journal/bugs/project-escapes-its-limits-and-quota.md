@@ -1,0 +1,30 @@
+# A project could lift an operator's limits, and store far more than its quota
+
+## How it showed
+
+Both were stated limits, which a review of the known bugs reopened. `disk limit --none` worked with a project's credential. A disk of the quota's size could have 256 full snapshots, go to the trash, and be followed by the next.
+
+## Cause
+
+The state did not know who had set a limit or taken a snapshot, and the quota counted only disks that were not removed.
+
+## Fix
+
+The state keeps an operator's limits as a ceiling, and lowers the project's to it. Refusing would fail every attachment of a Cinder volume whose type allows more than the ceiling.
+
+A project's own commands are held to its [footprint](../../docs/access.md#projects-and-quotas).
+
+| Other cure | Why not |
+| --- | --- |
+| Count every snapshot. This was written first. | An operator's seven nightly snapshots would take seven eighths of the quota. |
+| Hold operators to the footprint too. | One full project would fail a batch of snapshots for all. |
+| Count used bytes. | They are not in the state, and change after the check. |
+
+## Cost
+
+A project with a quota needs room for its snapshots and its trash, however little was written. Each of its commands visits all its disks, which was not timed.
+Limits and snapshots from before format 3 have no known author: such a limit is no ceiling, and such a snapshot does not count.
+
+## Test
+
+*cluster* `a_project_can_lower_the_limits_that_an_operator_set_and_cannot_lift_them` and `no_way_of_adding_bytes_passes_a_quota`; *membership* `a_project_s_snapshots_and_trash_count_against_its_quota_until_they_are_gone`.
