@@ -6,6 +6,7 @@
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::str::FromStr;
 use std::sync::LazyLock;
 use std::{fs, io};
 
@@ -80,10 +81,19 @@ pub fn names_of(Process { pid, .. }: Process) -> io::Result<Vec<String>> {
     Ok(name.into_iter().chain(program).collect())
 }
 
+pub fn parent_of(child: Process) -> io::Result<Option<Process>> {
+    const PARENT: usize = 1;
+    stat_field(child.pid, PARENT)?.map_or(Ok(None), process)
+}
+
 fn start_time(pid: u32) -> io::Result<Option<u64>> {
-    /// Counted from the first field after the process's name, which may itself contain anything.
-    const FIELD: usize = 19;
-    Ok(read(pid, "stat")?.and_then(|stat| stat.rsplit_once(") ")?.1.split(' ').nth(FIELD)?.parse().ok()))
+    const START_TIME: usize = 19;
+    stat_field(pid, START_TIME)
+}
+
+/// Fields are counted from the first after the process's name, which may itself contain anything.
+fn stat_field<T: FromStr>(pid: u32, field: usize) -> io::Result<Option<T>> {
+    Ok(read(pid, "stat")?.and_then(|stat| stat.rsplit_once(") ")?.1.split(' ').nth(field)?.parse().ok()))
 }
 
 /// `None` if the process has gone, or `/proc` hides it. Any other failure is passed on: a key that was made without

@@ -10,7 +10,7 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 
 use super::{complaint_of, raw, small_cluster, tool};
-use crate::rig::{Rig, succeed, until};
+use crate::rig::{Background, Rig, succeed, until};
 
 const MIB: u64 = 1 << 20;
 
@@ -128,6 +128,24 @@ fn the_jobs_of_fio_may_overwrite_each_other() {
         let job = format!("--rw=randwrite --iodepth=8 --loops=8 --numjobs=4 {kind}");
         succeed(&mut tool(&format!("fio --name=all --ioengine=nbd --uri={} {job}", rig.uri("vm"))));
     }
+}
+
+#[test]
+fn a_second_run_of_fio_does_not_get_the_disk_of_the_first() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    let fio = format!("fio --name=all --ioengine=nbd --uri={} --rw=write", rig.uri("vm"));
+    let endless =
+        "--thread --time_based --runtime=1h --rate_iops=50 --buffer_pattern=0x01 --output=/dev/null";
+    let _first = Background::spawn(&mut tool(&format!("{fio} {endless}")));
+    let mut snapshots = 0..;
+    until("the first has written", || {
+        let snapshot = format!("vm@s{}", snapshots.next().unwrap());
+        rig.run(&format!("disk snapshot {snapshot}"));
+        rig.client(&snapshot).read(0, 1).unwrap() == [1]
+    });
+
+    assert!(!tool(&fio).output().unwrap().status.success(), "two runs wrote one disk");
 }
 
 #[test]

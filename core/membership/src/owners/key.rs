@@ -6,7 +6,7 @@ use std::str::FromStr;
 use paddock_types::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::CopyId;
+use crate::{CopyId, Format};
 
 /// Stands for one client, and is the same whenever that client reconnects. Its front end supplies it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,10 +19,12 @@ pub enum Key {
     /// Any other process, at the socket with this hash of its path. Such a program may serve one guest after
     /// another. A reconnection goes to the same path, so at another path the process is another client.
     Program(Process, u32),
-    /// All the jobs on one host of the programs that write a disk together, such as fio.
+    /// Stands for all [`Key::Jobs`] of one host, before [`Format::THIRD`].
     Shared,
     /// An import, an export or an apply.
     Copy(CopyId),
+    /// The jobs that this process has started, of a program such as fio whose jobs write a disk together.
+    Jobs(Process),
 }
 
 /// A process on a gateway's host. No other process of any machine is ever described alike.
@@ -60,17 +62,23 @@ impl Key {
         matches!(self, Self::Copy(_))
     }
 
+    /// The key as a cluster of this format can record it.
+    #[must_use]
+    pub fn in_format(self, format: Format) -> Self {
+        if matches!(self, Self::Jobs(_)) && format < Format::THIRD { Self::Shared } else { self }
+    }
+
     /// The process whose end proves that the client will never come back.
     pub fn process(self) -> Option<Process> {
         match self {
             Self::Vm(process) | Self::Program(process, _) => Some(process),
-            Self::Token(_) | Self::Name(_) | Self::Shared | Self::Copy(_) => None,
+            Self::Token(_) | Self::Name(_) | Self::Shared | Self::Copy(_) | Self::Jobs(_) => None,
         }
     }
 
     /// Whether the client may open the disk again after losing a connection, and repeat its writes.
     pub fn may_reconnect(self) -> bool {
-        !matches!(self, Self::Shared | Self::Copy(_))
+        !matches!(self, Self::Shared | Self::Copy(_) | Self::Jobs(_))
     }
 
     /// Whether the client may be behind a network or a relay, and so can give a connection up unseen.
@@ -88,7 +96,7 @@ impl Key {
                 hash[4..].fill(0);
                 Self::Name(hash)
             }
-            Self::Token(_) | Self::Shared | Self::Copy(_) => self,
+            Self::Token(_) | Self::Shared | Self::Copy(_) | Self::Jobs(_) => self,
         }
     }
 

@@ -142,7 +142,7 @@ fn describe(view: &View, export: &str, attachment: &Attachment) -> DiskAttachmen
         Key::Token(token) => (KeyKind::Token, Some(token)),
         Key::Name(_) => (KeyKind::Name, None),
         Key::Vm(_) | Key::Program(..) => (KeyKind::Process, None),
-        Key::Shared => (KeyKind::SharedWriters, None),
+        Key::Shared | Key::Jobs(_) => (KeyKind::SharedWriters, None),
         Key::Copy(_) => (KeyKind::Copy, None),
     };
     let is_running = |gateway: &paddock_membership::GatewayMember| {

@@ -24,7 +24,7 @@ const RELAYS: [&str; 10] = [
 /// The programs that are treated differently from the rest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Programs {
-    /// The names of those whose processes may write one disk together.
+    /// The names of those whose processes of one run may write one disk together.
     pub shared_writers: Vec<String>,
     /// Words that occur in the names of those whose process is one virtual machine.
     pub hypervisors: Vec<String>,
@@ -89,8 +89,10 @@ impl PlainNames {
         is_known: impl FnOnce(Key) -> bool,
     ) -> io::Result<Result<Key, Anonymous>> {
         let names = keys::names_of(peer)?;
-        if let Some(key) = self.programs.special_key(peer, &names) {
-            return Ok(Ok(key));
+        match self.programs.special_key(peer, &names) {
+            Some(Key::Jobs(job)) => return Ok(Ok(Key::Jobs(starter_of(job, &names)?))),
+            Some(key) => return Ok(Ok(key)),
+            None => {}
         }
         let sign = self.relays.sign_of(peer.pid)?;
         let key = keys::of_program(peer, &self.socket);
@@ -99,6 +101,16 @@ impl PlainNames {
         }
         Ok(self.programs.check_direct(&names, sign).map(|()| key))
     }
+}
+
+/// The job's furthest ancestor in an unbroken line of processes with its names.
+fn starter_of(mut job: Process, names: &[String]) -> io::Result<Process> {
+    while let Some(parent) = keys::parent_of(job)?
+        && keys::names_of(parent)? == names
+    {
+        job = parent;
+    }
+    Ok(job)
 }
 
 impl Programs {
@@ -119,7 +131,7 @@ impl Programs {
         if names.iter().any(|name| self.hypervisors.iter().any(|word| name.contains(word))) {
             Some(Key::Vm(process))
         } else {
-            names.first().filter(|name| self.shared_writers.contains(name)).map(|_| Key::Shared)
+            names.first().filter(|name| self.shared_writers.contains(name)).map(|_| Key::Jobs(process))
         }
     }
 }
@@ -134,7 +146,7 @@ mod tests {
         let key_of = |names: [&str; 2]| Programs::default().special_key(process, &names.map(str::to_owned));
         assert_eq!(key_of(["web-1", "qemu-system-x86_64"]), Some(Key::Vm(process)));
         assert_eq!(key_of(["fio", "kvm"]), Some(Key::Vm(process)));
-        assert_eq!(key_of(["fio", "fio"]), Some(Key::Shared));
+        assert_eq!(key_of(["fio", "fio"]), Some(Key::Jobs(process)));
         assert_eq!(key_of(["nbdcopy", "nbdcopy"]), None);
     }
 }
