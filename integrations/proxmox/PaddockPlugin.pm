@@ -105,8 +105,15 @@ my sub export_of ($storeid, $volname, $snapshot = undef) {
     return disk($storeid, $volname) . ($snapshot ? "\@$snapshot" : '');
 }
 
-my sub new_name ($class, $storeid, $scfg, $vmid, $name) {
-    return $class->find_free_diskname($storeid, $scfg, $vmid, 'raw') if !$name;
+# A running VM may be refused a new disk under a name that it has had, so the names in the trash are not used again.
+my sub free_name ($storeid, $scfg, $vmid) {
+    my @disks = map { paddock($scfg, $_, qw(list --prefix), "$storeid.")->@* } qw(disk trash);
+    my %is_taken = map { $_->{name} =~ /^\Q$storeid\E\.(?:vm|base)-$vmid-disk-(\d+)\z/ ? ($1 => 1) : () } @disks;
+    return "vm-$vmid-disk-" . first { !$is_taken{$_} } 0 .. keys(%is_taken);
+}
+
+my sub new_name ($storeid, $scfg, $vmid, $name) {
+    return free_name($storeid, $scfg, $vmid) if !$name;
     die "the name '$name' does not start with 'vm-$vmid-'\n" if $name !~ /^(vm|base)-$vmid-/;
     return $name;
 }
@@ -166,7 +173,7 @@ sub volume_has_feature ($class, $scfg, $feature, $storeid, $volname, $snapshot =
 
 sub alloc_image ($class, $storeid, $scfg, $vmid, $format, $name, $kibibytes, @) {
     die "Paddock's disks are raw, and not $format\n" if $format ne 'raw';
-    $name = new_name($class, $storeid, $scfg, $vmid, $name);
+    $name = new_name($storeid, $scfg, $vmid, $name);
     paddock($scfg, qw(disk create), disk($storeid, $name), "${kibibytes}K");
     return $name;
 }
@@ -179,7 +186,7 @@ sub free_image ($class, $storeid, $scfg, $volname, @) {
 }
 
 sub rename_volume ($class, $scfg, $storeid, $volname, $vmid, $name = undef, @) {
-    $name = new_name($class, $storeid, $scfg, $vmid, $name);
+    $name = new_name($storeid, $scfg, $vmid, $name);
     $class->deactivate_volume($storeid, $scfg, $volname);
     paddock($scfg, qw(disk rename), disk($storeid, $volname), disk($storeid, $name));
     return "$storeid:$name";
@@ -267,7 +274,7 @@ sub create_base ($class, $storeid, $scfg, $volname, @) {
 }
 
 sub clone_image ($class, $scfg, $storeid, $volname, $vmid, $snapshot = undef, @) {
-    my $name = new_name($class, $storeid, $scfg, $vmid, undef);
+    my $name = new_name($storeid, $scfg, $vmid, undef);
     paddock($scfg, qw(disk clone), export_of($storeid, $volname, $snapshot), disk($storeid, $name));
     return $name;
 }
@@ -359,7 +366,7 @@ sub volume_export ($class, $scfg, $storeid, $output, $volname, $format, $snapsho
 sub volume_import ($class, $scfg, $storeid, $input, $volname, $format, $snapshot, $since, $with_snapshots, $may_rename = 0, @) {
     check_stream($format, $since, $with_snapshots);
     if ($may_rename && $class->list_images($storeid, $scfg, undef, ["$storeid:$volname"])->@*) {
-        $volname = new_name($class, $storeid, $scfg, ($class->parse_volname($volname))[2], undef);
+        $volname = new_name($storeid, $scfg, ($class->parse_volname($volname))[2], undef);
     }
     my ($bytes) = PVE::Storage::Plugin::read_common_header($input);
     my @words = (qw(disk import --raw --socket), setting($scfg, 'socket'), '--size', $bytes =~ /(\d+)/);

@@ -8,6 +8,7 @@ Found by independent tests of the drivers, which called the plugin in the order 
 | A VM with a cloud-init drive did not start. | Proxmox asks for the path before it activates the drive, and got an NBD address that the drive's token then shut out. | Such a drive always has its device's path. |
 | A host's shutdown stopped the gateway before the guests. | The units were ordered only before libvirt's. | They are ordered before Proxmox's too. |
 | A template's resizing succeeded, but its clones and exports kept the old size. | Those read its snapshot. | It is refused. |
+| A running VM was refused a new disk, after one had been deleted and its gateway had once restarted. | The new disk got the old name, under which the VM's key was revoked. | A name is not used again while its disk is in the trash. After that, this can still happen. |
 | Freeing a volume twice failed. | The plugin died at any refusal. | It ignores a disk that is gone. |
 
 Taking the disk over at once was rejected. The plugin cannot tell a restart from a live migration whose source's gateway is restarting, and would cut that guest off.
@@ -22,4 +23,4 @@ A mapped volume has a token, which no hold ends, so it still moves with its firs
 
 ## Tests
 
-The last three subtests of `integrations/proxmox/tests/vms.t`, and the package's test of what is installed.
+The last four subtests of `integrations/proxmox/tests/vms.t`, and the package's test of what is installed.

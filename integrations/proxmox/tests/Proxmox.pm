@@ -11,11 +11,6 @@ $INC{"PVE/$_.pm"} = __FILE__ for qw(INotify Storage/Plugin);
 sub PVE::INotify::nodename () { $HOST }
 
 package PVE::Storage::Plugin {
-    sub find_free_diskname ($class, $storeid, $scfg, $vmid, @) {
-        my %taken = map { ($_->{volid} =~ /-disk-(\d+)$/ ? $1 : '') => 1 } $class->list_images($storeid, $scfg, $vmid)->@*;
-        return "vm-$vmid-disk-" . (grep { !$taken{$_} } 0 .. 99)[0];
-    }
-
     sub write_common_header ($output, $bytes) { syswrite($output, pack('Q<', $bytes)) }
 
     sub read_common_header ($input) {

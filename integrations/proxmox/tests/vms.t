@@ -105,6 +105,11 @@ subtest 'a volume can be freed twice, and a cloud-init drive has its path before
     is(refusal(sub { $plugin->free_image('pool', $scfg, $drive) }), 'none') for 1, 2;
 };
 
+subtest "a new disk does not get the name of one that its VM has just given up" => sub {
+    $plugin->free_image('pool', $scfg, $plugin->alloc_image('pool', $scfg, 104, 'raw', undef, 4));
+    is($plugin->alloc_image('pool', $scfg, 104, 'raw', undef, 4), 'vm-104-disk-1');
+};
+
 subtest 'a VM that is restarted on another host alone has a disk that it only reads, and can grow it' => sub {
     my $paddock = "paddock --config $folder/admin.toml";
     my $archive = $plugin->alloc_image('pool', $scfg, 103, 'raw', undef, 8192);
