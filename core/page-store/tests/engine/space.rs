@@ -270,3 +270,17 @@ fn no_bytes_of_a_guest_lie_where_a_host_looks_for_signatures() {
         );
     }
 }
+
+/// A coalesce gives a disk's top layer another id, and a write that waits goes on under that.
+#[test]
+fn a_reservation_that_is_repeated_under_other_ids_of_its_layer_takes_its_space_once() {
+    let mut bench = Bench::new(settings(6 * MIB));
+    let empty = bench.store.free_bytes(ReserveAccess::Ordinary);
+    for object in (1..=8).map(|layer| object(0, layer, 0)) {
+        let versions = build_at(object.index, BlockRange::new(0, 256), false, |_| version(1, Data));
+        let until = Time::ZERO + Duration::from_secs(3600);
+        bench.apply(Op::Reserve { object, versions, reserve_access: ReserveAccess::Ordinary, until });
+    }
+    bench.apply(write(object(0, 0, 0), 0..256, version(1, Data)));
+    assert_eq!(bench.store.free_bytes(ReserveAccess::Ordinary), empty - MIB);
+}

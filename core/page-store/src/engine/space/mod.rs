@@ -104,7 +104,7 @@ impl Space {
         amount: Amount,
         until: Time,
     ) -> Admission {
-        self.reservations.end_all(requester, object, blocks.range());
+        self.reservations.end_all(requester, object, blocks);
         if self.reservations.has_too_many(requester) {
             return Admission::Refused;
         }

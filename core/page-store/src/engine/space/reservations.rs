@@ -10,11 +10,13 @@
 //! A gateway writes a block in one request at a time, so its newest reservation for a block replaces any
 //! earlier one. Otherwise each write that was abandoned, or never reached this store, would count the same
 //! blocks once more, and a store with much free space would refuse a guest as full.
+//!
+//! A coalesce can give a layer another id while a write waits. So a write is also recognised in any layer, by its stamp.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_store_api::Requester;
-use paddock_types::{BlockRange, Blocks, ObjectId, Stamp, Time};
+use paddock_types::{Blocks, LayerId, ObjectId, Stamp, Time};
 
 use super::limits::Amount;
 
@@ -26,6 +28,7 @@ const MAX_RESERVATIONS_PER_REQUESTER: usize = 1 << 15;
 pub(super) struct Reservations {
     open: BTreeMap<Key, Open>,
     by_expiry: BTreeSet<(Time, Key)>,
+    by_write: BTreeMap<(Key, Stamp), Key>,
     totals: BTreeMap<Requester, Total>,
 }
 
@@ -84,6 +87,7 @@ impl Reservations {
         let key = (reservation.requester, object, write.start);
         self.open.insert(key, Open { reservation, end: write.range().end, stamp: write.highest_stamp() });
         self.by_expiry.insert((reservation.until, key));
+        self.by_write.insert(in_any_layer(key, write.highest_stamp()), key);
         let total = self.totals.entry(reservation.requester).or_default();
         *total = Total { reservations: total.reservations + 1, amount: total.amount + reservation.amount };
     }
@@ -93,22 +97,28 @@ impl Reservations {
     pub(super) fn end(&mut self, requester: Requester, object: ObjectId, write: &Blocks) {
         if !self.open.is_empty() {
             let stamp = write.highest_stamp();
-            self.end_overlapping(requester, object, write.range(), |open| open.stamp <= stamp);
+            self.end_overlapping(requester, object, write, |open| open.stamp <= stamp);
         }
     }
 
-    /// Ends every reservation of this requester that overlaps the range.
-    pub(super) fn end_all(&mut self, requester: Requester, object: ObjectId, range: BlockRange) {
-        self.end_overlapping(requester, object, range, |_| true);
+    /// Ends every reservation of this requester that overlaps the write.
+    pub(super) fn end_all(&mut self, requester: Requester, object: ObjectId, write: &Blocks) {
+        self.end_overlapping(requester, object, write, |_| true);
     }
 
     fn end_overlapping(
         &mut self,
         requester: Requester,
         object: ObjectId,
-        range: BlockRange,
+        write: &Blocks,
         is_over: impl Fn(&Open) -> bool,
     ) {
+        let range = write.range();
+        if let Some(&key) =
+            self.by_write.get(&in_any_layer((requester, object, range.start), write.highest_stamp()))
+        {
+            self.remove(key);
+        }
         let before_end = self.open.range((requester, object, 0)..(requester, object, range.end)).rev();
         let overlapping = before_end.take_while(|(_, open)| open.end > range.start);
         for key in Vec::from_iter(overlapping.filter(|(_, open)| is_over(open)).map(|(&key, _)| key)) {
@@ -122,7 +132,7 @@ impl Reservations {
         }
     }
 
-    /// The index by expiry and the totals agree with the open reservations.
+    /// The indexes and the totals agree with the open reservations.
     pub(super) fn check_invariants(&self) {
         let mut totals = BTreeMap::<Requester, Total>::new();
         for (&key, Open { reservation, .. }) in &self.open {
@@ -134,7 +144,7 @@ impl Reservations {
             *total =
                 Total { reservations: total.reservations + 1, amount: total.amount + reservation.amount };
         }
-        assert_eq!(self.by_expiry.len(), self.open.len());
+        assert_eq!([self.by_expiry.len(), self.by_write.len()], [self.open.len(); 2]);
         assert_eq!(self.totals, totals);
     }
 
@@ -142,6 +152,7 @@ impl Reservations {
         let Some(open) = self.open.remove(&key) else { return };
         let Reservation { requester, amount, until, .. } = open.reservation;
         self.by_expiry.remove(&(until, key));
+        self.by_write.remove(&in_any_layer(key, open.stamp));
         let total =
             self.totals.get_mut(&requester).expect("every space reservation is in its requester's total");
         *total = Total { reservations: total.reservations - 1, amount: total.amount - amount };
@@ -149,4 +160,8 @@ impl Reservations {
             self.totals.remove(&requester);
         }
     }
+}
+
+fn in_any_layer((requester, object, start): Key, stamp: Stamp) -> (Key, Stamp) {
+    ((requester, ObjectId { layer: LayerId(0), ..object }, start), stamp)
 }
