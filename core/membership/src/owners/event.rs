@@ -3,7 +3,7 @@
 use paddock_types::{DiskId, GatewayId, Position, is_plain_name};
 use serde::{Deserialize, Serialize};
 
-use crate::{BitmapBase, Disk, Event, GatewayProcess, Key, SnapshotId, Step};
+use crate::{BitmapBase, Disk, Event, Format, GatewayProcess, Key, SnapshotId, Step};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OwnerEvent {
@@ -80,6 +80,15 @@ impl OwnerEvent {
         }
     }
 
+    pub(crate) fn format(&self) -> Format {
+        let is_new = |key: Key| key.in_format(Format::FIRST) != key;
+        let has_new_key = match self {
+            Self::Report(report) => report.steps.iter().any(|it| is_new(it.key)),
+            &Self::RevokedEnded { key, .. } => is_new(key),
+        };
+        if has_new_key { Format::THIRD } else { Format::default() }
+    }
+
     /// An upper estimate of what its lists and names take on the wire.
     pub(crate) fn listed_bytes(&self) -> usize {
         match self {
@@ -92,5 +101,28 @@ impl OwnerEvent {
 impl From<OwnerEvent> for Event {
     fn from(event: OwnerEvent) -> Self {
         Self::Owner(Box::new(event))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Process, Session};
+
+    #[test]
+    fn a_report_needs_the_format_of_its_keys() {
+        for format in [Format::FIRST, Format::THIRD] {
+            let key = Key::Jobs(Process { boot: 1, pid: 1, started: 1 }).in_format(format);
+            let report = Event::from(OwnerEvent::Report(KeyReport {
+                disk: DiskId(1),
+                snapshot: None,
+                by: GatewayProcess { gateway: GatewayId::of("g1"), session: Session(1) },
+                replaces: Position(1),
+                serial: 1,
+                steps: vec![KeyStep { key, step: Step::Connect, bases: Vec::new() }],
+                is_unwritten: false,
+            }));
+            assert_eq!(report.format() == Format::THIRD, format == Format::THIRD);
+        }
     }
 }
