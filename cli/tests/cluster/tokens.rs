@@ -240,6 +240,23 @@ fn a_token_that_has_lost_a_connection_gets_every_dirty_bitmap_but_a_later_one_of
     back_up(&rig.issue("vm --host g1 --read-only --label next"), 0).unwrap();
 }
 
+/// The next night's connection looks just like the last night's that reconnects.
+#[test]
+fn a_token_gets_the_next_night_s_dirty_bitmap_after_a_backup_that_was_killed() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 16M");
+    rig.run("disk snapshot vm nightly");
+    let export = rig.issue("vm --host g1 --read-only").export;
+    let back_up = || Mapper::open(&rig.process("g1").socket, &export, Map::ChangedSince("nightly"));
+    drop(back_up().unwrap());
+    rig.run("disk remove vm@nightly --yes");
+    rig.run("disk snapshot vm nightly");
+
+    let next = back_up().map(drop);
+
+    paddock_known_issue::expect_failure("a new name or token", || next.unwrap());
+}
+
 #[test]
 fn a_repeated_command_that_finds_nothing_to_remove_waits_for_the_nodes_that_could_still_serve_the_host() {
     let rig = Rig::with(&Options { nodes: 5, lease: Duration::from_secs(4), ..rig::options() });
