@@ -24,6 +24,7 @@ These were only reasoned through.
 
 The first version judged every connection anew. An independent test of the fix showed that it locked out a client which had dialed another machine after opening its disk, once the gateway restarted.
 A process that the export has on record is now refused only for an accepted connection, as before. That also carries running clients through the upgrade.
+The same test got in with a UDP socket, since only TCP counted. Other transports now count too, of which only UDP has a test.
 
 ## What remains
 

@@ -16,6 +16,8 @@ use paddock_frontend_stream::tcp_sockets;
 
 /// Whoever started a process has chosen where its output goes. Its input counts, since inetd puts a client there.
 const OUTPUT_STREAMS: [&str; 2] = ["1", "2"];
+/// The kernel's names of the protocols whose every socket may reach another machine.
+const OTHER_TRANSPORTS: [&str; 4] = ["UDP", "SCTP", "MPTCP", "AF_VSOCK"];
 /// A process with this many sockets is looked at only once in [`MAX_AGE`], or opening thousands of disks would take
 /// quadratic time. A smaller one may be a relay that has had no client until now.
 const MANY_SOCKETS: usize = 64;
@@ -109,16 +111,18 @@ fn sign_among(process: &Path, mut sockets: Sockets) -> io::Result<Sign> {
     if connected.iter().any(|socket| sockets.contains_key(&socket.inode) && is_accepted(socket.address)) {
         return Ok(Sign::Accepted);
     }
-    let is_remote = connected.iter().any(|it| sockets.contains_key(&it.inode) && !it.address.0.is_loopback());
+    let mut is_remote =
+        connected.iter().any(|it| sockets.contains_key(&it.inode) && !it.address.0.is_loopback());
     for socket in listeners.iter().chain(&connected) {
         sockets.remove(&socket.inode);
     }
     // An accepted unix socket is in its client's namespace. TCP sockets in another one take long to list, so any counts.
     let is_elsewhere = fs::read_link(process.join("ns/net"))? != fs::read_link(gateway.join("ns/net"))?;
-    let mut protocols = sockets.iter().filter_map(|(&inode, link)| protocol_of(inode, link));
-    if protocols.any(|protocol| protocol.starts_with("UNIX") || (is_elsewhere && protocol.starts_with("TCP")))
-    {
-        return Ok(Sign::Accepted);
+    for protocol in sockets.iter().filter_map(|(&inode, link)| protocol_of(inode, link)) {
+        if protocol.starts_with("UNIX") || (is_elsewhere && protocol.starts_with("TCP")) {
+            return Ok(Sign::Accepted);
+        }
+        is_remote |= OTHER_TRANSPORTS.iter().any(|it| protocol.starts_with(it));
     }
     Ok(if is_remote { Sign::Remote } else { Sign::None })
 }
@@ -144,7 +148,7 @@ fn unix_socket(line: &str) -> Option<(u64, bool)> {
 #[cfg(test)]
 mod tests {
     use std::io::Read;
-    use std::net::{TcpListener, TcpStream};
+    use std::net::{TcpListener, TcpStream, UdpSocket};
     use std::os::fd::OwnedFd;
     use std::os::unix::net::{UnixListener, UnixStream};
     use std::process::{self, Command, Stdio};
@@ -237,6 +241,13 @@ mod tests {
         }
         let listener = TcpListener::bind("192.0.2.1:0").unwrap();
         let _dialed = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        assert_eq!(RelayDetector::default().sign_of(process::id()).unwrap(), Sign::Remote);
+    }
+
+    #[test]
+    fn a_tunnel_over_udp_is_recognised() {
+        let _alone = SOCKETS.lock();
+        let _socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         assert_eq!(RelayDetector::default().sign_of(process::id()).unwrap(), Sign::Remote);
     }
 
