@@ -66,6 +66,13 @@ impl Continuity {
         self.resets.insert(at);
     }
 
+    /// An operator has accepted the loss of the blocks, so any value that one ever had may come back.
+    pub(crate) fn forgive(&mut self) {
+        for history in self.histories.values_mut() {
+            history.forgive(&[]);
+        }
+    }
+
     pub(crate) fn send(&mut self, guest: Position, connected: Position, tag: u64, block: u64) -> Attempt {
         Attempt {
             guest,

@@ -61,6 +61,11 @@ impl LogCheck {
         &self.head
     }
 
+    /// A process that starts from a snapshot does not know the entries before it, so any may have to show this one.
+    pub(crate) fn entry_after(&self, position: Position) -> Option<Arc<paddock_membership::Entry>> {
+        self.views.range(position..).find_map(|(_, view)| view.entries_after(position).into_iter().next())
+    }
+
     /// Forgets the states after `position`, which a forced quorum is about to give up.
     pub(crate) fn give_up_after(&mut self, position: Position) {
         self.views.retain(|&at, _| at <= position);

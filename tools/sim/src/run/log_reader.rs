@@ -3,8 +3,13 @@
 //! A command may be committed late, twice or not at all, or be refused, so only the log says what happened.
 
 use std::collections::BTreeSet;
+use std::iter;
 
 use paddock_membership::{Event, ProposalId, State, View};
+use paddock_types::SlotId;
+
+use crate::check::LogCheck;
+use crate::host::locate;
 
 pub(super) struct LogReader {
     state: State,
@@ -12,12 +17,10 @@ pub(super) struct LogReader {
     ordered: BTreeSet<ProposalId>,
 }
 
-pub(super) enum LogStep {
-    /// One more entry was applied to `earlier`, and these of its events took effect.
-    Entry { earlier: Box<State>, events: Vec<Event> },
-    /// Some entries were skipped. A starting process may install entries that no view has shown, such as the
-    /// founder's first.
-    Gap,
+/// One more entry was applied to `earlier`, and these of its events took effect.
+pub(super) struct LogStep {
+    pub(super) earlier: State,
+    pub(super) events: Vec<Event>,
 }
 
 impl LogReader {
@@ -29,22 +32,35 @@ impl LogReader {
         &self.state
     }
 
-    /// Applies the next entry towards `head`. `None` once the reader has caught up.
-    pub(super) fn advance(&mut self, head: &View) -> Option<LogStep> {
-        if self.state.position() == head.position() {
+    /// Whether a read of this block of a disk or snapshot looks into one of the slots. A pending snapshot counts as its disk.
+    pub(super) fn lies_in(&self, slots: &[SlotId], export: &str, block: u64) -> bool {
+        let state = &self.state;
+        let of_disk = || Some(state.disk_named(export.split('@').next()?)?.top);
+        let top = state.snapshot_named(export).map(|(_, snapshot)| snapshot.layer).or_else(of_disk);
+        let mut disks =
+            iter::successors(top, |&layer| state.base(layer)).filter_map(|it| state.disk_of_layer(it));
+        disks.any(|disk| slots.contains(&locate(disk, block).0.slot))
+    }
+
+    /// Applies the next entry. `None` once the reader has caught up.
+    pub(super) fn advance(&mut self, log: &LogCheck) -> Option<LogStep> {
+        let position = self.state.position();
+        if position == log.head().position() {
             return None;
         }
-        let Some(entry) = head.entries_after(self.state.position()).into_iter().next() else {
-            self.state = State::clone(head);
-            return Some(LogStep::Gap);
+        let Some(entry) = log.entry_after(position) else {
+            // The founder's file begins with a state, and no entry leads to that.
+            assert!(log.head().disks().next().is_none(), "no process has shown the entry after {position}");
+            self.state = State::clone(log.head());
+            return None;
         };
-        let earlier = Box::new(self.state.clone());
+        let earlier = self.state.clone();
         let mut events = Vec::new();
         for (proposal, (_, outcome)) in entry.proposals.iter().zip(self.state.apply(&entry).outcomes) {
             if outcome.is_ok() && self.ordered.insert(proposal.id) {
                 events.push(proposal.event.clone());
             }
         }
-        Some(LogStep::Entry { earlier, events })
+        Some(LogStep { earlier, events })
     }
 }

@@ -110,18 +110,11 @@ impl SnapshotLoad {
     /// Brings the model up to the newest state. A command may be committed late or refused, so only the log says
     /// what happened.
     pub(super) fn follow(&mut self, world: &mut World) {
-        while let Some(step) = self.log_reader.advance(world.head()) {
-            match step {
-                LogStep::Entry { earlier, events } => {
-                    for event in &events {
-                        self.take_effect(world, &earlier, event);
-                    }
-                }
-                LogStep::Gap if self.names > 0 && world.head().disks().any(|it| it.name.starts_with('a')) => {
-                    self.give_up(world);
-                }
-                LogStep::Gap => {}
+        while let Some(LogStep { earlier, events }) = self.log_reader.advance(&world.log) {
+            for event in &events {
+                self.take_effect(world, &earlier, event);
             }
+            self.forgive(&world.costly_accepted_losses(&earlier, self.log_reader.state()));
             let taken: Vec<_> = self
                 .pending
                 .extract_if(.., |name, _| self.log_reader.state().snapshot_named(name).is_some())
@@ -141,7 +134,6 @@ impl SnapshotLoad {
             (snapshot_load.contents[&format!("{disk}@{snapshot}")].clone(), disk)
         };
         match event {
-            _ if self.given_up => {}
             Event::Command(Command::CreateDisk(NewDisk { name, .. }), _) if name.starts_with('a') => {
                 self.contents.insert(name.clone(), Contents::default());
             }
@@ -159,14 +151,6 @@ impl SnapshotLoad {
             &Event::Command(Command::Migrate { disk, to: Some(to) }, _) => {
                 if let Some(disk) = earlier.disk(disk) {
                     self.destinations.insert((disk.name.clone(), to));
-                }
-            }
-            Event::Command(Command::AcceptLoss { .. }, _) => {
-                let slots = &world.costly_accepted_losses(earlier, self.log_reader.state());
-                let has_lost =
-                    |state: &State| state.disks_using(slots).iter().any(|disk| disk.name.starts_with('a'));
-                if has_lost(earlier) || has_lost(self.log_reader.state()) {
-                    self.give_up(world);
                 }
             }
             Event::Command(Command::RenameDisk { disk, name } | Command::RestoreDisk { disk, name }, _) => {

@@ -55,8 +55,6 @@ enum Phase {
     Healing,
     /// The earlier clients have stopped. A new guest, on any host, reads each disk through.
     LastGuests,
-    /// The checks are off, because a loss was accepted on one of these disks or log entries were missed.
-    GivenUp,
 }
 
 /// The state of one disk name, whichever disk has that name now.
@@ -126,10 +124,6 @@ impl Vms {
         self.actions.due()
     }
 
-    pub(super) fn has_given_up(&self) -> bool {
-        self.phase == Phase::GivenUp
-    }
-
     pub(super) fn act(&mut self, world: &mut World) {
         match self.actions.next(world.now()) {
             Some(Action::Operate) if self.phase == Phase::Faults => {
@@ -138,7 +132,7 @@ impl Vms {
                 self.operate(world, disk);
                 self.actions.at(world.now() + self.rng.up_to(self.intervention_gap), Action::Operate);
             }
-            Some(Action::Operate) if self.phase != Phase::GivenUp => {
+            Some(Action::Operate) => {
                 self.remove_unused_tokens(world);
                 if self.phase == Phase::LastGuests {
                     for disk in 0..self.disks.len() {
@@ -225,9 +219,7 @@ impl Vms {
     /// process was known by a name or a token.
     pub(super) fn replace_guests(&mut self, world: &mut World) {
         self.stop_where(world, |_| true);
-        if self.phase != Phase::GivenUp {
-            self.phase = Phase::LastGuests;
-        }
+        self.phase = Phase::LastGuests;
     }
 
     /// Describes a disk that no last guest has read yet.

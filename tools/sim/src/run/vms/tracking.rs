@@ -1,7 +1,7 @@
 //! Follows the log, and tells the checks and the clients what the cluster has made of the operator's commands.
 
 use paddock_membership::{Command, Disk, Event, Key, OwnerEvent, State, Step, SwitchOverRequest};
-use paddock_types::GatewayId;
+use paddock_types::{GatewayId, SlotId};
 
 use super::client::{Client, Migrating, Role};
 use super::{Phase, Vms};
@@ -28,33 +28,24 @@ impl Change<'_> {
 
 impl Vms {
     pub(super) fn follow(&mut self, world: &mut World) -> Result<(), Violation> {
-        while self.phase != Phase::GivenUp
-            && let Some(step) = self.log_reader.advance(world.head())
-        {
+        while let Some(LogStep { earlier, events }) = self.log_reader.advance(&world.log) {
             let later = self.log_reader.state().clone();
-            match step {
-                LogStep::Entry { earlier, events } if !self.accepts_own_loss(world, &earlier, &later) => {
-                    for at in 0..self.disks.len() {
-                        self.follow_readmissions(world, at, &events);
-                        if let Some(was) = earlier.disk_named(&self.disks[at].name) {
-                            self.follow_disk(world, Change { at, was, later: &later, events: &events })?;
-                        }
-                    }
-                }
-                LogStep::Gap if self.disks.iter().all(|it| later.disk_named(&it.name).is_none()) => {}
-                LogStep::Entry { .. } | LogStep::Gap => {
-                    self.stop_where(world, |_| true);
-                    self.phase = Phase::GivenUp;
+            self.forgive(&world.costly_accepted_losses(&earlier, &later));
+            for at in 0..self.disks.len() {
+                self.follow_readmissions(world, at, &events);
+                if let Some(was) = earlier.disk_named(&self.disks[at].name) {
+                    self.follow_disk(world, Change { at, was, later: &later, events: &events })?;
                 }
             }
         }
         Ok(())
     }
 
-    fn accepts_own_loss(&self, world: &World, earlier: &State, later: &State) -> bool {
-        let slots = world.costly_accepted_losses(earlier, later);
-        let mut disks = [earlier, later].into_iter().flat_map(|state| state.disks_using(&slots));
-        disks.any(|disk| self.disks.iter().any(|own| own.name == disk.name))
+    /// An operator has accepted the loss of these slots.
+    fn forgive(&mut self, slots: &[SlotId]) {
+        for disk in self.disks.iter_mut().filter(|disk| self.log_reader.lies_in(slots, &disk.name, 0)) {
+            disk.continuity.forgive();
+        }
     }
 
     /// Stops a host's old guests when the host is readmitted by force. An admin must
