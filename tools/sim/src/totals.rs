@@ -10,14 +10,11 @@ use crate::features::Feature;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
-    /// How many seeds were run. Each has passed, failed, been counted apart, or been checked only in part.
+    /// How many seeds were run. Each has passed, failed, or been counted apart.
     pub seeds: u64,
     pub passed: u64,
     /// Runs that ended at a write which both of its drives had lost unnoticed. That is a limit of promise 7.
     pub lost_twice_seeds: Vec<u64>,
-    /// Runs that failed no check, but turned off the checks of their virtual machines or their snapshot load, as
-    /// after a loss was accepted on those disks.
-    pub partly_checked_seeds: Vec<u64>,
     pub failed_seeds: Vec<u64>,
     pub simulated_millis: u64,
     /// How many of the seeds that passed had each feature.
@@ -204,8 +201,6 @@ impl AddAssign for Totals {
         self.passed += other.passed;
         self.lost_twice_seeds.extend(other.lost_twice_seeds);
         self.lost_twice_seeds.sort_unstable();
-        self.partly_checked_seeds.extend(other.partly_checked_seeds);
-        self.partly_checked_seeds.sort_unstable();
         self.simulated_millis += other.simulated_millis;
         self.failed_seeds.extend(other.failed_seeds);
         self.failed_seeds.sort_unstable();
@@ -239,10 +234,9 @@ impl fmt::Display for Totals {
         }
         let (hours, failed) = (self.simulated_millis as f64 / 3.6e6, self.failed_seeds.len());
         let (seeds, passed, lost_twice) = (self.seeds, self.passed, self.lost_twice_seeds.len());
-        let in_part = self.partly_checked_seeds.len();
         write!(
             f,
-            "{seeds} seeds, {hours:.1} simulated hours: {passed} passed, {in_part} checked in part, {lost_twice} lost a write from both drives, {failed} failed"
+            "{seeds} seeds, {hours:.1} simulated hours: {passed} passed, {lost_twice} lost a write from both drives, {failed} failed"
         )
     }
 }

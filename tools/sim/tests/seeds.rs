@@ -118,12 +118,9 @@ fn every_promise_holds_through_every_kind_of_fault() {
     let totals = run_all(&[], SEEDS);
 
     // A run that has lost a write from both drives has not passed, and only a rare coincidence may do that.
-    let [lost_twice, in_part] =
-        [&totals.lost_twice_seeds, &totals.partly_checked_seeds].map(|it| it.len() as u64);
-    assert_eq!(totals.passed + lost_twice + in_part, SEEDS);
+    let lost_twice = totals.lost_twice_seeds.len() as u64;
+    assert_eq!(totals.passed + lost_twice, SEEDS);
     assert!(lost_twice <= SEEDS / 50, "{:?} lost a write twice", totals.lost_twice_seeds);
-    // Nor has one that gave up some of its checks when a loss was accepted.
-    assert!(in_part <= SEEDS / 10, "{:?} were checked in part", totals.partly_checked_seeds);
     assert!(totals.work[&Work::UnnoticedRollbacks] > SEEDS / 8);
 
     // A simulator that has quietly stopped doing something would pass for ever.

@@ -45,8 +45,10 @@ pub(crate) struct Continuity {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Attempt {
     guest: Position,
-    tag: u64,
-    block: u64,
+    pub(crate) tag: u64,
+    pub(crate) block: u64,
+    /// The tag of the latest earlier write to the block that had been acknowledged when the request was sent, or 0.
+    pub(crate) acknowledged: u64,
     /// The gateway's log position when it accepted the connection that carries the request.
     connected: Position,
     /// The block's [`History::floor`] when the request was sent.
@@ -57,8 +59,12 @@ pub(crate) struct Attempt {
 
 impl Attempt {
     fn rank(self) -> Rank {
-        Rank { generation: Generation(self.guest.0), tag: self.tag }
+        rank(self.guest, self.tag)
     }
+}
+
+fn rank(guest: Position, tag: u64) -> Rank {
+    Rank { generation: Generation(guest.0), tag }
 }
 
 impl Continuity {
@@ -78,6 +84,7 @@ impl Continuity {
             guest,
             tag,
             block,
+            acknowledged: self.history(guest, block).acknowledged_before(rank(guest, tag)),
             connected,
             floor: self.history(guest, block).floor(),
             is_replaced: self.was_changed(guest, Position(u64::MAX)),

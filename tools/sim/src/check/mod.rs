@@ -90,6 +90,8 @@ pub enum Violation {
         possible: Vec<u64>,
         /// Whether some write gave the place the value that was found.
         was_written: bool,
+        /// The latest write that was acknowledged there, or 0.
+        since: u64,
     },
     #[error("disk {disk} belongs to a gateway that the operator has not allowed it")]
     ForbiddenOwner { disk: DiskId },
@@ -110,6 +112,19 @@ pub enum Violation {
 }
 
 impl Anomaly {
+    /// The write that would explain the answer if the drives had gone back to before it, or to before its undoing.
+    pub(crate) fn write(self) -> Option<u64> {
+        match self {
+            Self::Garbage => None,
+            Self::Stale { since: tag, .. }
+            | Self::WentBack { since: tag, .. }
+            | Self::Reappeared(tag)
+            | Self::Missed(tag)
+            | Self::Lost(tag) => Some(tag),
+            Self::StaleOrReappeared { since, void } => Some(since.min(void)),
+        }
+    }
+
     pub(crate) fn at(self, disk: DiskId, sector: u64, tag: u64) -> Violation {
         Violation::History { disk, sector, tag, anomaly: self }
     }

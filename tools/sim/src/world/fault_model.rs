@@ -5,7 +5,7 @@
 //!
 //! - a read may fail only if one of the two harms is bit rot or the answer could be wrong, and the block has not been
 //!   written since;
-//! - an answer may be wrong only if both drives went back unnoticed, or for a write that an operator has given up.
+//! - an answer may be wrong only for a write after which both drives went back unnoticed, or that an operator has given up.
 //!
 //! One failure lies within the model. If a block's only copy of a write rots while another seat is unverified, nothing
 //! tells an unanswered write from an acknowledged one that the other drive has lost. Reads of that block may fail.
@@ -17,7 +17,7 @@ use paddock_membership::{Disk, MemberState, Seat, Slot, Standing, State};
 use paddock_types::{Content, DiskId, DriveId, Lineage, ObjectId, ObjectIndex, SlotId};
 
 use super::World;
-use crate::check::{Anomaly, Discontinuity, Inspections, Violation};
+use crate::check::{Discontinuity, Inspections, Violation};
 use crate::host::{blocks_on, locate};
 
 #[derive(Debug, Default)]
@@ -31,6 +31,8 @@ pub(super) struct FaultModel {
     ancestry: BTreeMap<Lineage, (Disk, Option<Lineage>)>,
     /// Every name that each of them has had.
     names: BTreeSet<(Lineage, String)>,
+    /// For each write of the other loads, the main load's latest tag when it began. Harms are dated by those tags.
+    dates: BTreeMap<u64, u64>,
 }
 
 /// An operator has accepted a loss in a slot.
@@ -145,10 +147,21 @@ impl World {
         })
     }
 
-    /// The same for a disk or snapshot of the other loads, whose tags cannot be compared with the main load's.
-    pub(crate) fn may_be_damaged(&self, export: &str, block: u64) -> bool {
+    /// Whether a read may fail for want of that write, in a disk or snapshot of the other loads.
+    pub(crate) fn may_be_damaged(&self, export: &str, block: u64, tag: u64) -> bool {
+        let tag = self.date_of(tag);
         self.disks_named(export)
-            .any(|disk| self.may_be_unreadable(disk, block, 0) || self.may_be_gone(disk, block, 0))
+            .any(|disk| self.may_be_unreadable(disk, block, tag) || self.may_be_gone(disk, block, tag))
+    }
+
+    /// One of the other loads sends a write.
+    pub(crate) fn note_write(&mut self, tag: u64) {
+        self.fault_model.dates.entry(tag).or_insert(self.guests.next_tag - 1);
+    }
+
+    /// The place of any load's write among the main load's tags.
+    fn date_of(&self, tag: u64) -> u64 {
+        self.fault_model.dates.get(&tag).copied().unwrap_or(tag)
     }
 
     /// Whether a drive may have lost the write `tag` unnoticed, while the other that had it did so too, or was given up.
@@ -183,29 +196,30 @@ impl World {
         slots
     }
 
-    /// Turns a violation into [`Violation::LostTwice`] if two drives of its slot went back unnoticed at once. Nothing
-    /// then shows that a write existed, so no rule could keep a read from returning the older data.
+    /// Turns a violation into [`Violation::LostTwice`] if two drives of its slot went back unnoticed at once, after
+    /// the write. Nothing then shows that it existed, so no rule could keep a read from returning the older data.
     pub(crate) fn allow_for_rollbacks(&self, violation: Violation) -> Violation {
         let in_a_block = self.guests.sectors.in_a_block();
         let with_id = |id: DiskId| Vec::from_iter(self.all_disks().filter(|disk| disk.id == id));
-        let (disks, block) = match violation {
-            Violation::History { anomaly: Anomaly::Garbage, .. }
-            | Violation::Discontinuity { cause: Discontinuity::History(Anomaly::Garbage), .. } => {
-                return violation;
+        let (disks, block, write) = match violation {
+            Violation::History { disk, sector, anomaly, .. } => {
+                (with_id(disk), sector / in_a_block, anomaly.write())
             }
-            Violation::History { disk, sector, .. } | Violation::TooFewCopies { disk, sector, .. } => {
-                (with_id(disk), sector / in_a_block)
+            Violation::TooFewCopies { disk, sector, tag, .. } => {
+                (with_id(disk), sector / in_a_block, Some(tag))
             }
-            Violation::Discontinuity {
-                disk: ref export, block, cause: Discontinuity::History(_), ..
+            Violation::Discontinuity { ref disk, block, cause: Discontinuity::History(anomaly), .. } => {
+                (self.disks_named(disk).collect(), block, anomaly.write())
             }
-            | Violation::WrongHistory { ref export, block, was_written: true, .. } => {
-                (self.disks_named(export).collect(), block)
+            Violation::WrongHistory { ref export, block, was_written: true, since, .. } => {
+                (self.disks_named(export).collect(), block, Some(since))
             }
             _ => return violation,
         };
+        let Some(tag) = write.map(|tag| self.date_of(tag)) else { return violation };
         let are_two_unnoticed = |harms: &Vec<usize>| {
-            let unnoticed = harms.iter().map(|&at| &self.harms[at]).filter(|harm| harm.is_unnoticed);
+            let unnoticed =
+                harms.iter().map(|&at| &self.harms[at]).filter(|it| it.is_unnoticed && tag < it.next_tag);
             BTreeSet::from_iter(unnoticed.map(|harm| harm.drive.host())).len() >= 2
         };
         let slots =

@@ -61,6 +61,8 @@ struct Mutant {
 enum Suite {
     #[default]
     Stories,
+    /// The seeds' loads, under one staged fault.
+    Runs,
     /// These tests can stage what the simulator cannot, such as two hosts of one name.
     Consensus,
     /// The page store's log, by itself on a simulated device.
@@ -70,12 +72,13 @@ enum Suite {
 }
 
 impl Suite {
-    fn cargo_arguments(self) -> [&'static str; 4] {
+    fn cargo_arguments(self) -> &'static [&'static str] {
         match self {
-            Self::Stories => ["--package", "paddock-sim", "--test", "stories"],
-            Self::Consensus => ["--package", "paddock-consensus", "--test", "consensus"],
-            Self::Log => ["--package", "paddock-page-store", "--test", "log"],
-            Self::Engine => ["--package", "paddock-page-store", "--test", "engine"],
+            Self::Stories => &["--package", "paddock-sim", "--test", "stories"],
+            Self::Runs => &["--package", "paddock-sim", "--lib"],
+            Self::Consensus => &["--package", "paddock-consensus", "--test", "consensus"],
+            Self::Log => &["--package", "paddock-page-store", "--test", "log"],
+            Self::Engine => &["--package", "paddock-page-store", "--test", "engine"],
         }
     }
 }
@@ -271,7 +274,12 @@ fn every_mutant_still_fits_the_code() {
 #[test]
 fn every_mutant_names_a_story_that_exists() {
     let shell = Shell::new().unwrap();
-    let suites = ["tools/sim/tests/stories", "core/consensus/tests/consensus", "core/page-store/tests"];
+    let suites = [
+        "tools/sim/tests/stories",
+        "tools/sim/src/run",
+        "core/consensus/tests/consensus",
+        "core/page-store/tests",
+    ];
     let (mut paths, mut code) = (Vec::from(suites.map(|suite| Path::new(ROOT).join(suite))), String::new());
     while let Some(path) = paths.pop() {
         if path.is_dir() {

@@ -32,6 +32,10 @@ impl Contents {
         self.0[place].possible.clone()
     }
 
+    pub(super) fn acknowledged(&self, place: usize) -> u64 {
+        self.0[place].acknowledged
+    }
+
     pub(super) fn allow(&mut self, place: usize, value: u64) {
         self.0[place].possible.insert(value);
     }

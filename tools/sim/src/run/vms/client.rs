@@ -426,6 +426,7 @@ impl Vms {
         let io = if writes {
             disk.continuity.begin_write(attempt);
             disk.is_written = true;
+            world.note_write(tag);
             if let Some(since) = admitted {
                 disk.written_under.insert((host, since));
             }
@@ -474,7 +475,7 @@ impl Vms {
                     continuity.fail(attempt, self.next_tag + 1);
                 }
                 let lacked_space = writes && slot.is_some_and(|slot| world.was_full(slot, began));
-                return self.failed(world, id, tag, block, lacked_space, error);
+                return self.failed(world, id, attempt, lacked_space, error);
             }
             (Ok(value), _) if value.is_some() == writes => return Err(Violation::WrongAnswer { tag }),
             (Ok(Some(value)), Role::Inspector) => continuity.inspect(attempt, value),
@@ -500,8 +501,7 @@ impl Vms {
         &mut self,
         world: &mut World,
         id: u64,
-        tag: u64,
-        block: u64,
+        Attempt { tag, block, acknowledged, .. }: Attempt,
         lacked_space: bool,
         error: IoError,
     ) -> Result<(), Violation> {
@@ -513,7 +513,8 @@ impl Vms {
                 }
             }
             IoError::NoSpace if lacked_space => {}
-            IoError::Damaged if world.may_be_damaged(&self.disks[self.clients[&id].disk].name, block) => {}
+            IoError::Damaged
+                if world.may_be_damaged(&self.disks[self.clients[&id].disk].name, block, acknowledged) => {}
             _ => return Err(Violation::NeedlessError { tag, error }),
         }
         Ok(())
