@@ -218,6 +218,9 @@ impl Checked {
         let tell_node = || Ok(client.add_drive(node, &self.request)?.name);
         let Some(local) = self.local else { return tell_node() };
         let number = local.number()?;
+        if let Some(replaced) = client.drives()?.iter().find(|it| it.node == node && it.number == number) {
+            client.check_drive_removal(replaced)?;
+        }
         local.check_erasing(client, None)?;
         local.hand_over(number, tell_node)
     }

@@ -236,6 +236,7 @@ pub fn drive_problem(error: DriveError) -> Problem {
         DriveError::Duplicate { .. } => (Kind::Conflict, "duplicate_drive"),
         DriveError::Unknown(_) => (Kind::NotFound, "no_such_drive"),
         DriveError::StillWorks(_) => (Kind::Unsafe, "drive_works"),
+        DriveError::MayBeNeeded { .. } => (Kind::Unsafe, "unsafe_to_remove"),
         DriveError::NotRecorded(_) => (Kind::Failed, "cannot_write"),
         DriveError::NoNumber | DriveError::Daemon(_) => (Kind::Failed, "system"),
     };

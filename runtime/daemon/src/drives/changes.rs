@@ -57,6 +57,11 @@ pub enum DriveError {
     Unknown(String),
     #[error("{0} still works\n  next:  add the new drive, and then remove this one")]
     StillWorks(String),
+    #[error(
+        "cannot give up {name} for the blank drive at {path}\n  cause: {cause}\n  \
+         next:  mount {name} or put it back; if it is gone for good, paddock drive replace --force"
+    )]
+    MayBeNeeded { name: String, path: PathBuf, cause: &'static str },
     #[error("a node can have at most {} drives", DriveId::MAX_NUMBER)]
     NoNumber,
     #[error("{name} is configured now, but does not open: {problem}")]
@@ -257,6 +262,10 @@ impl Drives {
         if let Some(old) =
             self.all().iter().find(|it| !self.view().is_present(it.id) && it.config().is_at(path))
         {
+            if let Some(cause) = self.view().reason_to_keep(old.id) {
+                let name = self.host.drive_name(old.id.number());
+                return Err(DriveError::MayBeNeeded { name, path: path.into(), cause });
+            }
             return Ok(old.config().number);
         }
         let listed =

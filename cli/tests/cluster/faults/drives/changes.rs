@@ -102,6 +102,24 @@ fn what_cannot_be_a_drive_is_refused_and_so_is_giving_up_one_that_may_be_needed(
 }
 
 #[test]
+fn an_empty_folder_is_not_added_in_the_place_of_a_drive_that_may_be_needed() {
+    let rig = hosts(3, false);
+    let folder = rig.new_folder("mount-point");
+    let add = format!("drive add n1 {folder} --capacity 4G");
+    rig.run(&format!("{add} --wait"));
+    rig.filled_disks(2);
+    rig.settle();
+    rig.stop(&["n3", "n1"]).unwrap();
+    rig.shell("n1", "mv ../mount-point ../unmounted; mkdir ../mount-point");
+    rig.start(&["n1"]).unwrap();
+    until("it has left", || rig.drive("n1/1").is_present() && !rig.drive("n1/5").is_present());
+
+    rig.assert_refused(&add, "it may be needed");
+
+    assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
+}
+
+#[test]
 fn a_drive_that_hangs_is_taken_back_under_another_path_with_its_data() {
     let rig = hosts(3, false);
     rig.under_load(|_| {
