@@ -1,7 +1,7 @@
 //! The exceptions that `paddock status` lists: all that is out of the ordinary, in one line for each kind
 //! however large the cluster is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use paddock_membership::words::{count, list, natural, span};
@@ -297,18 +297,27 @@ impl ExceptionList<'_> {
     }
 
     fn in_blocks(&mut self) {
-        let place = |(disk, block): (&Disk, BlockId)| {
-            let snapshot = disk.history.snapshots.iter().find(|it| it.layer == block.object.layer);
-            let snapshot = snapshot.map(|it| format!("@{}", it.name)).unwrap_or_default();
-            format!("{}{snapshot} at byte {}", disk.name, block.offset())
-        };
-        let places = Vec::from_iter(self.state.lost_blocks().map(place));
+        let (mut places, mut names, mut clones_over) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
+        for (disk, block) in self.state.lost_blocks() {
+            let layer = block.object.layer;
+            let clones: &Vec<_> = clones_over
+                .entry(layer)
+                .or_insert_with(|| self.state.clones_over(layer).iter().map(|it| it.name.clone()).collect());
+            places.push(describe_place(disk, block, clones));
+            if clones.is_empty() || !disk.is_purged() {
+                names.insert(disk.name.clone());
+            }
+        }
         self.add(Code::BlocksLost, !places.is_empty(), || {
             format!("no good copy is left of {}: {}", count(places.len(), "block"), list(&places))
         });
+        let clones = BTreeSet::from_iter(clones_over.into_values().flatten());
         if let Some(exception) = self.list.iter_mut().find(|it| it.code == Code::BlocksLost) {
-            let disks = self.state.lost_blocks().map(|(disk, _)| disk);
-            exception.names = BTreeSet::from_iter(disks.map(|disk| disk.name.clone())).into_iter().collect();
+            exception.names = names.union(&clones).cloned().collect();
+            if !clones.is_empty() {
+                exception.next =
+                    format!("{}; then flatten or purge {}", exception.next, list(&Vec::from_iter(clones)));
+            }
         }
     }
 
@@ -457,6 +466,19 @@ impl ExceptionList<'_> {
             let message = format!("{prefix}: {}", list(&words));
             self.list.push(Exception { code, message, next: code.next_step().into(), names });
         }
+    }
+}
+
+fn describe_place(disk: &Disk, block: BlockId, clones: &[String]) -> String {
+    let (name, offset) = (&disk.name, block.offset());
+    let snapshot = disk.history.snapshots.iter().find(|it| it.layer == block.object.layer);
+    match (snapshot.map(|it| &it.name), clones) {
+        (None, []) => format!("{name} at byte {offset}"),
+        (Some(snapshot), []) => format!("{name}@{snapshot} at byte {offset}"),
+        (Some(snapshot), _) => format!("{name}@{snapshot} at byte {offset} (the base of {})", list(clones)),
+        (None, _) if disk.is_purged() => format!("the base of {} at byte {offset}", list(clones)),
+        // The disk may have overwritten the block since.
+        (None, _) => format!("the base of {} at byte {offset} (from {name})", list(clones)),
     }
 }
 

@@ -127,6 +127,19 @@ impl State {
         disk.history.transfers().next().is_none() && (layer != disk.top || (has_quiesced && !disk.unclean))
     }
 
+    /// The clones that keep a layer's blocks, and may show them, however many clones lie in between. Purged ones are left out.
+    pub fn clones_over(&self, layer: LayerId) -> Vec<&Disk> {
+        let (mut clones, mut bases) = (BTreeSet::new(), vec![layer]);
+        while let Some(base) = bases.pop() {
+            let sealed = self.disk_of_layer(base).into_iter().flat_map(|disk| &disk.history.sealed);
+            for &above in sealed.filter(|&&above| self.chain(above).any(|it| it == base)) {
+                bases.extend(self.layers.clones_of(above));
+                clones.extend(self.clones_of(above).map(|clone| clone.id));
+            }
+        }
+        clones.into_iter().filter_map(|id| self.disk(id)).filter(|clone| !clone.is_purged()).collect()
+    }
+
     /// The blocks that are damaged on every running replica. At least two replicas must list a block, because
     /// a damaged stamp that only one has may be an orphan write, whose loss harms nobody.
     pub fn lost_blocks(&self) -> impl Iterator<Item = (&Disk, BlockId)> {
