@@ -65,6 +65,7 @@ An independent review pointed out that the proof needs the gateway to die. A gat
 The stories are in `old_drives/floors.rs`. The expected failures now end the gateway too, which is run 1 above.
 
 Still open, and not covered by the proof: another host that reads the disk or its snapshot while the writing gateway runs. Gateways do not talk to each other, and the cluster cannot act on one's word.
+`another_host_does_not_read_the_data_before_such_a_write_while_its_gateway_runs` is expected to fail.
 
 ### Both drives are wiped
 

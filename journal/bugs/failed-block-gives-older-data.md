@@ -16,6 +16,7 @@ The damaged version becomes the block's [floor](../floors.md). Once the disk is 
 ## What remains
 
 If the gateway crashes first, the disk is unclean, and the lone damaged version is undone as an orphan. Every drive then holds what it would after a write that was never answered.
+`a_block_that_has_failed_gives_no_older_data_after_its_gateway_s_crash` shows that, and is expected to fail.
 
 ## Cost
 

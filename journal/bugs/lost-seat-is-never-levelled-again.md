@@ -17,6 +17,7 @@ The fill also gives way, after its usual turns, if a disk in the slot is unclean
 ## What remains
 
 Seed 6081716 ends in the same wait, with an unverified holder and an unverified stand-in that are both full. No levelling can open there, so that read needs space, as promise 4 allows. Why its blocks needed new stamps was not traced.
+`an_unclean_disk_is_read_beside_a_full_stand_in_and_a_full_holder_that_have_lost_power` stages such a wait, and is expected to fail.
 
 ## Cost
 

@@ -497,3 +497,27 @@ fn a_write_ends_beside_a_lost_seat_and_a_full_stand_in() {
     assert!(cluster.comes_within(minutes(2), |cluster| cluster.has_ended(write)));
     assert_eq!(cluster.finish(write), Err(IoError::NoSpace));
 }
+
+/// Either may have acknowledged the write that only the third has, so it must get a second copy.
+#[test]
+fn an_unclean_disk_is_read_beside_a_full_stand_in_and_a_full_holder_that_have_lost_power() {
+    let mut wave = Wave::among(4);
+    let Wave { guest, block, home, others: [holder, third], .. } = wave;
+    let stand_in = wave.begin();
+    let cluster = &mut wave.cluster;
+    cluster.stop(home, Ending::Goodbye);
+    let missed = cluster.intercept(Traffic::Io, &[guest.gateway], &[holder, stand_in]);
+    cluster.begin_long_write(guest, block, 200, "tuesday");
+    cluster.wait_for_copy(third, block, "tuesday");
+    cluster.stop_all(&[guest.gateway, holder, stand_in], Ending::PowerLoss);
+    cluster.lose(missed);
+    for node in [holder, stand_in, home] {
+        cluster.launch_with_capacity(node, SMALL_BYTES);
+    }
+    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let read = cluster.begin_long_read(guest, block, 200);
+    let has_ended = cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read));
+    expect_failure("the read waits for space", || assert!(has_ended, "the read waits for space"));
+}

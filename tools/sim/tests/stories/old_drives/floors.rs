@@ -1,6 +1,7 @@
 //! A gateway that has seen a write acknowledged returns nothing older, whatever the drives have lost (floor rule).
 
 use paddock_gateway::IoError;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Guest};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
@@ -51,6 +52,26 @@ fn a_write_that_both_drives_lose_unnoticed_reads_as_an_error_until_it_is_overwri
     assert_eq!(cluster.read(guest, block.plus(1)), "later");
     cluster.write(guest, block, "wednesday");
     assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+/// Each snapshot begins a batch.
+#[test]
+fn later_batches_do_not_push_out_the_floor_of_such_a_write() {
+    let (mut cluster, guest, block) = without_tuesday();
+    for nth in 0..10 {
+        take_snapshot(&mut cluster, block, &format!("hourly-{nth}"));
+        cluster.write(guest, block.plus(1), "later");
+    }
+    assert_fails(&mut cluster, guest, block);
+}
+
+#[test]
+fn another_host_does_not_read_the_data_before_such_a_write_while_its_gateway_runs() {
+    let (mut cluster, guest, block) = without_tuesday();
+    cluster.close(guest);
+    let guest = cluster.open(cluster.gateway(2), block);
+    let read = cluster.begin_read(guest, block);
+    expect_failure("promise 2", || assert_eq!(cluster.finish(read), Err(IoError::Damaged)));
 }
 
 #[test]
