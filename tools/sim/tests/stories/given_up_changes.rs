@@ -109,6 +109,16 @@ fn a_snapshot_whose_removal_was_given_up_is_reported_lost_although_a_write_reach
 }
 
 #[test]
+fn a_snapshot_whose_removal_was_given_up_shows_no_later_data_once_the_loss_is_accepted() {
+    let (mut cluster, block, stale, held) = remove_and_overwrite(true, 3);
+    force_back_to(&mut cluster, stale, &held);
+    cluster.accept_loss();
+    cluster.settle();
+    let (words, _) = first_snapshot(&mut cluster, block);
+    expect_failure("later data", || assert!(!words.contains(&"tuesday"), "the snapshot shows later data"));
+}
+
+#[test]
 fn a_snapshot_whose_removal_was_given_up_is_reported_lost_although_only_a_resync_s_copy_of_a_write_is_left() {
     let (mut cluster, block, stale, [entries, writes, resyncs]) = remove_and_overwrite(true, 1);
     let [writer, copier, _] = cluster.replicas(block);
