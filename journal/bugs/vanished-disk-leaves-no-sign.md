@@ -16,6 +16,9 @@ Such a drive no longer rejoins. Its node logs that it is *set aside*, and status
 The other design was to let the drive rejoin, and only to hold back its deletions. It was not built, for two reasons. A slot that comes into use again is not filled, so kept blocks could show in a disk that grows again.
 And a drive that has recorded the new era is of no use with the lost log, should that turn up.
 
+An independent test of this fix found that the command of 0.2.0 accepted such a loss without asking. It takes a loss that lists no slot for none, and sends it on to get the cluster's refusal.
+So the acceptance now needs `lost_changes=true` in its query, which no earlier client sends.
+
 ## What remains
 
 The entries are lost, as [the proof for two old voters](two-old-voters-undo-events.md#what-remains) shows. No command exports a disk from drives without a log that knows it.

@@ -384,7 +384,8 @@ impl Client {
 
     /// Accepts what [`loss`](Self::loss) has shown. Refused if the loss has changed since.
     pub fn accept_loss(&self, loss: &Loss) -> Result<()> {
-        self.send(&Request::new(Method::POST, "/loss/accept").with(&loss.acceptance))
+        let query = if loss.hosts_with_lost_changes.is_empty() { "" } else { "?lost_changes=true" };
+        self.send(&Request::new(Method::POST, format!("/loss/accept{query}")).with(&loss.acceptance))
     }
 
     /// Lets the waiting voters vote without proof that their logs are current. Every listed node is

@@ -12,6 +12,7 @@ use paddock_types::NodeId;
 use rustix::process::{Signal, kill_process};
 
 use super::{Site, free_address, node_arguments};
+use crate::api::Api;
 use crate::rig::{succeed, until};
 
 impl Site {
@@ -147,6 +148,13 @@ fn old_event_logs_beside_current_stores_lose_no_disk_without_the_operator() {
         site.status().exceptions.iter().any(|it| it.code == "DATA_LOST" && is_named(it))
     });
     assert!(site.refusal("", "accept-loss").contains("Disks and snapshots may have vanished"));
+    let api = Api::new(&site.path("n1/admin.pem"), site.founder);
+    let echo = api.call("GET /loss", &[], "").1["acceptance"].to_string();
+    let (_, refusal) = api.call("POST /loss/accept", &[], &echo);
+    assert!(
+        refusal.to_string().contains("lost_changes=true"),
+        "a client that sees no lost slot has accepted"
+    );
 
     until("all losses are accepted", || {
         site.feed("", "accept-loss --yes");

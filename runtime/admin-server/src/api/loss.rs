@@ -50,17 +50,31 @@ pub(super) async fn show(State(cluster): State<Cluster>, Query(named): Query<Nam
     Ok(Json(run_blocking(loss).await?))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Consent {
+    /// The caller has seen `hosts_with_lost_changes`. Such a loss lists no slot, so it could pass for no loss at all.
+    #[serde(default)]
+    lost_changes: bool,
+}
+
 /// Accept a loss, unless it has changed since it was shown
 #[utoipa::path(
     post, path = "/loss/accept", operation_id = "accept_loss", request_body = LossAcceptance,
-    params(IdempotencyKeyHeader), responses((status = OK))
+    params(IdempotencyKeyHeader, Consent), responses((status = OK))
 )]
 pub(super) async fn accept(
     State(cluster): State<Cluster>,
     key: IdempotencyKey,
+    Query(consent): Query<Consent>,
     Json(acceptance): Json<LossAcceptance>,
 ) -> Result<(), ApiError> {
     if let Some(through) = acceptance.fingerprint.strip_prefix(LOST_CHANGES_PREFIX) {
+        if !consent.lost_changes {
+            let message = "the cluster has lost changes, and this request does not say that it accepts that";
+            let next = "upgrade the paddock command, or add ?lost_changes=true";
+            return Err(Problem::new(Kind::Invalid, "lost_changes", message).next(next).into());
+        }
         let through = Position(parse_fingerprint(through)?);
         let command = |_: &View| Ok(Command::AcceptLostEntries { through });
         cluster.command(key.with(&acceptance), command).await?;
