@@ -12,9 +12,14 @@ All of a host's processes of the programs in `shared_writers` had one key.
 
 The key of a job is now its run: its furthest ancestor in an unbroken line of processes with the same names. That key needs format 3.
 
-fio stays exempt from the rule for late writes, which it cannot break. It never repeats a write on another connection, and the writes of jobs that run side by side have no order.
+fio stays exempt from the rule for late writes. It never repeats a write on another connection, and the writes of jobs that run side by side have no order.
 An ended run's late writes could land on the next run's, but that is now another key, which is admitted only once nothing more is read from the old connections.
 Making fio an ordinary program was rejected, since its jobs would refuse each other.
+
+## What remains
+
+A job that is killed can leave a write in its socket, which then lands on what another job of its run has written. The rule that prevents this would hang up on jobs that overwrite each other, and no narrower one was tried.
+`a_write_that_a_dead_job_has_left_does_not_land_on_that_of_another_job_of_its_run` is expected to fail.
 
 ## Cost
 

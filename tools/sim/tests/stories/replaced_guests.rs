@@ -2,7 +2,7 @@
 
 use paddock_gateway::{IoError, OpenError};
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, CopyId, Format, Key, Role};
+use paddock_membership::{Command, CopyId, Format, Key, Process, Role};
 use paddock_sim::story::{Ending, Sim, Traffic};
 
 use crate::ownership::{monday_in_a_program, order};
@@ -96,4 +96,19 @@ fn a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free() {
     let destination = cluster.try_open(cluster.gateway(2), block);
 
     expect_failure("was let in", || assert!(destination.is_err(), "its destination was let in"));
+}
+
+#[test]
+fn a_write_that_a_dead_job_has_left_does_not_land_on_that_of_another_job_of_its_run() {
+    let mut cluster = Sim::new().start();
+    let (block, run) = (cluster.create_disk("web-1"), Key::Jobs(Process { boot: 0, pid: 1, started: 1 }));
+    let [dead, other] = [(); 2].map(|()| cluster.open_showing(run, cluster.gateway(1), "web-1").unwrap());
+    cluster.hang_up_on_gateway(dead);
+    cluster.write(other, block, "wednesday");
+
+    let late = cluster.begin_write(dead, block, "tuesday");
+    _ = cluster.stalls(late);
+
+    let found = cluster.read(other, block);
+    expect_failure("has landed", || assert_eq!(found, "wednesday", "the dead job's write has landed"));
 }
