@@ -20,6 +20,7 @@ Everything relied on the exclusive open, which covers one path. The node then fo
 ## Fix
 
 A device is refused if another with the same serial number and WWID is mounted or open exclusively. Some enclosures give all their drives one serial number, and a node that has such drives must go on starting. So two devices whose first pages differ are never the same.
+The first version did not look up a partition's WWID, so a review saw it take the blank partitions of two RAID volumes for one.
 A node now also refuses another drive's store before it locks the device. A second path that is still listed could otherwise keep the real drive from opening.
 
 Two smaller guards cover devices without a serial number. A node formats such blank ones in turn, so the second path is found to hold the first one's store. And `drive add --erase` refuses a device whose superblock is that of a serving drive.

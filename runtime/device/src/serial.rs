@@ -44,11 +44,12 @@ pub(crate) struct Hardware {
 
 impl Hardware {
     pub(crate) fn in_folder(folder: &Path) -> Option<Self> {
+        let whole = folder.join(if folder.join("partition").exists() { ".." } else { "." });
         // Any number of loop devices may have a file that is no longer under its name.
-        if attribute(folder, LOOP_FILE).is_some_and(|file| !Path::new(&file).is_file()) {
+        if attribute(&whole, LOOP_FILE).is_some_and(|file| !Path::new(&file).is_file()) {
             return None;
         }
-        let details = ["device/wwid", "loop/offset"].map(|name| attribute(folder, (name, 0)));
+        let details = ["device/wwid", "loop/offset"].map(|name| attribute(&whole, (name, 0)));
         Some(Self { serial: serial_in(folder)?, details })
     }
 }
@@ -97,5 +98,24 @@ mod tests {
 
         let expected = [Some("ZA1X"), Some("ZA1X-part2"), Some("S4EW"), Some("S4EW-ns2"), None];
         assert_eq!(serials.each_ref().map(Option::as_deref), expected);
+    }
+
+    #[test]
+    fn the_partitions_of_two_volumes_with_one_serial_number_are_different_hardware() {
+        let sys = tempfile::tempdir().unwrap();
+        let [first, second, twin] =
+            [("sda", "naa.1"), ("sdb", "naa.2"), ("sdc", "naa.1")].map(|(name, wwid)| {
+                for (file, contents) in
+                    [("device/serial", "PERC"), ("device/wwid", wwid), ("part/partition", "1")]
+                {
+                    let file = sys.path().join(name).join(file);
+                    fs::create_dir_all(file.parent().unwrap()).unwrap();
+                    fs::write(file, contents).unwrap();
+                }
+                Hardware::in_folder(&sys.path().join(name).join("part")).unwrap()
+            });
+
+        assert_ne!(first, second);
+        assert_eq!(first, twin);
     }
 }
