@@ -14,4 +14,4 @@ It reads the whole device's too. That costs nothing.
 
 ## Test
 
-`a_mapped_disk_is_no_drive`, on a made-up `/sys`.
+`a_mapped_disk_is_no_drive`, on a made-up `/sys`, and `neither_a_mapped_disk_nor_its_partition_becomes_a_drive`, under Linux's own NVMe driver.

@@ -90,6 +90,23 @@ fn a_device_that_is_open_under_another_name_is_not_unmapped_and_a_token_maps_onl
 }
 
 #[test]
+fn neither_a_mapped_disk_nor_its_partition_becomes_a_drive() {
+    let (_rig, host) = host_with_a_disk();
+    let device = host.run("paddock disk map data");
+    // An MBR with one partition of 512 MiB.
+    host.run(&format!(
+        r"printf '\x83\0\0\0\0\x08\0\0\0\0\x10\0' | dd of={device} bs=1 seek=450 conv=fsync
+          printf '\x55\xaa' | dd of={device} bs=1 seek=510 conv=fsync
+          udevadm settle; blockdev --rereadpt {device}; udevadm settle; test -b {device}p1"
+    ));
+
+    for drive in [format!("{device}p1"), device] {
+        let init = format!("paddock init --address 127.0.0.1 --dir /root/other --device {drive}");
+        assert!(complaint(&host, &init).contains("is a mapped disk"));
+    }
+}
+
+#[test]
 fn ext4_verifies_while_zones_and_the_gateway_fail_and_is_clean_after_the_host_s_shutdown() {
     let (rig, mut host) = host_with_a_disk();
     host.run(
