@@ -52,7 +52,7 @@ fn a_raw_volume_that_is_published_read_only_refuses_writes(plugin: &Plugin) {
 
     plugin.host.run("paddock disk grow raw 1G");
     plugin.host.until("[ $(blockdev --getsize64 /writer) = 1073741824 ]");
-    let growth = NodeGrowth { path: "/reader".into(), ..NodeGrowth::default() };
+    let growth = NodeGrowth { volume: "raw".into(), path: "/reader".into(), ..NodeGrowth::default() };
     plugin.call(async |it| it.node_expand_volume(growth).await).unwrap();
     assert_eq!(plugin.host.run("blockdev --getsize64 /reader"), "1073741824");
 
