@@ -31,3 +31,4 @@ A disk that has data only after 64 MiB of zeroes counts as blank. The controller
 ## Test
 
 `the_node_plugin_changes_only_what_it_may`, in `cargo xtask platforms`.
+It has an expected failure for what remains.

@@ -12,3 +12,4 @@ Found by an independent test of the connectors, under an emulated Linux.
 ## Tests
 
 `a_host_that_only_reads_is_made_to_reconnect_after_another_has_had_its_disk`, and in `cargo xtask platforms`, `a_device_that_is_open_under_another_name_is_not_unmapped_and_a_token_maps_only_its_own_disk`.
+The latter has an expected failure for a host without an admin's credential.

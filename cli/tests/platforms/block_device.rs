@@ -4,6 +4,7 @@ use std::process::Command;
 
 use paddock_admin_types::IssuedAttachment;
 use paddock_guest::{Guest, Image};
+use paddock_known_issue::expect_failure;
 
 use crate::hosts;
 use crate::rig::{Rig, succeed, until};
@@ -83,6 +84,8 @@ fn a_device_that_is_open_under_another_name_is_not_unmapped_and_a_token_maps_onl
     }
     let token = rig.admin().attachments(None, None).unwrap().remove(0).token.unwrap();
     assert!(complaint(&host, &format!("paddock disk map scratch~{token}")).contains("is for data"));
+    let without_admin = format!("paddock --config /none disk map scratch~{token}");
+    expect_failure("has succeeded", || _ = complaint(&host, &without_admin));
 
     host.run("losetup --detach-all");
     rig.run(&format!("attachment remove {token}"));

@@ -7,6 +7,7 @@ use std::process::Command;
 use paddock_admin_types::NewAttachment;
 use paddock_dev::Cluster;
 use paddock_guest::{Guest, Image, succeed};
+use paddock_known_issue::expect_failure;
 use tokio::runtime::Builder;
 use tonic::transport::Channel;
 use tonic::{Response, Status};
@@ -64,12 +65,16 @@ fn a_raw_volume_that_is_published_read_only_refuses_writes(plugin: &Plugin) {
 }
 
 fn neither_data_nor_a_volume_for_reading_is_formatted(plugin: &Plugin) {
-    for (name, mode, blocks) in [("data", Mode::OneNode, 1), ("blank", Mode::OneNodeReads, 0)] {
+    let check = |name, mode, blocks| {
         let (wanted, device) = plugin.volume(name, access(mode, Some("ext4")));
-        plugin.host.run(&format!("dd if=/dev/urandom of={device} bs=4k seek=999 count={blocks} conv=fsync"));
-        let refusal = plugin.call(async |it| it.node_stage_volume(wanted).await).unwrap_err();
+        plugin.host.run(&format!("dd if=/dev/urandom of={device} bs=4k {blocks} conv=fsync"));
+        let refusal =
+            plugin.call(async |it| it.node_stage_volume(wanted).await).expect_err("it was formatted");
         assert!(refusal.message().contains("wrong fs type"), "{refusal}");
-    }
+    };
+    check("data", Mode::OneNode, "seek=999 count=1");
+    check("blank", Mode::OneNodeReads, "count=0");
+    expect_failure("it was formatted", || check("late-data", Mode::OneNode, "seek=20000 count=1"));
 }
 
 /// Each `mkfs` leaves the disk as it is just before its last write, and fails.
