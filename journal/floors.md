@@ -24,7 +24,8 @@ Floors are kept in batches for each disk and slot. A batch goes after four sweep
 Our first design counted time. But the first write after a blackout would then sweep before the drives that are still down had been reported gone.
 
 A slot keeps four batches of 4,096 runs, and four more in doubt. So a floor can be pushed out by 12,288 later writes to its slot, which matters only if those come before the next heartbeat.
-A roll-back voids the floors of the layers that it leaves. An `accept-loss` that cuts guests off, a forced quorum and the end of a flattening void all of a disk's.
+A roll-back voids the floors of the layers that it leaves. An `accept-loss` that cuts guests off, a forced quorum and the end of a recovery void all of a disk's.
+The first form [got two of these wrong](bugs/floors-end-with-the-wrong-commands.md).
 
 ## Cost
 

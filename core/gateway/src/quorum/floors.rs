@@ -47,10 +47,19 @@ struct Batch {
 #[derive(Debug, PartialEq, Eq)]
 struct Origin {
     layer: LayerId,
-    /// See [`overrides`].
-    overrides: (Position, Epoch),
+    overrides: Overrides,
     /// The slot's holders, each with its latest rejoin. Empty for blocks that are known to be lost.
     holders: SmallVec<[(DriveId, Epoch); 3]>,
+}
+
+/// The latest commands by which an operator may have given up writes to a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Overrides {
+    /// An accepted loss changes this. So does the end of a flattening, which gives nothing up.
+    rewritten_at: Position,
+    is_clone: bool,
+    forced_at: Epoch,
+    recovery: Option<Position>,
 }
 
 /// Some blocks of one object, as a layer and those below it show them.
@@ -160,7 +169,7 @@ impl Floors {
             self.sweep(view, now);
         }
         let (disk, origin) =
-            (view.disk_of_layer(layer)?, Origin { layer, overrides: overrides(view, layer)?, holders });
+            (view.disk_of_layer(layer)?, Origin { layer, overrides: Overrides::of(view, layer)?, holders });
         let batches = self.batches.entry((disk.id, disk.slot_of(index))).or_default();
         let is_open = |it: &Batch| {
             it.origin == origin
@@ -192,6 +201,9 @@ impl Floors {
                 self.sweeps < it.began + SWEEPS_UNTIL_HEARD
                     || (it.origin.is_in_doubt(view) && Some(it.began) > too_old)
             });
+            for batch in batches.iter_mut() {
+                batch.origin.follow_flattening(view);
+            }
             !batches.is_empty()
         });
     }
@@ -200,8 +212,16 @@ impl Floors {
 impl Origin {
     /// Whether a read of this layer must show the writes.
     fn shows_in(&self, view: &State, layer: LayerId) -> bool {
-        overrides(view, layer) == Some(self.overrides)
+        self.overrides.are_the_latest(view, layer)
             && view.resolve_layer(self.layer).is_some_and(|written| view.chain(layer).any(|it| it == written))
+    }
+
+    /// Lets a loss that is accepted after a flattening void the floors. Until then they would give errors.
+    fn follow_flattening(&mut self, view: &State) {
+        let now = view.resolve_layer(self.layer).and_then(|layer| Overrides::of(view, layer));
+        if let Some(now) = now.filter(|now| self.overrides.is_clone && !now.is_clone) {
+            (self.overrides.rewritten_at, self.overrides.is_clone) = (now.rewritten_at, false);
+        }
     }
 
     /// Whether the writes may be gone unnoticed: two of the holders have stopped since, or one has yet to catch up.
@@ -219,9 +239,24 @@ impl Origin {
     }
 }
 
-/// This changes when an operator gives up writes to the layer, by accepting their loss or by forcing a quorum.
-fn overrides(view: &State, layer: LayerId) -> Option<(Position, Epoch)> {
-    Some((view.disk_of_layer(layer)?.history.rewritten_at, view.forced_at()))
+impl Overrides {
+    fn of(view: &State, layer: LayerId) -> Option<Self> {
+        let history = &view.disk_of_layer(layer)?.history;
+        Some(Self {
+            rewritten_at: history.rewritten_at,
+            is_clone: view.base(layer).is_some(),
+            forced_at: view.forced_at(),
+            recovery: history.recovery.map(|it| it.asked_at),
+        })
+    }
+
+    /// A recovery counts once it has ended. If it runs on this gateway, it finds the lost blocks by their floors.
+    fn are_the_latest(self, view: &State, layer: LayerId) -> bool {
+        let Some((now, disk)) = Self::of(view, layer).zip(view.disk_of_layer(layer)) else { return false };
+        (now.rewritten_at == self.rewritten_at || (self.is_clone && !now.is_clone))
+            && now.forced_at == self.forced_at
+            && (now.recovery == self.recovery || disk.history.recovery.is_none_or(|it| it.outcome.is_none()))
+    }
 }
 
 fn numbers(index: ObjectIndex, range: BlockRange) -> Range<u64> {

@@ -8,6 +8,7 @@ use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 
 use super::Scene;
 use crate::layers::take_snapshot;
+use crate::recovering::recover;
 use crate::{minutes, monday, seven_nodes};
 
 /// Two replicas acknowledge "tuesday", and lose it before their next heartbeats.
@@ -72,6 +73,38 @@ fn another_host_does_not_read_the_data_before_such_a_write_while_its_gateway_run
     let guest = cluster.open(cluster.gateway(2), block);
     let read = cluster.begin_read(guest, block);
     expect_failure("promise 2", || assert_eq!(cluster.finish(read), Err(IoError::Damaged)));
+}
+
+#[test]
+fn the_floor_of_a_clone_s_write_outlasts_its_flattening() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    take_snapshot(&mut cluster, block, "daily");
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    let guest = cluster.open(guest.gateway, clone);
+    lose_a_write_twice(&mut cluster, guest, clone);
+
+    cluster.command(Command::Flatten { disk: clone.disk });
+    cluster.wait_until(|cluster| cluster.state().base(cluster.disk(clone).top).is_none());
+    for _ in 0..2 {
+        cluster.run_for(cluster.lease());
+        assert_fails(&mut cluster, guest, clone);
+    }
+}
+
+/// A node runs that recovery, and has no floors.
+#[test]
+fn a_recovery_of_the_closed_disk_ends_the_error() {
+    let (mut cluster, guest, block) = monday(seven_nodes().half_blocks());
+    lose_a_write_twice(&mut cluster, guest, block);
+    assert_fails(&mut cluster, guest, block);
+    cluster.close(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+    recover(&mut cluster, block);
+
+    // The checks would forbid reading the older data. A partial write needs it too.
+    let guest = cluster.open(guest.gateway, block);
+    cluster.write(guest, block, "wednesday");
+    assert_eq!(cluster.read(guest, block), "wednesday");
 }
 
 #[test]
