@@ -246,6 +246,9 @@ impl Batch {
         }
         // Prefer to replace a replica that is absent or has no seat, which gains the slot a copy.
         replicas.sort_by_key(|&drive| state.is_source(drive, slot));
+        // Moving a running holder ends no stall. Beside a seat that nobody holds, every quorum would then need the incoming drive.
+        let has_unheld_seat = state.slot(slot).is_some_and(|it| it.holders().count() < it.seats.len());
+        let must_stay = |drive| has_unheld_seat && state.is_source(drive, slot);
         let step = replicas
             .map(|outgoing_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
             .into_iter()
@@ -256,6 +259,7 @@ impl Batch {
                     && (step.outgoing_replica.host() != incoming_replica.host()
                         || !state.is_target(step.outgoing_replica))
                     && !space.must_keep_slots(step.outgoing_replica)
+                    && !must_stay(step.outgoing_replica)
             });
         if let Some(step) = step {
             self.add(state, step);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Cluster, Ending, Sim, Traffic};
 
+use crate::levelling::await_levelling;
 use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
 #[test]
@@ -164,4 +165,23 @@ fn the_end_of_a_removed_node_s_lease_is_logged() {
 
     cluster.intercept(Traffic::Everything, &[removed], &cluster.everyone());
     cluster.wait_until(|cluster| !cluster.member(removed).may_have_lease());
+}
+
+/// Beside the vacant seat, the joint quorum of such a move would need the incoming drive.
+#[test]
+fn the_last_running_holder_of_a_stalled_slot_is_not_moved() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let replicas @ [leaving, rebooting, levelled] = cluster.replicas(block);
+    cluster.stop(levelled, Ending::Goodbye);
+    await_levelling(&mut cluster, block);
+    cluster.stop(rebooting, Ending::Goodbye);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&replicas));
+    cluster.intercept(Traffic::Resyncs, &cluster.nodes_but(&replicas), &replicas);
+    set_intent(&mut cluster, leaving, Intent::Drain);
+    cluster.run_for(cluster.lease() * 4);
+
+    cluster.start(rebooting);
+    let read = cluster.begin_read(guest, block);
+    assert!(!cluster.stalls(read));
+    assert_eq!(cluster.finish(read), Ok("monday"));
 }
