@@ -33,6 +33,9 @@ That does not tell the two runs above apart. It waits in both, as promise 4 says
 The first form of the fix still failed the write, in two ways. A levelling had opened, whose joint quorum needs F. It can never end, so X's return is now awaited then too.
 And if X had lost its seat, it was not awaited during its fill unless it had ample space. Now its first fill is awaited.
 
+An independent test of that fix found that X stayed full in the gateway's eyes after it had taken 80 MiB more. A granted write shows no room, since a full drive takes overwrites.
+But a reservation that another replica refuses does, and now counts: `a_write_waits_for_a_rebooting_replica_that_was_once_full_and_has_had_room_since`.
+
 ## Cost
 
 A gateway that has never been refused by the absent drive waits for it, for up to its grace period, and so do reads of the same blocks.

@@ -718,6 +718,28 @@ fn a_write_gets_no_error_while_one_replica_is_full_and_another_that_has_space_re
 }
 
 #[test]
+fn a_write_waits_for_a_rebooting_replica_that_was_once_full_and_has_had_room_since() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [full, rebooting, third] = cluster.replicas(block);
+    for (node, bytes) in [(full, SMALL_BYTES), (rebooting, 2 * SMALL_BYTES)] {
+        cluster.set_capacity(node, bytes);
+        cluster.settle();
+    }
+    let too_long = cluster.begin_long_write(guest, block.plus(200), 200, "tuesday");
+    assert_eq!(cluster.finish(too_long), Err(IoError::NoSpace));
+    for number in 1..=70 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    assert_eq!([full, third].map(|node| cluster.copy_on(node, block.plus(70))), [Some(""), Some("tuesday")]);
+
+    cluster.stop(rebooting, Ending::Goodbye);
+    let write = cluster.begin_write(guest, block.plus(71), "wednesday");
+    assert!(cluster.stalls(write));
+    cluster.launch_with_capacity(rebooting, 2 * SMALL_BYTES);
+    assert_eq!(cluster.finish(write), Ok(""));
+}
+
+#[test]
 fn a_write_waits_for_the_home_drive_of_a_vacant_seat_if_another_holder_is_full() {
     for capacity in [1 << 40, 4 * SMALL_BYTES] {
         let (mut cluster, guest, block) = monday(Sim::new());

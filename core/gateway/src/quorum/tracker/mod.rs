@@ -111,7 +111,7 @@ enum Space {
     Ample,
     #[default]
     Unknown,
-    /// It has refused a write, and has not had ample space since.
+    /// It has refused a write, and has not been seen to have room since.
     Full,
 }
 
