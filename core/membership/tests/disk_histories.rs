@@ -5,7 +5,7 @@
 
 mod cluster;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::*;
 use fastrand::Rng;
@@ -20,18 +20,22 @@ const KINDS: usize = 26;
 fn no_sequence_of_commands_panics_or_leaves_half_of_a_refused_one() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let mut accepted = BTreeSet::new();
+    let (mut accepted, mut had_stand_in) = (BTreeSet::new(), false);
     for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
         println!("SEEDS={seed}..{}", seed + 1);
         let mut history = History::new(seed);
         for _ in 0..STEPS {
             history.step();
-            history.cluster.state.check_invariants();
+            let state = &history.cluster.state;
+            state.check_invariants();
+            let mut seats = state.slots().flat_map(|(slot, _)| state.slot(slot).unwrap().seats);
+            had_stand_in = had_stand_in || seats.any(|seat| seat.stand_in.is_some());
         }
         let state = history.cluster.state;
         assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()), Ok(state));
         accepted.extend(history.accepted);
     }
+    assert!(had_stand_in, "the histories are too tame");
     assert_eq!(accepted.len(), KINDS, "only these commands ever took effect: {accepted:?}");
 }
 
@@ -40,6 +44,8 @@ struct History {
     rng: Rng,
     /// The kinds of command that have taken effect.
     accepted: BTreeSet<String>,
+    /// The store that each node had before its last wipe, and may get back.
+    old_stores: BTreeMap<String, StoreReport>,
 }
 
 impl History {
@@ -50,7 +56,7 @@ impl History {
         let mut cluster = Cluster::founded_with(settings, nodes, rng.usize(3..=nodes));
         cluster.hello("g1", 1);
         cluster.hello("g2", 1);
-        Self { cluster, rng, accepted: BTreeSet::new() }
+        Self { cluster, rng, accepted: BTreeSet::new(), old_stores: BTreeMap::new() }
     }
 
     fn step(&mut self) {
@@ -88,14 +94,25 @@ impl History {
         let Member { name, state, .. } = self.rng.choice(members)?;
         if !state.is_present() {
             if self.rng.bool() {
+                self.old_stores.insert(name.clone(), *self.cluster.store(&name));
                 self.cluster.wipe(&name);
+            } else if let Some(old) = self.old_stores.get_mut(&name).filter(|_| self.rng.bool()) {
+                std::mem::swap(old, self.cluster.store(&name));
             }
             return Some(Event::Arrive(Box::new(self.cluster.arrival(&name, ""))));
         }
         let rejoin_epoch = self.cluster.drive(&name).rejoin_epoch;
-        Some(match self.rng.u8(..4) {
+        Some(match self.rng.u8(..5) {
             0 => Event::CaughtUp { drive: drive(&name), rejoin_epoch },
             1 => self.cluster.verification(&name),
+            2 => {
+                let (nodes, lasts) = (vec![id(&name)], seconds(self.rng.u64(10..200)));
+                self.cluster
+                    .command(Command::BeginMaintenance { nodes, lasts, grace: None, renews: false })
+                    .ok()?;
+                self.cluster.run_for(seconds(2));
+                self.cluster.departure(&name)
+            }
             _ => self.cluster.departure(&name),
         })
     }
