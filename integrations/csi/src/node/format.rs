@@ -20,7 +20,7 @@ const MARK: &[u8] = b"paddock-csi is formatting this disk";
 
 pub(super) fn format_if_blank(device: &Device, kind: FileSystem) -> Outcome<()> {
     let last_block = device.bytes()?.saturating_sub(BLOCK_BYTES as u64);
-    if !(read(device, last_block, MARK.len())? == MARK || is_unfinished_xfs(device)? || is_blank(device)?) {
+    if !(is_unfinished_ext4(device, last_block)? || is_unfinished_xfs(device)? || is_blank(device)?) {
         return Ok(());
     }
     // A new disk has nothing to discard.
@@ -36,17 +36,26 @@ pub(super) fn format_if_blank(device: &Device, kind: FileSystem) -> Outcome<()> 
     }
 }
 
+/// `mkfs.ext4` writes the superblock last. The mark alone proves nothing: it can outlive that, or be in a pod's file.
+fn is_unfinished_ext4(device: &Device, last_block: u64) -> Outcome<bool> {
+    Ok(read(device, last_block, MARK.len())? == MARK && has_no_signature(device)?)
+}
+
 /// `mkfs.xfs` writes the superblock first, and clears its field `sb_inprogress` last. Linux mounts none before that.
 fn is_unfinished_xfs(device: &Device) -> Outcome<bool> {
     Ok(matches!(read(device, 0, 127)?[..], [b'X', b'F', b'S', b'B', .., 1]))
 }
 
-/// `blkid` also finds nothing if it cannot read, or if the data is of a kind that it does not know.
 fn is_blank(device: &Device) -> Outcome<bool> {
-    const NOTHING_FOUND: i32 = 2;
     let start = read(device, 0, device.bytes()?.min(BLANK_BYTES).try_into().map_err(failed)?)?;
+    Ok(start.iter().all(|&byte| byte == 0) && has_no_signature(device)?)
+}
+
+/// `blkid` also finds nothing if it cannot read, or if the data is of a kind that it does not know.
+fn has_no_signature(device: &Device) -> Outcome<bool> {
+    const NOTHING_FOUND: i32 = 2;
     let probe = Command::new("blkid").arg("--probe").arg(&device.0).output().map_err(failed)?;
-    Ok(start.iter().all(|&byte| byte == 0) && probe.status.code() == Some(NOTHING_FOUND))
+    Ok(probe.status.code() == Some(NOTHING_FOUND))
 }
 
 fn read(device: &Device, offset: u64, length: usize) -> Outcome<Vec<u8>> {
@@ -58,4 +67,29 @@ fn read(device: &Device, offset: u64, length: usize) -> Outcome<Vec<u8>> {
 fn write(device: &Device, offset: u64, bytes: &[u8]) -> Outcome<()> {
     let file = File::options().write(true).open(&device.0).map_err(failed)?;
     file.write_all_at(bytes, offset).and_then(|()| file.sync_all()).map_err(failed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_marked_disk_is_formatted_only_if_it_has_no_file_system() {
+        const BYTES: u64 = 16 << 20;
+        const MAGIC_AT: u64 = 1080;
+        const UUID_AT: u64 = 1128;
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(BYTES).unwrap();
+        let device = &Device(file.path().into());
+        let mark_and_stage = || {
+            write(device, BYTES - BLOCK_BYTES as u64, MARK).unwrap();
+            format_if_blank(device, FileSystem::Ext4).unwrap();
+            read(device, UUID_AT, 16).unwrap()
+        };
+        let first = mark_and_stage();
+        assert_eq!(mark_and_stage(), first, "a whole file system was formatted");
+
+        write(device, MAGIC_AT, &[0, 0]).unwrap();
+        assert_ne!(mark_and_stage(), first, "an interrupted formatting was not repeated");
+    }
 }
