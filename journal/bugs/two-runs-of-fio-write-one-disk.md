@@ -21,10 +21,16 @@ Making fio an ordinary program was rejected, since its jobs would refuse each ot
 A job that is killed can leave a write in its socket, which then lands on what another job of its run has written. The rule that prevents this would hang up on jobs that overwrite each other, and no narrower one was tried.
 `a_write_that_a_dead_job_has_left_does_not_land_on_that_of_another_job_of_its_run` is expected to fail.
 
+An independent test of this fix found that it broke a run that spans the rise to format 3. The first job held the host's one key, and a later job showed its run's, and was refused.
+So a job now shows the host's one key for as long as its host has that key on the disk.
+
 ## Cost
+
+A run that began before the rise shares its disk with the other runs on its host until they have all ended. Two jobs that open a free disk at the very moment of the rise can still show different keys.
 
 The handshake reads three files for each of a job's ancestors in its run. A job that opens the disk after its run's first process has died is refused.
 
 ## Test
 
 *cluster* `a_second_run_of_fio_does_not_get_the_disk_of_the_first`, which fails without the fix.
+`a_run_of_fio_starts_another_job_after_the_format_has_risen` fails if the key changes at the rise.

@@ -2,12 +2,13 @@
 //!
 //! The loaded cluster starts from `Format::REHEARSAL`, which lacks the snapshot command.
 
-use std::fs;
+use std::{fs, io};
 
 use paddock_dev::Options;
 use paddock_membership::Format;
 
-use crate::rig::{self, MOVED_BYTES, PADDOCK, Rig, keeps_writing, steady, succeed};
+use crate::nbd::tool;
+use crate::rig::{self, Background, MOVED_BYTES, PADDOCK, Rig, keeps_writing, steady, succeed, until};
 
 #[test]
 fn a_loaded_cluster_rolls_to_the_next_format_with_no_error_and_uses_it_only_when_all_have() {
@@ -65,6 +66,37 @@ fn event_logs_keep_the_version_of_format_2_until_the_format_rises() {
     rig.settle();
     assert_eq!(rig.status().format, Format::THIRD.0);
     assert!(rig.run("disk list").contains("kept"));
+}
+
+#[test]
+fn a_run_of_fio_starts_another_job_after_the_format_has_risen() {
+    let rig = Rig::with(&Options { nodes: 3, hold_format: Some(Format::FIRST), ..rig::options() });
+    rig.run("disk create vm 1M");
+    for name in ["n1", "n2", "g1"] {
+        release(&rig, name);
+    }
+    rig.await_service().unwrap();
+    // The job `gate` lasts until its standard input is closed.
+    let (input, gate) = io::pipe().unwrap();
+    let writes = format!("--ioengine=nbd --uri={} --rw=write", rig.uri("vm"));
+    let mut fio = tool(&format!(
+        "fio --thread --size=4k --output=/dev/null \
+         --name=early {writes} --buffer_pattern=0x01 --time_based --runtime=1h --rate_iops=50 \
+         --name=gate --ioengine=null --exec_prerun=cat \
+         --name=late {writes} --buffer_pattern=0x02 --offset=4k --wait_for=gate"
+    ));
+    let _fio = Background::spawn(fio.current_dir(rig.dir()).stdin(input));
+    let mut reader = rig.reader("vm");
+    until("the early job has written", || reader.read(0, 1).unwrap() == [1]);
+
+    release(&rig, "n3");
+    rig.until_status("the format has risen", |status| status.format == Format::THIRD.0);
+    // A gateway that serves a later disk knows of the rise.
+    rig.run("disk create later 1M");
+    rig.client("later");
+    drop(gate);
+
+    until("the late job has written", || reader.read(4096, 1).unwrap() == [2]);
 }
 
 #[track_caller]
