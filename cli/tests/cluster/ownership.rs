@@ -862,6 +862,53 @@ fn a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run() {
 }
 
 #[test]
+fn a_standby_token_begins_no_migration_while_a_guest_that_has_lost_the_disk_may_run() {
+    let rig = two_hosts(LONG_HOLD);
+    let replaced = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
+    rig.run("disk take-over vm --yes");
+    let successor = rig.issue("vm --host g2 --standby");
+    crate::tokens::open(&successor).unwrap().write(0, &[2]).unwrap();
+    assert_eq!(rig.issue("vm --host g2 --standby").uri, successor.uri);
+
+    assert_awaits_replaced_guest(&rig.attempt("attachment create vm --host n1 --standby"));
+
+    drop(replaced);
+    let standby = rig.issue("vm --host n1 --standby");
+    assert_eq!(rig.vm().migrating_to.as_deref(), Some("n1"));
+    assert_eq!(rig.issue("vm --host n1 --standby").uri, standby.uri);
+}
+
+#[test]
+fn a_disk_is_not_migrated_while_a_guest_that_has_lost_its_token_may_run() {
+    let rig = two_hosts(LONG_HOLD);
+    let _replaced = QemuIo::open(&rig, "g1", &rig.issue("vm --host g1").export, SHORT_RECONNECT);
+    rig.run("disk take-over vm --yes");
+    let _successor = rig.open_at("g2").unwrap();
+
+    let answer = rig.attempt("disk migrate vm --to n1");
+    expect_failure("the migration has begun", || assert_awaits_replaced_guest(&answer));
+}
+
+#[test]
+fn a_renamed_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run() {
+    let rig = two_hosts(LONG_HOLD);
+    let _replaced = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
+    rig.run("disk take-over vm --yes");
+    rig.run("disk rename vm new");
+    let _successor = rig.open_disk_at("g2", "new").unwrap();
+
+    let answer = rig.attempt("disk migrate new --to n1");
+    expect_failure("the migration has begun", || assert_awaits_replaced_guest(&answer));
+}
+
+#[track_caller]
+fn assert_awaits_replaced_guest(answer: &std::process::Output) {
+    assert!(!answer.status.success(), "the migration has begun");
+    let said = String::from_utf8_lossy(&answer.stderr);
+    assert!(answer.status.code() == Some(6) && said.contains("may still run on g1"), "{said}");
+}
+
+#[test]
 fn only_a_forced_readmission_lets_a_process_in_that_still_has_its_old_connection() {
     let rig = two_hosts(LONG_HOLD);
     let _old_connection = rig.open_at("g1").unwrap();
