@@ -20,6 +20,13 @@ A project's own commands are held to its [footprint](../../docs/access.md#projec
 | Hold operators to the footprint too. | One full project would fail a batch of snapshots for all. |
 | Count used bytes. | They are not in the state, and change after the check. |
 
+An independent test of this fix found that `--keep` then stopped for good at a full quota. It now removes the oldest snapshots first, if a dry run shows that the new ones will fit.
+The test is *cluster* `a_nightly_job_makes_room_in_a_full_quota_but_removes_nothing_in_vain`.
+
+## What remains
+
+The same review shed a ceiling by cloning the disk. A new disk has no limits either, so only a ceiling for the whole project would be a cure.
+
 ## Cost
 
 A project with a quota needs room for its snapshots and its trash, however little was written. Each of its commands visits all its disks, which was not timed.

@@ -202,6 +202,34 @@ fn no_way_of_adding_bytes_passes_a_quota() {
 }
 
 #[test]
+fn a_nightly_job_makes_room_in_a_full_quota_but_removes_nothing_in_vain() {
+    let rig = small();
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    shop.run("disk create web 16M");
+    rig.run("project quota shop 48M");
+
+    for night in 1..=4 {
+        shop.run(&format!("disk snapshot --all night-{night} --keep 2"));
+    }
+    rig.run("project quota shop 32M");
+    shop.is_refused("over_quota", &["disk snapshot --all night-5 --keep 2"]);
+
+    assert!(rig.admin().disk("web").unwrap().snapshots.iter().map(|it| &it.name).eq(["night-3", "night-4"]));
+}
+
+#[test]
+fn a_project_does_not_shed_an_operator_s_limits_by_cloning_the_disk() {
+    let rig = small();
+    rig.run("disk create web 16M --label project=shop");
+    rig.run("disk limit web --operations 100");
+
+    Limited::join(&rig, "shop-script", "--project shop").run("disk clone web copy");
+
+    let limit = rig.admin().disk("copy").unwrap().limits.operations_per_second;
+    expect_failure("has no limit", || assert!(limit.is_some(), "the clone has no limit"));
+}
+
+#[test]
 fn neither_a_repeat_nor_a_clone_shows_a_project_the_disk_of_another() {
     let rig = small();
     let shop = Limited::join(&rig, "shop-script", "--project shop");

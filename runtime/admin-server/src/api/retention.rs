@@ -2,7 +2,7 @@
 //! a platform's snapshot.
 
 use paddock_admin_types::{Kind, Problem, SnapshotBatch};
-use paddock_membership::{Disk, Refusal, Snapshot, View};
+use paddock_membership::{Command, Disk, Refusal, Snapshot, View};
 use paddock_types::DiskId;
 
 pub(super) struct Retention<'a> {
@@ -40,13 +40,38 @@ impl<'a> Retention<'a> {
         disks.flat_map(|disk| self.surplus_of(view, disk).into_iter().rev().map(|it| (disk.id, it))).collect()
     }
 
+    /// The snapshots that must go before the new ones fit the project's quota, and none if that would not be enough.
+    /// The new ones may yet fail, so the last of a series stays.
+    pub(super) fn room_in_quota<'v>(
+        &self,
+        view: &'v View,
+        groups: &[Vec<DiskId>],
+        project: &str,
+    ) -> Vec<(DiskId, &'v Snapshot)> {
+        let ready = groups.iter().filter(|group| view.check_group(group, self.newest).is_ok()).flatten();
+        let (mut surplus, mut after, mut needed) = (Vec::new(), view.state().clone(), 0);
+        for disk in ready.filter_map(|&id| view.disk(id)) {
+            if disk.history.snapshot_named(self.newest).is_none() && disk.history.pending.is_none() {
+                needed += disk.size;
+            }
+            for snapshot in self.all_but((self.keep - 1).max(1), view, disk) {
+                let removal = Command::RemoveSnapshot { disk: disk.id, name: snapshot.name.clone() };
+                after = after.dry_run_command(&removal).unwrap_or(after);
+                surplus.push((disk.id, snapshot));
+            }
+        }
+        let fits = view.quota(project) >= Some(after.footprint(project).saturating_add(needed));
+        if fits { surplus } else { Vec::new() }
+    }
+
+    fn all_but<'d>(&self, spared: u32, view: &View, disk: &'d Disk) -> Vec<&'d Snapshot> {
+        let mut surplus = view.surplus_snapshots(disk, self.newest, spared, |name| self.is_of_series(name));
+        surplus.retain(|snapshot| !view.is_base_of_apply(disk, snapshot));
+        surplus
+    }
+
     fn surplus_of<'d>(&self, view: &View, disk: &'d Disk) -> Vec<&'d Snapshot> {
-        let all_but = |spared| {
-            let mut surplus =
-                view.surplus_snapshots(disk, self.newest, spared, |name| self.is_of_series(name));
-            surplus.retain(|snapshot| !view.is_base_of_apply(disk, snapshot));
-            surplus
-        };
+        let all_but = |spared| self.all_but(spared, view, disk);
         if disk.history.snapshot_named(self.newest).is_some() {
             return all_but(self.keep - 1);
         }

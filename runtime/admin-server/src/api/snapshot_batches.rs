@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use futures_util::{StreamExt, stream};
 use paddock_admin_types::{BatchProgress, Kind, Problem, RefusedGroup, SnapshotBatch};
-use paddock_membership::{Command, View};
+use paddock_membership::{Command, Snapshot, View};
 use paddock_types::DiskId;
 use tokio::time::timeout;
 
@@ -39,7 +39,16 @@ pub(super) async fn create(
     let command = |view: &View| {
         Ok(Command::SnapshotDisks { groups: known(view), name: batch.name.clone(), retention: None })
     };
-    let committed = cluster.command(key.with(&batch), command).await?;
+    let mut committed = cluster.command(key.with(&batch), command).await;
+    if committed.as_ref().is_err_and(|refusal| refusal.0.code == "over_quota")
+        && let (Some(retention), Some(project)) = (&retention, cluster.scope().project)
+    {
+        let view = cluster.view().await?;
+        remove(&cluster, key.with(&batch), &view, retention.room_in_quota(&view, &known(&view), &project))
+            .await;
+        committed = cluster.command(key.with(&(&batch, "with room")), command).await;
+    }
+    let committed = committed?;
     if let Some(unknown) = batch.groups.iter().find_map(|names| find_group(&committed, names).err()) {
         // The command has only the disks that exist, so this refusal is entered in the audit log by itself.
         _ = cluster.command(key.with(&(&batch, "unknown")), |_| Err(unknown.into())).await;
@@ -50,7 +59,8 @@ pub(super) async fn create(
     await_seals(&cluster, committed, is_pending).await;
     if let Some(retention) = &retention {
         let view = cluster.view().await?;
-        remove_surplus(&cluster, key.with(&batch), &view, &known(&view), retention).await;
+        let surplus = known(&view).iter().flat_map(|group| retention.surplus(&view, group)).collect();
+        remove(&cluster, key.with(&batch), &view, surplus).await;
     }
     let view = cluster.view().await?;
 
@@ -67,15 +77,8 @@ pub(super) async fn create(
 
 /// The cluster refuses a removal if that snapshot has got a reader, or its name another meaning, since the request was
 /// sent. Its disk then counts as pending, and the next request decides anew.
-async fn remove_surplus(
-    cluster: &Cluster,
-    key: IdempotencyKey,
-    view: &View,
-    groups: &[Vec<DiskId>],
-    retention: &Retention<'_>,
-) {
-    let surplus = groups.iter().flat_map(|group| retention.surplus(view, group)).take(MAX_REMOVALS);
-    let removals = Vec::from_iter(surplus.map(|(disk, snapshot)| {
+async fn remove(cluster: &Cluster, key: IdempotencyKey, view: &View, surplus: Vec<(DiskId, &Snapshot)>) {
+    let removals = Vec::from_iter(surplus.into_iter().take(MAX_REMOVALS).map(|(disk, snapshot)| {
         let command = Command::RemoveSnapshot { disk, name: snapshot.name.clone() };
         cluster.commit_command(key.with(&snapshot.id), view, command)
     }));
