@@ -110,6 +110,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Second attempts at the upgrade](upgrade-second-attempts.md) | What if a node dies between the upgrade's steps, or is restored after them? |
 | [Upgrades](upgrades.md) | How do two releases run side by side? |
 | [Format 3](format-3.md) | How does the state grow while two releases run side by side? |
+| [The cost of the fixes](cost-of-the-fixes.md) | What did sealing each commit, and the new checks of reads, cost? |
 | [The web page](web-page.md) | How does any node show the whole cluster? |
 | [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |
 | **Checking** | |
