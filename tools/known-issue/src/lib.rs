@@ -1,4 +1,4 @@
-//! Expected failures: the tests that show the bugs of `docs/known-issues.md`, and the limits of the promises.
+//! Expected failures: the tests that show the bugs of `docs/known-issues.md`.
 //!
 //! Such a test asserts the right behaviour, and runs like any other.
 
@@ -17,16 +17,6 @@ pub fn expect_failure(reason: &str, test: impl FnOnce()) {
         fails_for(reason, test),
         "the known issue did not show ({reason}): if it is cured, make this an ordinary test, and delete its entry"
     );
-}
-
-/// Shows what happens beyond the faults that `docs/promises.md` says Paddock survives: `test` breaks for `reason`.
-///
-/// # Panics
-///
-/// If it does not, since the stated limit is then untested, or untrue.
-#[track_caller]
-pub fn assert_limit(reason: &str, test: impl FnOnce()) {
-    assert!(fails_for(reason, test), "the stated limit did not show ({reason})");
 }
 
 fn fails_for(reason: &str, test: impl FnOnce()) -> bool {

@@ -1,6 +1,6 @@
 //! What replicas do between the start of an epoch and the moment at which they hear of it.
 
-use paddock_known_issue::assert_limit;
+use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
 
@@ -8,7 +8,7 @@ use crate::{monday, seven_nodes};
 
 #[test]
 fn replicas_that_have_not_heard_of_the_newest_epoch_still_acknowledge_a_write() {
-    assert_limit("acknowledged under a superseded epoch", || {
+    expect_failure("acknowledged under a superseded epoch", || {
         let (mut cluster, guest, block) = monday(seven_nodes());
         let mut behind = cluster.replicas(block).to_vec();
         behind.retain(|&node| Some(node) != cluster.leader());
