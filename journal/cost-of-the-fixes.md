@@ -29,4 +29,17 @@ They were timed together, and not one by one.
 A lone write on a drive that must flush takes two thirds longer, and writes two thirds more. The doubled flushes point to the seal.
 At the peak in memory, the p99 of writes is half as long again, and their rate may be a tenth lower. The other ranges overlap.
 
+## With the check that a store is still in its place
+
+db027d3a also asks twice where a store's file is, in each turn that commits. It ran in turn with 81fcd6f6 in the same way, on another such machine.
+
+| Stores | Figure | Before | After |
+| --- | --- | --- | --- |
+| on a virtual disk | A lone write's median, µs | 946, 905, 995 | 1,581, 1,532, 1,516 |
+| | Peak of small writes, a second | 24,658, 26,490, 23,321 | 22,228, 24,151, 22,712 |
+| in memory | A lone write's median, µs | 177, 210, 181 | 220, 212, 214 |
+| | Peak of small writes, a second | 91,478, 93,608, 86,982 | 86,727, 82,928, 84,499 |
+
+All five fixes together cost about 8% of the peak of small writes.
+
 [The benchmarks](../docs/benchmarks.md) were not run again, so their figures for writes are from before these fixes.

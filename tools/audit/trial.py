@@ -128,7 +128,7 @@ class Trial(Cluster):
         """Promise 4: no write is acknowledged to an object with two replicas among `absent`."""
         since = now()
         yield
-        self.stalled_spans.append((since, now(), absent))
+        self.stalled_spans.append((since, now(), absent, self.replicas))
 
     def locate_everything(self):
         offsets = range(0, DISK_BYTES, OBJECT_BYTES)
@@ -187,10 +187,10 @@ class Trial(Cluster):
             require("panicked" not in (self.dir / name / "log").read_text(), f"{name} panicked")
         return {"requests": len(history.requests), "epochs": len(self.digests), "errors": dict(errors), "wait": longest}
 
-    def _check_stall(self, history, since, until, absent):
+    def _check_stall(self, history, since, until, absent, replicas):
         def is_stalled(write):
             ends = (cell * shape_of(write.disk).cell_bytes for cell in (write.first, write.first + write.cells - 1))
-            return any(len(self.replicas[write.disk, end - end % OBJECT_BYTES] & set(absent)) >= 2 for end in ends)
+            return any(len(replicas[write.disk, end - end % OBJECT_BYTES] & set(absent)) >= 2 for end in ends)
 
         writes = [r for r in history.requests if r.kind != "read" and since < r.began < until and is_stalled(r)]
         require(writes, "the scenario sent no write that should have stalled")
