@@ -9,21 +9,38 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
 - [In a full cluster, the first overwrite of a block that a snapshot holds gets ENOSPC (open)](overwrite-of-a-snapshot-s-block-needs-space.md)
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
-- [With one replica full and one away, a write gets ENOSPC although the absent one has space (open)](write-fails-while-a-replica-with-space-is-away.md)
 
-## Fixed in part
+## Open in part
 
+- [Cinder left a host its token when it had two attachments](cinder-leaves-a-shared-token.md)
+- [A corrupt log needed `force-quorum` if the blackout came just after an event](corrupt-log-just-after-an-event.md)
+- [The CSI node plugin wrote volumes that it should have left alone](csi-writes-what-it-should-not.md)
+- [A block gave `EIO`, and then older data](failed-block-gives-older-data.md)
+- [A bit that flipped between two checks reached the guest](flipped-bit-reaches-the-guest.md)
+- [The hold on the format lapses with its one node](hold-on-the-format-lapses.md)
+- [A killed import can leave an empty disk, and a killed diff a larger one](killed-copy-leaves-traces.md)
+- [A read waited for ever for space, beside a lost seat that was never levelled again](lost-seat-is-never-levelled-again.md)
+- [Fifteen mutants survived](mutants-survive.md)
+- [A named client that resumes at another gateway revokes its own name](name-that-moves-revokes-itself.md)
+- [A project could lift an operator's limits, and store far more than its quota](project-escapes-its-limits-and-quota.md)
+- [The Proxmox plugin failed at starts, restarts and shutdowns](proxmox-calls-in-another-order.md)
+- [A readmission let a replaced VM write again](readmission-lets-a-replaced-guest-in.md)
+- [A removed snapshot keeps its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
+- [A VM that had lost its disk got it back by migrating](replaced-guest-migrates-back-in.md)
+- [A revoked admin kept the proof for `force-quorum`](revoked-admin-keeps-the-node-proof.md)
+- [The seeds excused more than the fault model does](seeds-excuse-too-much.md)
+- [A migration's standby was revoked when it closed after losing a connection](standby-is-revoked-by-its-own-close.md)
+- [Two histories met, and nobody was told](two-histories-ignore-each-other.md)
+- [Two unrelated runs of fio wrote one disk](two-runs-of-fio-write-one-disk.md)
+- [A proxy that had accepted no connection, or that another user ran, passed for its VMs](unseen-proxy-passes-for-its-guests.md)
+- [`upgrade --without` vouched for a node that had been restored](upgrade-vouches-for-a-restored-node.md)
+- [A disk vanished after a forced quorum with no sign, and its blocks were deleted](vanished-disk-leaves-no-sign.md)
 - [Commands were refused as "in use" just after a VM had ended](commands-refused-after-a-vm-has-ended.md)
 - [A destination's request for the disk outlived the guest whose write made it](ended-guest-s-switch-over-is-not-withdrawn.md)
 - [A node did not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
 - [A restart just after a failed read hid the lost block](restart-hides-a-lost-block.md)
 - [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
 - [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
-
-## Stated limits
-
-What remains of these lies outside [the faults that Paddock survives](../../docs/promises.md#what-paddock-survives), or is another limit in the manual.
-
 - [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
 - [If both drives that acknowledged a write lose it, the older data is read](both-drives-lose-a-write.md)
 - [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
@@ -62,6 +79,52 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [A crash and one bad page dropped commits that had been answered](bad-page-drops-answered-commits.md)
+- [Cinder's rebuild from a snapshot kept later data](cinder-rebuild-keeps-old-data.md)
+- [The Cinder driver believed a revoked node, and let read-only attachments write](cinder-trusts-too-much.md)
+- [Two zones were shut down cleanly, and the one that returned needed `force-quorum`](clean-shutdown-leaves-seven-voters.md)
+- [A store in the data folder did not grow with its file system](data-folder-does-not-grow.md)
+- [`drive add` gave up a drive with the last copy](drive-add-gives-up-a-needed-drive.md)
+- [A failed `apply` was never undone once its base had been removed](failed-apply-loses-its-base.md)
+- [A file system's space counted once for each folder on it](file-system-counts-several-times.md)
+- [A flattening gave up a block that a replaced drive still had](flattening-gives-up-an-old-copy.md)
+- [A flattening dropped a disk's floors, and a recovery did not](floors-end-with-the-wrong-commands.md)
+- [A copy that had grown refused its source's next diff](grown-copy-refuses-its-diffs.md)
+- [A disk that grew beside one stalled request stopped altogether](growth-beside-a-stalled-slot-stops-the-disk.md)
+- [A drive that hung from the node's start was called missing](hung-drive-is-called-missing.md)
+- [`--keep` removed snapshots of another origin](keep-removes-other-snapshots.md)
+- [At 256 snapshots, a job with `--keep` stopped for good](keep-stops-at-the-most-snapshots.md)
+- [A move of a stalled slot's last running holder made guests wait for the incoming drive](last-running-holder-is-moved.md)
+- [A late removal destroyed snapshots that its caller had never seen](late-removal-destroys-unseen-snapshots.md)
+- [A long request that started off a block boundary tore blocks](long-request-tears-a-block.md)
+- [Status named the wrong disk for a lost block under a clone](lost-block-under-a-clone.md)
+- [`disk map` and `disk unmap` mistook their device](map-and-unmap-mistake-their-device.md)
+- [A node joined with a mistyped zone, and nothing said so](mistyped-zone-goes-unremarked.md)
+- [A drive that worked again stayed failed while guests waited for it](needed-drive-stays-failed.md)
+- [The guide's job made backups that could not be restored](nightly-job-builds-on-another-snapshot.md)
+- [The guide's job stored another disk's data after a rename](nightly-job-stores-another-disk.md)
+- [A replaced VM resumed on a disk that `disk apply` or fio had changed](old-guest-resumes-after-a-copy-has-written.md)
+- [One device under two paths became two drives, and lost its data](one-device-under-two-paths.md)
+- [`trash list --after NAME` repeated its page](pages-of-the-trash-never-end.md)
+- [A panic in a command would have stopped every node for good](panic-in-a-command-stops-every-node.md)
+- [A partition of a mapped disk passed for a drive](partition-of-a-mapped-disk-passes-for-a-drive.md)
+- [Pings kept a replica's window shut for ever](pings-keep-a-window-shut.md)
+- [A project saw the names of other projects' disks](project-sees-other-projects-disks.md)
+- [A diff from `export --quick` applied to the wrong base](quick-diff-fits-another-base.md)
+- [Recovery ran below its cap after a drive was removed](removed-drives-share-the-recovery-cap.md)
+- [A removed token's stalled write landed after the removal had returned](removed-token-s-stalled-write-lands.md)
+- [A repeated detachment succeeded while the old host still wrote](repeated-detachment-does-not-fence.md)
+- [Repeating a night of the guide's job destroyed later backups](repeated-night-destroys-backups.md)
+- [A repeated request gave a join token that outlived its expiry](repeated-request-revives-a-join-token.md)
+- [A waiting write reserved its space once for each id of its layer](reservation-counts-once-for-each-id.md)
+- [Seeds passed although a snapshot vanished, or could not be opened](seeds-miss-a-vanished-snapshot.md)
+- [A drive that had been swapped was not found once its path changed](swapped-drive-is-not-found.md)
+- [A token could be made for a revoked gateway](token-for-a-revoked-gateway.md)
+- [The trash was purged before its time, with no warning](trash-is-purged-early.md)
+- [Acknowledged writes vanished after a disk was renamed during a background job](two-workers-serve-a-renamed-disk.md)
+- [A drive that could read nothing counted as a good copy](unreadable-drive-counts-as-a-copy.md)
+- [The upgrade forgets a client that the old gateway could not see](upgrade-forgets-an-unseen-client.md)
+- [With one replica full and one away, a write gets ENOSPC although the absent one has space](write-fails-while-a-replica-with-space-is-away.md)
 - [A rebuilt host was emptied and exited, for the removal of the host before it](removal-outlives-its-host.md)
 - [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
 - [One broken link between two nodes made reads of new snapshots wait for ever](one-link-stalls-new-snapshots.md)
