@@ -121,8 +121,15 @@ impl Mapping {
     /// Whether the device is gone, or fails a read as it does once its token has ended.
     pub fn is_dead(&self) -> bool {
         let read = |device| File::open(device)?.read_exact(&mut [0]);
-        self.device()
-            .is_none_or(|device| read(device).is_err_and(|error| error.raw_os_error() == Some(libc::EIO)))
+        self.device().is_none_or(|device| {
+            self.is_connected() && read(device).is_err_and(|error| error.raw_os_error() == Some(libc::EIO))
+        })
+    }
+
+    /// While this is false, a read waits for the gateway's return.
+    fn is_connected(&self) -> bool {
+        let mut controllers = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        controllers.any(|it| fs::read(it.path().join("state")).is_ok_and(|state| state == b"live\n"))
     }
 
     /// Removes the device, unless something has it mounted or open.
