@@ -114,6 +114,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The web page](web-page.md) | How does any node show the whole cluster? |
 | [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |
 | **Checking** | |
+| [The checks of format 3](checks-of-format-3.md) | What did the audit, the outside check and fresh seeds show after its first fixes? |
 | [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |
 | [Changed promises](changed-promises.md) | Which entries of the list of promises have changed, and are they as strong? |
 | [Changed tests](changed-tests/README.md) | Which tests were changed after they failed, and are they as strict? |

@@ -115,7 +115,8 @@ fn defined_names() -> BTreeSet<String> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
     let scenarios = succeed(Command::new(root.join("tools/audit/audit.py")).arg("list"));
     let mut names = BTreeSet::from_iter(scenarios.lines().map(str::to_owned));
-    let mut paths = Vec::from(["cli", "core", "runtime", "tools"].map(|folder| root.join(folder)));
+    let mut paths =
+        Vec::from(["cli", "core", "integrations", "runtime", "tools"].map(|folder| root.join(folder)));
     while let Some(path) = paths.pop() {
         if path.is_dir() {
             paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
