@@ -16,10 +16,10 @@ fio stays exempt from the rule for late writes. It never repeats a write on anot
 An ended run's late writes could land on the next run's, but that is now another key, which is admitted only once nothing more is read from the old connections.
 Making fio an ordinary program was rejected, since its jobs would refuse each other.
 
-## What remains
+A killed job could still leave a write in its socket, which then landed on what another job of its run had written. fio awaits every answer before it closes, so the gateway now drops the writes that it reads from a job that has gone.
+The end of a job is signalled before any write that follows it, so none is missed.
 
-A job that is killed can leave a write in its socket, which then lands on what another job of its run has written. The rule that prevents this would hang up on jobs that overwrite each other, and no narrower one was tried.
-`a_write_that_a_dead_job_has_left_does_not_land_on_that_of_another_job_of_its_run` is expected to fail.
+An independent test found that all runs through one `fio --server` had that server as their key. A run's key is now the server's child.
 
 An independent test of this fix found that it broke a run that spans the rise to format 3. The first job held the host's one key, and a later job showed its run's, and was refused.
 So a job now shows the host's one key for as long as its host has that key on the disk.
@@ -34,3 +34,4 @@ The handshake reads three files for each of a job's ancestors in its run. A job 
 
 *cluster* `a_second_run_of_fio_does_not_get_the_disk_of_the_first`, which fails without the fix.
 `a_run_of_fio_starts_another_job_after_the_format_has_risen` fails if the key changes at the rise.
+`two_runs_through_one_server_of_fio_share_no_disk` and the story `a_write_that_a_dead_job_has_left_does_not_land_on_that_of_another_job_of_its_run` fail without the later fixes.

@@ -17,7 +17,7 @@
 //! A snapshot reads the whole disk. So a connection that may have been given up before one writes nothing after it.
 //! The same goes for a read on the other side of a migration, of which this gateway does not know the bytes.
 
-use paddock_membership::Disk;
+use paddock_membership::{Disk, Key};
 use paddock_types::Time;
 
 use super::Gateway;
@@ -89,6 +89,8 @@ impl Gateway {
             return true;
         };
         record.is_overtaken |= record.was_drained && record.may_be_given_up(Seal::Ordinary);
+        // Jobs have no guard. One that has gone with writes unread was killed, and another may have taken its bytes on.
+        record.is_overtaken |= record.has_left && matches!(record.key, Key::Jobs(_) | Key::Shared);
         let is_overtaken = io.writes() && record.is_overtaken;
         let Some(guard) = &mut record.guard else { return !is_overtaken };
         let bytes = io.offset()..io.offset().saturating_add(io.length().into());

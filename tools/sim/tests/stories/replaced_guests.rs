@@ -109,6 +109,5 @@ fn a_write_that_a_dead_job_has_left_does_not_land_on_that_of_another_job_of_its_
     let late = cluster.begin_write(dead, block, "tuesday");
     _ = cluster.stalls(late);
 
-    let found = cluster.read(other, block);
-    expect_failure("has landed", || assert_eq!(found, "wednesday", "the dead job's write has landed"));
+    assert_eq!(cluster.read(other, block), "wednesday", "the dead job's write has landed");
 }
