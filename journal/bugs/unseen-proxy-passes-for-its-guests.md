@@ -26,14 +26,28 @@ The first version judged every connection anew. An independent test of the fix s
 A process that the export has on record is now refused only for an accepted connection, as before. That also carries running clients through the upgrade.
 The same test got in with a UDP socket, since only TCP counted. Other transports now count too, of which only UDP has a test.
 
+## The second fix: the peer must show that it is a client
+
+That left an unknown proxy with only pipes or dialed local connections, beside a gateway that can look into it. No list of a process's descriptors tells that from a script, which has pipes to its children too.
+A full list of programs would have refused every script, and listing `python3` would have let a proxy in Python through.
+
+The idea of reading ahead had been dropped too early. A client does take the extra byte, but only *after* it has answered the greeting. A proxy takes it in the same read as the greeting, and so *before* any answer can exist.
+The gateway need not look in between. Linux wakes a socket's writer when the last byte is read, and its reader when the answer comes, and epoll lists the two in that order.
+The extra byte is the first of the next answer, which is zero for every option, so the stream's bytes are the same as before.
+
+So an unlisted process gets a plain name only if its answer came first. That replaces the list of known proxies, and the search for connections to other machines over TCP, UDP, SCTP, MPTCP and vsock.
+The search for an accepted connection stays, since it finds proxies that speak NBD, such as nbdkit.
+
 ## What remains
 
-A gateway that can look into an unknown proxy misses it, if that uses only pipes or local connections that it has dialed. Scripts have those too.
+A proxy that speaks NBD itself, or whose client answers a greeting that it has not read, if it has accepted no connection. In one run, a program reads the greeting, opens the disk, and writes what a pipe brings from a replaced VM.
+In another, the same program writes what the pipe brings from a new VM. The gateway gets the same bytes from the same program, and no other process of Paddock has any contact with either. So it can only refuse both, and with them every script.
 
 ## Cost
 
-Unlisted programs of other users need a name, and so do all programs under `hidepid` until the gateway has that mount's group. No request costs more.
+Unlisted programs of other users need a name, and so do all programs under `hidepid` until the gateway has that mount's group. So does an unlisted client that reads the greeting through a buffer.
+An unlisted client gets its first answer in two parts, and must cope with a short read. Each handshake reads four more files in `/proc`. No request costs more.
 
 ## Test
 
-*cluster* the three tests in `nbd/plain_names.rs`, which fail without the fix, and `a_tunnel_is_recognised_by_its_connection_to_another_machine`. No real `ssh -R` was run.
+*cluster* the three tests in `nbd/plain_names.rs`, which fail without the fixes, and the one in `read_ahead.rs`. No real `ssh -R` was run.

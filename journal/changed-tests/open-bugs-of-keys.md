@@ -5,3 +5,6 @@ Four tests asserted a bad outcome. Each keeps its scene, and now asserts the rig
 
 A readmitted host's late open [now waits](../bugs/open-is-refused-by-an-old-view.md#since-then), so its story no longer caught the mutant `open_refused_without_asking`. That has a new story, in which the disk is attached to the host.
 The mutant `readmitting_lets_old_guest_in` now breaks the new command.
+
+`a_known_proxy_needs_a_name_*` gave a direct client a proxy's name, and the two tests `a_tunnel_*_is_recognised*` only opened a socket. They went with [those heuristics](../bugs/unseen-proxy-passes-for-its-guests.md).
+`a_proxy_needs_a_name_although_it_has_no_other_socket_and_its_program_is_unknown` replaces them with a real proxy that all three would have missed.

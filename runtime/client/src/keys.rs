@@ -74,11 +74,15 @@ fn process(pid: u32) -> io::Result<Option<Process>> {
 
 /// The name of a process, and the file name of the program that it was started as, if the gateway may see them. They
 /// differ for a script, and for a process that has renamed itself.
-pub fn names_of(Process { pid, .. }: Process) -> io::Result<Vec<String>> {
-    let name = read(pid, "comm")?.map(|name| name.trim_end().to_owned());
-    let arguments = read(pid, "cmdline")?;
-    let program = arguments.and_then(|all| Some(all.split('\0').next()?.rsplit('/').next()?.to_owned()));
+pub fn names_of(process: Process) -> io::Result<Vec<String>> {
+    let name = read(process.pid, "comm")?.map(|name| name.trim_end().to_owned());
+    let program = arguments_of(process)?.first().and_then(|path| path.rsplit('/').next().map(str::to_owned));
     Ok(name.into_iter().chain(program).collect())
+}
+
+/// Begins with the program's path. It is empty if the gateway may not see it.
+pub fn arguments_of(Process { pid, .. }: Process) -> io::Result<Vec<String>> {
+    Ok(read(pid, "cmdline")?.iter().flat_map(|all| all.split('\0')).map(str::to_owned).collect())
 }
 
 pub fn parent_of(child: Process) -> io::Result<Option<Process>> {

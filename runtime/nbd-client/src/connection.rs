@@ -130,7 +130,7 @@ impl<T> Connection<T> {
         mut answered: impl FnMut(Request, T, Result<&[u8], Errno>),
     ) -> Result<(), Error> {
         loop {
-            let spare_capacity = self.incoming.spare_capacity(RECEIVE_BYTES);
+            let spare_capacity = self.handshake.room_in(&mut self.incoming, RECEIVE_BYTES);
             let (received, is_exhausted) = match self.socket.read(spare_capacity) {
                 Ok(0) => return Err(Error::HungUp),
                 // A short read has emptied the socket, which saves a system call to find that out.
@@ -141,6 +141,7 @@ impl<T> Connection<T> {
             self.incoming.commit(received);
             if self.export.is_none() {
                 self.export = self.handshake.advance(&mut self.incoming, &mut self.outgoing)?;
+                self.flush()?;
             }
             let mut used = 0;
             while let Some(length) = self.deliver(used, &mut answered)? {

@@ -5,6 +5,7 @@ use bytes::Buf;
 use crate::buffer::Buffer;
 use crate::{Error, Export};
 
+const GREETING_BYTES: usize = 18;
 const GREETING: &[u8; 16] = b"NBDMAGICIHAVEOPT";
 const FIXED_NEWSTYLE: u32 = 1;
 const OPTION_GO: u32 = 7;
@@ -39,6 +40,13 @@ impl Handshake {
         handshake
     }
 
+    /// Where to read to. A gateway takes a peer for a proxy if that reads beyond the greeting before it has answered.
+    pub(crate) fn room_in<'a>(&self, incoming: &'a mut Buffer, length: usize) -> &'a mut [u8] {
+        let received = incoming.bytes().len();
+        let room = incoming.spare_capacity(length);
+        if self.greeted { room } else { &mut room[..GREETING_BYTES - received] }
+    }
+
     /// Goes as far as `incoming` allows. Returns the export once the server has opened it.
     pub(crate) fn advance(
         &mut self,
@@ -46,11 +54,11 @@ impl Handshake {
         outgoing: &mut Buffer,
     ) -> Result<Option<Export>, Error> {
         if !self.greeted {
-            let Some(greeting) = incoming.bytes().first_chunk::<18>() else { return Ok(None) };
+            let Some(greeting) = incoming.bytes().first_chunk::<GREETING_BYTES>() else { return Ok(None) };
             if !greeting.starts_with(GREETING) || greeting[17] & 1 == 0 {
                 return Err(Error::Protocol("its greeting is not fixed newstyle"));
             }
-            incoming.consume(18);
+            incoming.consume(GREETING_BYTES);
             self.greeted = true;
             outgoing.push(&FIXED_NEWSTYLE.to_be_bytes());
             self.ask(outgoing);

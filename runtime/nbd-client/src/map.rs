@@ -48,7 +48,7 @@ impl Mapper {
         while handshake.advance(&mut incoming, &mut outgoing)?.is_none() {
             socket.write_all(outgoing.bytes())?;
             outgoing.consume(outgoing.bytes().len());
-            match socket.read(incoming.spare_capacity(1024))? {
+            match socket.read(handshake.room_in(&mut incoming, 1024))? {
                 0 => return Err(Error::HungUp),
                 received => incoming.commit(received),
             }

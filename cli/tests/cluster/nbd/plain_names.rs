@@ -1,6 +1,7 @@
 //! A client that asks for a plain name is known by its process, so a process that may stand for others is refused.
 
 use std::fs;
+use std::io::{self, Read, Write};
 use std::process::{Command, Stdio};
 
 use super::{raw, small_cluster, tool};
@@ -41,13 +42,29 @@ fn restart_without_insight(rig: &Rig) -> Background {
     gateway
 }
 
+/// Whether a guest gets the export through a proxy of no known program, whose only socket is the gateway's.
+fn is_admitted_through_pipes(rig: &Rig, export: &str) -> bool {
+    const PROXY: &str = "import os, select, socket, sys
+own = socket.socket(socket.AF_UNIX)
+own.connect(sys.argv[1])
+while data := os.read(source := select.select([0, own.fileno()], [], [])[0][0], 4096):
+    os.write(1 if source else own.fileno(), data)";
+    let ((input, mut to_proxy), (mut from_proxy, output)) = (io::pipe().unwrap(), io::pipe().unwrap());
+    let _proxy = Background::spawn(
+        Command::new("python3").args(["-c", PROXY]).arg(rig.process("g1").socket).stdin(input).stdout(output),
+    );
+    from_proxy.read_exact(&mut [0; 18]).unwrap();
+    to_proxy.write_all(&raw::export_name(export)).unwrap();
+    from_proxy.read_exact(&mut [0; 10]).is_ok()
+}
+
 #[test]
-fn a_known_proxy_needs_a_name_although_it_has_accepted_no_connection() {
+fn a_proxy_needs_a_name_although_it_has_no_other_socket_and_its_program_is_unknown() {
     let rig = with_snapshot();
-    assert!(is_admitted(&rig, "backup", "vm@first"));
-    for proxy in ["ssh", "socat", "nc"] {
-        assert!(!is_admitted(&rig, proxy, "vm@first"), "{proxy}");
-        assert!(is_admitted(&rig, proxy, "vm@first/guest"), "{proxy}");
+    for export in ["vm", "vm@first"] {
+        assert!(is_admitted(&rig, "backup", export));
+        assert!(!is_admitted_through_pipes(&rig, export), "a guest behind a proxy has got {export}");
+        assert!(is_admitted_through_pipes(&rig, &format!("{export}/guest")));
     }
 }
 

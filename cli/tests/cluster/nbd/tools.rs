@@ -4,7 +4,9 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::iter;
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -132,12 +134,30 @@ fn the_jobs_of_fio_may_overwrite_each_other() {
 
 #[test]
 fn a_second_run_of_fio_does_not_get_the_disk_of_the_first() {
+    assert_runs_of_fio_share_no_disk(&small_cluster(1), "fio");
+}
+
+#[test]
+fn two_runs_through_one_server_of_fio_share_no_disk() {
     let rig = small_cluster(1);
+    let socket = rig.dir().join("fio.sock");
+    let _server = Background::spawn(
+        tool(&format!("fio --server=sock:{}", socket.display())).stdout(Stdio::null()).stderr(Stdio::null()),
+    );
+    until("fio listens", || UnixStream::connect(&socket).is_ok());
+
+    assert_runs_of_fio_share_no_disk(&rig, &format!("fio --client=sock:{}", socket.display()));
+}
+
+fn assert_runs_of_fio_share_no_disk(rig: &Rig, fio: &str) {
     rig.run("disk create vm 1M");
-    let fio = format!("fio --name=all --ioengine=nbd --uri={} --rw=write", rig.uri("vm"));
-    let endless =
-        "--thread --time_based --runtime=1h --rate_iops=50 --buffer_pattern=0x01 --output=/dev/null";
-    let _first = Background::spawn(&mut tool(&format!("{fio} {endless}")));
+    let run = |name: &str, options: &str| {
+        let job = rig.dir().join(name);
+        fs::write(&job, format!("[all]\nioengine=nbd\nuri={}\nrw=write\n{options}", rig.uri("vm"))).unwrap();
+        tool(&format!("{fio} --output=/dev/null {}", job.display()))
+    };
+    let endless = "thread\ntime_based\nruntime=1h\nrate_iops=50\nbuffer_pattern=0x01\n";
+    let _first = Background::spawn(&mut run("first.fio", endless));
     let mut snapshots = 0..;
     until("the first has written", || {
         let snapshot = format!("vm@s{}", snapshots.next().unwrap());
@@ -145,7 +165,7 @@ fn a_second_run_of_fio_does_not_get_the_disk_of_the_first() {
         rig.client(&snapshot).read(0, 1).unwrap() == [1]
     });
 
-    assert!(!tool(&fio).output().unwrap().status.success(), "two runs wrote one disk");
+    assert!(!run("second.fio", "").output().unwrap().status.success(), "two runs wrote one disk");
 }
 
 #[test]

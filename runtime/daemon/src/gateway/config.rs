@@ -51,7 +51,7 @@ pub struct GatewayConfig {
     /// Words in the names of the programs whose process is one VM, and so is no proxy.
     pub hypervisors: Option<Vec<String>>,
     /// Other programs that are no proxy, by their names in `ps`. They may ask for a plain name although another user
-    /// runs them, or they are connected to another machine. By default `paddock` and libnbd's tools.
+    /// runs them, or they read ahead as a proxy does. By default `paddock`, `nbd-client` and libnbd's tools.
     pub direct_clients: Option<Vec<String>>,
     // Off by default, because it needs certificates, and the unix socket needs none. It gains NBD for other hosts,
     // encrypted and only for those with a certificate. Set it if `listen` is no loopback address. Neither its gain

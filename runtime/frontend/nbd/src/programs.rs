@@ -5,21 +5,8 @@ use std::path::PathBuf;
 
 use paddock_client::{Key, Process, keys};
 
+use crate::read_ahead::ReadAhead;
 use crate::relays::{RelayDetector, Sign};
-
-/// These carry bytes also through pipes, or between two local connections that they have dialed.
-const RELAYS: [&str; 10] = [
-    "ssh",
-    "sshd",
-    "sshd-session",
-    "dropbear",
-    "socat",
-    "nc",
-    "ncat",
-    "netcat",
-    "nc.openbsd",
-    "nc.traditional",
-];
 
 /// The programs that are treated differently from the rest.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +27,7 @@ impl Default for Programs {
             direct_clients: [
                 "paddock",
                 "paddock-bench",
+                "nbd-client",
                 "nbdcopy",
                 "nbddump",
                 "nbdfuse",
@@ -61,10 +49,10 @@ pub(crate) enum Anonymous {
     Unseen,
     #[error("its process holds a connection that it has accepted, and so may be a proxy")]
     Accepted,
-    #[error("its process is connected to another machine, and so may be a tunnel")]
-    Remote,
-    #[error("its program is a proxy")]
-    Relay,
+    #[error(
+        "it has read beyond the greeting as a proxy does, and its program is not in `[nbd] direct_clients`"
+    )]
+    ReadsAhead,
     #[error("the gateway cannot look into its process, and its program is not in `[nbd] direct_clients`")]
     Hidden,
 }
@@ -80,12 +68,20 @@ impl PlainNames {
         Self { programs, relays: RelayDetector::default(), socket }
     }
 
+    /// Whether the process's program is known to use a disk itself.
+    pub(crate) fn is_listed(&self, peer: Process) -> io::Result<bool> {
+        let names = keys::names_of(peer)?;
+        Ok(self.programs.special_key(peer, &names).is_some() || self.programs.is_direct(&names))
+    }
+
+    /// Refuses a process that may be a proxy. All the VMs behind one would pass for one client, which ends with it.
     /// Ask only once the client has named its disk. Until then a proxy may have had no client.
     ///
     /// A process whose key `is_known` to the export has been admitted before, and must be able to reconnect.
     pub(crate) fn key_of(
         &mut self,
         peer: Process,
+        read_ahead: &ReadAhead,
         is_known: impl FnOnce(Key) -> bool,
     ) -> io::Result<Result<Key, Anonymous>> {
         let names = keys::names_of(peer)?;
@@ -96,34 +92,34 @@ impl PlainNames {
         }
         let sign = self.relays.sign_of(peer.pid)?;
         let key = keys::of_program(peer, &self.socket);
-        if sign != Sign::Accepted && is_known(key) {
-            return Ok(Ok(key));
-        }
-        Ok(self.programs.check_direct(&names, sign).map(|()| key))
+        Ok(match sign {
+            Sign::Accepted => Err(Anonymous::Accepted),
+            _ if is_known(key) || self.programs.is_direct(&names) => Ok(key),
+            Sign::Hidden => Err(Anonymous::Hidden),
+            Sign::None if matches!(read_ahead, ReadAhead::NotSeen) => Ok(key),
+            Sign::None => Err(Anonymous::ReadsAhead),
+        })
     }
 }
 
-/// The job's furthest ancestor in an unbroken line of processes with its names.
-fn starter_of(mut job: Process, names: &[String]) -> io::Result<Process> {
-    while let Some(parent) = keys::parent_of(job)?
+/// The job's furthest ancestor in an unbroken line of processes with its names. A server starts one child for each run.
+fn starter_of(job: Process, names: &[String]) -> io::Result<Process> {
+    let (mut child, mut first) = (job, job);
+    while let Some(parent) = keys::parent_of(first)?
         && keys::names_of(parent)? == names
     {
-        job = parent;
+        (child, first) = (first, parent);
     }
-    Ok(job)
+    let is_server = keys::arguments_of(first)?.iter().any(|it| {
+        it.starts_with("-S")
+            || it.strip_prefix('-').is_some_and(|it| it.trim_start_matches('-').starts_with("serv"))
+    });
+    Ok(if is_server { child } else { first })
 }
 
 impl Programs {
-    /// Refuses a process that may be a proxy. All the VMs behind one would pass for one client, which ends with it.
-    fn check_direct(&self, names: &[String], sign: Sign) -> Result<(), Anonymous> {
-        match sign {
-            Sign::Accepted => Err(Anonymous::Accepted),
-            _ if names.iter().any(|name| self.direct_clients.contains(name)) => Ok(()),
-            _ if names.iter().any(|name| RELAYS.contains(&name.as_str())) => Err(Anonymous::Relay),
-            Sign::Remote => Err(Anonymous::Remote),
-            Sign::Hidden => Err(Anonymous::Hidden),
-            Sign::None => Ok(()),
-        }
+    fn is_direct(&self, names: &[String]) -> bool {
+        names.iter().any(|name| self.direct_clients.contains(name))
     }
 
     /// Takes a process's [names](keys::names_of).

@@ -1,8 +1,8 @@
 //! Tells whether a process on the unix socket may be a proxy or a tunnel, which carries another client's bytes.
 //!
-//! A relay holds a connection to that client, and Linux shows that: one that it has accepted, or one to another machine,
-//! as with `ssh -R`. A program that has such a connection for another purpose must name itself. A relay that gets its
-//! bytes in any other way is missed, and is itself the client.
+//! A relay that has accepted its client's connection holds that, and Linux shows it. A program that has such a connection
+//! for another purpose must name itself. This finds the relays that speak NBD, which [reading ahead](crate::read_ahead)
+//! does not give away.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -16,8 +16,6 @@ use paddock_frontend_stream::tcp_sockets;
 
 /// Whoever started a process has chosen where its output goes. Its input counts, since inetd puts a client there.
 const OUTPUT_STREAMS: [&str; 2] = ["1", "2"];
-/// The kernel's names of the protocols whose every socket may reach another machine.
-const OTHER_TRANSPORTS: [&str; 4] = ["UDP", "SCTP", "MPTCP", "AF_VSOCK"];
 /// A process with this many sockets is looked at only once in [`MAX_AGE`], or opening thousands of disks would take
 /// quadratic time. A smaller one may be a relay that has had no client until now.
 const MANY_SOCKETS: usize = 64;
@@ -29,8 +27,6 @@ pub(crate) enum Sign {
     None,
     /// It holds a connection that it has accepted.
     Accepted,
-    /// It has dialed an address that may be another machine's.
-    Remote,
     /// The gateway may not look into it, as into another user's without privileges.
     Hidden,
 }
@@ -111,8 +107,6 @@ fn sign_among(process: &Path, mut sockets: Sockets) -> io::Result<Sign> {
     if connected.iter().any(|socket| sockets.contains_key(&socket.inode) && is_accepted(socket.address)) {
         return Ok(Sign::Accepted);
     }
-    let mut is_remote =
-        connected.iter().any(|it| sockets.contains_key(&it.inode) && !it.address.0.is_loopback());
     for socket in listeners.iter().chain(&connected) {
         sockets.remove(&socket.inode);
     }
@@ -122,9 +116,8 @@ fn sign_among(process: &Path, mut sockets: Sockets) -> io::Result<Sign> {
         if protocol.starts_with("UNIX") || (is_elsewhere && protocol.starts_with("TCP")) {
             return Ok(Sign::Accepted);
         }
-        is_remote |= OTHER_TRANSPORTS.iter().any(|it| protocol.starts_with(it));
     }
-    Ok(if is_remote { Sign::Remote } else { Sign::None })
+    Ok(Sign::None)
 }
 
 /// Such as `UNIX-STREAM` or `TCPv6`. `None` if the socket has been closed.
@@ -148,12 +141,11 @@ fn unix_socket(line: &str) -> Option<(u64, bool)> {
 #[cfg(test)]
 mod tests {
     use std::io::Read;
-    use std::net::{TcpListener, TcpStream, UdpSocket};
+    use std::net::{TcpListener, TcpStream};
     use std::os::fd::OwnedFd;
     use std::os::unix::net::{UnixListener, UnixStream};
     use std::process::{self, Command, Stdio};
     use std::sync::Mutex;
-    use std::{env, thread};
 
     use super::*;
 
@@ -223,32 +215,6 @@ mod tests {
             holder.wait().unwrap();
             assert_eq!(answer, Some(is_relay));
         }
-    }
-
-    /// It runs again in a network namespace, whose address stands for one that other machines can reach.
-    #[test]
-    fn a_tunnel_is_recognised_by_its_connection_to_another_machine() {
-        const INSIDE: &str = "PADDOCK_TEST_IN_NAMESPACE";
-        let _alone = SOCKETS.lock();
-        if env::var_os(INSIDE).is_none() {
-            let script = "ip link set lo up && ip address add 192.0.2.1 dev lo && exec \"$0\" --exact \"$1\"";
-            let mut again = Command::new("unshare");
-            again.args(["--map-root-user", "--net", "sh", "-c", script]).env(INSIDE, "1");
-            let output =
-                again.arg(env::current_exe().unwrap()).args(thread::current().name()).output().unwrap();
-            assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
-            return;
-        }
-        let listener = TcpListener::bind("192.0.2.1:0").unwrap();
-        let _dialed = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        assert_eq!(RelayDetector::default().sign_of(process::id()).unwrap(), Sign::Remote);
-    }
-
-    #[test]
-    fn a_tunnel_over_udp_is_recognised() {
-        let _alone = SOCKETS.lock();
-        let _socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        assert_eq!(RelayDetector::default().sign_of(process::id()).unwrap(), Sign::Remote);
     }
 
     #[test]

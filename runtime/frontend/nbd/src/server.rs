@@ -172,7 +172,10 @@ impl Server {
                 match accepted {
                     Ok((socket, tls)) => {
                         has_accepted = true;
-                        self.add(Negotiation::new(socket, tls, self.mailbox.clone()));
+                        match Negotiation::new(socket, tls, self.mailbox.clone(), &self.plain_names) {
+                            Ok(negotiation) => self.add(negotiation),
+                            Err(error) => tracing::debug!(%error, "cannot greet an NBD client"),
+                        }
                     }
                     Err::<_, io::Error>(error) if error.kind() == ErrorKind::WouldBlock => {}
                     // The process is most likely out of file descriptors. Events are edge-triggered, so none
