@@ -60,8 +60,18 @@ Failing the migration instead is not in the gateway's power: QEMU 10.0 takes the
 
 **Cost.** An intact guest is refused too, if its marks had been collected before the socket closed. So is one whose gateway died while a keeper of 0.2.0 ran. Each answer tests one more boolean.
 
-**What remains.** The guest runs with its wrong memory, and only the devices that were used during the migration are protected.
-A keeper that is killed after it has taken the socket over, without systemd and before the pass has ended, goes unnoticed. It cannot clear the flag later, because its first answer may be the one that lets QEMU end the migration,
-and it must send that at once, in case the gateway died with a message unanswered. Sparing that answer whenever the gateway was between messages would narrow this, and was not built.
+That left two holes, which a second fix has closed:
 
-**Tests.** `a_guest_whose_socket_closes_during_its_migration_is_served_only_at_its_source`, with QEMU. `a_guest_whose_keeper_is_killed_after_its_gateway_is_served_only_at_its_source` is expected to fail.
+- The keeper cleared the flag as it took the socket over, because the answer that it sends at once could let QEMU end the migration. If it was killed next, nothing showed.
+  Now the gateway tells it whether a message may be unanswered, and it sends that answer only then. It clears the flag when QEMU begins to stop the device, or when it closes the socket itself.
+- Only the devices that had answered a request during the migration had a flag. Now one flag refuses all devices of its hypervisor.
+  Setting it on every device as the log is turned on was rejected. It misses the `yank` of one device, and would refuse a paused VM whose queues QEMU never stops.
+
+If the gateway dies in the middle of a message, an intact guest can be refused. Each turn of a device reads one more counter.
+
+**What remains.** The guest runs with its wrong memory, and can write that to a disk that it reaches in another way. With both processes dead, no process of Paddock takes any step at the source,
+so the stream that QEMU sends can differ only by what they wrote beforehand. Holding each read back until its mark is collected [was tried](#what-remains), and freezes every migrating guest.
+A request that waits in another device's queue at the switch-over can also start before the flagged device has.
+
+**Tests.** With QEMU, `a_guest_whose_socket_closes_during_its_migration_is_served_only_at_its_source`, `a_guest_whose_keeper_is_killed_after_its_gateway_is_served_only_at_its_source`
+and `a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset`. `a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed` is expected to fail.

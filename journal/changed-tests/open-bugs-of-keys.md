@@ -8,3 +8,7 @@ The mutant `readmitting_lets_old_guest_in` now breaks the new command.
 
 `a_known_proxy_needs_a_name_*` gave a direct client a proxy's name, and the two tests `a_tunnel_*_is_recognised*` only opened a socket. They went with [those heuristics](../bugs/unseen-proxy-passes-for-its-guests.md).
 `a_proxy_needs_a_name_although_it_has_no_other_socket_and_its_program_is_unknown` replaces them with a real proxy that all three would have missed.
+
+`a_hypervisor_is_sent_an_answer_as_soon_as_its_gateway_has_ended` now stops a queue first. While a flag is set, the keeper [knows that no answer is owed](../bugs/vhost-migration-loses-reads.md#a-socket-that-closes-in-spite-of-the-keeper), and must send none.
+`a_device_that_its_gateway_has_let_go_of_*` used that answer as its sign, and now reads the keeper's log.
+In `restart_the_gateway`, the tests' hypervisor dropped its held socket with marks uncollected, and then introduced itself as a new one. That is now refused. So it waits for the keeper to hang up, as QEMU does.

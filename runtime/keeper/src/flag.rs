@@ -10,10 +10,13 @@ use vm_memory::{FileOffset, MmapRegion, VolatileMemory};
 
 use crate::LogId;
 
-/// Tells the keeper where the flag is, so that it can clear that when it takes the socket over.
+const OFFSET_BYTES: u64 = size_of::<u64>() as u64;
+
+/// Tells the keeper where the flag is, so that it can clear that once it has the socket.
 pub struct FlagPlace {
     pub(crate) memory: File,
-    /// Holds the flag's offset in `memory` while that may be set, and is empty otherwise.
+    /// Holds the flag's offset in `memory` while that may be set, and is empty otherwise. One more byte follows
+    /// while the gateway is between two messages.
     pub(crate) offset: File,
 }
 
@@ -26,8 +29,20 @@ impl FlagPlace {
         Ok(LogId::of(memory)? == LogId::of(&self.memory)?)
     }
 
+    /// Call it between two messages.
     pub fn announce(&self, offset: u64) -> io::Result<()> {
-        self.offset.write_all_at(&offset.to_ne_bytes(), 0)
+        self.offset.write_all_at(&offset.to_ne_bytes(), 0)?;
+        self.set_between_messages(true)
+    }
+
+    /// Call it only while a flag is announced.
+    pub fn set_between_messages(&self, is_between: bool) -> io::Result<()> {
+        self.offset.set_len(OFFSET_BYTES + u64::from(is_between))
+    }
+
+    /// Whether the gateway is known to have answered every message that it has read.
+    pub(crate) fn was_between_messages(&self) -> bool {
+        self.offset.metadata().is_ok_and(|file| file.len() > OFFSET_BYTES)
     }
 
     /// Must precede the stop of the flag's ring, since the guest may then use that memory for something else.

@@ -158,9 +158,6 @@ impl Held {
 
     /// Acts on the event that this stage has waited for.
     fn advance(&mut self) {
-        if let (Stage::Served(files), Closed::InUse) = (&self.stage, link::how_closed(&self.link)) {
-            files.vouch();
-        }
         let hang_up = |files: &Files| {
             files.hang_up();
             Stage::Finished
@@ -184,7 +181,7 @@ impl Held {
                     tracing::info!(
                         "a gateway has let go of a migrating VM, whose disk waits until its log is collected"
                     );
-                    files.answer();
+                    files.answer_for_gateway();
                     Stage::Orphaned(files)
                 }
                 Closed::InUse | Closed::BeforeUse => hang_up(&files),

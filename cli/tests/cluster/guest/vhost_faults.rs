@@ -103,9 +103,36 @@ fn a_guest_whose_keeper_is_killed_after_its_gateway_is_served_only_at_its_source
     });
     rig.kill(&["keeper"]).unwrap();
 
-    expect_failure("is served with wrong memory", || {
-        assert_is_refused_on_arrival(&rig, &mut source, &mut destination)
+    assert_is_refused_on_arrival(&rig, &mut source, &mut destination);
+}
+
+#[test]
+fn a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset() {
+    let rig = cluster();
+    let (mut source, mut destination) = begin_migration(&rig, &DISKS);
+    source.reader.keeps_reading();
+    rig.kill(&["keeper", "g1"]).unwrap();
+
+    assert_is_refused_on_arrival(&rig, &mut source, &mut destination);
+
+    until("the idle disk is refused", || {
+        let log = fs::read_to_string(rig.process("g2").log).unwrap();
+        log.lines().any(|line| line.contains("not served until it is reset") && line.contains("idle"))
     });
+    drop(source);
+    rig.start(&["keeper", "g1"]).unwrap();
+    destination.reader.tell("system_reset");
+    destination.reader.keeps_reading();
+}
+
+#[test]
+fn a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed() {
+    let rig = cluster();
+    let (mut source, mut destination) = begin_migration(&rig, &DISKS[..1]);
+    source.reader.keeps_reading();
+    rig.kill(&["keeper", "g1"]).unwrap();
+
+    expect_failure("have other data", || source.reader.arrives_intact_at(&mut destination.reader));
 }
 
 /// QEMU never collects the log of such a migration.

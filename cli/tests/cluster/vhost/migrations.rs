@@ -18,7 +18,8 @@ const ON_DISK: [u8; 512] = [7; 512];
 
 #[test]
 fn a_gateway_that_is_restarted_during_a_migration_has_every_page_sent_again() {
-    let (rig, mut guest, _) = guest_that_has_read_during_a_migration();
+    let (rig, mut guest, log) = guest_that_has_read_during_a_migration();
+    collect(&log);
 
     guest.features |= LOG_ALL;
     restart_the_gateway(&rig, &mut guest);
@@ -58,10 +59,12 @@ fn a_guest_that_is_migrated_while_its_gateway_is_away_has_all_that_it_has_read()
     }
 }
 
-/// The keeper cannot know whether the gateway had taken a message that it has not answered.
+/// Unless a flag is set, the keeper cannot know whether the gateway had taken a message that it has not answered.
 #[test]
 fn a_hypervisor_is_sent_an_answer_as_soon_as_its_gateway_has_ended() {
     let (rig, mut guest, _log) = guest_that_has_read_during_a_migration();
+    // A stop clears the flag.
+    guest.stop_queue(1);
 
     rig.kill(&["g1"]).unwrap();
 
@@ -114,8 +117,10 @@ fn a_device_that_its_gateway_has_let_go_of_stays_connected_while_another_can_mar
 
     second.memory.set_len(0).unwrap();
     second.kick();
-    // That is the keeper's first answer. A stop that the gateway still took would mark the log.
-    second.await_answer();
+    // A stop that the gateway still took would mark the log.
+    until("the keeper has taken over", || {
+        fs::read_to_string(rig.process("keeper").log).unwrap().contains("has let go")
+    });
 
     for _ in 0..3 {
         second.stop_queue(0);
@@ -193,7 +198,8 @@ fn a_guest_whose_migration_fails_while_its_gateway_is_away_is_served_and_can_be_
 /// QEMU starts a paused guest's queues when it reconnects, and does not stop them when the migration ends.
 #[test]
 fn a_paused_guest_whose_pages_have_all_been_sent_again_is_served_at_the_destination() {
-    let (rig, mut guest, _) = guest_that_has_read_during_a_migration();
+    let (rig, mut guest, log) = guest_that_has_read_during_a_migration();
+    collect(&log);
     guest.features |= LOG_ALL;
     restart_the_gateway(&rig, &mut guest);
     let log = guest.start_log();
@@ -247,6 +253,7 @@ fn guest_that_has_read_during_a_migration() -> (Rig, Hypervisor, File) {
 
 fn restart_the_gateway(rig: &Rig, guest: &mut Hypervisor) {
     rig.kill(&["g1"]).unwrap();
+    await_hang_up(&mut guest.stream);
     rig.start(&["g1"]).unwrap();
     let socket = rig.vhost_socket("g1", "vm");
     until("the hypervisor has reconnected", || guest.reconnect(&socket).is_ok());

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use paddock_client::{Disconnect, Export, secondary_token};
+use paddock_client::{Disconnect, Export, keys, secondary_token};
 use vhost::vhost_user::message::FrontendReq;
 use vm_memory::GuestMemoryBackend;
 
@@ -25,6 +25,7 @@ use crate::VhostError;
 use crate::alarm::Alarm;
 use crate::custody::Custody;
 use crate::device::Device;
+use crate::flag::Flag;
 use crate::messages::Messages;
 use crate::queue::Queue;
 
@@ -77,13 +78,14 @@ impl Control {
         let registry = Arc::new(registry.try_clone()?);
         let guess = Export { size: 0, read_only: disk.contains('@') };
         let device = Arc::new(Mutex::new(Device::new(guess, registry.clone(), secondary_token(token))));
+        let flag = Flag::new(keys::peer_of(&stream)?);
         let messages = Messages::new(stream, device.clone())?;
         let alarm = Alarm::new(&registry, secondary_token(token))?;
         registry.register(&mut SourceFd(&messages.stream.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self {
             device,
             messages,
-            custody: Custody::new(disk, keeper),
+            custody: Custody::new(disk, keeper, flag),
             alarm,
             registry,
             token,
@@ -146,7 +148,7 @@ impl Control {
         };
         self.has_message = progress != Progress::Idle;
         let is_logging = lock(&self.device).is_logging();
-        if had_message || is_logging {
+        if had_message || is_logging || self.custody.flag.is_refused_anywhere() {
             self.run_or_pause_rings()?;
         }
         if is_logging || progress == Progress::Draining {
@@ -201,7 +203,9 @@ impl Control {
             _ => {}
         }
         self.has_stopped_rings = true;
+        self.custody.flag.set_between_messages(false)?;
         self.messages.handle(message)?;
+        self.custody.flag.set_between_messages(true)?;
         Ok(Progress::More)
     }
 

@@ -31,15 +31,8 @@ struct Pause {
 }
 
 impl Custody {
-    pub(crate) fn new(disk: &str, keeper: Arc<Path>) -> Self {
-        Self {
-            disk: disk.to_owned(),
-            keeper,
-            link: None,
-            pause: None,
-            flag: Flag::default(),
-            has_refused: false,
-        }
+    pub(crate) fn new(disk: &str, keeper: Arc<Path>, flag: Flag) -> Self {
+        Self { disk: disk.to_owned(), keeper, link: None, pause: None, flag, has_refused: false }
     }
 
     /// Call it before a log that the hypervisor shares is acknowledged. QEMU then turns the log on, and may abort if its
@@ -72,7 +65,7 @@ impl Custody {
 
     /// Whether the guest may have wrong data in its memory, which it would write to its disk.
     pub(crate) fn refuses_guest(&mut self, device: &Device) -> bool {
-        let is_refused = self.flag.was_brought(device);
+        let is_refused = self.flag.refuses_guest(device);
         if is_refused && !std::mem::replace(&mut self.has_refused, true) {
             tracing::error!(
                 disk = self.disk,

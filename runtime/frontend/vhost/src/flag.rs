@@ -2,13 +2,17 @@
 //!
 //! That happens if the hypervisor's socket closes during a migration after all: at a `yank`, or if the keeper ends with
 //! the gateway. So the gateway sets a *flag* before it answers a request during a migration. It clears that at an orderly
-//! stop, and the keeper does when it takes the socket over.
+//! stop, and the keeper does once the log is sure to be collected. A guest that brings one flag gets none of its disks.
 //!
 //! The flag is the low byte of the `flags` of the first used ring, of which a driver heeds only the lowest bit. QEMU
 //! sends the used rings again in any case, and a driver clears them when it resets its device.
 
-use std::io;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::{io, mem};
 
+use paddock_client::Process;
 use paddock_keeper::FlagPlace;
 use virtio_queue::QueueT;
 use vm_memory::{Bytes, FileOffset, GuestAddress, GuestMemoryBackend, GuestMemoryRegion};
@@ -19,16 +23,29 @@ const SET: u8 = 0x80;
 /// The flag of a guest that has arrived with it. A later gateway could not tell that from a guest that has stayed.
 const HAS_ARRIVED: u8 = 0xc0;
 
-#[derive(Default)]
+/// For each hypervisor, how many of its devices refuse its guest. Those may be on different workers.
+static REFUSALS: Mutex<BTreeMap<Process, Arc<AtomicUsize>>> = Mutex::new(BTreeMap::new());
+
 pub(crate) struct Flag {
     /// What the keeper was given.
     place: Option<FlagPlace>,
     set_at: Option<GuestAddress>,
     /// The hypervisor has just started, so any guest that it has came from another.
     pub(crate) is_hypervisor_new: bool,
+    refusals: Arc<AtomicUsize>,
+    /// This device counts among `refusals`.
+    is_refusing: bool,
 }
 
 impl Flag {
+    /// The hypervisor is `None` if the gateway cannot see its process.
+    pub(crate) fn new(hypervisor: Option<Process>) -> Self {
+        let mut all = REFUSALS.lock().expect("nothing panics with this lock");
+        all.retain(|_, refusals| Arc::strong_count(refusals) > 1);
+        let refusals = hypervisor.map(|it| Arc::clone(all.entry(it).or_default())).unwrap_or_default();
+        Self { place: None, set_at: None, is_hypervisor_new: false, refusals, is_refusing: false }
+    }
+
     /// `None` if the device has not been started.
     pub(crate) fn place(&mut self, device: &Device) -> io::Result<Option<&FlagPlace>> {
         if self.place.is_none() {
@@ -49,15 +66,43 @@ impl Flag {
         Ok(())
     }
 
+    /// Tells the keeper whether the hypervisor may await an answer, should the gateway end now.
+    pub(crate) fn set_between_messages(&self, is_between: bool) -> io::Result<()> {
+        let place = self.place.as_ref().filter(|_| self.set_at.is_some());
+        place.map_or(Ok(()), |place| place.set_between_messages(is_between))
+    }
+
     pub(crate) fn clear(&mut self, device: &Device) -> io::Result<()> {
         let (Some(address), Some(place)) = (self.set_at.take(), &self.place) else { return Ok(()) };
         write(device, address, 0);
         place.withdraw()
     }
 
+    /// Whether any device of this hypervisor refuses its guest.
+    pub(crate) fn is_refused_anywhere(&self) -> bool {
+        self.refusals.load(Ordering::Acquire) > 0
+    }
+
+    /// Whether the guest has brought a flag to this device or to another. It then stays out until it resets this one.
+    pub(crate) fn refuses_guest(&mut self, device: &Device) -> bool {
+        if let Some(address) = address(device).filter(|_| !self.is_refusing && self.is_refused_anywhere()) {
+            write(device, address, HAS_ARRIVED);
+        }
+        self.count_refusal(self.was_brought(device));
+        self.is_refusing
+    }
+
+    fn count_refusal(&mut self, is_refusing: bool) {
+        match (mem::replace(&mut self.is_refusing, is_refusing), is_refusing) {
+            (false, true) => _ = self.refusals.fetch_add(1, Ordering::Release),
+            (true, false) => _ = self.refusals.fetch_sub(1, Ordering::Release),
+            _ => {}
+        }
+    }
+
     /// Whether the guest has brought a flag from another hypervisor. One that it has from this hypervisor is cleared,
     /// since a device that is started during a migration has all of the memory sent again.
-    pub(crate) fn was_brought(&self, device: &Device) -> bool {
+    fn was_brought(&self, device: &Device) -> bool {
         let Some(address) = address(device).filter(|_| self.set_at.is_none()) else { return false };
         match device.memory.read_obj(address) {
             Ok(SET) => {
@@ -66,6 +111,12 @@ impl Flag {
             }
             found => matches!(found, Ok(HAS_ARRIVED)),
         }
+    }
+}
+
+impl Drop for Flag {
+    fn drop(&mut self) {
+        self.count_refusal(false);
     }
 }
 
