@@ -186,7 +186,8 @@ impl Client {
     fn may_be_given_up(&self, seal: Seal) -> bool {
         let has_had_newer = self.guard.as_ref().is_some_and(|guard| guard.has_had_newer);
         let is_missed = seal == Seal::Missed;
-        let is_suspect = self.key.may_be_remote() || (has_had_newer && is_missed);
+        let is_suspect =
+            if self.key.may_be_remote() { has_had_newer || is_missed } else { has_had_newer && is_missed };
         self.has_left || is_suspect
     }
 }
