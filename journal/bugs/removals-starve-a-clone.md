@@ -17,11 +17,17 @@ A coalesce further down changes nothing that the layer shows, just as for a read
 The gateway starts a read of data again only if a layer that it names, down to the last base, has another id or revision.
 We did not pace the removals instead, since that would slow a night of them and still starve a slow enough link.
 
+## The other requests
+
+That fix left out block status, discards, partial writes and flattenings, as an independent review of the journal pointed out. Stories showed a status, a discard and a flattening starve.
+We had thought that object maps made them start again. But an operation keeps its maps, and a map of a layer is right for as long as that layer's own revision lasts. So the same rule now holds for all of them.
+
+The flattening's story first passed without the fix, since each removal came between two round trips, and a step takes only one. Each now comes while answers are on their way.
+
 ## What remains
 
-A block status, a discard, a write of part of a block and a flattening still start again with every revision of a base. The first two go by object maps, which end with the disk's revision.
 A reader of the second oldest snapshot starts again when the oldest is removed, since its layer gets a new id.
 
 ## Test
 
-`a_clone_is_read_although_snapshots_of_its_origin_are_removed_faster_than_a_round_trip`, and the stories in `revisions.rs`, which are unchanged.
+`a_clone_is_read_although_snapshots_of_its_origin_are_removed_faster_than_a_round_trip`, the three that begin with `quick_removals_starve_no`, and the stories in `revisions.rs`, which are unchanged.

@@ -38,20 +38,20 @@ impl Gateway {
             disks.extend(changed.filter(|disk| self.copiers.contains_key(disk)));
         }
         for disk in disks {
-            let starts_again = is_new_epoch || self.cx.view.is_revised_after(disk, earlier.position());
+            let is_revised = self.cx.view.is_revised_after(disk, earlier.position());
             let own = self.own_transfers(disk);
             for mut copier in self.copiers.remove(&disk).unwrap_or_default() {
                 if !own.contains(&(copier.transfer, copier.role)) {
                     copier.end(&mut self.tracker, &mut self.operations);
                     continue;
                 }
-                if starts_again {
+                if is_new_epoch || (is_revised && !copier.reads_alike([earlier, &self.cx.view])) {
                     copier.enter_epoch(&self.cx, &mut self.tracker);
                 }
                 self.copiers.entry(disk).or_default().push(copier);
             }
             self.begin_transfers(disk);
-            if starts_again {
+            if is_new_epoch || is_revised {
                 self.advance_transfers(disk);
             }
         }

@@ -17,7 +17,7 @@ use paddock_membership::{Disk, Event, State, Transfer, TransferSource};
 use paddock_types::{
     BlockRange, DiskId, DriveId, GatewayId, LayerId, Lineage, ObjectIndex, SlotId, Time, Version,
 };
-use paddock_wire::Reply;
+use paddock_wire::{Reply, Target};
 
 use crate::IoError;
 use crate::context::{Context, OperationId};
@@ -138,6 +138,14 @@ impl Copier {
         if let Some(running) = self.running.iter_mut().find(|running| running.id == id) {
             running.accept(cx, drive, reply);
         }
+    }
+
+    /// Whether the transfer copies from the same layers in both states, under the same revisions.
+    pub(crate) fn reads_alike(&self, states: [&State; 2]) -> bool {
+        let [earlier, later] = states.map(|state| {
+            sources(state, self.transfer).map(|(_, layer)| (layer, Target::Sealed(layer).revision(state)))
+        });
+        earlier.eq(later)
     }
 
     pub(crate) fn enter_epoch(&mut self, cx: &Context, tracker: &mut ReplicaTracker) {

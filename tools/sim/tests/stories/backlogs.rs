@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use paddock_gateway::Tuning;
 use paddock_membership::Command;
-use paddock_sim::story::{Cluster, Ending, Sim, Thread, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Pending, Sim, Thread, Traffic};
 
 use crate::{minutes, monday};
 
@@ -284,8 +284,13 @@ fn an_epoch_right_after_a_burst_does_not_fill_a_slow_link_twice() {
     assert!(ended > 75, "only {ended} writes have ended");
 }
 
-#[test]
-fn a_clone_is_read_although_snapshots_of_its_origin_are_removed_faster_than_a_round_trip() {
+/// Begins some work on a clone, whose origin then loses a snapshot in each round trip of its `sender`. The work must end
+/// before the removals do.
+fn beside_quick_removals<Work: Copy>(
+    begin: impl FnOnce(&mut Cluster, Guest, Block) -> Work,
+    sender: impl FnOnce(&Cluster, Work) -> HostId,
+    has_ended: impl FnOnce(&Cluster, Work) -> bool,
+) -> (Cluster, Work) {
     let (mut cluster, _, block) = monday(Sim::new());
     let (disk, name) = (block.disk, |number: usize| format!("s{number}"));
     for number in 0..=50 {
@@ -296,21 +301,62 @@ fn a_clone_is_read_although_snapshots_of_its_origin_are_removed_faster_than_a_ro
     let guest = cluster.open(cluster.gateway(2), clone);
     assert_eq!(cluster.read(guest, clone), "monday");
 
-    let mut requests = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
-    let read = cluster.begin_read(guest, clone);
+    let mut requests = cluster.intercept(Traffic::Io, &cluster.everyone(), &cluster.nodes());
+    let work = begin(&mut cluster, guest, clone);
+    let senders = [sender(&cluster, work)];
+    let replicas = cluster.nodes_but(&senders);
     for number in 1..=50 {
-        cluster.command(Command::RemoveSnapshot { disk, name: name(number) });
         cluster.run_for(Duration::from_millis(50));
-        let answers = cluster.intercept(Traffic::Io, &cluster.nodes(), &[guest.gateway]);
+        let answers = cluster.intercept(Traffic::Io, &replicas, &senders);
         cluster.release(requests);
-        requests = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
+        requests = cluster.intercept(Traffic::Io, &senders, &replicas);
+        cluster.command(Command::RemoveSnapshot { disk, name: name(number) });
         cluster.run_for(Duration::from_millis(50));
         cluster.release(answers);
     }
-    let has_ended = cluster.has_ended(read);
+    assert!(has_ended(&cluster, work), "the revisions have starved it");
     cluster.release(requests);
+    (cluster, work)
+}
+
+fn answer_beside_quick_removals(
+    begin: impl FnOnce(&mut Cluster, Guest, Block) -> Pending,
+) -> (Cluster, Pending) {
+    beside_quick_removals(begin, |cluster, _| cluster.gateway(2), Cluster::has_ended)
+}
+
+#[test]
+fn a_clone_is_read_although_snapshots_of_its_origin_are_removed_faster_than_a_round_trip() {
+    let (mut cluster, read) = answer_beside_quick_removals(Cluster::begin_read);
     assert_eq!(cluster.finish(read), Ok("monday"));
-    assert!(has_ended, "the revisions have starved the read");
+}
+
+#[test]
+fn quick_removals_starve_no_discard_of_a_clone() {
+    let (mut cluster, discard) = answer_beside_quick_removals(Cluster::begin_long_zero);
+    assert_eq!(cluster.finish(discard), Ok(""));
+}
+
+#[test]
+fn quick_removals_starve_no_block_status_of_a_clone() {
+    let (mut cluster, status) =
+        answer_beside_quick_removals(|cluster, guest, clone| cluster.begin_long_status(guest, clone, None));
+    assert_eq!(cluster.shows_hole(status), Ok(false));
+}
+
+#[test]
+fn quick_removals_starve_no_flattening() {
+    let flatten = |cluster: &mut Cluster, _, clone: Block| {
+        cluster.command(Command::Flatten { disk: clone.disk });
+        cluster.wait_until(|cluster| cluster.disk(clone).history.flattening);
+        clone
+    };
+    let copier = |cluster: &Cluster, clone| {
+        cluster.host_with(cluster.state().transfer_node(cluster.disk(clone)).unwrap().drive(1))
+    };
+    beside_quick_removals(flatten, copier, |cluster, clone| {
+        cluster.state().base(cluster.disk(clone).top).is_none()
+    });
 }
 
 #[test]
