@@ -39,3 +39,20 @@ The first fix left a write that had reached one replica, which `accept-loss` the
 
 Another review looked for a slot that is emptied wrongly, by reading only, and found none. Both other copies must be trusted, have rejoined since the forced quorum, and no longer wait for the abandoned one.
 So they have resynced from it, or the operator has given it up.
+
+## An error in place of the later data
+
+An independent review called the second case a wrong answer, announced or not. The old data is gone, but the later write shows by its stamp, which is of the snapshot's `sealed` generation or a later one.
+A gateway now takes such a version for damaged, when it reads a snapshot that has lost data after a forced quorum. That covers exports, clones and flattenings. The disk itself still reads those stamps, so the objection above does not apply.
+For a disk that was rolled back to the snapshot, the late stamps are those from before the roll-back.
+
+Dropping such snapshots at `accept-loss` was rejected. Nothing says which snapshots had been removed, so all would go, with their intact blocks.
+
+It costs nothing until a quorum has been forced, and then one look at the disk's snapshots for each read.
+`a_snapshot_whose_removal_was_given_up_shows_no_later_data_once_the_loss_is_accepted` read the later data without it.
+
+### What remains
+
+The bounds are in the snapshot's record, and in that of the layer above it. Removing the snapshot again, or coalescing that layer, erases them. A clone or a rolled-back disk then shows the later data.
+Keeping them needs new events for those removals, since what an old event does never changes. That was not tried.
+`a_disk_that_was_rolled_back_to_such_a_snapshot_shows_no_later_data_once_that_is_removed_again` is expected to fail.

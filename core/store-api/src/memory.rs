@@ -24,6 +24,7 @@ pub struct MemoryDevice {
     max_delay: Duration,
     fail_next_sync: bool,
     fails_reads: bool,
+    spoils_writes: bool,
     /// The pages that cannot be read until they are written.
     unreadable: BTreeSet<u64>,
     /// What reads see.
@@ -77,6 +78,7 @@ impl MemoryDevice {
             max_delay: Duration::ZERO,
             fail_next_sync: false,
             fails_reads: false,
+            spoils_writes: false,
             unreadable: BTreeSet::new(),
             current: Pages::default(),
             durable: Pages::default(),
@@ -221,9 +223,14 @@ impl MemoryDevice {
         self.unreadable.insert(offset / PAGE);
     }
 
+    /// Makes every page that is written from now on unreadable, until [`Self::restore_reads`].
+    pub fn spoil_writes(&mut self) {
+        self.spoils_writes = true;
+    }
+
     /// Lets all reads succeed again, with the bytes that were there.
     pub fn restore_reads(&mut self) {
-        self.fails_reads = false;
+        (self.fails_reads, self.spoils_writes) = (false, false);
         self.unreadable.clear();
     }
 
@@ -340,6 +347,9 @@ impl MemoryDevice {
                 "a write passes the allocated part"
             );
             self.unreadable.retain(|page| !(offset / PAGE..end / PAGE).contains(page));
+            if self.spoils_writes {
+                self.unreadable.extend(offset / PAGE..end / PAGE);
+            }
         } else {
             assert_eq!(self.allocated, 0, "a discard leaves a hole in an allocated file");
         }

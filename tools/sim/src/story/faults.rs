@@ -286,6 +286,16 @@ impl Cluster {
         self.world.put_corrupt(self.drive(node), device, page);
     }
 
+    /// Tells the checker that reads of the block may fail, also in clones.
+    pub fn allow_errors(&mut self, block: Block) {
+        self.world.note_destroyed(block.disk, block.number);
+    }
+
+    /// Makes the node's drive take writes that it cannot read back, until [`Self::restore_reads`].
+    pub fn spoil_writes(&mut self, node: HostId) {
+        self.world.device_mut(self.drive(node)).spoil_writes();
+    }
+
     /// Makes the node's drive fail the reads of the block's newest data, until [`Self::restore_reads`].
     #[track_caller]
     pub fn fail_reads_of(&mut self, node: HostId, block: Block) {

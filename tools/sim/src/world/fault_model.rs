@@ -27,6 +27,8 @@ pub(super) struct FaultModel {
     /// The rotten only copies, each with the harm. They name no layer, because a transfer carries damage along.
     only_copies: BTreeSet<(SlotId, ObjectIndex, u16, usize)>,
     accepted: BTreeMap<SlotId, Acceptance>,
+    /// The blocks whose data a story has destroyed without harming a drive.
+    destroyed: BTreeSet<(DiskId, u64)>,
     /// Every disk that there has been, with the lineage that it was cloned from. Flattening does not erase that.
     ancestry: BTreeMap<Lineage, (Disk, Option<Lineage>)>,
     /// Every name that each of them has had.
@@ -164,8 +166,15 @@ impl World {
         self.fault_model.dates.get(&tag).copied().unwrap_or(tag)
     }
 
+    pub(crate) fn note_destroyed(&mut self, disk: DiskId, block: u64) {
+        self.fault_model.destroyed.insert((disk, block));
+    }
+
     /// Whether a drive may have lost the write `tag` unnoticed, while the other that had it did so too, or was given up.
     pub(crate) fn may_be_gone(&self, disk: &Disk, block: u64, tag: u64) -> bool {
+        if self.line_of(disk).any(|disk| self.fault_model.destroyed.contains(&(disk.id, block))) {
+            return true;
+        }
         self.line_of(disk).map(|disk| locate(disk, block).0.slot).any(|slot| {
             self.fault_model.beyond.get(&slot).into_iter().flatten().any(|harms| {
                 let unnoticed =

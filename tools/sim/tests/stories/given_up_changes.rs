@@ -1,6 +1,7 @@
 //! A forced quorum gives up a change to a disk or a slot, on which stores have acted. No node has left meanwhile, so
 //! they have recorded no epoch (voter-recovery rule).
 
+use paddock_gateway::IoError;
 use paddock_health::Code;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent, Role};
@@ -108,14 +109,47 @@ fn a_snapshot_whose_removal_was_given_up_is_reported_lost_although_a_write_reach
     }
 }
 
-#[test]
-fn a_snapshot_whose_removal_was_given_up_shows_no_later_data_once_the_loss_is_accepted() {
-    let (mut cluster, block, stale, held) = remove_and_overwrite(true, 3);
+/// The snapshot is back, and every replica has "tuesday" in its layer.
+fn overwritten_snapshot(is_top: bool) -> (Cluster, Block) {
+    let (mut cluster, block, stale, held) = remove_and_overwrite(is_top, 3);
     force_back_to(&mut cluster, stale, &held);
     cluster.accept_loss();
     cluster.settle();
-    let (words, _) = first_snapshot(&mut cluster, block);
-    expect_failure("later data", || assert!(!words.contains(&"tuesday"), "the snapshot shows later data"));
+    cluster.launch(cluster.gateway(2));
+    cluster.allow_errors(block);
+    (cluster, block)
+}
+
+fn read_on_another_host(cluster: &mut Cluster, block: Block) -> Result<&'static str, IoError> {
+    let guest = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block.plus(1)), "");
+    let read = cluster.begin_read(guest, block);
+    cluster.finish(read)
+}
+
+#[test]
+fn a_snapshot_whose_removal_was_given_up_shows_no_later_data_once_the_loss_is_accepted() {
+    for is_top in [false, true] {
+        let (mut cluster, block) = overwritten_snapshot(is_top);
+        let clone = cluster.clone_disk(block, "first", "web-2");
+        assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
+
+        cluster.command(Command::RollBack { disk: block.disk, snapshot: "first".into() });
+        cluster.run_for(MOMENT);
+        assert_eq!(read_on_another_host(&mut cluster, block), Err(IoError::Damaged));
+    }
+}
+
+/// Nothing then records where the snapshot ended.
+#[test]
+fn a_disk_that_was_rolled_back_to_such_a_snapshot_shows_no_later_data_once_that_is_removed_again() {
+    let (mut cluster, block) = overwritten_snapshot(true);
+    cluster.command(Command::RollBack { disk: block.disk, snapshot: "first".into() });
+    cluster.run_for(MOMENT);
+    remove_snapshot(&mut cluster, block, "first");
+    expect_failure("tuesday", || {
+        assert_eq!(read_on_another_host(&mut cluster, block), Err(IoError::Damaged))
+    });
 }
 
 #[test]
