@@ -140,7 +140,7 @@ impl Floors {
             if version.stamp >= floor {
                 raised.push(version, data);
             } else {
-                raised.push(Version::untagged(floor).damaged(), None);
+                raised.push(missing(floor), None);
             }
         }
         Some(raised.finish().with_checksum())
@@ -257,6 +257,11 @@ impl Overrides {
             && now.forced_at == self.forced_at
             && (now.recovery == self.recovery || disk.history.recovery.is_none_or(|it| it.outcome.is_none()))
     }
+}
+
+/// What a read finds in place of a version that is below this floor.
+pub(crate) fn missing(floor: Stamp) -> Version {
+    Version::untagged(floor).damaged()
 }
 
 fn numbers(index: ObjectIndex, range: BlockRange) -> Range<u64> {

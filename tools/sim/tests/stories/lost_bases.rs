@@ -89,3 +89,22 @@ fn status_names_the_clones_that_keep_a_lost_block_and_its_advice_ends_the_loss()
     cluster.run_for(minutes(1));
     assert_eq!(lost_blocks(&cluster), []);
 }
+
+#[test]
+fn a_clone_s_block_that_has_failed_is_read_once_its_base_has_a_good_copy_again() {
+    let (mut cluster, _, block) = monday(seven_nodes());
+    take_snapshot(&mut cluster, block);
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    let guest = cluster.open(cluster.gateway(2), clone);
+    assert_eq!(cluster.read(guest, clone), "monday");
+    cluster.allow_errors(block);
+    for node in cluster.replicas(block) {
+        cluster.fail_reads_of(node, block);
+    }
+    assert_eq!(try_read(&mut cluster, guest, clone), Err(IoError::Damaged));
+
+    for node in cluster.replicas(block) {
+        cluster.restore_reads(node);
+    }
+    assert_eq!(try_read(&mut cluster, guest, clone), Ok("monday"));
+}
