@@ -15,8 +15,17 @@ Failing it for the superblock alone would have let one bad sector cost a whole d
 
 ## Cost
 
-A drive whose reads all fail for only a moment stops too, and rejoins. Repairs are still not read back, so a smaller region that stays unreadable is counted as repaired by every scrub.
+A drive whose reads all fail for only a moment stops too, and rejoins.
 
 ## Test
 
 `as_root_a_drive_that_takes_writes_but_can_read_nothing_has_failed`
+
+## A smaller region
+
+That fix left a drive which fails only some reads: each scrub counted such blocks as repaired. A replica now remembers the objects in which its drive has failed a read, and reads back what other nodes copy into them.
+A block that fails again stays damaged and is listed. So `paddock scrub` reports it as left, and its other copies may not be given up. We did not fail the whole drive, since its other blocks may be last copies.
+
+It costs one more read of each such repair. A guest's own writes are not read back, and a restart forgets the objects. The next scrub finds those blocks, like any other damage.
+
+`a_repair_that_its_drive_cannot_read_back_is_no_good_copy`

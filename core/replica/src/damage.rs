@@ -106,10 +106,7 @@ impl DamageTracker {
         let Some(recheck) = &mut self.recheck else { return };
         while let Some(stored) = recheck.objects.pop_first() {
             let Some(object) = cx.view.resolve_object(stored) else { continue };
-            let is_held = cx
-                .assignment(object.slot)
-                .is_some_and(|assignment| cx.store.assignment(object.slot) == Some(assignment));
-            if is_held && recheck.found.iter().all(|block| block.object != object) {
+            if cx.holds(object.slot) && recheck.found.iter().all(|block| block.object != object) {
                 return cx.submit(Job::Recheck(object), read_one_layer(object, BlockRange::OBJECT, false));
             }
         }

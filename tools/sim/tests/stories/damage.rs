@@ -694,3 +694,22 @@ pub(crate) fn try_read(cluster: &mut Cluster, guest: Guest, block: Block) -> Res
     let read = cluster.begin_read(guest, block);
     cluster.finish(read)
 }
+
+#[test]
+fn a_repair_that_its_drive_cannot_read_back_is_no_good_copy() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let [faulty, sound, _] = cluster.replicas(block);
+    cluster.fail_reads_of(faulty, block);
+    cluster.spoil_writes(faulty);
+    cluster.scrub(faulty);
+    cluster.wait_until(|cluster| {
+        let progress = cluster.scrub_progress(faulty);
+        progress.requested && !progress.running && progress.blocks_left.is_some()
+    });
+
+    assert_eq!(cluster.scrub_progress(faulty).blocks_left, Some(1));
+    cluster.wait_until(|cluster| cluster.state().backs_damaged_copies(cluster.drive(sound)));
+    assert!(!cluster.comes_within(minutes(1), |it| !it.state().backs_damaged_copies(it.drive(sound))));
+    cluster.restore_reads(faulty);
+    cluster.wait_until(|cluster| cluster.state().damage_on(cluster.drive(faulty)).is_empty());
+}
