@@ -200,12 +200,3 @@ impl Write for Text {
 fn an_accepted_loss_that_keeps_a_slot_s_copies_does_not_end_their_wait_for_verification() {
     run_aimed(510_023_904, Some(Aim::LateRollbacks), None).unwrap_or_else(|failure| panic!("{failure}"));
 }
-
-#[test]
-fn a_write_ends_once_two_replicas_have_reserved_its_space() {
-    paddock_known_issue::expect_failure("waits for a quorum to reserve space", || {
-        if let Err(failure) = paddock_sim::run_aimed(91_090_852, None, None) {
-            panic!("{failure}");
-        }
-    });
-}

@@ -23,6 +23,8 @@ pub(crate) struct QuorumWrite {
     stage: Stage,
     /// The replicas that have found the data corrupt. Each is sent it again, since the fault may have been its own.
     found_corrupt: SmallVec<[DriveId; 2]>,
+    /// The drives whose last word was that their fill of the slot does not fit.
+    stuck_fills: SmallVec<[DriveId; 2]>,
 }
 
 #[derive(Debug)]
@@ -74,12 +76,18 @@ impl QuorumWrite {
     pub(crate) fn new(call: QuorumCall, write: Write) -> Self {
         // Zeroes need a reservation too, because their stamps may need a new record or a new page of a table.
         let stage = Stage::Reserving(ReserveAccess::Ordinary);
-        Self { call, write, stage, found_corrupt: SmallVec::new() }
+        Self { call, write, stage, found_corrupt: SmallVec::new(), stuck_fills: SmallVec::new() }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
         if reply.body == ReplyBody::Refused(Refusal::Corrupt) && !self.found_corrupt.contains(&drive) {
             self.found_corrupt.push(drive);
+        }
+        if reply.body.is_done() {
+            self.stuck_fills.retain(|it| *it != drive);
+        }
+        if reply.body == ReplyBody::ReservedBesideStuckFill {
+            self.stuck_fills.push(drive);
         }
         self.call.accept(cx, drive, reply, |answer| answer.is_done().then_some(()));
     }
@@ -140,6 +148,13 @@ impl QuorumWrite {
             self.call.restart(tracker);
             self.call.ask_all(cx, tracker, |_| ask(None));
             return Some(Written::Nowhere);
+        }
+        // Only a handover can give the write its quorum. No epoch would show that the fill has run out of space.
+        if let Some(incoming) = self.call.slot.incoming()
+            && self.call.slot.holders().any(|drive| self.call.is_full(drive))
+            && !self.call.replicas().is_write_quorum(|drive| !self.call.is_full(drive))
+        {
+            self.call.reopen_later(cx, incoming);
         }
         self.call.ask_all(cx, tracker, |_| ask(Some(reserve_access)));
         None
@@ -236,16 +251,8 @@ impl QuorumWrite {
         // So is a home drive that has lost its seat or is losing it, unless it is back and its fill may never fit.
         // A drive with ample space refuses writes too, until its fill has reached their objects.
         let may_be_early = call.slot.unneeded_home().is_some() && matches!(self.stage, Stage::Storing { .. });
-        // A fill that fails is opened again under a later epoch.
-        let is_first_try =
-            |drive| call.slot.assignment(drive) == cx.view.drive(drive).map(|it| it.rejoin_epoch);
-        let is_stuck = |drive| {
-            (call.has_refused(drive) && !may_be_early)
-                || (is_asked(drive)
-                    && call.has_answered(drive)
-                    && !tracker.has_ample_space(drive)
-                    && !is_first_try(drive))
-        };
+        let is_stuck =
+            |drive| (call.has_refused(drive) && !may_be_early) || self.stuck_fills.contains(&drive);
         let may_return = |drive| call.slot.is_holder(drive) || !cx.view.is_present(drive) || !is_stuck(drive);
         let is_levelling = call.slot.moving.is_some_and(|it| it.successor().is_none());
         let awaits_home_drive = || {

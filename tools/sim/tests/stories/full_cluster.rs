@@ -807,3 +807,28 @@ fn an_unclean_disk_is_read_in_a_full_cluster_although_the_first_levelling_of_a_l
     assert!(cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
+
+/// The returning drive has room for the write, but will never have a seat.
+#[test]
+fn a_write_beside_a_full_replica_ends_although_a_drive_whose_fill_does_not_fit_has_reserved_its_space() {
+    let mut cluster = Sim::new().nodes(3).start();
+    let block = cluster.create_disk_of("web-1", 9 * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), block);
+    let [full, returning, _] = cluster.replicas(block);
+    cluster.set_capacity(full, 2 * SMALL_BYTES);
+    cluster.settle();
+    cluster.stop(returning, Ending::Goodbye);
+    cluster.wait_until(|cluster| cluster.standing(returning, block) == Some(Standing::Vacant));
+    for number in 1..=110 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    let in_the_same_slot = block.plus(8 * u64::from(OBJECT_BLOCKS));
+    assert_eq!(cluster.slot_id(in_the_same_slot), cluster.slot_id(block));
+    let write = cluster.begin_long_write(guest, in_the_same_slot, 20, "wednesday");
+    assert!(cluster.stalls(write));
+
+    cluster.limit_resyncs_to(returning, SMALL_BYTES / 8);
+    cluster.launch_with_capacity(returning, SMALL_BYTES);
+    assert!(cluster.comes_within(minutes(1), |cluster| cluster.has_ended(write)), "the write waits");
+    assert_eq!(cluster.finish(write), Err(IoError::NoSpace));
+}

@@ -360,7 +360,11 @@ impl ReplicaTracker {
             ReplyBody::Done => replica.space = (Space::Ample, reply.epoch),
             ReplyBody::Refused(Refusal::Full) => replica.space = (Space::Full, reply.epoch),
             // A full replica still takes overwrites.
-            ReplyBody::DoneLowOnSpace if replica.space.0 == Space::Ample => replica.space.0 = Space::Unknown,
+            ReplyBody::DoneLowOnSpace | ReplyBody::ReservedBesideStuckFill
+                if replica.space.0 == Space::Ample =>
+            {
+                replica.space.0 = Space::Unknown
+            }
             _ => {}
         }
         let has_room = replica.is_window_half_empty(cx) && replica.transit.is_half_empty();
