@@ -14,6 +14,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 - [Cinder left a host its token when it had two attachments](cinder-leaves-a-shared-token.md)
 - [A corrupt log needed `force-quorum` if the blackout came just after an event](corrupt-log-just-after-an-event.md)
+- [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
 - [The CSI node plugin wrote volumes that it should have left alone](csi-writes-what-it-should-not.md)
 - [A block gave `EIO`, and then older data](failed-block-gives-older-data.md)
 - [A bit that flipped between two checks reached the guest](flipped-bit-reaches-the-guest.md)
@@ -86,6 +87,8 @@ These files still tell of an open case, whose test now passes.
 - [A store in the data folder did not grow with its file system](data-folder-does-not-grow.md)
 - [`drive add` gave up a drive with the last copy](drive-add-gives-up-a-needed-drive.md)
 - [A failed `apply` was never undone once its base had been removed](failed-apply-loses-its-base.md)
+- [A clone's block went on failing after its base had a good copy again](floor-hides-a-healed-base.md)
+- [A write waited for ever for a fill that did not fit](write-waits-for-a-fill-that-does-not-fit.md)
 - [A file system's space counted once for each folder on it](file-system-counts-several-times.md)
 - [A flattening gave up a block that a replaced drive still had](flattening-gives-up-an-old-copy.md)
 - [A flattening dropped a disk's floors, and a recovery did not](floors-end-with-the-wrong-commands.md)
@@ -243,7 +246,6 @@ These files still tell of an open case, whose test now passes.
 - [A gateway could save up a long gap between epochs for the next rebuild](gateway-saves-up-a-long-gap.md)
 - [A gateway that joined on a node's host kept the node from starting again](gateway-takes-its-node-s-socket.md)
 - [A forced quorum that gave up a snapshot, a roll-back, a growth or a handover lost writes in silence](given-up-change-loses-writes-in-silence.md)
-- [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
 - [An unanswered write appeared once the operator had given up a verifier](giving-up-a-verifier-ends-an-exclusion.md)
 - [A guest could move to a gateway that had not heard of its disk's growth](guest-brings-a-size-that-its-destination-lacks.md)
 - [Hanging up on a client's last connection could release its disk](hang-up-released-a-live-client-s-disk.md)
