@@ -90,6 +90,17 @@ my sub stream ($scfg, $input, $output, @words) {
     die "paddock @words has failed\n" if $?;
 }
 
+# QEMU opens disks by name, which only a gateway that the credential's project trusts may do with a private one.
+my sub trust_this_host ($scfg) {
+    my $host = PVE::INotify::nodename();
+    return if any { $_ eq $host } map { $_->{trusted_gateways}->@* } paddock($scfg, qw(project list))->@*;
+    paddock_unless(qr/^(no_project|needs_format)$/, $scfg, qw(project trust), $host);
+}
+
+my sub trust_for ($scfg, $disk) {
+    trust_this_host($scfg) if any { $_->{private} } paddock($scfg, qw(disk list --prefix), $disk)->@*;
+}
+
 # Names
 
 sub parse_volname ($class, $volname) {
@@ -297,6 +308,7 @@ my sub may_run_on ($scfg, $disk, $host) {
 # reads, and so takes nothing. After a host's death, its VM must get all its disks at once, as their only client.
 sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my ($disk, $host) = (export_of($storeid, $volname, $snapshot), PVE::INotify::nodename());
+    trust_for($scfg, disk($storeid, $volname));
     return 1 if $disk =~ /@/ || -b "$MAPPED/$disk";
     return $class->map_volume($storeid, $scfg, $volname) if is_always_mapped($disk);
     finish_migration($scfg, $disk);
@@ -355,6 +367,7 @@ my sub check_stream ($format, $since, $with_snapshots) {
 sub volume_export ($class, $scfg, $storeid, $output, $volname, $format, $snapshot, $since, $with_snapshots, @) {
     check_stream($format, $since, $with_snapshots);
     my $disk = paddock($scfg, qw(disk info), disk($storeid, $volname));
+    trust_this_host($scfg) if $disk->{private};
     my $source = $snapshot ? first { $_->{name} eq $snapshot } $disk->{snapshots}->@* : $disk;
     PVE::Storage::Plugin::write_common_header($output, $source->{size} // die "there is no snapshot '$snapshot'\n");
     open(my $nothing, '<', '/dev/null') or die "cannot open /dev/null: $!\n";
@@ -368,6 +381,8 @@ sub volume_import ($class, $scfg, $storeid, $input, $volname, $format, $snapshot
     if ($may_rename && $class->list_images($storeid, $scfg, undef, ["$storeid:$volname"])->@*) {
         $volname = new_name($storeid, $scfg, ($class->parse_volname($volname))[2], undef);
     }
+    # A node of an earlier release does not know this request. If the trust was needed, the import says so.
+    eval { trust_this_host($scfg) };
     my ($bytes) = PVE::Storage::Plugin::read_common_header($input);
     my @words = (qw(disk import --raw --socket), setting($scfg, 'socket'), '--size', $bytes =~ /(\d+)/);
     stream($scfg, $input, \*STDERR, @words, '-', disk($storeid, $volname));

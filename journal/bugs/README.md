@@ -23,7 +23,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A read waited for ever for space, beside a lost seat that was never levelled again](lost-seat-is-never-levelled-again.md)
 - [Fifteen mutants survived](mutants-survive.md)
 - [A named client that resumes at another gateway revokes its own name](name-that-moves-revokes-itself.md)
-- [A project could lift an operator's limits, and store far more than its quota](project-escapes-its-limits-and-quota.md)
 - [The Proxmox plugin failed at starts, restarts and shutdowns](proxmox-calls-in-another-order.md)
 - [A readmission let a replaced VM write again](readmission-lets-a-replaced-guest-in.md)
 - [A removed snapshot keeps its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
@@ -112,6 +111,8 @@ These files still tell of an open case, whose test now passes.
 - [A panic in a command would have stopped every node for good](panic-in-a-command-stops-every-node.md)
 - [A partition of a mapped disk passed for a drive](partition-of-a-mapped-disk-passes-for-a-drive.md)
 - [Pings kept a replica's window shut for ever](pings-keep-a-window-shut.md)
+- [A project could lift an operator's limits, and store far more than its quota](project-escapes-its-limits-and-quota.md)
+- [A project's disk was open to every gateway](project-s-disk-is-open-to-every-gateway.md)
 - [A project saw the names of other projects' disks](project-sees-other-projects-disks.md)
 - [A diff from `export --quick` applied to the wrong base](quick-diff-fits-another-base.md)
 - [Recovery ran below its cap after a drive was removed](removed-drives-share-the-recovery-cap.md)

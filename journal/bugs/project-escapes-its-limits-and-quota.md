@@ -23,9 +23,9 @@ A project's own commands are held to its [footprint](../../docs/access.md#projec
 An independent test of this fix found that `--keep` then stopped for good at a full quota. It now removes the oldest snapshots first, if a dry run shows that the new ones will fit.
 The test is *cluster* `a_nightly_job_makes_room_in_a_full_quota_but_removes_nothing_in_vain`.
 
-## What remains
-
-The same review shed a ceiling by cloning the disk. A new disk has no limits either, so only a ceiling for the whole project would be a cure.
+The same review shed a ceiling by cloning the disk, removing it, and giving the clone its name. A clone that the project makes now gets its origin's ceiling, through the event `ProjectCreation`.
+That narrows the promise that a clone inherits no limits, which still holds for an operator's clones and for a project's own limits. Refusing the clone would have kept it whole, and failed Kubernetes's and Cinder's clones of such disks.
+A project's blank disk has no limits, since no operator has set any for it.
 
 ## Cost
 
@@ -34,4 +34,4 @@ Limits and snapshots from before format 3 have no known author: such a limit is 
 
 ## Test
 
-*cluster* `a_project_can_lower_the_limits_that_an_operator_set_and_cannot_lift_them` and `no_way_of_adding_bytes_passes_a_quota`; *membership* `a_project_s_snapshots_and_trash_count_against_its_quota_until_they_are_gone`.
+*cluster* `a_project_can_lower_the_limits_that_an_operator_set_and_cannot_lift_them`, `a_project_does_not_shed_an_operator_s_limits_by_cloning_the_disk` and `no_way_of_adding_bytes_passes_a_quota`; *membership* `a_project_s_snapshots_and_trash_count_against_its_quota_until_they_are_gone`.

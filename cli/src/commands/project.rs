@@ -1,6 +1,6 @@
 //! `paddock project`.
 
-use paddock_admin_types::Project;
+use paddock_admin_types::{Project, Trust};
 
 use crate::context::{Context, Outcome};
 use crate::format::{parse_name, parse_size, size, table};
@@ -23,6 +23,34 @@ pub(crate) enum Command {
         #[arg(value_name = "SIZE", value_parser = parse_quota)]
         bytes: std::option::Option<u64>,
     },
+    /// Let a gateway's clients open a project's private disks without a token
+    #[command(after_help = "\
+Examples:
+  paddock project trust hv-17 --project shop
+
+A disk is private if a project's credential has made it.")]
+    Trust(Gateway),
+    /// Take that back; clients that have a disk open keep it until `paddock gateway evict`
+    #[command(after_help = "Examples:\n  paddock project distrust hv-17 --project shop")]
+    Distrust(Gateway),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Gateway {
+    #[arg(value_parser = parse_name)]
+    gateway: String,
+    /// The project [default: the one to which this credential is limited]
+    #[arg(long, value_parser = parse_name)]
+    project: Option<String>,
+}
+
+impl Gateway {
+    fn set_trust(self, context: &Context, trusted: bool) -> Outcome {
+        let project =
+            context.client()?.set_trust(&self.gateway, &Trust { project: self.project, trusted })?;
+        context.show(&project, rows(std::slice::from_ref(&project)));
+        Ok(())
+    }
 }
 
 impl Command {
@@ -39,6 +67,8 @@ impl Command {
                 let project = context.client()?.set_quota(&name, bytes)?;
                 context.show(&project, rows(std::slice::from_ref(&project)));
             }
+            Self::Trust(gateway) => gateway.set_trust(context, true)?,
+            Self::Distrust(gateway) => gateway.set_trust(context, false)?,
         }
         Ok(())
     }
@@ -52,9 +82,10 @@ fn rows(projects: &[Project]) -> String {
             size(it.provisioned_bytes),
             size(it.footprint_bytes),
             it.quota_bytes.map_or("none".to_owned(), size),
+            if it.trusted_gateways.is_empty() { "-".to_owned() } else { it.trusted_gateways.join(",") },
         ]
     };
-    table(["NAME", "DISKS", "PROVISIONED", "FOOTPRINT", "QUOTA"], projects.iter().map(row))
+    table(["NAME", "DISKS", "PROVISIONED", "FOOTPRINT", "QUOTA", "TRUSTS"], projects.iter().map(row))
 }
 
 fn parse_quota(text: &str) -> Result<Option<u64>, String> {

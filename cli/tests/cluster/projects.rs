@@ -4,9 +4,10 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
-use paddock_admin_types::{AuditEntry, Disk, ListedCredential, ListedToken, Project, Status, Token};
+use paddock_admin_types::{
+    AuditEntry, Disk, IssuedAttachment, ListedCredential, ListedToken, Project, Status, Token,
+};
 use paddock_dev::Options;
-use paddock_known_issue::expect_failure;
 use paddock_load::Client;
 use serde::de::DeserializeOwned;
 
@@ -186,6 +187,7 @@ fn no_way_of_adding_bytes_passes_a_quota() {
     shop.is_refused("over_quota", &["disk create fits 8M", "disk snapshot web more"]);
     rig.run("disk create fits 8M --label project=shop");
     let full = Project {
+        trusted_gateways: Vec::new(),
         name: "shop".into(),
         disks: 2,
         provisioned_bytes: 24 << 20,
@@ -223,10 +225,14 @@ fn a_project_does_not_shed_an_operator_s_limits_by_cloning_the_disk() {
     rig.run("disk create web 16M --label project=shop");
     rig.run("disk limit web --operations 100");
 
-    Limited::join(&rig, "shop-script", "--project shop").run("disk clone web copy");
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    for line in ["clone web first", "snapshot first now", "clone first@now copy", "limit copy --none"] {
+        shop.run(&format!("disk {line}"));
+    }
+    rig.run("disk clone web of-the-operator");
 
-    let limit = rig.admin().disk("copy").unwrap().limits.operations_per_second;
-    expect_failure("has no limit", || assert!(limit.is_some(), "the clone has no limit"));
+    let limit = |name| rig.admin().disk(name).unwrap().limits.operations_per_second;
+    assert_eq!([limit("first"), limit("copy"), limit("of-the-operator")], [limit("web"), limit("web"), None]);
 }
 
 #[test]
@@ -279,11 +285,53 @@ fn a_revoked_gateway_gets_no_token_that_would_keep_the_disk_from_other_hosts() {
 #[test]
 fn a_project_s_disk_cannot_be_opened_at_a_gateway_that_it_was_never_given_to() {
     let rig = small();
-    Limited::join(&rig, "shop-script", "--project shop").run("disk create web 16M");
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    for line in ["disk create web 16M", "disk snapshot web monday", "disk clone web@monday copy"] {
+        shop.run(line);
+    }
+    let open = |export: &str| Client::open(&rig.uri(export), rig::WAIT_TIMEOUT);
+    let assert_is_closed = |export| {
+        let refusal = open(export).err().expect("any gateway can open the disk").to_string();
+        assert!(refusal.contains("project trust g1"), "{refusal}");
+    };
+    rig.run("project trust g1 --project bank");
+    shop.is_refused("forbidden", &["project distrust g1 --project bank"]);
+    for export in ["web", "web@monday", "copy"] {
+        assert_is_closed(export);
+    }
 
-    let stranger = Client::open(&rig.uri("web"), rig::WAIT_TIMEOUT);
+    assert_eq!(shop.json::<Project>("project trust g1").trusted_gateways, ["g1"]);
+    rig::until("the gateway has heard", || open("web@monday").is_ok());
+    let mut guest = open("web").unwrap();
 
-    expect_failure("any gateway", || assert!(stranger.is_err(), "any gateway can open the disk"));
+    shop.run("project distrust g1");
+    rig::until("the gateway has heard", || open("copy").is_err());
+    assert_is_closed("copy");
+    guest.write(0, b"a running guest keeps its disk").unwrap();
+}
+
+#[test]
+fn a_token_opens_a_private_disk_or_snapshot_at_a_gateway_that_is_not_trusted() {
+    let rig = small();
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    let with_token = |export: &str, work: &dyn Fn(&mut Client)| {
+        let issued: IssuedAttachment = shop.json(&format!("attachment create {export} --host g1"));
+        work(&mut Client::open(&rig.uri(&issued.export), rig::WAIT_TIMEOUT).unwrap());
+        rig.admin().remove_attachment(&issued.attachment.token.unwrap()).unwrap();
+    };
+    shop.run("disk create image 16M");
+    with_token("image", &|it| it.write(0, b"base").unwrap());
+    shop.run("disk clone image web");
+    for (offset, day) in [(4096, "mon."), (8192, "tue.")] {
+        with_token("web", &|it| it.write(offset, day.as_bytes()).unwrap());
+        shop.run(&format!("disk snapshot web {}", &day[..3]));
+    }
+
+    with_token("web@tue", &|it| {
+        assert_eq!([0, 4096, 8192].map(|at| it.read(at, 4).unwrap()).concat(), b"basemon.tue.");
+        shop.run("disk remove web@mon --yes");
+        assert_eq!([0, 4096, 8192].map(|at| it.read(at, 4).unwrap()).concat(), b"basemon.tue.");
+    });
 }
 
 #[test]

@@ -184,6 +184,11 @@ pub enum OpenError {
     #[error("disk {name} is not attached to this gateway; see `paddock disk attach`")]
     NotAttachedHere { name: String },
     #[error(
+        "{name} is private to a project that does not trust gateway {host}; \
+         use a token, or see `paddock project trust {host}`"
+    )]
+    NotTrusted { name: String, host: String },
+    #[error(
         "disk {name} is in use on gateway {owner}, which holds it for a client that may reconnect; \
          if that VM will never run again, see `paddock disk take-over {name}`"
     )]

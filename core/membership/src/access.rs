@@ -24,22 +24,30 @@ pub enum Access {
     Only(GatewayId),
     /// An operator detached the disk.
     Nobody,
+    /// A project's credential made the disk. It is attached to no host, as with [`Self::Anyone`], but only a host that
+    /// has a token, is a migration's destination or [is trusted](State::is_trusted_with) may use it.
+    Private,
 }
 
 impl Access {
+    /// Whether an operator has attached or detached the disk.
+    pub fn is_restricted(self) -> bool {
+        matches!(self, Self::Only(_) | Self::Nobody)
+    }
+
     pub fn allows(self, gateway: GatewayId) -> bool {
-        self == Self::Anyone || self == Self::Only(gateway)
+        !self.is_restricted() || self == Self::Only(gateway)
     }
 
     /// The access that a disk has after it is taken from its gateway, and that a clone of it begins with. A
     /// restricted disk never becomes open to all by that.
     pub(crate) fn detached(self) -> Self {
-        if self == Self::Anyone { self } else { Self::Nobody }
+        if self.is_restricted() { Self::Nobody } else { self }
     }
 
     /// The access that a disk has after a migration to `gateway`.
     pub(crate) fn moved_to(self, gateway: GatewayId) -> Self {
-        if self == Self::Anyone { self } else { Self::Only(gateway) }
+        if self.is_restricted() { Self::Only(gateway) } else { self }
     }
 }
 
@@ -70,7 +78,37 @@ impl State {
     /// Whether the gateway may read the disk's layers. A node's own gateway always may: nodes have the blocks
     /// anyway, run the background jobs, and are where a backup of any disk can be taken.
     pub fn may_read(&self, gateway: GatewayId, disk: &Disk) -> bool {
-        disk.is_open_to(gateway) || self.is_of_node(gateway)
+        let was_given = || {
+            disk.attachment.is_some_and(|it| it.gateway == gateway)
+                || disk.ownership.records().iter().any(|it| it.host == gateway)
+                || disk.ownership.is_destination(gateway)
+        };
+        (disk.is_open_to(gateway) && (was_given() || self.is_trusted_with(gateway, disk)))
+            || self.is_of_node(gateway)
+    }
+
+    /// Whether the gateway may read at least one of the disk's snapshots.
+    pub fn may_read_a_snapshot(&self, gateway: GatewayId, disk: &Disk) -> bool {
+        self.may_read(gateway, disk) || self.snapshots_given_to(gateway, disk).next().is_some()
+    }
+
+    /// The layers of a private disk's snapshots for which the gateway has a key.
+    fn snapshots_given_to(&self, gateway: GatewayId, disk: &Disk) -> impl Iterator<Item = LayerId> {
+        let snapshots = disk.history.snapshots.iter().filter(|_| disk.access == Access::Private);
+        snapshots.filter(move |it| !self.owners.readers(gateway, it.id).0.is_empty()).map(|it| it.layer)
+    }
+
+    /// Whether the gateway's clients need no token for the disk, as far as its project is concerned.
+    pub(crate) fn is_trusted_with(&self, gateway: GatewayId, disk: &Disk) -> bool {
+        let trust = || self.additions.trust.get(&gateway).zip(disk.project());
+        disk.access != Access::Private
+            || trust().is_some_and(|(projects, project)| projects.contains(project))
+            || self.is_of_node(gateway)
+    }
+
+    /// The gateways that the project trusts with all its disks.
+    pub fn trusted_by(&self, project: &str) -> impl Iterator<Item = GatewayId> {
+        self.additions.trust.iter().filter(move |(_, projects)| projects.contains(project)).map(|(&it, _)| it)
     }
 
     /// Whether this is a node's own gateway, which is trusted like the node. Any other is not, whether or not
@@ -79,16 +117,19 @@ impl State {
         self.gateway(gateway).is_some_and(|gateway| self.member_named(&gateway.name).is_some())
     }
 
-    /// Whether the layer is of a disk that the gateway may not read.
+    /// Whether the layer is of a disk that the gateway may not read, and in no snapshot that it was given.
     pub fn is_withheld(&self, gateway: GatewayId, layer: LayerId) -> bool {
         let disk = self.layer(layer).and_then(|layer| self.disk_of(layer.lineage));
-        disk.is_some_and(|disk| !self.may_read(gateway, disk))
+        disk.is_some_and(|disk| {
+            let mut shown = self.snapshots_given_to(gateway, disk).flat_map(|it| self.chain(it));
+            !self.may_read(gateway, disk) && !shown.any(|it| it == layer)
+        })
     }
 
     /// Whether the gateway may read `layer` because it shows through `clone`. Whoever may read a clone may
     /// read the snapshots under it, but no other snapshot of their disks.
     pub fn may_read_base(&self, gateway: GatewayId, clone: DiskId, layer: LayerId) -> bool {
-        self.disk(clone).filter(|clone| self.may_read(gateway, clone)).is_some_and(|clone| {
+        self.disk(clone).filter(|clone| self.may_read_a_snapshot(gateway, clone)).is_some_and(|clone| {
             iter::successors(self.base(clone.top), |&base| self.base(base)).any(|base| base == layer)
         })
     }

@@ -5,8 +5,8 @@
 
 use std::fmt;
 
-use imbl::OrdMap;
-use paddock_types::{DiskId, Position};
+use imbl::{OrdMap, OrdSet};
+use paddock_types::{DiskId, GatewayId, Position};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -21,6 +21,8 @@ pub(crate) struct Additions {
     pub(crate) ceilings: OrdMap<DiskId, Limits>,
     /// When a project's credential asked for snapshots of each disk. Those count against its quota.
     pub(crate) project_snapshots: OrdMap<DiskId, Vec<Position>>,
+    /// The projects that trust each gateway with their private disks. No set is empty.
+    pub(crate) trust: OrdMap<GatewayId, OrdSet<String>>,
 }
 
 /// One field of [`Additions`], as it is encoded. A new kind goes last.
@@ -29,15 +31,17 @@ enum Table {
     LostEntries(LostEntries),
     Ceilings(OrdMap<DiskId, Limits>),
     ProjectSnapshots(OrdMap<DiskId, Vec<Position>>),
+    Trust(OrdMap<GatewayId, OrdSet<String>>),
 }
 
 impl Additions {
     fn tables(&self) -> Vec<Table> {
-        let Self { lost_entries, ceilings, project_snapshots } = self.clone();
+        let Self { lost_entries, ceilings, project_snapshots, trust } = self.clone();
         vec![
             Table::LostEntries(lost_entries),
             Table::Ceilings(ceilings),
             Table::ProjectSnapshots(project_snapshots),
+            Table::Trust(trust),
         ]
     }
 
@@ -46,6 +50,7 @@ impl Additions {
             Table::LostEntries(table) => self.lost_entries = table,
             Table::Ceilings(table) => self.ceilings = table,
             Table::ProjectSnapshots(table) => self.project_snapshots = table,
+            Table::Trust(table) => self.trust = table,
         }
         self
     }

@@ -135,7 +135,7 @@ impl State {
             }
             Command::SetAccess { disk, access } => match access {
                 Access::Only(host) => format!("disk attach {} --to {}", named(disk), self.host_name(*host)),
-                Access::Nobody => format!("disk detach {}", named(disk)),
+                Access::Nobody | Access::Private => format!("disk detach {}", named(disk)),
                 Access::Anyone => format!("disk detach {} --to-anyone", named(disk)),
             },
             Command::BeginImport { new, .. } => format!("disk import {}: begin", new_disk(new)),
@@ -211,6 +211,10 @@ impl State {
                 with(text, "--project", token.scope.project.as_ref())
             }
             Command::SetQuota { project, bytes: Some(bytes) } => format!("project quota {project} {bytes}"),
+            Command::SetTrust { project, host, is_trusted } => {
+                let verb = if *is_trusted { "trust" } else { "distrust" };
+                format!("project {verb} {} --project {project}", self.host_name(*host))
+            }
             Command::SetQuota { project, bytes: None } => format!("project quota {project} none"),
             Command::WithdrawTokens { serial: Some(serial) } => format!("token withdraw {serial}"),
             Command::WithdrawTokens { serial: None } => "token withdraw --all".to_owned(),

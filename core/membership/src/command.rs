@@ -300,6 +300,12 @@ pub enum Command {
         host: GatewayId,
         disk: Option<String>,
     },
+    /// Whether the host's clients may open the project's private disks without a token. Those that have one open keep it.
+    SetTrust {
+        project: String,
+        host: GatewayId,
+        is_trusted: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -72,6 +72,7 @@ impl State {
         let is_own = |disk: DiskId| self.disk(disk).is_none_or(|disk| is_inside(&disk.labels));
         match command {
             Command::RemoveToken(token) => self.owners.token(*token).is_none_or(|it| is_own(it.disk)),
+            Command::SetTrust { project: named, .. } => named == project,
             // A batch may be empty, since it leaves out the disks that were not found.
             Command::SnapshotDisks { .. } => command.disks().all(is_own),
             Command::LabelDisk { set, unset, .. }
@@ -131,6 +132,15 @@ impl Command {
     pub fn default_to_project(&mut self, project: &str) {
         for labels in self.labels_of_new_disks() {
             *labels = labels.iter().cloned().chain([Label::new(KEY, project)]).collect();
+        }
+    }
+
+    pub(crate) fn names_of_new_disks(&self) -> Vec<&str> {
+        match self {
+            Self::CreateDisk(new) | Self::BeginImport { new, .. } => vec![&new.name],
+            Self::CreateDisks(disks) => disks.iter().map(|new| new.name.as_str()).collect(),
+            Self::Clone { name, .. } => vec![name],
+            _ => Vec::new(),
         }
     }
 

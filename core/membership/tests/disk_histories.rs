@@ -14,7 +14,7 @@ use paddock_types::*;
 
 const STEPS: usize = 1000;
 /// The kinds of command that [`History`] gives.
-const KINDS: usize = 26;
+const KINDS: usize = 27;
 
 #[test]
 fn no_sequence_of_commands_panics_or_leaves_half_of_a_refused_one() {
@@ -166,6 +166,7 @@ impl History {
                 let absent = state.members().filter(|(_, it)| !it.state.is_present() && rng.u8(..4) == 0);
                 state.plan_loss(&Vec::from_iter(absent.map(|(node, _)| node))).ok()?.command()
             }
+            9 => Command::SetTrust { project: "shop".into(), host, is_trusted: rng.u8(..4) > 0 },
             _ => self.disk_command(new, host)?,
         })
     }

@@ -23,6 +23,9 @@ super::json! {
         /// closes it.
         #[serde(default)]
         pub restricted: bool,
+        /// A project's credential made the disk, so it needs a token except at a gateway that the project trusts.
+        #[serde(default)]
+        pub private: bool,
         /// A client has the disk open, or the disk is held for one. It cannot be rolled back to a snapshot,
         /// removed, or opened on another host.
         #[serde(default)]

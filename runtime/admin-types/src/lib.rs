@@ -44,7 +44,7 @@ pub use node::{
     WebPageAddress,
 };
 pub use problem::{Kind, Problem};
-pub use project::{Project, Quota};
+pub use project::{Project, Quota, Trust};
 pub use status::{
     Exception, ForceQuorum, Health, NodeCounts, Settings, SettingsChange, SlotCounts, Status, VoterProcess,
     VoterStatus,

@@ -12,6 +12,16 @@ super::json! {
         pub footprint_bytes: u64,
         /// The most that `provisioned_bytes` may grow to, and that the project itself may raise `footprint_bytes` to.
         pub quota_bytes: Option<u64>,
+        /// Their clients open the project's private disks without a token.
+        #[serde(default)]
+        pub trusted_gateways: Vec<String>,
+    }
+
+    #[serde(deny_unknown_fields)]
+    pub struct Trust {
+        /// By default, the project to which the credential is limited.
+        pub project: Option<String>,
+        pub trusted: bool,
     }
 
     #[serde(deny_unknown_fields)]

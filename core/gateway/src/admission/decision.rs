@@ -249,6 +249,7 @@ impl Admissions {
             Obstacle::NotAttached => {
                 OpenError::NotAttachedHere { name: name.split('@').next().unwrap_or_default().to_owned() }
             }
+            Obstacle::NotTrusted => OpenError::NotTrusted { name, host },
             Obstacle::HostBarred => OpenError::HostBarred { name, host },
             Obstacle::Revoked(at) => OpenError::Revoked { name, host: cx.view.host_name(at) },
             Obstacle::TooManyKeys => OpenError::TooManyKeys { name, host },

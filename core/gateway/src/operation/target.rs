@@ -43,7 +43,7 @@ impl IoTarget {
     /// readers, so the gateway must notice that by itself, or the replicas would refuse the read for ever.
     pub(crate) fn is_withheld(self, cx: &Context) -> bool {
         let Self::Snapshot { disk, .. } = self else { return false };
-        cx.view.disk(disk).is_some_and(|disk| !cx.view.may_read(cx.me.gateway, disk))
+        cx.view.disk(disk).is_some_and(|disk| !cx.view.may_read_a_snapshot(cx.me.gateway, disk))
     }
 
     /// What to ask the replicas for, and the layer that this means. Both can change with a revision.

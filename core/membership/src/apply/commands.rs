@@ -238,6 +238,9 @@ impl Command {
             )
             | (SetWeight { node, .. }, SetWeight { node: other, .. })
             | (SetZone { node, .. }, SetZone { node: other, .. }) => node == other,
+            (SetTrust { project, host, .. }, SetTrust { project: other_project, host: other, .. }) => {
+                (project, host) == (other_project, other)
+            }
             (SetGrace(_), SetGrace(_))
             | (SetHold(_), SetHold(_))
             | (SetTrash(_), SetTrash(_))

@@ -1,9 +1,9 @@
 //! Holds commands to their callers' scopes, and projects to their quotas and to the limits that operators have set.
 
-use paddock_types::DiskId;
+use paddock_types::{DiskId, GatewayId};
 
 use super::{Change, Outcome, check_name};
-use crate::{Command, Limits, Provenance};
+use crate::{Access, Command, Limits, Provenance, Refusal};
 
 impl Change<'_> {
     /// A command that breaks a quota is applied and then undone, so no command needs to know of quotas.
@@ -15,6 +15,37 @@ impl Change<'_> {
         let before = (self.state.clone(), self.causes.clone());
         self.command(command)?;
         self.state.check_quotas(&before.0, command).inspect_err(|_| (*self.state, self.causes) = before)
+    }
+
+    /// Applies an [`Event::ProjectCreation`](crate::Event::ProjectCreation).
+    pub(super) fn create_for_project(&mut self, command: &Command, from: &Provenance) -> Outcome {
+        let ceiling = command.disk().and_then(|origin| self.state.additions.ceilings.get(&origin).copied());
+        self.strict_command(command, from)?;
+        for name in command.names_of_new_disks() {
+            let Some(id) = self.state.disk_named(name).map(|disk| disk.id) else { continue };
+            let disk = self.disk_mut(id);
+            if disk.access == Access::Anyone {
+                disk.access = Access::Private;
+            }
+            if let Some(limits) = ceiling {
+                disk.limits.set(limits);
+                self.set_ceiling(id, limits);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_trust(&mut self, project: &str, host: GatewayId, is_trusted: bool) -> Outcome {
+        check_name(project)?;
+        self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
+        let trust = &mut self.state.additions.trust;
+        let projects = trust.remove(&host).unwrap_or_default();
+        let projects =
+            if is_trusted { projects.update(project.to_owned()) } else { projects.without(project) };
+        if !projects.is_empty() {
+            trust.insert(host, projects);
+        }
+        Ok(())
     }
 
     /// Follows a project's command for the disk, which may have asked for a snapshot.

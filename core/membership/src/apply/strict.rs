@@ -50,10 +50,13 @@ impl State {
         let is_about_disks = command.disks().next().is_some()
             || command.creates_a_disk()
             || matches!(command, Command::SetTrash(_));
-        if is_about_disks && self.format() >= Format::THIRD {
-            Event::StrictCommand(command, from)
-        } else {
+        let is_of_project = from.caller.as_ref().is_some_and(|caller| caller.scope.project.is_some());
+        if !is_about_disks || self.format() < Format::THIRD {
             Event::Command(command, from)
+        } else if is_of_project && !command.names_of_new_disks().is_empty() {
+            Event::ProjectCreation(command, from)
+        } else {
+            Event::StrictCommand(command, from)
         }
     }
 

@@ -1,6 +1,6 @@
 //! Applies `paddock attachment create` and `remove`.
 
-use paddock_types::DiskId;
+use paddock_types::{DiskId, GatewayId};
 
 use super::keys::Export;
 use super::{Change, Outcome};
@@ -87,6 +87,17 @@ impl Change<'_> {
             self.end_migration(disk);
         } else {
             self.revoke_keys(disk, is_meant);
+        }
+        self.fence_if_keyless(disk, host);
+    }
+
+    /// A host that has kept a private disk attached after its client's end must not outstay its last token.
+    fn fence_if_keyless(&mut self, id: DiskId, host: GatewayId) {
+        let Some(disk) = self.state.disk(id) else { return };
+        if !self.state.is_trusted_with(host, disk)
+            && disk.ownership.records().iter().all(|it| it.host != host)
+        {
+            self.fence_host(id, host);
         }
     }
 }

@@ -105,6 +105,7 @@ impl Cutter {
             self.running_processes = state.running_processes();
         }
         self.gather_common();
+        hosts.extend(changed_keys(&earlier.additions.trust, &state.additions.trust));
 
         let lost = state.owners.exports_with_new_losses(&earlier.owners);
         if !lost.is_empty() {
@@ -264,6 +265,9 @@ impl HostParts {
             subjects,
         };
         self.nameless = [encode_counting(&part, work)].into();
+        if let Some(projects) = state.additions.trust.get(&host) {
+            self.nameless.extend([encode_counting(&Part::Trust(host, projects.clone()), work)]);
+        }
     }
 }
 

@@ -66,6 +66,8 @@ pub(super) enum Part {
     Catalogue(Arc<[Box<str>]>),
     /// Those of one export. A disk gathers such exports for as long as it lives, so together they could outgrow a message.
     RevokedKeys(RevokedKeys),
+    /// The projects that trust the host, if any does.
+    Trust(GatewayId, OrdSet<String>),
 }
 
 /// A node's drives with these numbers, which look the same to a gateway.

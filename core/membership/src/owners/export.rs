@@ -30,6 +30,8 @@ pub enum Obstacle<'a> {
     UnknownToken,
     /// An operator attached the disk to another host, or to none.
     NotAttached,
+    /// The disk is private, and its project does not trust the host.
+    NotTrusted,
     HostBarred,
     /// The client has lost the export, at this host.
     Revoked(GatewayId),
@@ -110,8 +112,8 @@ impl<'a> ExportStatus<'a> {
         let is_taken = self.snapshot.is_none()
             && !ownership.is_destination(self.host)
             && ownership.attachments().any(|it| it.role != Role::Reader && it.protects());
-        let is_barred =
-            self.state.owners.is_barred(self.name, self.host) && self.own_records().next().is_none();
+        let is_barred = (self.state.owners.is_barred(self.name, self.host) || !self.is_trusted())
+            && self.own_records().next().is_none();
         self.own_records().any(|it| it.state.is_attached()) || (self.is_open() && !is_taken && !is_barred)
     }
 
@@ -125,11 +127,13 @@ impl<'a> ExportStatus<'a> {
     }
 
     pub(crate) fn is_open(&self) -> bool {
-        if self.snapshot.is_some() {
-            self.state.may_read(self.host, self.disk)
-        } else {
-            self.disk.is_open_to(self.host)
-        }
+        self.disk.is_open_to(self.host) || (self.snapshot.is_some() && self.state.is_of_node(self.host))
+    }
+
+    /// Whether the host may put a key on record that no admin has issued.
+    fn is_trusted(&self) -> bool {
+        self.state.is_trusted_with(self.host, self.disk)
+            || (self.snapshot.is_none() && self.disk.ownership.is_destination(self.host))
     }
 
     fn revocations(&self) -> &'a [Revocation] {
@@ -145,7 +149,9 @@ impl<'a> ExportStatus<'a> {
             && ownership.writer().is_some_and(|writer| writer.key == key);
         let revoked = self.revocations().iter().find(|it| it.keeps_out(key));
         let is_first_reader = self.snapshot.is_some() && self.records.is_empty();
-        if self.state.owners.is_barred(self.name, self.host) {
+        if !self.is_trusted() {
+            Err(Obstacle::NotTrusted)
+        } else if self.state.owners.is_barred(self.name, self.host) {
             Err(Obstacle::HostBarred)
         } else if let Some(it) = revoked.filter(|_| !is_moving_here) {
             Err(Obstacle::Revoked(it.host))

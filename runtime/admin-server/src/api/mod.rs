@@ -193,6 +193,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(credentials::list))
         .routes(routes!(projects::list))
         .routes(routes!(projects::set_quota))
+        .routes(routes!(projects::set_trust))
         .routes(routes!(usage::metrics))
         .routes(routes!(top::show))
         .routes(routes!(audit::show))

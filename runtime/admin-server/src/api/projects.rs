@@ -1,11 +1,12 @@
-//! Projects and their quotas.
+//! Projects, their quotas, and the gateways that they trust.
 
 use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use paddock_admin_types::{Project, Quota};
+use paddock_admin_types::{Kind, Problem, Project, Quota, Trust};
 use paddock_membership::{Command, View};
+use paddock_types::GatewayId;
 
 use super::JsonResult;
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader};
@@ -33,7 +34,28 @@ pub(super) async fn set_quota(
     Ok(Json(describe(&*cluster.command(key.with(&bytes), command).await?, &name)))
 }
 
+/// Say whether a gateway's clients may open a project's private disks without a token
+#[utoipa::path(
+    put, path = "/trusted-gateways/{name}", operation_id = "set_trust", request_body = Trust,
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Project))
+)]
+pub(super) async fn set_trust(
+    State(cluster): State<Cluster>,
+    Path(gateway): Path<String>,
+    key: IdempotencyKey,
+    Json(trust): Json<Trust>,
+) -> JsonResult<Project> {
+    let project = trust.project.clone().or(cluster.scope().project).ok_or_else(|| {
+        Problem::new(Kind::Invalid, "no_project", "this credential is limited to no project")
+            .next("name the project, as with --project")
+    })?;
+    let (host, is_trusted) = (GatewayId::of(&gateway), trust.trusted);
+    let command = |_: &View| Ok(Command::SetTrust { project: project.clone(), host, is_trusted });
+    Ok(Json(describe(&*cluster.command(key.with(&trust), command).await?, &project)))
+}
+
 fn describe(view: &View, name: &str) -> Project {
+    let trusted = BTreeSet::from_iter(view.trusted_by(name).map(|host| view.host_name(host)));
     let totals = view.project_totals(name);
     Project {
         name: name.to_owned(),
@@ -41,5 +63,6 @@ fn describe(view: &View, name: &str) -> Project {
         provisioned_bytes: totals.bytes.try_into().unwrap_or(u64::MAX),
         footprint_bytes: view.footprint(name),
         quota_bytes: view.quota(name),
+        trusted_gateways: Vec::from_iter(trusted),
     }
 }

@@ -27,6 +27,7 @@ const PROJECTS_ROUTES: &[&str] = &[
     "snapshots",
     "status",
     "trash",
+    "trusted-gateways",
 ];
 
 pub(super) async fn guard(

@@ -1,0 +1,86 @@
+//! What the nodes allow a gateway, honest or not, to do with a disk that a project's credential has made.
+
+mod cluster;
+
+use cluster::{Cluster, GIB, admin_of, vm_on};
+use paddock_membership::*;
+use paddock_types::Peer;
+
+/// d1 is private, and has the snapshots `monday` and `tuesday`.
+fn with_private_disk() -> (Cluster, GatewayProcess) {
+    let mut cluster = Cluster::new(3, 3);
+    let mut command = Command::create_disk("d1", GIB);
+    command.default_to_project("shop");
+    let from =
+        Provenance { seen: cluster.state.position(), era: None, caller: Some(admin_of("shop")), time: 0 };
+    cluster.order(cluster.state.event_for(command, from)).unwrap();
+    for name in ["monday", "tuesday"] {
+        cluster.command(Command::Snapshot { disk: cluster.disk("d1").id, name: name.into() }).unwrap();
+    }
+    let host = cluster.hello("g1", 1);
+    (cluster, host)
+}
+
+impl Cluster {
+    fn issue(&mut self, to: GatewayProcess, snapshot: Option<&str>, role: Role) -> Token {
+        let (disk, snapshot) = (self.disk("d1").id, snapshot.map(str::to_owned));
+        let token = NewToken { snapshot, host: to.gateway, role, label: String::new(), random: [0; 12] };
+        self.command(Command::CreateToken { disk, token: Box::new(token) }).unwrap();
+        self.state.tokens_at(to.gateway).next().unwrap().1
+    }
+
+    /// Whether the replicas answer the host's reads of `monday`, of `tuesday` and of the disk.
+    fn reads_of(&self, host: GatewayProcess) -> [bool; 3] {
+        let disk = self.disk("d1");
+        let is_shown =
+            |index: usize| !self.state.is_withheld(host.gateway, disk.history.snapshots[index].layer);
+        [is_shown(0), is_shown(1), self.state.may_read(host.gateway, disk)]
+    }
+}
+
+#[test]
+fn a_gateway_that_is_not_trusted_can_neither_read_nor_take_nor_disturb_a_private_disk() {
+    let (mut cluster, host) = with_private_disk();
+    let before = cluster.disk("d1").clone();
+
+    _ = cluster.order(cluster.step(host, vm_on(host), Step::Connect));
+    assert!(cluster.attach(host).is_err());
+
+    assert_eq!((cluster.disk("d1"), cluster.reads_of(host)), (&before, [false; 3]));
+    let probe = Event::ProbeOwner { disk: before.id, generation: before.generation };
+    assert!(probe.speaks_for_another(Peer::Gateway(host.gateway), &cluster.state));
+
+    cluster
+        .command(Command::SetTrust { project: "shop".into(), host: host.gateway, is_trusted: true })
+        .unwrap();
+    assert_eq!((cluster.reads_of(host), cluster.open(host)), ([true; 3], Ok(())));
+}
+
+#[test]
+fn a_snapshot_s_token_gives_its_host_neither_later_data_nor_the_right_to_write() {
+    let (mut cluster, host) = with_private_disk();
+    let token = cluster.issue(host, Some("monday"), Role::Reader);
+
+    for key in [Key::Token(token), vm_on(host)] {
+        _ = cluster.order(cluster.step(host, key, Step::Connect));
+        assert!(cluster.attach(host).is_err());
+    }
+
+    assert_eq!(cluster.reads_of(host), [true, false, false]);
+}
+
+#[test]
+fn a_host_keeps_no_right_to_a_private_disk_after_its_last_token() {
+    for role in [Role::Reader, Role::Writer] {
+        let (mut cluster, host) = with_private_disk();
+        let token = cluster.issue(host, None, role);
+        cluster.connect(host, Key::Token(token)).and_then(|()| cluster.attach(host)).unwrap();
+        cluster.order(cluster.step(host, Key::Token(token), Step::End)).unwrap();
+        assert_eq!(cluster.reads_of(host), [true; 3]);
+        _ = cluster.order(cluster.step(host, vm_on(host), Step::Connect));
+
+        cluster.command(Command::RemoveToken(token)).unwrap();
+
+        assert_eq!((cluster.reads_of(host), cluster.disk("d1").attachment), ([false; 3], None), "{role:?}");
+    }
+}
