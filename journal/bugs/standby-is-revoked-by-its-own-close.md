@@ -16,9 +16,10 @@ The gateway reports such a process as awaited while it is a standby, and as laps
 
 Until that process ends, no other client can be the standby without `--cancel`. If its gateway restarts meanwhile, it also keeps the disk after its promotion, like any awaited process.
 
-## What remains
+## Names
 
-A client with a name is still revoked. Nothing shows its end, so awaiting it would block every later try of the migration. It can come back under a new name. `a_named_standby_that_closes_after_losing_a_connection_can_come_back` is expected to fail.
+Nothing shows a name's end, so awaiting it would block every later try of the migration. It is reported as unreachable instead, which starts its hold, and it lapses as soon as another client opens the disk there.
+So for that hold, a migration to a third host needs `--cancel`. `a_named_standby_that_closes_after_losing_a_connection_can_come_back` fails without this.
 
 ## Test
 

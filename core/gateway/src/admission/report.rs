@@ -99,6 +99,7 @@ impl Admissions {
                 // A gateway that is stopping need not report that, because its goodbye starts the hold.
                 Some(_) if cx.is_stopping => return None,
                 Some(absence) => absence,
+                None if self.defers_lapse(record) && key.is_name() => Step::Break,
                 None if self.defers_lapse(record) => Step::Await,
                 None if client.has_lost => Step::Lapse,
                 None => Step::End,
@@ -108,22 +109,32 @@ impl Admissions {
     }
 
     /// Whether the key would lapse, but is a standby. The source's writer would then revoke it, although a standby
-    /// expects those writes. So it lapses only once it is promoted. A name cannot wait so, since nothing shows its end.
+    /// expects those writes. So it lapses only once it is promoted. Nothing shows a name's end, so that also
+    /// lapses when another client comes.
     fn defers_lapse(&self, record: &Attachment) -> bool {
         let has_closed = self.clients.get(&record.key).is_some_and(|it| it.has_lost && it.absence.is_none());
+        let has_successor = self.connections.iter().any(|it| it.is_opening() && it.key != record.key);
         has_closed
             && record.role == Role::Standby
             && record.state.is_attached()
-            && record.key.process().is_some()
+            && (record.key.process().is_some() || record.key.is_name() && !has_successor)
     }
 
-    /// The revoked keys whose clients are certainly done.
+    /// Whether a name is back here that only its own use of another gateway has displaced, and whose hold there is over.
+    fn has_returned(&self, cx: &Context, key: Key) -> bool {
+        self.connections_of(key).any(Connection::is_opening)
+            && self
+                .status(cx)
+                .is_some_and(|it| it.snapshot.is_none() && it.disk.ownership.may_return(cx.me.gateway, key))
+    }
+
+    /// The revoked keys whose clients are certainly done, or have lost the disk only to themselves.
     fn ended_revocations(&self, cx: &Context) -> impl Iterator<Item = Event> {
         let has_ended = |key: Key| {
             let is_fenced = self.connections_of(key).any(|it| matches!(it.state, ConnectionState::Fenced));
             self.clients.get(&key).is_some_and(|it| it.fate == Fate::Ended || !(it.has_lost || is_fenced))
         };
-        let ended = self.revocations(cx).filter(move |it| has_ended(it.key));
+        let ended = self.revocations(cx).filter(move |it| has_ended(it.key) || self.has_returned(cx, it.key));
         ended.map(|it| {
             OwnerEvent::RevokedEnded {
                 export: self.name.clone(),

@@ -25,14 +25,20 @@ fn a_gateway_that_hears_late_of_its_readmission_refuses_no_guest() {
     assert!(opens_after(&mut cluster, readmit, old.gateway, block));
 }
 
+/// The gateway sees the same if the guest's second device of the old disk reconnects.
 #[test]
-fn a_gateway_that_hears_late_that_a_disk_was_attached_to_it_refuses_no_guest() {
-    let (mut cluster, old, block) = monday(Sim::new());
-    let (disk, access) = (block.disk, Access::Only(cluster.gateway_id(old.gateway)));
-    order(&mut cluster, Command::TakeOver { disk });
-    order(&mut cluster, Command::SetAccess { disk, access: Access::Nobody });
-    let opens = opens_after(&mut cluster, Command::SetAccess { disk, access }, old.gateway, block);
-    expect_failure("an old view", || assert!(opens, "the guest was refused by an old view"));
+fn a_guest_that_has_lost_a_connection_gets_a_new_disk_under_the_name_of_one_that_it_has_closed() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.break_connection(guest);
+    let again = cluster.reconnect(guest, "web-1").unwrap();
+    cluster.disconnect(again);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
+    order(&mut cluster, Command::purge(block.disk, false));
+    cluster.create_disk("web-1");
+
+    let plugged_in = cluster.reconnect(guest, "web-1");
+
+    expect_failure("Revoked", || _ = plugged_in.unwrap());
 }
 
 #[test]
@@ -68,12 +74,14 @@ fn a_named_standby_that_closes_after_losing_a_connection_can_come_back() {
 
     let back = cluster.reconnect(standby, "web-1");
 
-    expect_failure("Revoked", || _ = back.unwrap());
+    cluster.disconnect(back.unwrap());
+    cluster.run_for(MOMENT);
+    cluster.open_as(3, cluster.gateway(2), "web-1").expect("a standby that has closed keeps the next out");
 }
 
 #[test]
 fn a_named_client_resumes_at_another_gateway_and_then_at_the_first() {
-    let (mut cluster, guest, _) = monday_over_tcp();
+    let (mut cluster, guest, block) = monday_over_tcp();
     cluster.break_connection(guest);
     cluster.run_for(minutes(3));
     let elsewhere = cluster.open_as(1, cluster.gateway(2), "web-1").unwrap();
@@ -82,7 +90,7 @@ fn a_named_client_resumes_at_another_gateway_and_then_at_the_first() {
 
     let back = cluster.reconnect(guest, "web-1");
 
-    expect_failure("Revoked", || _ = back.unwrap());
+    assert_eq!(cluster.read(back.unwrap(), block), "monday");
 }
 
 #[test]
