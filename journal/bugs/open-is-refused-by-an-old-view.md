@@ -34,5 +34,5 @@ By reading only, and nothing was found. An open asks once, and is still refused 
 A review of the known bugs listed the cost above, and a story confirmed it with entries that came half a lease late. A disk is now refused as barred, revoked, unfinished or full of keys only once a probe has come back through the log, as it is for another owner.
 So each such refusal costs an event, and takes three leases without a quorum. Test: *sim* `a_gateway_that_hears_late_of_its_readmission_refuses_no_guest`.
 
-The voters drop the probes of a host that may not use the disk, and a snapshot has none. So a disk that has just been attached to the host, or a snapshot, can still be refused by a view that is 400 ms behind.
-`a_gateway_that_hears_late_that_a_disk_was_attached_to_it_refuses_no_guest` is expected to fail.
+The voters drop the probes of a host that may not use the disk, and a snapshot has none. So for those refusals, and for an unknown name, the worker orders a barrier and asks the core again until that has passed, for at most ten seconds.
+Such a refusal now takes 0.8 s, and costs an event. *cluster* `a_gateway_that_hears_late_that_a_disk_was_attached_to_it_refuses_no_guest` fails without that. It replaces the story of that name, since the simulator has no such worker.

@@ -36,6 +36,12 @@ The gateway gets the same bytes at the same times in both, for as long as the pr
 - **Ask whether the client is there.** An NBD server can ask nothing. What TCP can ask, the proxy answers. Without a proxy, a probe would find a client that has closed its socket, but not one that has only stopped waiting, and the gateway cannot know that there is no proxy.
 - **Hang up after every snapshot.** That is safe, and gives an error in the second run to a client that does not reconnect, with no fault at all. The first run harms only such clients, since one that reconnects is covered above.
 
+That last cure was built in cf3d4ccb, for snapshots and for a destination's reads, and taken out again. It cured the story of the late write.
+But on a healthy cluster, libnbd's first write after a snapshot then failed in 5 of 5 trials with a name, and 5 of 5 with a token. A migration's source with a token was hung up on once its standby had read.
+libvirt before 9.2 does not reconnect either, so each nightly snapshot would pause its guests. That is worse than the bug, in which nobody was ever told that the write had or had not happened.
+
+The pair needs no proxy. With a delay in the network, and a client that stops waiting but keeps its socket, the gateway again gets the same packets at the same times. A client that closes is covered once its close arrives.
+
 The same pair exists with a read at a migration's destination in place of the snapshot.
 
 For a first write that waits at a destination, the source reads the block meanwhile, and the client has either ended unseen or still waits. Again nothing differs for any process until the write is decided.
@@ -49,7 +55,7 @@ The hang-ups in the table. A client that does not reconnect gets an error from t
 
 ## Test
 
-The stories in `missed_snapshots.rs`, with five mutants. `a_write_does_not_land_after_a_snapshot_although_its_gateway_cannot_know_that_its_connection_is_dead` is expected to fail.
+The stories in `missed_snapshots.rs`, with five mutants. `an_unanswered_write_that_the_network_delivers_after_a_snapshot_lands_while_its_attachment_lasts` and `the_unanswered_first_write_of_a_guest_over_tcp_that_has_ended_unseen_lands_after_the_source_has_read` are expected to fail.
 
 ## Attack
 

@@ -1,5 +1,8 @@
 //! Disks that an operator, or a cloud's control plane, gives to one gateway.
 
+use std::thread;
+use std::time::Duration;
+
 use paddock_admin_types::{Connection, Disk};
 use paddock_dev::Options;
 use paddock_load::{Client, Uri};
@@ -125,4 +128,26 @@ fn running_clones_notice_nothing_when_they_are_attached_and_their_image_is_detac
     rig.run("disk attach vm-1 --to g1");
     rig.run("disk attach vm-2 --to g1");
     disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn a_gateway_that_hears_late_that_a_disk_was_attached_to_it_refuses_no_guest() {
+    const LAG: Duration = Duration::from_secs(1);
+    let rig = two_hosts();
+    rig.run("disk create web-1 4M");
+    let _keeps_the_disk_in_view = open(&rig, "g1", "web-1").unwrap();
+    rig.run("disk take-over web-1 --yes");
+    rig.run("disk attach web-1 --to g2");
+    assert_kept_from(&rig, "g1", "web-1/new");
+
+    let partition = rig.cut_off(&["g1".to_owned()]);
+    rig.run("disk detach web-1");
+    rig.run("disk attach web-1 --to g1");
+
+    thread::scope(|scope| {
+        let guest = scope.spawn(|| open(&rig, "g1", "web-1/new").map(drop));
+        thread::sleep(LAG);
+        drop(partition);
+        guest.join().unwrap().expect("the guest was refused by an old view");
+    });
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::{Registry, Token};
@@ -20,8 +20,8 @@ use crate::run_queue::RunQueue;
 use crate::stats::WorkerStats;
 use crate::traffic::DiskActivity;
 use crate::{
-    ClientContext, Disconnect, Ending, Export, Frontend, IoError, Key, OpenError, Outcome, PendingClient,
-    ReceiveStatus, Time, keys,
+    ClientContext, Disconnect, Ending, Environment, Export, Frontend, IoError, Key, OpenError, Outcome,
+    PendingClient, ReadBarrier, ReceiveStatus, Time, keys,
 };
 
 /// Well above the number of connections that any client opens, and far below the limit on open files.
@@ -36,6 +36,8 @@ const SUPERSEDED_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a dismissed client has to read its last replies. A gateway that stops must also detach the disk within
 /// three seconds.
 const LAST_REPLIES_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a refusal waits for a view that is known to be current. Without a quorum none comes.
+const RECHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Clients {
     /// A client's key is also its primary token.
@@ -63,6 +65,8 @@ struct Client {
     size: u64,
     /// No further request is received, and the worker hangs up once those in flight have been answered.
     is_dismissed: bool,
+    /// Set at a refusal that an old view may have caused, with the time of that.
+    recheck: Option<(ReadBarrier, Instant)>,
 }
 
 enum Stage {
@@ -157,6 +161,7 @@ impl Clients {
             usage,
             size: u64::MAX,
             is_dismissed: false,
+            recheck: None,
         });
     }
 
@@ -186,6 +191,34 @@ impl Clients {
             }
         }
         core.note_fates(now, name, keys::fate_of);
+    }
+
+    /// Asks the core again, and returns true, if it may have refused the client only because its view is old. The core
+    /// rules that out by itself where it can probe the disk's owner.
+    pub(crate) fn ask_again(
+        &mut self,
+        now: Time,
+        core: &mut Gateway,
+        environment: &Arc<dyn Environment>,
+        id: ClientId,
+        error: &OpenError,
+    ) -> bool {
+        let Some(client) = self.clients.get_mut(key_of(id)).filter(|it| it.usage.id == id) else {
+            return false;
+        };
+        let Stage::Opening(pending) = &client.stage else { return false };
+        let name = &self.disks.by_key[client.usage.disk].name;
+        if !error.may_come_of_an_old_view() {
+            return false;
+        }
+        let (barrier, refused_at) =
+            client.recheck.get_or_insert_with(|| (ReadBarrier::new(environment.clone()), Instant::now()));
+        let is_doubtful = !barrier.has_passed(*refused_at) && refused_at.elapsed() < RECHECK_TIMEOUT;
+        if is_doubtful {
+            core.close(now, id, Ending::Closed);
+            core.open(now, id, name, client.shown, pending.base());
+        }
+        is_doubtful
     }
 
     /// Takes the core's answer to [`open`](Self::open).

@@ -199,6 +199,8 @@ impl Worker {
                 GatewayEffect::Done { tag, result, .. } => {
                     self.clients.done(now, &mut self.core, tag, result)
                 }
+                GatewayEffect::Opened { client, result: Err(error) }
+                    if self.clients.ask_again(now, &mut self.core, &self.environment, client, &error) => {}
                 GatewayEffect::Opened { client, result } => {
                     self.clients.opened(now, &mut self.core, client, result)
                 }
