@@ -13,6 +13,7 @@ mod links;
 mod move_planner;
 mod scan;
 mod stopwatches;
+mod stray_copies;
 mod trash;
 mod whole_copies;
 
@@ -27,6 +28,7 @@ use self::leveller::Leveller;
 use self::links::LinkJudge;
 use self::move_planner::MovePlanner;
 use self::stopwatches::{Stopwatches, Wait};
+use self::stray_copies::StrayCopies;
 use self::trash::TrashKeeper;
 use self::whole_copies::WholeCopies;
 
@@ -41,6 +43,7 @@ pub struct Balancer {
     holds: Stopwatches<Position, ()>,
     pauses: Stopwatches<GroupId, ()>,
     trash: TrashKeeper,
+    stray_copies: StrayCopies,
     whole_copies: WholeCopies,
     leveller: Leveller,
     links: LinkJudge,
@@ -97,6 +100,7 @@ impl Balancer {
             holds: Stopwatches::new(tuning.tick),
             pauses: Stopwatches::new(tuning.tick),
             trash: TrashKeeper::new(tuning.tick),
+            stray_copies: StrayCopies::new(tuning.tick),
             whole_copies: WholeCopies::new(tuning),
             leveller: Leveller::new(tuning),
             links: LinkJudge::default(),
@@ -174,6 +178,7 @@ impl Balancer {
         events.extend(self.whole_copies.poll(now, state));
         events.extend(self.links.poll(now, state, reports));
         events.extend(self.trash.poll(now, state));
+        events.extend(self.stray_copies.poll(now, state));
         if let Some(event) = self.watermarks(now, state, reports) {
             events.push(event);
         }
@@ -191,6 +196,7 @@ impl Balancer {
             .min(self.holds.deadline())
             .min(self.pauses.deadline())
             .min(self.trash.deadline())
+            .min(self.stray_copies.deadline())
             .min(self.whole_copies.deadline())
             .min(self.leveller.deadline())
             .min(self.move_planner.deadline())

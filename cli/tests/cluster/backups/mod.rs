@@ -415,6 +415,8 @@ fn an_import_that_is_killed_before_it_has_opened_its_disk_leaves_none() {
     let _connection = silent_gateway.accept().unwrap();
     import.kill().and_then(|()| import.wait()).unwrap();
 
-    rig.settle();
-    expect_failure("it is left", || assert!(rig.admin().disk("new").is_err(), "it is left"));
+    assert!(rig.admin().disk("new").is_ok());
+    rig.run("recovery grace 1s");
+    until("it is removed", || has_nothing_half_made(&rig));
+    assert!(rig.admin().disk("new").is_err());
 }
