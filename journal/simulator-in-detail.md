@@ -40,6 +40,11 @@ Every check applies whatever is drawn.
 | `streams` | 1 in 10 | One guest writes a whole object in order, again and again, so that the stores keep reusing their pages. |
 | `full-drives` | 1 in 6 | Another program fills the file system of one node or of all, for a while or until every disk has been read through. Nodes that have a store must start, and discards must work. A guest may get `ENOSPC` only for a write that a full replica refused meanwhile. |
 | `long-fault-phase` | 1 in 100 | The faults go on for 100 leases instead of 3 to 20. |
+| `copies` | 1 in 4 | Imports and diffs, which are killed at any step. A guest must read the whole data of the last one that finished. |
+| `unreadable-pages` | 1 in 4 | Half of the corrupt pages also fail their reads, until they are written. |
+| `upkeep` | 1 in 4 | The operator removes nodes as the admin API does, shortens the stay in the trash, recovers disks, and has whole copies accepted unasked. |
+| `whole-devices` | 1 in 10 | The stores lie on block devices, unless the run has `full-drives`. |
+| `mixed-aims` | 1 in 10 | The run has each of the aims below with a chance of one in four. |
 
 ### Aims
 

@@ -48,6 +48,16 @@ pub enum Feature {
     ManyDrives,
     /// Discards and block statuses reach over many objects that do not exist, and so use the object maps.
     LongRequests,
+    /// A load of imports and diffs, which may be killed at any step.
+    Copies,
+    /// Half of the corrupt pages also fail their reads.
+    UnreadablePages,
+    /// The operator gives the commands of [`Fault::Upkeep`](crate::Fault::Upkeep).
+    Upkeep,
+    /// The stores lie on block devices, unless file systems are to fill.
+    WholeDevices,
+    /// The run draws [aims](crate::Aim) of its own, so that those meet each other.
+    MixedAims,
 }
 
 impl Feature {
@@ -56,8 +66,8 @@ impl Feature {
         match self {
             Self::Snapshots | Self::Reconnection | Self::Catalogue => 2,
             Self::HotBlock | Self::Limits | Self::SmallScheduler | Self::ManyDrives => 3,
-            Self::SmallStores | Self::Waves => 4,
-            Self::Streams => 10,
+            Self::SmallStores | Self::Waves | Self::Copies | Self::UnreadablePages | Self::Upkeep => 4,
+            Self::Streams | Self::WholeDevices | Self::MixedAims => 10,
             Self::LongFaultPhase => 100,
             Self::FullDrives | Self::LongRequests => 6,
         }

@@ -93,6 +93,11 @@ pub enum Work {
     /// An operator attached a disk to one gateway, detached it, or freed it.
     AccessChanges,
     SnapshotLoadReads,
+    /// Imports and diffs.
+    CopiesFinished,
+    /// Those that ended after they had written, and before they asked to finish.
+    CopiesKilled,
+    CopyLoadReads,
     /// Requests of virtual machines that succeeded.
     VmRequests,
     Reconnections,
@@ -175,6 +180,11 @@ pub enum Fault {
     ExchangedDrive,
     /// A drive is added, removed or resized.
     DriveChange,
+    /// A corrupt page also fails its reads, until it is written. This also counts as bit rot.
+    UnreadablePage,
+    /// The operator removes a node as the admin API does, shortens the stay in the trash, recovers a disk, or has whole
+    /// copies accepted unasked.
+    Upkeep,
 }
 
 impl Totals {

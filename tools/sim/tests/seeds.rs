@@ -74,6 +74,14 @@ fn guests_that_reconnect_never_find_their_disks_changed_through_every_kind_of_fa
 }
 
 #[test]
+fn imports_and_diffs_take_effect_whole_or_not_at_all_through_every_kind_of_fault() {
+    let totals = run_all(&[Feature::Copies], SEEDS / 4);
+    for work in [Work::CopiesFinished, Work::CopiesKilled, Work::CopyLoadReads] {
+        assert!(totals.work[&work] > SEEDS / 16, "too few {work:?}");
+    }
+}
+
+#[test]
 fn limits_hold_and_disks_that_are_throttled_keep_every_promise_through_every_kind_of_fault() {
     let totals = run_all(&[Feature::Limits, Feature::SmallScheduler], SEEDS);
     for work in [Work::RequestsUnderLimits, Work::RequestsThrottled] {

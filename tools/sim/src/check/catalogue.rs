@@ -13,6 +13,8 @@ use super::Violation;
 pub(super) struct CatalogueCheck {
     /// How each disk was last removed.
     removals: BTreeMap<DiskId, Removal>,
+    /// The stay in the trash was zero at some time during the entry that is being checked.
+    has_no_trash: bool,
 }
 
 impl CatalogueCheck {
@@ -20,14 +22,19 @@ impl CatalogueCheck {
     pub(super) fn check(
         &mut self,
         before: &State,
-        accepted: &[&Event],
+        accepted: &[Event],
         after: &State,
     ) -> Result<(), Violation> {
         for event in accepted {
-            if let &&Event::Command(Command::RemoveDisk { disk, how }, _) = event {
+            if let &Event::Command(Command::RemoveDisk { disk, how }, _) = event {
                 self.removals.insert(disk, how);
             }
         }
+        let stays = accepted.iter().filter_map(|event| match event {
+            Event::Command(Command::SetTrash(stay), _) => Some(stay),
+            _ => None,
+        });
+        self.has_no_trash = stays.chain([&before.settings().trash]).any(|stay| stay.is_zero());
         // The cluster itself undoes an import or a clone that can no longer be finished.
         let is_whole =
             |disk: &&Disk| !matches!(disk.unfinished, Some(Unfinished::Import(_) | Unfinished::Clone(_)));
@@ -35,14 +42,14 @@ impl CatalogueCheck {
         vanished.map_or(Ok(()), |what| Err(Violation::Vanished { what }))
     }
 
-    fn vanished(&self, was: &Disk, accepted: &[&Event], after: &State) -> Option<String> {
+    fn vanished(&self, was: &Disk, accepted: &[Event], after: &State) -> Option<String> {
         let (now, name) = (after.disk(was.id), &was.name);
-        let removes = |event: &&Event| matches!(event, Event::Command(Command::RemoveDisk { disk, .. }, _) if *disk == was.id);
+        let removes = |event: &Event| matches!(event, Event::Command(Command::RemoveDisk { disk, .. }, _) if *disk == was.id);
         if !was.is_removed() && now.is_none_or(Disk::is_removed) && !accepted.iter().any(removes) {
             return Some(format!("the disk {name}"));
         }
         let is_purged = !was.is_purged() && now.is_none_or(Disk::is_purged);
-        if is_purged && !accepted.iter().any(|event| purges(event, was.id, after)) {
+        if is_purged && !accepted.iter().any(|event| purges(event, was.id, self.has_no_trash)) {
             return Some(format!("the data of {name}"));
         }
         let keeps_snapshots =
@@ -57,11 +64,9 @@ impl CatalogueCheck {
     }
 }
 
-fn purges(event: &Event, id: DiskId, state: &State) -> bool {
+fn purges(event: &Event, id: DiskId, has_no_trash: bool) -> bool {
     match *event {
-        Event::Command(Command::RemoveDisk { disk, how }, _) => {
-            disk == id && (how.purge || state.settings().trash.is_zero())
-        }
+        Event::Command(Command::RemoveDisk { disk, how }, _) => disk == id && (how.purge || has_no_trash),
         Event::Command(Command::PurgeDisk { disk }, _) => disk == id,
         Event::EmptyTrash(ref expired) => expired.iter().any(|&(_, disk)| disk == id),
         _ => false,

@@ -30,8 +30,8 @@ impl CommandCheck {
                 if outcome.is_err() || before.outcome_of(proposal.id).is_some() {
                     continue;
                 }
-                accepted.push(&proposal.event);
-                if let Event::Command(command, from) = &proposal.event
+                accepted.push(super::plain(&proposal.event));
+                if let Some(Event::Command(command, from)) = accepted.last()
                     && self.hits_unseen_guest(command, from.seen, &part_way(&before, &entry, index))
                 {
                     return Err(Violation::LateCommand { command: format!("{command:?}") });

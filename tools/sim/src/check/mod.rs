@@ -18,6 +18,7 @@ mod stale_requests;
 use std::time::Duration;
 
 use paddock_gateway::IoError;
+use paddock_membership::Event;
 use paddock_types::{DiskId, Epoch, Position, SlotId};
 
 pub use self::continuity::Discontinuity;
@@ -109,6 +110,14 @@ pub enum Violation {
     Vanished { what: String },
     #[error("a panic: {0}")]
     Panic(String),
+}
+
+/// The event with a strict command as a plain one. They differ only in what refuses them, so the checks name one kind.
+pub(crate) fn plain(event: &Event) -> Event {
+    match event.clone() {
+        Event::StrictCommand(command, from) => Event::Command(command, from),
+        event => event,
+    }
 }
 
 impl Anomaly {

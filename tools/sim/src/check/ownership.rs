@@ -50,7 +50,7 @@ type HeldKey = (DiskId, GatewayId, Key);
 struct Step<'a> {
     earlier: &'a State,
     later: &'a State,
-    events: Vec<&'a Event>,
+    events: Vec<Event>,
 }
 
 impl OwnershipCheck {
@@ -94,12 +94,13 @@ impl OwnershipCheck {
             return Ok(());
         }
         let events =
-            entries.iter().flat_map(|entry| &entry.proposals).map(|proposal| &proposal.event).collect();
+            entries.iter().flat_map(|entry| &entry.proposals).map(|it| super::plain(&it.event)).collect();
         let step = Step { earlier, later, events };
         for disk in earlier.disks() {
             let lapsed = disk.ownership.records().iter().filter(|it| step.may_have_lapsed(it));
             self.undisturbed.extend(lapsed.map(|it| (disk.id, it.host, it.key)));
-            for attachment in disk.ownership.attachments() {
+            // A copy never reconnects, so no disk is held for it.
+            for attachment in disk.ownership.attachments().filter(|it| !it.key.is_copy()) {
                 let held = step.held_for(disk.id, attachment, |since| now - self.holds[&since]);
                 let verdict = match held.filter(|&held| clocks_are_true && held < earlier.settings().hold) {
                     Some(held) => Err(OwnershipError::HoldCutShort(held)),
@@ -153,7 +154,9 @@ impl Step<'_> {
             let recorded = disk.ownership.records().iter().map(|it| (it.host, it.key, it.state));
             let revoked =
                 self.earlier.owners().revocations(name).iter().map(|it| (it.host, it.key, it.state));
-            for (host, key, state) in recorded.chain(revoked).filter(|(_, key, _)| !key.is_token()) {
+            for (host, key, state) in
+                recorded.chain(revoked).filter(|&(_, key, _)| !key.is_token() && !key.is_copy())
+            {
                 let mut later =
                     self.later.disk(disk.id).into_iter().flat_map(|disk| disk.ownership.records());
                 let may_become = |it: &Attachment| {
@@ -291,6 +294,6 @@ impl Step<'_> {
     }
 
     fn any(&self, which: impl Fn(&Event) -> bool) -> bool {
-        self.events.iter().any(|event| which(event))
+        self.events.iter().any(which)
     }
 }

@@ -9,6 +9,7 @@ use paddock_store_api::{BlockStore, Done, MemoryDevice, Op, OpenError};
 use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BLOCKS, ObjectId, ObjectIndex, Time, Version};
 
 use crate::rng::Rng;
+use crate::setup::Setup;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Media {
@@ -21,9 +22,9 @@ pub(crate) struct Media {
 }
 
 impl Media {
-    pub(crate) fn blank(rng: &mut Rng, drives: usize) -> Self {
+    pub(crate) fn blank(rng: &mut Rng, drives: usize, setup: &Setup) -> Self {
         Self {
-            devices: (0..drives).map(|_| MemoryDevice::new(rng.bits())).collect(),
+            devices: (0..drives).map(|_| setup.blank_device(rng)).collect(),
             log: Vec::new(),
             writing: None,
         }

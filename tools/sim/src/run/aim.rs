@@ -5,6 +5,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use paddock_membership::Settings;
 
+use crate::features::{Feature, Features};
 use crate::rng::Rng;
 use crate::setup::{Setup, Tunings};
 
@@ -40,6 +41,13 @@ impl Aim {
     pub(super) fn option(aim: Option<Self>) -> String {
         let value = aim.and_then(|aim| aim.to_possible_value());
         value.map(|value| format!(" --aim {}", value.get_name())).unwrap_or_default()
+    }
+
+    /// The aim that the caller has asked for, and those of [`Feature::MixedAims`].
+    pub(super) fn draw(asked: Option<Self>, features: &Features, rng: &mut Rng) -> Vec<Self> {
+        let is_drawn =
+            |&aim: &Self| Some(aim) == asked || (features.has(Feature::MixedAims) && rng.one_in(4));
+        Self::value_variants().iter().copied().filter(is_drawn).collect()
     }
 
     /// Changes the cluster that the seed has drawn, if the aim is about that.

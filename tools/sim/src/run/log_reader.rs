@@ -8,7 +8,7 @@ use std::iter;
 use paddock_membership::{Event, ProposalId, State, View};
 use paddock_types::SlotId;
 
-use crate::check::LogCheck;
+use crate::check::{LogCheck, plain};
 use crate::host::locate;
 
 pub(super) struct LogReader {
@@ -58,7 +58,7 @@ impl LogReader {
         let mut events = Vec::new();
         for (proposal, (_, outcome)) in entry.proposals.iter().zip(self.state.apply(&entry).outcomes) {
             if outcome.is_ok() && self.ordered.insert(proposal.id) {
-                events.push(proposal.event.clone());
+                events.push(plain(&proposal.event));
             }
         }
         Some(LogStep { earlier, events })

@@ -33,13 +33,17 @@ const MISSED_PAGES: u64 = 32;
 const PAGE_TIME: Duration = Duration::from_millis(250);
 
 impl Run {
+    fn slow_lane(&self) -> Option<Lane> {
+        self.aims.iter().find_map(|aim| match aim {
+            Aim::SteadyLoad => Some(Lane::Guest),
+            Aim::SlowResyncs => Some(Lane::Resync),
+            _ => None,
+        })
+    }
+
     /// Gives the fault phase the slow links and the load that the run is aimed at, if it is.
     pub(super) fn slow_links_down(&mut self) {
-        let lane = match self.aim {
-            Some(Aim::SteadyLoad) => Lane::Guest,
-            Some(Aim::SlowResyncs) => Lane::Resync,
-            _ => return,
-        };
+        let Some(lane) = self.slow_lane() else { return };
         let world = &mut self.world;
         for host in world.all() {
             let blocks_in_a_lease = world.rng.pick(&[30, 100, 1000]);
@@ -52,9 +56,9 @@ impl Run {
 
     /// Makes the trial that the run is aimed at, if there is one.
     pub(super) fn saturate_a_link(&mut self) -> Result<(), Violation> {
-        let trial = match self.aim {
-            Some(Aim::SteadyLoad) => Self::serve_a_steady_load,
-            Some(Aim::SlowResyncs) => Self::resync_over_a_slow_link,
+        let trial = match self.slow_lane() {
+            Some(Lane::Guest) => Self::serve_a_steady_load,
+            Some(Lane::Resync) => Self::resync_over_a_slow_link,
             _ => return Ok(()),
         };
         self.settle(Self::unsteady)?;

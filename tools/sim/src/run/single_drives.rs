@@ -43,7 +43,7 @@ impl Nemesis {
             }
             Fault::ExchangedDrive => {
                 let mut device = if self.rng.one_in(2) {
-                    MemoryDevice::new(self.rng.bits())
+                    world.setup.blank_device(&mut self.rng)
                 } else {
                     world.device(drive).clone()
                 };

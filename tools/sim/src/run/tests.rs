@@ -24,7 +24,7 @@ fn an_accepted_loss_changes_no_snapshot_outside_its_slots() {
         let world = &mut run.world;
         let (_, [first, second, _]) = world.head().slots().next().unwrap();
         for host in [first, second].map(|drive| world.host_with(drive)) {
-            let blank = Media::blank(&mut world.rng, 1);
+            let blank = Media::blank(&mut world.rng, 1, &world.setup);
             assert!(world.replace_media(host, blank, false));
         }
         run.heal_and_check().unwrap();

@@ -178,7 +178,7 @@ impl Cluster {
 
     /// Cuts the node's power, and empties its data folder.
     pub fn wipe(&mut self, node: HostId) {
-        let blank = Media::blank(&mut self.world.rng, self.world.hosts[node.0].bays.len());
+        let blank = Media::blank(&mut self.world.rng, self.world.hosts[node.0].bays.len(), &self.world.setup);
         self.restore(node, Backup(blank));
     }
 

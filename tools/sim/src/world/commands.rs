@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Command, Event, Proposal, ProposalId, Provenance};
+use paddock_membership::{Command, Proposal, ProposalId, Provenance};
 use paddock_process::ToControl;
 
 use super::{Scheduled, World};
@@ -27,7 +27,7 @@ impl World {
         trace!(self, Events, "the operator asks {} to {command:?}", self.host(through).name);
         let from =
             Provenance { seen: self.head().position(), era: Some(self.head().era()), caller: None, time: 0 };
-        let event = Event::Command(command, from);
+        let event = self.head().event_for(command, from);
         if !self.delays_commands || !self.rng.one_in(LATE_ONE_IN) {
             return self.enqueue(through, Input::propose(event));
         }

@@ -9,6 +9,7 @@ use paddock_types::{BLOCK_BYTES, DriveId, Losses, OBJECT_BYTES, Time};
 use super::{Ending, HarmKind, World};
 use crate::clock::Clock;
 use crate::host::{Host, HostId, Media, Thread, bay_of, blocks_on, lose_seal};
+use crate::totals::Fault;
 use crate::trace::trace;
 
 impl World {
@@ -130,6 +131,10 @@ impl World {
         let length = self.rng.pick(&[1, 512, BLOCK_BYTES, BLOCK_BYTES]);
         let offset = page + (self.rng.below(BLOCK_BYTES / length) * length) as u64;
         device.damage(offset, &Vec::from_iter((0..length).map(|_| self.rng.bits().to_le_bytes()[0] | 1)));
+        if self.setup.has_unreadable_pages && length == BLOCK_BYTES {
+            device.fail_reads_of(page);
+            self.totals.add_fault(Fault::UnreadablePage);
+        }
         // Corruption of the last commit looks like a torn write if its seal is lost too. The seal
         // is therefore dropped here, to try the worst case.
         let [before, after] = [self.device(drive).clone(), device.clone()].map(|mut device| {

@@ -60,7 +60,7 @@ impl World {
     /// Puts a blank drive into a new bay.
     pub(crate) fn add_drive(&mut self, id: HostId, size_bytes: u64) -> DriveId {
         let (host, bay) = (&mut self.hosts[id.0], Bay { size_bytes, ..Bay::default() });
-        host.media.devices.push(MemoryDevice::new(self.rng.bits()));
+        host.media.devices.push(self.setup.blank_device(&mut self.rng));
         host.bays.push(bay.clone());
         let drive = host.drives().last().expect("it was just added");
         if let Some(process) = &mut host.process {

@@ -63,6 +63,7 @@ impl Run {
         self.saturate_a_link()?;
         self.read_everything()?;
         self.finish_vms()?;
+        self.read_copies()?;
         self.read_snapshot_load()?;
         self.workload.activity = Activity::Closed;
         self.settle(|run| {
@@ -98,6 +99,9 @@ impl Run {
         }
         if let Some(vms) = &mut self.vms {
             vms.end_fault_phase();
+        }
+        if let Some(load) = &mut self.copy_load {
+            load.end_fault_phase(world);
         }
         self.workload.activity = Activity::Idle;
         world.network.heal();
@@ -139,6 +143,12 @@ impl Run {
             vms.replace_guests(&mut self.world);
         }
         self.settle(|run| run.vms.as_ref()?.unchecked(&run.world))
+    }
+
+    fn read_copies(&mut self) -> Result<(), Violation> {
+        let Some(load) = &mut self.copy_load else { return Ok(()) };
+        load.read_once_more(&self.world);
+        self.settle(|run| run.copy_load.as_ref()?.unread())
     }
 
     /// Waits for every coalesce and pending snapshot, and then reads every disk and snapshot against the model.

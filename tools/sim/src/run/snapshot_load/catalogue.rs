@@ -27,12 +27,14 @@ impl SnapshotLoad {
                 name: removed.history.snapshots.first()?.name.clone(),
             },
             (3..6, _) if other.is_some() => {
-                let members = [disk, other?];
-                for member in members {
+                let members = Vec::from_iter(ours().filter(|it| !it.is_removed()));
+                for member in &members {
                     self.await_seal(member, &name);
                 }
+                let groups = members.chunks(self.rng.pick(&[2, 2, MAX_DISKS]));
+                let groups = groups.map(|group| group.iter().map(|it| it.id).collect()).collect();
                 let retention = Some(Retention { keep: MAX_SNAPSHOTS.try_into().ok()?, prefix: None });
-                Command::SnapshotDisks { groups: vec![members.map(|it| it.id).into()], name, retention }
+                Command::SnapshotDisks { groups, name, retention }
             }
             (roll, _) if other.is_some() && (roll == 6 || roll == 7 || self.disk_count() >= MAX_DISKS) => {
                 let snapshots = Some(self.rng.pick(&[SnapshotsFate::Removed, SnapshotsFate::Kept]));
