@@ -5,7 +5,6 @@ use paddock_replica::Replica;
 use paddock_store_api::BlockStore;
 use paddock_types::{DriveId, SlotId};
 
-use crate::totals::Fault;
 use crate::world::World;
 
 /// Describes what keeps the cluster from having converged. `None` once every node is `Up` or gone for good, and
@@ -85,15 +84,7 @@ fn copies(world: &World) -> Option<String> {
         return Some(format!("the copies of slot {slot} differ: {}", describe(world, slot)));
     }
     for (drive, _) in head.drives().filter(|(_, record)| record.state == MemberState::Up) {
-        // A drive keeps its old copy of a lost block for as long as it cannot read that.
-        let is_kept = |slot| {
-            world.totals.has(Fault::UnreadablePage)
-                && world.is_harmed(drive)
-                && head.lost_blocks().any(|(_, it)| it.object.slot == slot)
-        };
-        let is_spare = |&(slot, _): &(SlotId, _)| {
-            head.slot(slot).is_none_or(|slot| !slot.is_holder(drive)) && !is_kept(slot)
-        };
+        let is_spare = |&(slot, _): &(SlotId, _)| head.slot(slot).is_none_or(|slot| !slot.is_holder(drive));
         if let Some((slot, _)) = store_of(world, drive).and_then(|store| store.slots().find(is_spare)) {
             return Some(format!("{} still stores slot {slot}", head.drive_name(drive)));
         }

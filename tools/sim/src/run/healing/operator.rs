@@ -17,6 +17,12 @@ impl Run {
     /// Takes one last resort, if the simulator's own record shows that one is called for. Returns whether it took
     /// any.
     pub(super) fn intervene(&mut self) -> Result<bool, Violation> {
+        // An unreadable page may be a lost block's last good copy, so old copies and flattenings wait until it is read.
+        if self.world.totals.has(Fault::UnreadablePage) && self.world.has_lost_blocks() {
+            for drive in self.world.drives() {
+                self.world.device_mut(drive).restore_reads();
+            }
+        }
         self.scrub_rot();
         if let Some(snapshot_load) = &mut self.snapshot_load {
             snapshot_load.keep_disks_free(&mut self.world);
