@@ -76,6 +76,11 @@ impl State {
         drives.any(|(drive, it)| it.is_accepted && self.is_host_present(drive.host()))
     }
 
+    /// Whether the drive was set aside, and has not rejoined since.
+    pub fn is_still_aside(&self, drive: DriveId) -> bool {
+        self.additions.lost_entries.set_aside.contains_key(&drive)
+    }
+
     /// The processes that have shown another history since the operator last accepted that.
     pub fn forked_peers(&self) -> impl Iterator<Item = Peer> {
         self.additions.lost_entries.forked.iter().copied()

@@ -119,34 +119,54 @@ fn a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says() 
 }
 
 /// As when all system drives are restored from one night's backup.
-#[test]
-fn old_event_logs_beside_current_stores_lose_no_disk_without_the_operator() {
-    const NODES: [&str; 3] = ["n1", "n2", "n3"];
-    let mut site = Site::with_nodes(3);
-    site.run("disk create vm 4M");
+fn with_drives_set_aside(nodes: &[&str]) -> Site {
+    let mut site = Site::with_nodes(nodes.len());
+    site.run("disk create vm 256M");
     site.client("n1", "vm").write(0, b"monday").unwrap();
     site.run("wait --timeout 120s");
-    let logs = NODES.map(|node| site.path(&format!("{node}/data/events")));
-    let backups = logs.each_ref().map(|log| fs::read(log).unwrap());
+    let logs = Vec::from_iter(nodes.iter().map(|node| site.path(&format!("{node}/data/events"))));
+    let backups = Vec::from_iter(logs.iter().map(|log| fs::read(log).unwrap()));
     site.run("disk create new 4M");
     site.client("n1", "new").write(0, b"tuesday").unwrap();
-    for node in NODES {
+    for node in nodes {
         site.power_off(node);
     }
     for (log, backup) in logs.iter().zip(backups) {
         fs::write(log, backup).unwrap();
     }
-    for node in NODES {
+    for node in nodes {
         site.start("node", node);
     }
 
-    site.until_voters_wait(3);
+    site.until_voters_wait(nodes.len());
     until("the stores are heard", || site.refusal("", "force-quorum").contains("This is not safe"));
     site.run("force-quorum --yes");
     until("the drives are set aside", || {
         let is_named = |it: &Exception| it.message.contains("set aside") && it.names.len() >= 2;
         site.status().exceptions.iter().any(|it| it.code == "DATA_LOST" && is_named(it))
     });
+    site
+}
+
+#[test]
+fn drives_that_are_set_aside_are_not_given_up_while_their_nodes_are_stopped_to_be_copied() {
+    let mut site = with_drives_set_aside(&["n1", "n2", "n3", "n4", "n5"]);
+    let set_aside = site.status().exceptions.into_iter().find(|it| it.message.contains("set aside")).unwrap();
+    let stopped = Vec::from_iter(set_aside.names[..2].iter().map(|drive| drive.split('/').next().unwrap()));
+    site.run("recovery grace 3s");
+    for node in &stopped {
+        site.stop(node);
+    }
+    until("both are out", || site.status().nodes.out == 2);
+
+    let refusal = site.refusal("", "accept-loss --yes");
+
+    assert!(refusal.contains("has yet to rejoin"), "{refusal}");
+}
+
+#[test]
+fn old_event_logs_beside_current_stores_lose_no_disk_without_the_operator() {
+    let site = with_drives_set_aside(&["n1", "n2", "n3"]);
     assert!(site.refusal("", "accept-loss").contains("Disks and snapshots may have vanished"));
     let api = Api::new(&site.path("n1/admin.pem"), site.founder);
     let echo = api.call("GET /loss", &[], "").1["acceptance"].to_string();

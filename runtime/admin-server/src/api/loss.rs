@@ -45,9 +45,26 @@ pub(super) async fn show(State(cluster): State<Cluster>, Query(named): Query<Nam
     let plan = move |view: &View| {
         if named.whole_copies { Ok(view.plan_whole_copies()) } else { view.plan_loss(&nodes) }
     };
-    let loss =
-        move || plan(&view).map(|plan| lost_changes(&view, &plan).unwrap_or_else(|| describe(&view, &plan)));
-    Ok(Json(run_blocking(loss).await?))
+    let loss = move || plan(&view).map(|plan| next_loss(&view, &plan));
+    Ok(Json(run_blocking(loss).await??))
+}
+
+/// A drive that was set aside is out only because the cluster has kept it out, and its slots are whole. So it is given up
+/// only if its node is named.
+fn next_loss(view: &View, plan: &LossPlan) -> Result<Loss, Problem> {
+    if let Some(changes) = lost_changes(view, plan) {
+        return Ok(changes);
+    }
+    let mut unnamed = plan.given_up.iter().filter(|drive| !plan.named.contains(&drive.host()));
+    let Some(drive) = unnamed.find(|&&drive| view.is_still_aside(drive)) else {
+        return Ok(describe(view, plan));
+    };
+    let node = view.name_of(drive.host());
+    Err(Problem::new(Kind::Unsafe, "drive_set_aside", "no slot is given up yet")
+        .because(format!("a drive of {node} was set aside, and has yet to rejoin with its data"))
+        .next(format!(
+            "start {node}, and repeat this once it is up; if it is gone for good, add --node {node}"
+        )))
 }
 
 #[derive(Deserialize, IntoParams)]
