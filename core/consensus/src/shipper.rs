@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::Entry;
+use paddock_membership::{Entry, Event};
 use paddock_types::{GatewayId, Peer, Position, Time};
 
 use paddock_learner::Outbox;
@@ -64,13 +64,24 @@ impl CommittedLog<'_> {
             outbox.send(to, Statement::Compacted { head });
             return head;
         }
+        outbox.send(to, Statement::Entries { entries: self.entries(after, limit), head });
+        // If not everything fitted, the receiver sees that from `head`, and pulls the rest at its own pace.
+        head.max(after)
+    }
+
+    fn entries(self, after: Position, limit: SizeLimit) -> Vec<Arc<Entry>> {
+        let Self { log, head } = self;
         let (SizeLimit::Brief(bytes) | SizeLimit::Batch(bytes)) = limit;
         // `Log::slice` yields its first entry however large that is.
         let fits = |entry: &&Arc<Entry>| matches!(limit, SizeLimit::Batch(_)) || entry.bytes() <= bytes;
-        let entries = log.slice(after.min(head), head, bytes).take_while(fits).cloned().collect();
-        outbox.send(to, Statement::Entries { entries, head });
-        // If not everything fitted, the receiver sees that from `head`, and pulls the rest at its own pace.
-        head.max(after)
+        let mut entries = Vec::from_iter(log.slice(after.min(head), head, bytes).take_while(fits).cloned());
+        // An older program stops at the format's rise, and could not decode a message that goes on beyond that.
+        let raises =
+            |entry: &Arc<Entry>| entry.proposals.iter().any(|it| matches!(it.event, Event::RaiseFormat(_)));
+        if let Some(rise) = entries.iter().position(raises) {
+            entries.truncate(rise + 1);
+        }
+        entries
     }
 }
 
@@ -151,5 +162,29 @@ impl LogShipper {
 
     pub(crate) fn deadline(&self) -> Time {
         if self.has_backlog { self.next_push_at } else { Time::NEVER }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_learner::log::LogId;
+    use paddock_membership::{Format, Proposal, ProposalId};
+
+    use super::*;
+
+    #[test]
+    fn no_message_has_entries_from_both_sides_of_the_format_s_rise() {
+        let mut log = Log::new(LogId::default());
+        for (position, event) in
+            (1..).zip([Event::Barrier, Event::RaiseFormat(Format::THIRD), Event::Barrier])
+        {
+            let proposals = vec![Proposal { id: ProposalId(position.into()), event }];
+            log.put(Arc::new(Entry { position: Position(position), term: 1, proposals }));
+        }
+        let log = CommittedLog { log: &log, head: Position(3) };
+
+        for (after, count) in [(0, 2), (2, 1)] {
+            assert_eq!(log.entries(Position(after), SizeLimit::Batch(1 << 20)).len(), count);
+        }
     }
 }

@@ -41,7 +41,7 @@ pub struct Encoded {
 
 impl Unencoded {
     pub fn encode(&self) -> Encoded {
-        let bytes = postcard::to_stdvec(&self.0).expect("writing to memory cannot fail").into();
+        let bytes = self.0.to_wire().into();
         Encoded { position: self.0.state.position(), bytes }
     }
 }

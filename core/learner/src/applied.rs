@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use paddock_membership::{AuditRecord, Entry, EpochRecord, Outcome, ProposalId, Settings, State, View};
+use paddock_membership::{
+    AuditRecord, Entry, EpochRecord, Outcome, ProposalId, Settings, State, StateWith, View,
+};
 use paddock_types::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +46,18 @@ impl Snapshot {
 
     pub fn last_id(&self) -> LogId {
         LogId { term: self.term, position: self.state.position() }
+    }
+
+    /// The bytes for a peer. That may run an older program, which must find the true term before it stops, or its last
+    /// messages would look like another history's.
+    pub fn to_wire(&self) -> Vec<u8> {
+        postcard::to_stdvec(&StateWith(&self.state, (self.term, &self.history)))
+            .expect("writing to memory cannot fail")
+    }
+
+    pub(crate) fn from_wire(bytes: &[u8]) -> Option<Self> {
+        let StateWith(state, (term, history)) = postcard::from_bytes(bytes).ok()?;
+        Some(Self { state, term, history })
     }
 }
 
@@ -106,5 +120,24 @@ impl AppliedState {
 
     pub fn snapshot(&self) -> Snapshot {
         Snapshot { state: self.state().clone(), term: self.term, history: self.history.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_membership::Format;
+
+    use super::*;
+
+    #[test]
+    fn a_program_of_format_2_finds_the_term_of_a_later_format_s_snapshot_where_it_expects_that() {
+        let [old, new] = [Format::FIRST, Format::THIRD].map(|format| {
+            let state = State::genesis(Settings { format, ..Settings::default() });
+            Snapshot { state, term: u64::MAX, ..Snapshot::blank() }.to_wire()
+        });
+        let term_and_history = postcard::to_stdvec(&(u64::MAX, 0_u8)).unwrap();
+
+        assert!(old.ends_with(&term_and_history) && new[..old.len()].ends_with(&term_and_history));
+        assert_eq!(Snapshot::from_wire(&new).unwrap().term, u64::MAX);
     }
 }

@@ -4,6 +4,7 @@
 //! follows them. Each table begins with its kind, so a state that was stored without some kind still opens.
 
 use std::fmt;
+use std::marker::PhantomData;
 
 use imbl::{OrdMap, OrdSet};
 use paddock_types::{DiskId, GatewayId, Position};
@@ -63,41 +64,59 @@ struct Base(#[serde(with = "State")] State);
 #[derive(Serialize)]
 struct BaseOf<'a>(#[serde(with = "State")] &'a State);
 
+/// A state and another value. The value is encoded after the fields of format 2, where a program of that format expects it.
+#[derive(Debug)]
+pub struct StateWith<S, T>(pub S, pub T);
+
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.format() < Format::THIRD {
-            assert_eq!(self.additions, Additions::default(), "an old event has added to the state");
-            return BaseOf(self).serialize(serializer);
-        }
-        (BaseOf(self), self.additions.tables()).serialize(serializer)
+        StateWith(self, ()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, StateVisitor)
+        StateWith::deserialize(deserializer).map(|StateWith(state, ())| state)
     }
 }
 
-struct StateVisitor;
+impl<T: Serialize> Serialize for StateWith<&State, T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self(state, value) = self;
+        if state.format() < Format::THIRD {
+            assert_eq!(state.additions, Additions::default(), "an old event has added to the state");
+            return (BaseOf(state), value).serialize(serializer);
+        }
+        (BaseOf(state), value, state.additions.tables()).serialize(serializer)
+    }
+}
 
-impl<'de> Visitor<'de> for StateVisitor {
-    type Value = State;
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for StateWith<State, T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(3, StateVisitor(PhantomData))
+    }
+}
+
+struct StateVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for StateVisitor<T> {
+    type Value = StateWith<State, T>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("a state")
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<State, A::Error> {
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Self::Value, A::Error> {
         let Base(mut state) = parts.next_element()?.ok_or_else(|| A::Error::invalid_length(0, &self))?;
+        let value = parts.next_element()?.ok_or_else(|| A::Error::invalid_length(1, &self))?;
         if state.format() >= Format::THIRD {
             let tables: Vec<Table> =
-                parts.next_element()?.ok_or_else(|| A::Error::invalid_length(1, &self))?;
+                parts.next_element()?.ok_or_else(|| A::Error::invalid_length(2, &self))?;
             state.additions = tables.into_iter().fold(Additions::default(), Additions::with);
         }
         // The encoding leaves this index out.
         state.find_zone_conflicts();
-        Ok(state)
+        Ok(StateWith(state, value))
     }
 }
 

@@ -184,7 +184,7 @@ impl Fetcher {
         // Only that node is sure to have kept the entries that follow its snapshot.
         self.backlog.offered(now, from);
         self.subscription.renew(now);
-        postcard::from_bytes(&bytes).ok()
+        Snapshot::from_wire(&bytes)
     }
 
     pub(crate) fn disconnected(&mut self, now: Time, node: NodeId) {
