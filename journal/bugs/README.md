@@ -451,3 +451,6 @@ These files still tell of an open case, whose test now passes.
 - [A node held up udev](a-node-holds-up-udev.md)
 - [A dead gateway's disk was not called unclean](dead-gateway-s-disk-is-not-called-unclean.md)
 - [`wait` hung on a rebooted node's reservation](wait-hangs-on-a-rebooted-node-s-reservation.md)
+- [The runbook for drives that are set aside zeroed parts of other disks](set-aside-drives-are-given-up.md)
+- [A node of 0.2.0 that returned after the format's rise raised a false alarm, or never stopped](old-node-returns-after-the-rise.md)
+- [Two runbooks ended in a refusal on a node with several drives](no-new-data-folder-for-several-drives.md)

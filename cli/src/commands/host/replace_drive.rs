@@ -69,7 +69,7 @@ impl ReplaceDrive {
                 "several_drives",
                 "this command is for a node with one drive",
             )
-            .next("paddock drive replace, or paddock drive add"));
+            .next("paddock drive replace; for a new data folder, stop the node and set `data` in its configuration"));
         }
         let data = self.new_folder(old)?;
         let storage = self.storage.check()?;
@@ -106,7 +106,16 @@ impl ReplaceDrive {
             }
             None => "The other copies were not checked. Data is lost unless both are in good order.",
         };
-        self.confirmation.ask(format!("{name} will start empty, and fetch {amount}. {risk}"), &name)?;
+        let number = old.all_drives()[0].number;
+        let in_folder = || DriveConfig {
+            capacity_bytes: storage.capacity_bytes,
+            ..DriveConfig::new(number, paddock_daemon::store_in(&data))
+        };
+        let drive = storage.drives().pop().map_or_else(in_folder, |drive| DriveConfig { number, ..drive });
+        let place = drive.path.display();
+        self.confirmation
+            .ask(format!("{name} will start empty on {place} alone, and fetch {amount}. {risk}"), &name)?;
+        let outcome = format!("{name} has a new drive, {place}, and fetches {amount}");
 
         let service = Service::of(Role::Node, &file);
         if let Some(service) = &service {
@@ -116,12 +125,6 @@ impl ReplaceDrive {
             Some(_) => Cluster::ask(context, &credential)?.while_reserved(|| stop(service.as_ref(), old))?,
             None => stop(service.as_ref(), old)?,
         }
-        let number = old.all_drives()[0].number;
-        let in_folder = || DriveConfig {
-            capacity_bytes: storage.capacity_bytes,
-            ..DriveConfig::new(number, paddock_daemon::store_in(&data))
-        };
-        let drive = storage.drives().pop().map_or_else(in_folder, |drive| DriveConfig { number, ..drive });
         storage.set_aside()?;
         let contacts = cluster.as_ref().map(Cluster::addresses).unwrap_or_default();
         Config::move_store(&file, &data, drive, &contacts).map_err(failed("cannot_write"))?;
@@ -134,7 +137,7 @@ impl ReplaceDrive {
                 cluster.follow()?;
                 context.show(&result, format!("{name} is rebuilt"));
             }
-            None => context.show(&result, format!("{name} has a new drive, and fetches {amount}")),
+            None => context.show(&result, outcome),
         }
         Ok(())
     }

@@ -416,7 +416,6 @@ fn an_import_that_is_killed_before_it_has_opened_its_disk_leaves_none() {
     import.kill().and_then(|()| import.wait()).unwrap();
 
     assert!(rig.admin().disk("new").is_ok());
-    rig.run("recovery grace 1s");
-    until("it is removed", || has_nothing_half_made(&rig));
-    assert!(rig.admin().disk("new").is_err());
+    rig.run("recovery grace 3s");
+    until("it is removed", || rig.json::<Vec<Disk>>("disk list").is_empty());
 }

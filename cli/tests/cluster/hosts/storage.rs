@@ -73,6 +73,16 @@ fn as_root_a_node_joins_with_several_drives_and_finds_them_under_other_names() {
     let drives: Value = serde_json::from_str(&site.run("drive list n3 --json")).unwrap();
     assert_eq!([&drives[0]["path"], &drives[1]["path"]], [&first.path, &second.path]);
     assert!(!site.run("epochs --node n1").contains("data missing"));
+
+    // The node gets a new data folder as the refusal says, and keeps its drives.
+    site.stop("n3");
+    assert!(
+        site.refusal("", "node replace-drive --file n3/node.toml --data n3/new --yes").contains("set `data`")
+    );
+    fs::remove_dir_all(site.path("n3/data")).unwrap();
+    site.start("node", "n3");
+    site.run("wait --timeout 120s");
+    assert!(!site.run("epochs --node n1").contains("data missing"));
     site.stop("n2");
     assert_eq!(site.client("n1", "web-1").read(0, 32 << 20).unwrap(), vec![7; 32 << 20]);
 }
