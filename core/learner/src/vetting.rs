@@ -5,7 +5,8 @@
 //! change its log, and asks other nodes whom they have revoked. It believes the sender once nobody accuses that, and
 //!
 //! - a second node that has a lease has answered, or
-//! - a majority of the voters has, as in a cold start, when nobody has a lease.
+//! - a majority of the voters has, as in a cold start, when nobody has a lease. If the voters have changed, a
+//!   majority of those that the answers agree on will do.
 //!
 //! A node counts itself towards that majority, since it may have been made a voter. So with three voters it still
 //! believes a voter that is the only node in reach: the two may be the whole quorum.
@@ -73,6 +74,7 @@ impl Vetting {
         let have_all_answered = state.voters().all(|voter| Some(voter) == me || has_answered(voter));
         witnesses().any(|(&(node, _), it)| node != sender.0 && it.has_lease)
             || have_all_answered
+            || (has_waited && agree_on_later_voters(&Vec::from_iter(witnesses()), sender, me, state))
             || (has_waited && answered >= majority(state.voters().len()))
     }
 
@@ -83,6 +85,23 @@ impl Vetting {
             !messages.is_empty()
         });
     }
+}
+
+/// Whether the sender names other voters than `state` has, and so many witnesses name the same that they are a majority
+/// of those. The sender's word alone never is enough, since it could name any voters.
+fn agree_on_later_voters(
+    witnesses: &[(&Host, &Testimony)],
+    sender: Host,
+    me: Option<NodeId>,
+    state: &State,
+) -> bool {
+    let Some((_, Testimony { voters, .. })) = witnesses.iter().find(|it| *it.0 == sender) else {
+        return false;
+    };
+    let known = state.voters().filter_map(|voter| state.member(voter)).map(|member| &member.address);
+    let agreeing = witnesses.iter().filter(|(_, it)| it.voters == *voters);
+    let agreeing = BTreeSet::from_iter(agreeing.map(|((node, _), _)| node)).len();
+    !known.eq(voters) && agreeing >= 2 && agreeing + usize::from(me.is_some()) >= majority(voters.len())
 }
 
 impl Learner {
