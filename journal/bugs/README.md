@@ -445,6 +445,7 @@ These files still tell of an open case, whose test now passes.
 - [`--wait` reports success when the work has become impossible](waiting-reports-false-success.md)
 - [A write that waited for a reconciliation landed on newer data](waiting-write-was-overtaken.md)
 - [A wiped or corrupt voter took an old one's word](wiped-voter-believes-an-old-one.md)
+- [New writes were acknowledged and dropped after old voters had undone an attachment](writes-lose-to-an-undone-attachment.md)
 - [A voter that had missed a change of voters believed nobody](returning-voter-believes-nobody.md)
 - [A voter that was wiped forgot the boot of a copy, and helped the original](wiped-voter-forgets-a-boot.md)
 - [A worker dropped a job from a view that it had not seen](worker-drops-a-job.md)

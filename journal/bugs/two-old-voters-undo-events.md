@@ -24,7 +24,7 @@ Putting the stores' marks into the survey's own replies was considered and not b
 
 ## What remains
 
-A store records only some entries, and not a mere attachment. If only such entries are undone, and no node's log has them, nothing but a running gateway shows it.
+A store records only the entries that its blocks depend on, [the attachment that wrote them included](writes-lose-to-an-undone-attachment.md). If only others are undone, and no node's log has them, nothing but a running gateway shows it.
 
 If nothing remembers the event, no fix is possible. Take three voters, of which C is off, and two runs that are the same up to a moment *t*:
 

@@ -7,6 +7,7 @@
 //!
 //! The same goes for each entry that changes where writes go. A removed snapshot would come back, and show later data
 //! (sealed-layer rule). Writes to a new layer, under a new name, beyond a disk's old end or to new replicas would vanish.
+//! And if old voters undid an attachment unnoticed, later ones would get lower generations, and their writes would lose.
 
 use std::collections::BTreeMap;
 
@@ -59,6 +60,9 @@ impl Reliance {
         let changed_at = top_since.max(disk.history.grown_at).max(disk.named);
         if layer == disk.top && (changed_at > disk.created || !matches!(kind, WriteKind::Transfer(_))) {
             self.require(changed_at)?;
+        }
+        if !matches!(kind, WriteKind::Transfer(_)) {
+            self.require(Era::and_position(disk.generation).1)?;
         }
         self.check_overwrite(state, layer)
     }

@@ -50,12 +50,31 @@ fn a_write_after_a_forced_quorum_outranks_one_of_a_generation_that_was_given_up(
         let guest = cluster.open(cluster.gateway(1), block);
         cluster.write(guest, block, "tuesday");
     });
+    cluster.accept_loss();
 
     let guest = cluster.open(cluster.gateway(1), block);
     assert_eq!(cluster.read(guest, block), "tuesday");
     cluster.write(guest, block, "wednesday");
     create_disks(&mut cluster, "later");
     assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+/// If they went on, the next attachment would get a lower generation than the lost one, and its writes would lose.
+#[test]
+fn old_voters_wait_for_the_operator_if_they_lack_only_an_attachment_that_has_written() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.close(guest);
+    cluster.run_for(cluster.lease() * 2);
+    let logs = Vec::from_iter(cluster.nodes().into_iter().map(|node| (node, cluster.back_up(node))));
+    let guest = cluster.open(cluster.gateway(1), block);
+    cluster.write(guest, block, "tuesday");
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    for (node, log) in logs {
+        cluster.restore(node, log.with_store_of(cluster.back_up(node)));
+        cluster.launch(node);
+    }
+
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.leader().is_some()));
 }
 
 #[test]
