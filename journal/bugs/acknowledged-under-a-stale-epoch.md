@@ -10,7 +10,33 @@ Found by the outside check of cdf07e0.
 
 A replica knows only the epochs that it has installed, and serves for as long as its lease runs. An epoch begins as soon as a majority of the voters has it.
 
-## What was tried
+## Fix
+
+The barrier below was built again, since its cost is now accepted. It differs in these points:
+
+- **The leader waits only while the silent nodes are a quorum of some slot.** If they are dead, that slot has stalled anyway. So a zone, a wave, and a wave with stand-ins beside one more failure hold up nothing.
+  A node whose departure is in the waiting epoch does not count.
+- **The nodes confirm to the leader alone, in a roll call over the heartbeats' links.** A heartbeat would wake all eight voters, and make each copy its table. The control links do not reach from the leader to every node.
+  A repeated call makes a node fetch the barrier, so a voter that hangs does not hold up its subscribers.
+- **A node is waited for once.** The leader goes on calling it, and passes over it when it has left a barrier unconfirmed for a lease.
+- **A long wait ends with a second barrier,** or the first one's confirmations would be a lease old.
+- **A report that a node is gone is withdrawn if it lapses during the wait.** The node may have a new lease by then.
+
+With real processes, two cut-off replicas stored 383 writes in the 4.4 s after the next epoch had begun. They now store none.
+
+## What remains
+
+- Replicas that are cut off after they have confirmed the barrier, and before they have the epoch, serve for a lease.
+- Nodes that are too few for a quorum are not waited for, since any single failure would then hold up the epoch that calls off a levelling with that node. They may store a write of the old epoch, which is never acknowledged.
+- A node that follows the log, but whose confirmations have not reached the leader for a lease, is passed over although it has a lease.
+- The entry that begins an era after `force-quorum` has no barrier, and neither has any epoch before format 3.
+
+**Closing the first gap makes one failure stall every guest.** Let the leader be paused in two runs, in the first just before the voters' acknowledgements of the epoch reach it, and in the second just after it has installed the epoch.
+All other processes get the same messages in both. In the second the epoch has begun, so no quorum may serve the old one. In the first it is not committed, so none may serve the new one. So in both, all I/O waits for an election.
+Nodes that stop as they confirm were built all the same, in the commit "Try stopping each node as it confirms a barrier", and taken out again.
+`a_leader_that_hangs_between_a_barrier_and_its_epoch_stalls_no_guest` failed with them.
+
+## The first attempt
 
 **The proposed cure was built, measured and dropped, because guests wait for it.** It holds each epoch back until the nodes have confirmed that they follow the log, or have lost their leases. The patch had 64 lines:
 
@@ -37,18 +63,18 @@ promise 4. The second form helps only in a cluster with very few slots: after on
 2. In the other, the voters have an epoch to begin. A and B get exactly the same messages, so they serve here too, for as long as in the first run.
 
 The epoch must therefore wait for that long, and with it any guest that needs it. Having nodes stop when they confirm closes the last milliseconds, but then every guest of the cluster waits whenever two nodes have just died.
-Announcing each epoch a lease ahead makes every rejoin wait for a lease. The choice is between a stale epoch that changes no answer and guests that wait, and Paddock keeps the first.
+Announcing each epoch a lease ahead makes every rejoin wait for a lease. The choice is between a stale epoch that changes no answer and guests that wait, and Paddock then kept the first.
 
 What a control plane could see of this bug, a host that writes after `take-over`, [is fixed](old-host-writes-after-take-over.md).
 
 ## Cost
 
-None.
+Each epoch takes one more entry, and a round trip from the leader to every node. That was not measured above nine nodes. Two messages need format 3.
+When two replicas of a slot fall silent together, no epoch begins for a lease. A write that needs a rejoin just then took 5.1 s in the simulator.
 
 ## Test
 
-*sim* `replicas_that_have_not_heard_of_the_newest_epoch_acknowledge_no_write`, which is expected to fail.
-`a_write_that_needs_a_rejoin_does_not_wait_for_silent_nodes_to_be_reported_gone` passes, and fails with the cure.
+The stories in `stale_epochs.rs`. `replicas_that_have_not_heard_of_the_newest_epoch_acknowledge_no_write` shows the fix, and `replicas_that_are_cut_off_between_a_barrier_and_its_epoch_acknowledge_no_write` is expected to fail.
 
 ## Attack
 

@@ -691,7 +691,7 @@ fn a_forced_quorum_does_not_hide_drives_that_have_gone_back_to_before_a_levellin
     cluster.settle();
 }
 
-/// The three replicas lose power together, and one of them is reported gone before the others.
+/// One replica loses power, and the other two just as the levelling is committed.
 #[test]
 fn a_levelling_that_opens_during_a_blackout_does_not_make_the_slot_need_an_operator() {
     let (mut cluster, old, block) = monday(Sim::new().nodes(9));
@@ -699,9 +699,8 @@ fn a_levelling_that_opens_during_a_blackout_does_not_make_the_slot_need_an_opera
     cluster.stop(old.gateway, Ending::Kill);
     let guest = cluster.take_over(cluster.gateway(2), block);
     cluster.stop(third, Ending::PowerLoss);
-    cluster.run_for(cluster.lease() / 2);
-    cluster.stop_all(&[first, second], Ending::PowerLoss);
     cluster.wait_until(|cluster| cluster.slot(block).moving.is_some());
+    cluster.stop_all(&[first, second], Ending::PowerLoss);
     cluster.run_for(cluster.lease() * 2);
 
     for node in replicas {

@@ -1,0 +1,112 @@
+//! Holds an epoch back while a quorum of some slot might not hear of it (epoch-barrier rule).
+//!
+//! A replica serves under the last epoch that it has installed, for as long as its lease runs. So before each epoch the
+//! leader logs an entry, the *barrier*, which the nodes confirm. The epoch follows once the nodes that have neither
+//! confirmed it nor lost their leases are no quorum of any slot.
+//!
+//! If those nodes are dead, that slot has stalled anyway. So no fault that leaves every slot a quorum holds an epoch up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_learner::liveness::{Attendance, heartbeat_interval};
+use paddock_membership::{Entry, Event, Format, Proposal, State};
+use paddock_types::{NodeId, Position, Time};
+
+#[derive(Default)]
+pub(crate) struct EpochBarrier {
+    latest: Option<Position>,
+    /// Present while an epoch waits for the latest barrier.
+    wait: Option<Wait>,
+}
+
+struct Wait {
+    since: Time,
+    is_repeat: bool,
+    /// `None` until the barrier is committed.
+    missing: Option<BTreeSet<NodeId>>,
+}
+
+/// What the leader's next entry may be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum NextEntry {
+    MayBeginEpoch,
+    /// It must be appended now, and begin no epoch.
+    Barrier,
+    NoEpoch,
+}
+
+impl EpochBarrier {
+    /// The barrier that the nodes are to confirm.
+    pub(crate) fn latest(&self) -> Option<Position> {
+        self.latest
+    }
+
+    pub(crate) fn holds_an_epoch(&self) -> bool {
+        self.wait.is_some()
+    }
+
+    pub(crate) fn attendance_changed(&mut self, Attendance { barrier, missing }: Attendance) {
+        if let Some(wait) = self.wait.as_mut().filter(|_| self.latest == Some(barrier)) {
+            wait.missing = Some(missing);
+        }
+    }
+
+    /// No epoch is due. A later one needs a barrier of its own.
+    pub(crate) fn call_off(&mut self) {
+        self.wait = None;
+    }
+
+    /// An epoch is due, in which the `leaving` nodes depart. Those have stopped serving already.
+    pub(crate) fn ask(&mut self, now: Time, state: &State, leaving: &BTreeSet<NodeId>) -> NextEntry {
+        if state.format() < Format::THIRD || state.slots().next().is_none() {
+            self.wait = None;
+            return NextEntry::MayBeginEpoch;
+        }
+        if let Some(wait) = &self.wait {
+            if wait.missing.as_ref().is_none_or(|missing| include_a_quorum(&(missing - leaving), state)) {
+                return NextEntry::NoEpoch;
+            }
+            // Nodes that confirmed early in a long wait may have been cut off since. Repeating without end would starve
+            // the epochs of a slow cluster.
+            if wait.is_repeat || now - wait.since < heartbeat_interval(state) {
+                self.wait = None;
+                return NextEntry::MayBeginEpoch;
+            }
+        }
+        self.wait = Some(Wait { since: now, is_repeat: self.wait.is_some(), missing: None });
+        self.latest = Some(state.position().next());
+        NextEntry::Barrier
+    }
+}
+
+/// Whether a proposal that is not paced would begin an epoch. Events about disks never do, and are too many to try.
+pub(crate) fn would_begin_epoch(proposal: &Proposal, state: &State) -> bool {
+    let is_about_nodes = match &proposal.event {
+        Event::GraceElapsed(_)
+        | Event::OutagesElapsed(_)
+        | Event::MaintenanceElapsed(_)
+        | Event::DescribeDrive { .. }
+        | Event::ChangeAddress { .. }
+        | Event::Reach(_) => true,
+        event => event.as_command().is_some_and(|it| it.disks().next().is_none()) && !event.creates_a_disk(),
+    };
+    let (position, term) = (state.position().next(), state.mark().term);
+    is_about_nodes
+        && state.clone().apply(&Entry { position, term, proposals: vec![proposal.clone()] }).epoch.is_some()
+}
+
+/// Whether the drives of these nodes are a quorum of any slot.
+fn include_a_quorum(nodes: &BTreeSet<NodeId>, state: &State) -> bool {
+    let mut zones = BTreeMap::<_, Vec<NodeId>>::new();
+    for &node in nodes {
+        zones.entry(state.member(node).map(|member| &member.zone)).or_default().push(node);
+    }
+    // Without a zone conflict a quorum spans two zones, so the slots of the largest need no visit.
+    let mut zones = Vec::from_iter(zones.into_values());
+    zones.sort_by_key(Vec::len);
+    zones.pop();
+    let drives = zones.into_iter().flatten().flat_map(|node| state.drives_of(node));
+    let slots = drives.flat_map(|(drive, _)| state.slots_of(drive).chain(state.stand_in_slots(drive)));
+    let mut slots = slots.chain(state.zone_conflicts()).filter_map(|slot| state.slot(slot));
+    nodes.len() > 1 && slots.any(|slot| slot.replica_set().is_write_quorum(|it| nodes.contains(&it.host())))
+}
