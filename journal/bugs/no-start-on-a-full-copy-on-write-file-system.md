@@ -45,3 +45,13 @@ By reading: no command opens the ballast but the node itself, `replace-drive` le
 
 That store has no ballast, so the fix and the tests above are gone, and such a node again does not start until there is space.
 [The changed tests](../changed-tests/page-store-on-drives.md) name the test that took their place.
+
+## A smaller ballast
+
+An independent test of the stores showed three nodes that could not start on a full btrfs. The argument above does not cover that, since no other program was taking space any more.
+So a data folder on btrfs has a ballast again, of 32 MiB, in a subvolume. A start that finds the file system full gives up half of what is left, and one that finds much space makes it whole.
+
+It costs that space, and `btrfs subvolume delete` refuses the folder's parent until the ballast is removed. `a_node_starts_again_on_a_full_btrfs_with_a_snapshot_as_root` waited in vain for its node without it.
+
+A running drive still stops, and so does a restarted one once guests have overwritten as much as it freed. No ballast prevents that, short of one as large as the store.
+ZFS, and stores on another file system than the data folder's, have none: we had no ZFS to try it on. We did not refuse btrfs, which works for as long as it has space or no snapshot.

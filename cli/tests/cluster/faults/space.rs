@@ -556,6 +556,22 @@ fn fill_to_the_last_block(path: &Path) {
 }
 
 #[test]
+fn a_node_starts_again_on_a_full_btrfs_with_a_snapshot_as_root() {
+    let mount = Mount::btrfs();
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
+    start_empty_on(&mount, &rig, "n1");
+    let mut disks = rig.filled_disks(1);
+    rig.settle();
+    snapshot_and_fill(&mount);
+
+    rig.kill(&["n1"]).unwrap();
+    rig.start(&["n1"]).unwrap();
+    rig.settle();
+    rig.kill(&["n2"]).unwrap();
+    disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
 fn a_drive_stops_on_a_full_file_system_that_cannot_overwrite_in_place_and_loses_nothing_as_root() {
     let mount = Mount::btrfs();
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
