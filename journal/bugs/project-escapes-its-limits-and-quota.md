@@ -23,6 +23,10 @@ A project's own commands are held to its [footprint](../../docs/access.md#projec
 An independent test of this fix found that `--keep` then stopped for good at a full quota. It now removes the oldest snapshots first, if a dry run shows that the new ones will fit.
 The test is *cluster* `a_nightly_job_makes_room_in_a_full_quota_but_removes_nothing_in_vain`.
 
+Another test found two faults in that. A late repeat of the request got the remembered `over_quota`, and made room again for a snapshot that it would not take, which removed a night that was to stay. It now makes room only once.
+And one disk whose oldest night was being read cost every disk its night. Such a disk is now refused by itself.
+The tests are `a_late_repeat_of_a_night_makes_no_room_in_the_quota_again` and `a_reader_of_an_old_night_costs_only_its_own_disk_the_new_one_in_a_full_quota`.
+
 The same review shed a ceiling by cloning the disk, removing it, and giving the clone its name. A clone that the project makes now gets its origin's ceiling, through the event `ProjectCreation`.
 That narrows the promise that a clone inherits no limits, which still holds for an operator's clones and for a project's own limits. Refusing the clone would have kept it whole, and failed Kubernetes's and Cinder's clones of such disks.
 A project's blank disk has no limits, since no operator has set any for it.

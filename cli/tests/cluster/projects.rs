@@ -204,6 +204,43 @@ fn no_way_of_adding_bytes_passes_a_quota() {
 }
 
 #[test]
+fn a_late_repeat_of_a_night_makes_no_room_in_the_quota_again() {
+    let rig = small();
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    shop.run("disk create web 16M");
+    rig.run("project quota shop 48M");
+    let api = Api::new(&shop.config.with_file_name("admin.pem"), rig.member("n1").address.parse().unwrap());
+
+    for night in [1, 2, 3, 4, 5, 3] {
+        let batch = format!(r#"{{"groups": [["web"]], "name": "night-{night}", "keep": 2}}"#);
+        assert_eq!(
+            api.call("POST /snapshot-batches", &[&format!("idempotency-key: {night}")], &batch).0,
+            200
+        );
+    }
+
+    assert!(rig.admin().disk("web").unwrap().snapshots.iter().map(|it| &it.name).eq(["night-4", "night-5"]));
+}
+
+#[test]
+fn a_reader_of_an_old_night_costs_only_its_own_disk_the_new_one_in_a_full_quota() {
+    let rig = small();
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    for line in ["create read 16M", "create other 16M", "snapshot --all night-1", "snapshot --all night-2"] {
+        shop.run(&format!("disk {line}"));
+    }
+    rig.run("project quota shop 96M");
+    rig.run("disk attach read --to g1");
+    let _reader = rig.client("read@night-1");
+
+    shop.is_refused("over_quota", &["disk snapshot --all night-3 --keep 2"]);
+
+    for (disk, nights) in [("read", ["night-1", "night-2"]), ("other", ["night-2", "night-3"])] {
+        assert!(rig.admin().disk(disk).unwrap().snapshots.iter().map(|it| &it.name).eq(nights), "{disk}");
+    }
+}
+
+#[test]
 fn a_nightly_job_makes_room_in_a_full_quota_but_removes_nothing_in_vain() {
     let rig = small();
     let shop = Limited::join(&rig, "shop-script", "--project shop");

@@ -12,6 +12,11 @@ pub(super) struct Retention<'a> {
     prefix: Option<&'a str>,
 }
 
+pub(super) struct Room<'v> {
+    pub(super) groups: Vec<Vec<DiskId>>,
+    pub(super) surplus: Vec<(DiskId, &'v Snapshot)>,
+}
+
 impl<'a> Retention<'a> {
     pub(super) fn of(
         SnapshotBatch { name, keep, prefix, .. }: &'a SnapshotBatch,
@@ -40,14 +45,33 @@ impl<'a> Retention<'a> {
         disks.flat_map(|disk| self.surplus_of(view, disk).into_iter().rev().map(|it| (disk.id, it))).collect()
     }
 
-    /// The snapshots that must go before the new ones fit the project's quota, and none if that would not be enough.
-    /// The new ones may yet fail, so the last of a series stays.
+    /// The groups whose new snapshots can be made to fit the project's quota, and the snapshots that must go for that.
+    /// If not all fit, those that can free nothing are left out, as when their oldest snapshot is being read.
     pub(super) fn room_in_quota<'v>(
+        &self,
+        view: &'v View,
+        mut groups: Vec<Vec<DiskId>>,
+        project: &str,
+    ) -> Option<Room<'v>> {
+        let frees_some = |disk| {
+            self.all_but((self.keep - 1).max(1), view, disk)
+                .iter()
+                .any(|it| view.clones_of(it.layer).next().is_none())
+        };
+        let surplus = self.room_for(view, &groups, project).or_else(|| {
+            groups.retain(|group| group.iter().filter_map(|&id| view.disk(id)).all(frees_some));
+            self.room_for(view, &groups, project)
+        })?;
+        (!groups.is_empty()).then_some(Room { groups, surplus })
+    }
+
+    /// `None` if removals would not be enough. The new snapshots may yet fail, so the last of a series stays.
+    fn room_for<'v>(
         &self,
         view: &'v View,
         groups: &[Vec<DiskId>],
         project: &str,
-    ) -> Vec<(DiskId, &'v Snapshot)> {
+    ) -> Option<Vec<(DiskId, &'v Snapshot)>> {
         let ready = groups.iter().filter(|group| view.check_group(group, self.newest).is_ok()).flatten();
         let (mut surplus, mut after, mut needed) = (Vec::new(), view.state().clone(), 0);
         for disk in ready.filter_map(|&id| view.disk(id)) {
@@ -61,7 +85,7 @@ impl<'a> Retention<'a> {
             }
         }
         let fits = view.quota(project) >= Some(after.footprint(project).saturating_add(needed));
-        if fits { surplus } else { Vec::new() }
+        fits.then_some(surplus)
     }
 
     fn all_but<'d>(&self, spared: u32, view: &View, disk: &'d Disk) -> Vec<&'d Snapshot> {

@@ -36,17 +36,18 @@ pub(super) async fn create(
     }
     let retention = Retention::of(&batch)?;
     let known = |view: &View| Vec::from_iter(batch.groups.iter().flat_map(|names| find_group(view, names)));
-    let command = |view: &View| {
-        Ok(Command::SnapshotDisks { groups: known(view), name: batch.name.clone(), retention: None })
-    };
-    let mut committed = cluster.command(key.with(&batch), command).await;
-    if committed.as_ref().is_err_and(|refusal| refusal.0.code == "over_quota")
-        && let (Some(retention), Some(project)) = (&retention, cluster.scope().project)
-    {
-        let view = cluster.view().await?;
-        remove(&cluster, key.with(&batch), &view, retention.room_in_quota(&view, &known(&view), &project))
-            .await;
-        committed = cluster.command(key.with(&(&batch, "with room")), command).await;
+    let command = |groups| Ok(Command::SnapshotDisks { groups, name: batch.name.clone(), retention: None });
+    let mut committed = cluster.command(key.with(&batch), |view| command(known(view))).await;
+    let over_quota = committed.as_ref().err().map(|it| it.0.clone()).filter(|it| it.code == "over_quota");
+    if let (Some(_), Some(retention), Some(project)) = (&over_quota, &retention, cluster.scope().project) {
+        let (view, again) = (cluster.view().await?, key.with(&(&batch, "with room")));
+        if again.outcome_in(&view).is_some() {
+            // A repeat takes no snapshot, so it must not make room for one.
+            committed = cluster.command(again, |_| command(Vec::new())).await;
+        } else if let Some(room) = retention.room_in_quota(&view, known(&view), &project) {
+            remove(&cluster, key.with(&batch), &view, room.surplus).await;
+            committed = cluster.command(again, |_| command(room.groups)).await;
+        }
     }
     let committed = committed?;
     if let Some(unknown) = batch.groups.iter().find_map(|names| find_group(&committed, names).err()) {
@@ -68,7 +69,10 @@ pub(super) async fn create(
     for disks in batch.groups.clone() {
         match is_done(&view, &disks, &batch.name, retention.as_ref()) {
             Ok(true) => progress.taken.extend(disks),
-            Ok(false) => progress.pending.push(disks),
+            Ok(false) => match over_quota.clone().filter(|_| was_left_out(&view, &disks, &batch.name)) {
+                Some(problem) => progress.refused.push(RefusedGroup { disks, problem }),
+                None => progress.pending.push(disks),
+            },
             Err(ApiError(problem)) => progress.refused.push(RefusedGroup { disks, problem }),
         }
     }
@@ -106,4 +110,9 @@ fn is_done(
         .into_iter()
         .filter_map(|id| view.disk(id))
         .all(|it| it.history.snapshot_named(snapshot).is_some()))
+}
+
+fn was_left_out(view: &View, names: &[String], snapshot: &str) -> bool {
+    let mut histories = names.iter().filter_map(|name| Some(&find_disk(view, name).ok()?.history));
+    histories.all(|it| it.snapshot_named(snapshot).is_none() && it.pending.is_none())
 }
