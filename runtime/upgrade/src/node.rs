@@ -303,9 +303,13 @@ impl Files {
 
     /// A copy from the middle of the upgrade shows no sign of its age. But a node votes only once others run.
     fn may_have_voted(&self, plan: &Plan) -> bool {
-        let mut addresses = plan.addresses().filter_map(|address| address.parse().ok());
+        // A voter that does not answer at all may run behind a broken link.
+        let is_stopped = |address| {
+            TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)
+                .is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+        };
         self.restored_path().exists()
-            || addresses.any(|address| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT).is_ok())
+            || !plan.addresses().all(|address| address.parse().is_ok_and(is_stopped))
     }
 
     fn tidy(&self) -> io::Result<()> {

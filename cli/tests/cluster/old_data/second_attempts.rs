@@ -119,6 +119,12 @@ fn a_node_that_is_restored_from_the_middle_of_the_upgrade_is_not_vouched_for() {
     assert_restored_n4_may_not_vote(dir);
 
     drop(running);
+    // A full queue of connections makes the address as silent as one behind a broken link.
+    let silent = std::net::TcpListener::bind(address).unwrap();
+    while TcpStream::connect_timeout(&address, std::time::Duration::from_secs(1)).is_ok() {}
+    assert_restored_n4_may_not_vote(dir);
+
+    drop(silent);
     expect_failure("n4 may vote at once", || assert_restored_n4_may_not_vote(dir));
 }
 
