@@ -28,8 +28,12 @@ A raw image that looks like another format needs `--raw`. That includes the back
 
 ## Images that are cut short, and old tar archives
 
-A review of the stated limits listed both. `import` now knows a V7 tar archive by its header's sum, and refuses an image that ends before its partition table does. A GPT is covered by its protective entry, up to 2 TiB.
+A review of the stated limits listed both. `import` now knows a V7 tar archive by its header's sum, and refuses an image that ends before its partition table does.
 An image that was shortened on purpose needs `--raw`. The tests are `a_file_that_is_no_raw_image_is_imported_only_on_the_operator_s_word` and `a_raw_image_that_ends_before_its_partitions_do_is_imported_only_on_the_operator_s_word`.
+
+An independent check of the proof below imported four cut files that it does not cover: a GPT whose protective entry has the largest size, a bare file system, a length within a sector, and a web page in lower case.
+`import` now reads the length from a GPT, ext4, XFS, btrfs and ISO 9660 too. A file that ends within a sector was padded, and now needs `--raw` or `--size`.
+The test is `a_raw_image_is_refused_if_it_ends_before_its_file_system_or_its_gpt_does_or_within_a_sector`.
 
 The rest has no cure. Every string of bytes is the whole raw image of some disk, so for a damaged file there is a run in which the same file is right, and `import` sees no difference.
 `a_raw_image_without_a_partition_table_is_refused_if_it_is_cut_short` is expected to fail.

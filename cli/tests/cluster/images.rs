@@ -36,6 +36,7 @@ fn a_file_that_is_no_raw_image_is_imported_only_on_the_operator_s_word() {
         ("tar -cf file guest.raw".into(), "unpack it"),
         ("tar --format v7 -cf file guest.raw".into(), "unpack it"),
         ("python3 -m zipfile -c file guest.raw".into(), "unpack it"),
+        ("printf '%-512s' '<!doctype html>' > file".into(), "a web page"),
         ("cp diff file".into(), "paddock disk apply file copy"),
     ] {
         shell(&rig, &format!("rm -f file && {making}"));
@@ -61,6 +62,25 @@ fn a_raw_image_that_ends_before_its_partitions_do_is_imported_only_on_the_operat
 
     run(&rig, "disk import whole whole");
     run(&rig, "disk import short short --raw");
+}
+
+#[test]
+fn a_raw_image_is_refused_if_it_ends_before_its_file_system_or_its_gpt_does_or_within_a_sector() {
+    let rig = small_cluster(1);
+    let put = |bytes: &str, offset| format!("printf '{bytes}' | dd of=image bs=1 seek={offset} conv=notrunc");
+    let gpt = [put("EFI PART", 512), put(r"\377\377\017", 544)].join(" && ");
+    let iso = [put(r"\001CD001", 32768), put(r"\0\0\004", 32848)].join(" && ");
+    let file_systems = ["ext4", "xfs", "btrfs"].map(|kind| format!("/sbin/mkfs.{kind} -q image"));
+
+    for (number, making) in file_systems.into_iter().chain([gpt, iso]).enumerate() {
+        shell(&rig, &format!("rm -f image && truncate --size 512M image && {making}"));
+        run(&rig, &format!("disk import image whole-{number}"));
+        shell(&rig, "truncate --size 511M image");
+        assert!(!command(&rig, "disk import image short").output().unwrap().status.success(), "{making}");
+    }
+    shell(&rig, "rm image && truncate --size 1000003 image");
+    assert!(!command(&rig, "disk import image odd").output().unwrap().status.success());
+    run(&rig, "disk import image odd --raw");
 }
 
 #[test]

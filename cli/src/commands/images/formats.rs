@@ -72,7 +72,9 @@ const SIGNATURES: &[(Format, Place, &[u8])] = &[
     (Other("a Windows image"), At(0), b"MSWIM\0"),
     (Other("an Android sparse image"), At(0), b"\x3a\xff\x26\xed"),
     (Other("an XML document"), At(0), b"<?xml "),
-    (Other("a web page"), At(0), b"<!DOCTYPE html"),
+    (Other("a web page"), At(0), b"<!DOCTYPE "),
+    (Other("a web page"), At(0), b"<!doctype "),
+    (Other("a web page"), At(0), b"<HTML"),
     (Other("a web page"), At(0), b"<html"),
     (Full, BeforeEnd(FULL_MAGIC.len()), FULL_MAGIC),
 ];
@@ -127,22 +129,6 @@ fn is_tar_header(head: &[u8]) -> bool {
     let sum = |bytes: &[u8]| bytes.iter().map(|&byte| u32::from(byte)).sum::<u32>();
     let stated = u32::from_str_radix(String::from_utf8_lossy(field).trim_matches([' ', '\0']), 8);
     stated == Ok(sum(head) - sum(field) + sum(&[b' '; 8]))
-}
-
-/// How long a raw image must be, if its first sector is a partition table, and otherwise zero. A GPT has such a table
-/// too, with one entry for the whole disk.
-pub(super) fn end_of_partitions(head: &[u8]) -> u64 {
-    let Some([table @ .., 0x55, 0xaa]) = head.get(446..512) else { return 0 };
-    let entries = table.as_chunks::<16>().0;
-    // The boot sector of a file system has the same mark, and code or text in this place.
-    if entries.iter().any(|entry| !matches!(entry[0], 0 | 0x80)) {
-        return 0;
-    }
-    let end = |entry: &[u8; 16]| {
-        let [start, sectors] = [2, 3].map(|word| u32::from_le_bytes(entry.as_chunks().0[word]));
-        (entry[4] != 0 && sectors != u32::MAX).then_some((u64::from(start) + u64::from(sectors)) * 512)
-    };
-    entries.iter().filter_map(end).max().unwrap_or(0)
 }
 
 /// The ending of the name, if that promises another format.

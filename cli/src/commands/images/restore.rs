@@ -16,7 +16,8 @@ use paddock_nbd_client::{self as nbd, BULK_REQUEST_BYTES, Map, Uri};
 use paddock_types::BLOCK_BYTES;
 
 use super::files::{Input, file_error};
-use super::formats::{Format, SIGNATURE_BYTES, end_of_partitions};
+use super::formats::{Format, SIGNATURE_BYTES};
+use super::lengths::{HEADER_BYTES, stated_length};
 use super::{
     Copier, check_still_open, checksum_of_ranges, data_bytes, interrupt, nbd_error, recorded_checksum, runs,
     snapshot_of,
@@ -65,11 +66,9 @@ impl Copier<'_> {
             _ if head.is_empty() => {
                 Err(Problem::new(Kind::Invalid, "file", format!("{} is empty", input.path.display())))
             }
-            None if !is_raw && size.or(input.length).is_some_and(|it| it < end_of_partitions(&head)) => Err(
-                Problem::new(Kind::Invalid, "wrong_size", format!("{} is cut short", input.path.display()))
-                    .because(format!("its partitions need {} bytes", end_of_partitions(&head)))
-                    .next("fetch it again; if it was shortened on purpose, add --raw"),
-            ),
+            None if !is_raw => {
+                check_length(input, &head, size).and_then(|()| self.import_image(input, stream, name, size))
+            }
             None => self.import_image(input, stream, name, size),
             Some(Format::Full) => {
                 self.import_backup(input, Reader::new(stream).map_err(bad_backup)?, name, size)
@@ -422,4 +421,25 @@ fn other_base(name: &str, Diff { source, from, .. }: &Diff) -> Problem {
 
 fn bad_backup(error: DiffError) -> Problem {
     Problem::from_error(Kind::Invalid, "bad_diff", &error)
+}
+
+/// Refuses a raw image that shows that it is cut short. Of a pipe, only `head` can be looked at.
+fn check_length(input: &Input, head: &[u8], size: Option<u64>) -> Outcome {
+    let mut head = head.to_vec();
+    if let Some(length) = input.length {
+        head.resize(length.min(HEADER_BYTES).try_into().expect("headers are short"), 0);
+        input.file.read_exact_at(&mut head, 0).map_err(file_error(input.path))?;
+    }
+    let cause = match (size.or(input.length), stated_length(&head)) {
+        (Some(length), needed) if length < needed => {
+            format!("its partitions or its file system need {needed} bytes")
+        }
+        (Some(length), _) if size.is_none() && !length.is_multiple_of(512) => {
+            "it ends within a sector".to_owned()
+        }
+        _ => return Ok(()),
+    };
+    Err(Problem::new(Kind::Invalid, "wrong_size", format!("{} is cut short", input.path.display()))
+        .because(cause)
+        .next("fetch it again; if it was shortened on purpose, add --raw"))
 }

@@ -1,0 +1,63 @@
+//! How long a raw image must be, by its own partition table or file system.
+
+/// The last header, which is that of btrfs, lies within this many bytes of an image's start.
+pub(super) const HEADER_BYTES: u64 = 68 << 10;
+
+/// Zero if nothing in the image's first bytes says.
+pub(super) fn stated_length(head: &[u8]) -> u64 {
+    [mbr, gpt, ext4, xfs, btrfs, iso_9660].into_iter().filter_map(|length| length(head)).max().unwrap_or(0)
+}
+
+fn field<const BYTES: usize>(head: &[u8], offset: usize) -> Option<[u8; BYTES]> {
+    head.get(offset..)?.first_chunk().copied()
+}
+
+fn signature(head: &[u8], offset: usize, expected: &[u8]) -> Option<()> {
+    head.get(offset..)?.starts_with(expected).then_some(())
+}
+
+fn mbr(head: &[u8]) -> Option<u64> {
+    signature(head, 510, b"\x55\xaa")?;
+    let entries = head[446..510].as_chunks::<16>().0;
+    // The boot sector of a file system has the same mark, and code or text in this place.
+    if entries.iter().any(|entry| !matches!(entry[0], 0 | 0x80)) {
+        return None;
+    }
+    let end = |entry: &[u8; 16]| {
+        let [start, sectors] = [2, 3].map(|word| u32::from_le_bytes(entry.as_chunks().0[word]));
+        (entry[4] != 0 && sectors != u32::MAX).then_some((u64::from(start) + u64::from(sectors)) * 512)
+    };
+    entries.iter().filter_map(end).max()
+}
+
+/// The header's second copy is in the last sector.
+fn gpt(head: &[u8]) -> Option<u64> {
+    let sector = [512, 4096].into_iter().find(|&sector| signature(head, sector, b"EFI PART").is_some())?;
+    u64::from_le_bytes(field(head, sector + 32)?).checked_add(1)?.checked_mul(sector as u64)
+}
+
+fn ext4(head: &[u8]) -> Option<u64> {
+    const HAS_64_BITS: u64 = 0x80;
+    signature(head, 1080, b"\x53\xef")?;
+    let word = |offset: usize| Some(u64::from(u32::from_le_bytes(field(head, 1024 + offset)?)));
+    let high = if word(0x60)? & HAS_64_BITS == 0 { 0 } else { word(0x150)? };
+    // The signature is only two bytes, so the size of a block must be a possible one too.
+    let shift = word(0x18).filter(|&shift| shift <= 6)?;
+    (high << 32 | word(4)?).checked_mul(1024 << shift)
+}
+
+fn xfs(head: &[u8]) -> Option<u64> {
+    signature(head, 0, b"XFSB")?;
+    u64::from_be_bytes(field(head, 8)?).checked_mul(u32::from_be_bytes(field(head, 4)?).into())
+}
+
+/// The size of this device, and not of the whole file system.
+fn btrfs(head: &[u8]) -> Option<u64> {
+    signature(head, 0x1_0040, b"_BHRfS_M")?;
+    field(head, 0x1_00d1).map(u64::from_le_bytes)
+}
+
+fn iso_9660(head: &[u8]) -> Option<u64> {
+    signature(head, 0x8000, b"\x01CD001")?;
+    Some(u64::from(u32::from_le_bytes(field(head, 0x8050)?)) * 2048)
+}
