@@ -70,9 +70,10 @@ impl Command {
                     Err(Problem::new(Kind::Invalid, "bad_request", "a token decides whether it writes")
                         .next("map a token from `paddock attachment create` with that option"))
                 }
-                Some(token) => {
-                    check_disk_of(context, &token, &disk)?;
-                    map(context, &token, portal, DEFAULT_PORTAL)
+                Some((export, token)) => {
+                    let portal = portal_or(portal, DEFAULT_PORTAL)?;
+                    paddock_mapper::check_export(&token, export, portal).map_err(refusal("cannot_map"))?;
+                    map(context, &token, portal)
                 }
                 None => {
                     let writer = NewAttachment::writer(&disk, &host.gateway, LABEL);
@@ -88,18 +89,11 @@ impl Command {
     }
 }
 
-/// The kernel gives the gateway only the token of `DISK~TOKEN`, so only an admin can see that it is another disk's.
-fn check_disk_of(context: &Context, token: &str, name: &str) -> Outcome {
-    if !context.config().exists() {
-        return Ok(());
-    }
-    let all = context.client()?.attachments(None, None)?;
-    match all.iter().find(|it| it.token.as_deref() == Some(token)) {
-        Some(it) if name != format!("{}{}{token}", it.disk, Token::SEPARATOR) => {
-            Err(Problem::new(Kind::Invalid, "bad_token", format!("the token of {name} is for {}", it.disk))
-                .next("paddock attachment list"))
-        }
-        _ => Ok(()),
+fn refusal(code: &'static str) -> impl Fn(Error) -> Problem {
+    move |error| match error {
+        Error::InUse(_) => Problem::from_error(Kind::Conflict, "device_in_use", &error),
+        Error::OtherExport(_) => Problem::from_error(Kind::Invalid, "bad_token", &error),
+        _ => failed(code)(error),
     }
 }
 
@@ -108,7 +102,7 @@ fn attach_and_map(context: &Context, wanted: &NewAttachment, portal: Option<Sock
     let is_new = own_tokens(&client, Some(&wanted.disk), Some(&wanted.host))?.is_empty();
     let issued = client.create_attachment(wanted)?;
     let token = issued.attachment.token.unwrap_or_default();
-    let mapped = map(context, &token, portal, &issued.portal);
+    let mapped = portal_or(portal, &issued.portal).and_then(|portal| map(context, &token, portal));
     // An older token may be in use, here or on a host that was named by mistake.
     if mapped.is_err() && is_new {
         client.remove_attachment(&token)?;
@@ -116,8 +110,11 @@ fn attach_and_map(context: &Context, wanted: &NewAttachment, portal: Option<Sock
     mapped
 }
 
-fn map(context: &Context, token: &str, portal: Option<SocketAddrV4>, usual_portal: &str) -> Outcome {
-    let portal = portal.map_or_else(|| usual_portal.parse(), Ok).map_err(failed("bad_portal"))?;
+fn portal_or(given: Option<SocketAddrV4>, usual: &str) -> Outcome<SocketAddrV4> {
+    given.map_or_else(|| usual.parse(), Ok).map_err(failed("bad_portal"))
+}
+
+fn map(context: &Context, token: &str, portal: SocketAddrV4) -> Outcome {
     let device = paddock_mapper::map(token, portal).map_err(failed("cannot_map"))?;
     context.show(
         &json!({ "device": device, "token": token, "uuid": paddock_mapper::uuid_of(token).to_string() }),
@@ -132,10 +129,7 @@ fn unmap(context: &Context, name: &str, host: &Host, force: bool) -> Outcome {
     let remove_device = |token: &str| {
         let removed =
             Mapping::of_token(token).map_or(Ok(()), |it| if force { it.disconnect() } else { it.unmap() });
-        removed.map_err(|error| match error {
-            Error::InUse(_) => Problem::from_error(Kind::Conflict, "device_in_use", &error),
-            _ => failed("cannot_unmap")(error),
-        })
+        removed.map_err(refusal("cannot_unmap"))
     };
     if name.starts_with('/') {
         let not_found = || Problem::new(Kind::NotFound, "not_mapped", format!("{name} is no mapped disk"));
@@ -146,7 +140,10 @@ fn unmap(context: &Context, name: &str, host: &Host, force: bool) -> Outcome {
         {
             context.client()?.remove_attachment(&token)?;
         }
-    } else if let Some(token) = token_in(name)? {
+    } else if let Some((export, token)) = token_in(name)? {
+        if Mapping::of_token(&token).is_some_and(|it| it.is_of_other_than(export)) {
+            return Err(refusal("cannot_unmap")(Error::OtherExport(export.into())));
+        }
         remove_device(&token)?;
     } else {
         let client = context.client()?;
@@ -198,7 +195,9 @@ fn own_tokens(client: &Client, disk: Option<&str>, host: Option<&str>) -> Outcom
     Ok(own.filter_map(|it| Some(OwnToken { token: it.token?, is_connected: it.connected })).collect())
 }
 
-fn token_in(name: &str) -> Outcome<Option<String>> {
-    let token = name.split_once(Token::SEPARATOR).map(|(_, token)| token.parse::<Token>()).transpose();
-    Ok(token.map_err(|error| Problem::new(Kind::Invalid, "bad_token", error))?.map(|token| token.to_string()))
+/// The two parts of `DISK~TOKEN`.
+fn token_in(name: &str) -> Outcome<Option<(&str, String)>> {
+    let Some((export, token)) = name.split_once(Token::SEPARATOR) else { return Ok(None) };
+    let token = token.parse::<Token>().map_err(|error| Problem::new(Kind::Invalid, "bad_token", error))?;
+    Ok(Some((export, token.to_string())))
 }

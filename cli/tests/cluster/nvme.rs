@@ -67,6 +67,19 @@ fn what_a_host_writes_zeroes_and_deallocates_is_what_nbd_reads() {
 }
 
 #[test]
+fn the_gateway_tells_its_host_whether_a_token_is_for_a_disk() {
+    let (rig, issued) = attached();
+    connect(&issued);
+    let token = issued.attachment.token.as_ref().unwrap();
+    let check = |export| paddock_mapper::check_export(token, export, issued.portal.parse().unwrap());
+
+    check("vm").unwrap();
+    assert!(matches!(check("scratch"), Err(paddock_mapper::Error::OtherExport(_))));
+    rig.withdraw(&issued);
+    assert!(matches!(check("scratch"), Err(paddock_mapper::Error::NoDevice)));
+}
+
+#[test]
 fn a_host_is_told_each_time_that_its_disk_grows() {
     let (rig, issued) = attached();
     let Controller { mut admin, mut io } = connect(&issued);

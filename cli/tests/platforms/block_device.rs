@@ -4,7 +4,6 @@ use std::process::Command;
 
 use paddock_admin_types::IssuedAttachment;
 use paddock_guest::{Guest, Image};
-use paddock_known_issue::expect_failure;
 
 use crate::hosts;
 use crate::rig::{Rig, succeed, until};
@@ -83,13 +82,35 @@ fn a_device_that_is_open_under_another_name_is_not_unmapped_and_a_token_maps_onl
         assert!(complaint(&host, &format!("{user}; paddock disk unmap data")).contains("is in use"));
     }
     let token = rig.admin().attachments(None, None).unwrap().remove(0).token.unwrap();
-    assert!(complaint(&host, &format!("paddock disk map scratch~{token}")).contains("is for data"));
-    let without_admin = format!("paddock --config /none disk map scratch~{token}");
-    expect_failure("has succeeded", || _ = complaint(&host, &without_admin));
+    for command in ["map scratch", "map data@monday", "unmap --force scratch"] {
+        let without_admin = format!("paddock --config /none disk {command}~{token}");
+        assert!(complaint(&host, &without_admin).contains("is not for"));
+    }
+    let with_broken_admin = format!("paddock --config /etc/hostname disk map data~{token}");
+    assert_eq!(host.run(&with_broken_admin), device);
 
     host.run("losetup --detach-all");
     rig.run(&format!("attachment remove {token}"));
     assert_eq!(host.run("paddock disk unmap data >&2; ls /sys/class/nvme"), "");
+}
+
+#[test]
+fn a_project_s_unmapping_does_not_wait_for_a_stalled_device_from_outside_the_project() {
+    let (rig, host) = host_with_a_disk();
+    let device = host.run("paddock disk map data; udevadm settle");
+    host.run(
+        "paddock token create --role admin --project shop | paddock join admin --name shop --dir /root/shop",
+    );
+    rig.run("disk create own 1M --label project=shop");
+    rig.run("disk limit data --bytes 4K");
+    host.run(&format!("systemd-run dd if={device} of=/dev/null bs=8M iflag=direct"));
+    host.until(&format!("{FIND_PATH}; grep [2-9] $path/inflight"));
+
+    host.run(
+        "systemd-run --unit unmap --remain-after-exit paddock --config /root/shop/admin.toml disk unmap own",
+    );
+
+    until("it has ended", || host.run("systemctl show --value --property SubState unmap") == "exited");
 }
 
 #[test]

@@ -8,7 +8,8 @@ use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, History, Labels, LazyBox, OwnerChange, Ownership, Removed, StaticDefault, Unfinished, WriteDrain,
+    Access, History, Labels, LazyBox, OwnerChange, Ownership, Removed, State, StaticDefault, Unfinished,
+    WriteDrain,
 };
 
 /// A VM's virtual disk.
@@ -110,6 +111,17 @@ impl Disk {
 
     pub(crate) fn stripes(&self) -> Stripes<'_> {
         Stripes { lineage: self.lineage, width: self.stripe_width, salts: &self.salts }
+    }
+}
+
+impl State {
+    /// Whether nothing can have written the disk. A flattening, which needs no attachment, counts as a rewrite,
+    /// but release 0.1.0 recorded none.
+    pub fn is_unwritten(&self, disk: &Disk) -> bool {
+        disk.generation == Generation::default()
+            && disk.history.rewritten_at == Position(0)
+            && self.layer(disk.top).is_some_and(|top| top.parent.is_none())
+            && disk.unfinished.is_none()
     }
 }
 

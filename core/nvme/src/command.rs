@@ -6,7 +6,7 @@ pub(crate) const COMMAND_BYTES: usize = 64;
 pub(crate) const FABRICS: u8 = 0x7f;
 
 /// Kinds of descriptor, which say where a command's data is.
-const IN_CAPSULE: u8 = 0x01;
+pub(crate) const IN_CAPSULE: u8 = 0x01;
 const IN_DATA_PDUS: u8 = 0x5a;
 
 /// A submission queue entry.
@@ -36,6 +36,7 @@ impl Status {
     pub const INCOMPATIBLE_FORMAT: Self = Self::lasting(0x180);
     pub const BUSY: Self = Self(0x181);
     pub const INVALID_CONNECT: Self = Self::lasting(0x182);
+    pub const INVALID_HOST: Self = Self::lasting(0x184);
     pub const UNRECOVERED_READ: Self = Self::lasting(0x281);
 
     const DO_NOT_RETRY: u16 = 1 << 14;

@@ -6,16 +6,16 @@ use crate::{AdminQueue, IoQueue, MAX_QUEUE_ENTRIES, Namespace, Status, Transport
 
 pub(crate) const CONNECT: u8 = 1;
 
-const CONNECT_DATA_BYTES: u32 = 1024;
-const ANY_CONTROLLER: u16 = 0xffff;
+pub(crate) const CONNECT_DATA_BYTES: u32 = 1024;
+pub(crate) const ANY_CONTROLLER: u16 = 0xffff;
 const NQN_BYTES: usize = 256;
 
 /// Where the parameters of a Connect are. A refusal names the place of the one at fault.
 const QUEUE_AT: u16 = 42;
-const ENTRIES_AT: u16 = 44;
-const CONTROLLER_IN_DATA_AT: u16 = 16;
-const SUBSYSTEM_IN_DATA_AT: u16 = 256;
-const HOST_IN_DATA_AT: u16 = 512;
+pub(crate) const ENTRIES_AT: u16 = 44;
+pub(crate) const CONTROLLER_IN_DATA_AT: u16 = 16;
+pub(crate) const SUBSYSTEM_IN_DATA_AT: u16 = 256;
+pub(crate) const HOST_IN_DATA_AT: u16 = 512;
 
 #[derive(Debug)]
 pub struct Handshake {
@@ -46,6 +46,11 @@ pub enum Refusal {
     /// The host should try again.
     #[error("this gateway cannot tell yet whether that token is valid")]
     Busy,
+    /// Only an [inquiry](crate::inquiry) gets this or the next.
+    #[error("that token is not for the disk that was asked about")]
+    OtherExport,
+    #[error("that token has ended")]
+    Ended,
 }
 
 type Failure = (Status, u64);
@@ -81,6 +86,8 @@ impl Handshake {
                 (Status::INVALID_CONNECT.with_retry(), invalid_data(CONTROLLER_IN_DATA_AT).1)
             }
             Refusal::Busy => (Status::BUSY, 0),
+            Refusal::OtherExport => (Status::INVALID_HOST, 0),
+            Refusal::Ended => (Status::DENIED, 0),
         };
         self.transport.complete(connect.command, status, result);
         self.is_connecting = false;

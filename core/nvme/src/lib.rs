@@ -9,6 +9,7 @@ mod command;
 mod handshake;
 mod identify;
 pub mod identity;
+pub mod inquiry;
 mod io;
 mod transport;
 

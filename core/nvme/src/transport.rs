@@ -9,11 +9,11 @@ use paddock_stream::{Outbox, Payload, take};
 use crate::command::{COMMAND_BYTES, Command, field};
 use crate::{MAX_DATA_BYTES, Status};
 
-const GREETING: u8 = 0;
+pub(crate) const GREETING: u8 = 0;
 const GREETING_REPLY: u8 = 1;
 const HOST_TERMINATES: u8 = 2;
 const TARGET_TERMINATES: u8 = 3;
-const CAPSULE: u8 = 4;
+pub(crate) const CAPSULE: u8 = 4;
 const COMPLETION: u8 = 5;
 const DATA_FROM_HOST: u8 = 6;
 const DATA_TO_HOST: u8 = 7;
@@ -22,9 +22,9 @@ const LAST_DATA_FLAG: u8 = 1 << 2;
 
 /// Every PDU starts with its kind, its flags, the length of its header, the offset of its data, and its length.
 const COMMON_BYTES: usize = 8;
-const GREETING_BYTES: u8 = 128;
-const CAPSULE_HEADER_BYTES: u8 = 72;
-const REPLY_HEADER_BYTES: u8 = 24;
+pub(crate) const GREETING_BYTES: u8 = 128;
+pub(crate) const CAPSULE_HEADER_BYTES: u8 = 72;
+pub(crate) const REPLY_HEADER_BYTES: u8 = 24;
 /// What the capsule of a Connect or an admin command may carry.
 const MAX_ADMIN_DATA_BYTES: u32 = 8192;
 

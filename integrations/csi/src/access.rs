@@ -9,6 +9,8 @@ use crate::services::{Outcome, missing};
 /// The keys of an attachment.
 pub(crate) const TOKEN: &str = "token";
 pub(crate) const PORTAL: &str = "portal";
+/// Present if the disk had never been written when it was attached.
+pub(crate) const UNWRITTEN: &str = "unwritten";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FileSystem {

@@ -104,6 +104,30 @@ fn calls_can_be_repeated_and_a_late_one_never_meets_a_newer_volume_of_that_name(
 }
 
 #[test]
+fn a_node_is_told_that_a_volume_is_unwritten_only_if_nothing_can_have_written_it() {
+    let site = Site::new();
+    let admin = site.cluster.client().unwrap();
+    let is_unwritten = |volume: &Volume| {
+        site.csi
+            .attach(volume, "g1", access(Mode::OneNode, None))
+            .unwrap()
+            .attachment
+            .contains_key("unwritten")
+    };
+    let volume = site.csi.create(new_volume("data", 8)).unwrap();
+    until("every replica says that it has nothing", || is_unwritten(&volume));
+
+    site.open(&volume, "g1", Mode::OneNode).write(4 << 20, &[1; 512]).unwrap();
+    let source = Some(Source { snapshot: None, volume: Some(Id { id: volume.id.clone() }) });
+    let clone = site.csi.create(NewVolume { source, ..new_volume("clone", 8) }).unwrap();
+    assert!(!is_unwritten(&volume) && !is_unwritten(&clone));
+
+    admin.flatten("clone").unwrap();
+    until("it is flattened", || admin.disk("clone").unwrap().clone_of.is_none());
+    assert!(!admin.disk("clone").unwrap().unwritten && !is_unwritten(&clone));
+}
+
+#[test]
 fn a_volume_moves_to_another_node_only_once_the_first_is_fenced_even_if_that_hangs() {
     let site = Site::new();
     let volume = site.csi.create(new_volume("data", 8)).unwrap();

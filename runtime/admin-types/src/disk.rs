@@ -26,6 +26,10 @@ super::json! {
         /// A project's credential made the disk, so it needs a token except at a gateway that the project trusts.
         #[serde(default)]
         pub private: bool,
+        /// No client has ever opened the disk, and it never was a clone. So it is all zeroes, unless release 0.1.0 has
+        /// flattened it, which only `used_bytes` shows.
+        #[serde(default)]
+        pub unwritten: bool,
         /// A client has the disk open, or the disk is held for one. It cannot be rolled back to a snapshot,
         /// removed, or opened on another host.
         #[serde(default)]

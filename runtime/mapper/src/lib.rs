@@ -6,7 +6,7 @@ mod users;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::net::SocketAddrV4;
+use std::net::{SocketAddrV4, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use paddock_nvme::identity;
 pub use paddock_nvme::identity::uuid_of;
+use paddock_nvme::inquiry::{self, Answer};
 use users::is_in_use;
 pub use users::loop_devices_on;
 
@@ -24,6 +25,10 @@ const MULTIPATH: &str = "/sys/module/nvme_core/parameters/multipath";
 const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
 /// udev opens a device for a moment after every writer's close.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(2);
+/// As long as the kernel waits for a gateway that is restarting.
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(60);
+/// For an inquiry without whose answer the work goes on.
+const BRIEF_INQUIRY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -43,6 +48,8 @@ pub enum Error {
         "no device has appeared, so the token has probably been removed\n  next:  paddock attachment list"
     )]
     NoDevice,
+    #[error("that token is not for {0}\n  next:  paddock attachment list")]
+    OtherExport(String),
     #[error("{} is in use\n  next:  unmount it, and stop the programs that have it open", .0.display())]
     InUse(PathBuf),
     #[error("cannot disconnect from the gateway: {0}")]
@@ -69,6 +76,28 @@ pub fn map(token: &str, portal: SocketAddrV4) -> Result<PathBuf, Error> {
         empty.disconnect()?;
     }
     Err(Error::NoDevice)
+}
+
+/// Fails unless the gateway accepts the token for this disk or snapshot.
+pub fn check_export(token: &str, export: &str, portal: SocketAddrV4) -> Result<(), Error> {
+    if !rustix::process::geteuid().is_root() {
+        return Err(Error::NoDriver(io::ErrorKind::PermissionDenied.into()));
+    }
+    match inquire(token, export, portal, INQUIRY_TIMEOUT).map_err(|error| Error::Connect(portal, error))? {
+        Answer::Accepted => Ok(()),
+        Answer::OtherExport => Err(Error::OtherExport(export.into())),
+        Answer::Ended => Err(Error::NoDevice),
+        Answer::Unknown => Err(Error::Connect(portal, io::Error::other("it does not accept the token"))),
+    }
+}
+
+fn inquire(token: &str, export: &str, portal: SocketAddrV4, timeout: Duration) -> io::Result<Answer> {
+    let (mut stream, mut reply) =
+        (TcpStream::connect_timeout(&portal.into(), timeout)?, [0; inquiry::REPLY_BYTES]);
+    stream.set_read_timeout(Some(timeout))?;
+    stream.write_all(&inquiry::request(token, export))?;
+    stream.read_exact(&mut reply)?;
+    Ok(inquiry::answer(&reply))
 }
 
 /// Returns false if the kernel has this connection already.
@@ -118,18 +147,23 @@ impl Mapping {
         Some(Path::new("/dev").join(disk.file_name()?))
     }
 
-    /// Whether the device is gone, or fails a read as it does once its token has ended.
+    /// Whether the device is gone, or its gateway says that the token has ended. A read could wait for ever.
     pub fn is_dead(&self) -> bool {
-        let read = |device| File::open(device)?.read_exact(&mut [0]);
-        self.device().is_none_or(|device| {
-            self.is_connected() && read(device).is_err_and(|error| error.raw_os_error() == Some(libc::EIO))
-        })
+        self.device().is_none() || self.inquire("") == Some(Answer::Ended)
     }
 
-    /// While this is false, a read waits for the gateway's return.
-    fn is_connected(&self) -> bool {
-        let mut controllers = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        controllers.any(|it| fs::read(it.path().join("state")).is_ok_and(|state| state == b"live\n"))
+    /// Whether the gateway says that the token is for another disk or snapshot.
+    pub fn is_of_other_than(&self, export: &str) -> bool {
+        self.inquire(export) == Some(Answer::OtherExport)
+    }
+
+    /// Asks the gateway, if the kernel is connected to it.
+    fn inquire(&self, export: &str) -> Option<Answer> {
+        let is_live = |it: &PathBuf| fs::read(it.join("state")).is_ok_and(|state| state == b"live\n");
+        let address = fs::read_to_string(entries(&self.folder).find(is_live)?.join("address")).ok()?;
+        let part = |key| address.trim_end().split(',').find_map(|it| it.strip_prefix(key));
+        let portal = SocketAddrV4::new(part("traddr=")?.parse().ok()?, part("trsvcid=")?.parse().ok()?);
+        inquire(&self.token, export, portal, BRIEF_INQUIRY_TIMEOUT).ok()
     }
 
     /// Removes the device, unless something has it mounted or open.

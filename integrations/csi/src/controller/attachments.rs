@@ -1,11 +1,13 @@
 //! Attaching a volume to a node, and detaching it, which fences that node.
 
+use std::collections::HashMap;
+
 use paddock_admin_client::Client;
-use paddock_admin_types::NewAttachment;
+use paddock_admin_types::{Disk, NewAttachment};
 
 use super::Controller;
 use super::class::Class;
-use crate::access::{PORTAL, TOKEN};
+use crate::access::{PORTAL, TOKEN, UNWRITTEN};
 use crate::proto::{Access, Attach, Attached, Detach, Empty};
 use crate::services::{Outcome, required};
 
@@ -19,7 +21,15 @@ impl Controller {
         let writer = NewAttachment::writer(&wanted.volume, required(&wanted.node, "node id")?, LABEL);
         let issued = self.ask(|client| client.create_attachment(&NewAttachment { standby, ..writer }))?;
         let token = issued.attachment.token.unwrap_or_default();
-        Ok(Attached { attachment: [(TOKEN.into(), token), (PORTAL.into(), issued.portal)].into() })
+        let mut attachment = HashMap::from([(TOKEN.into(), token), (PORTAL.into(), issued.portal)]);
+        // The token comes first, since it keeps every other writer out.
+        let is_empty = |disk: Disk| disk.used_bytes == Some(0);
+        if self.ask(|client| {
+            Ok(client.disk(&wanted.volume)?.unwritten && is_empty(client.measure_disk(&wanted.volume)?))
+        })? {
+            attachment.insert(UNWRITTEN.into(), "true".into());
+        }
+        Ok(Attached { attachment })
     }
 
     /// Returns once the node can write no more, even if it is dead or cut off. Naming no node means all of them.

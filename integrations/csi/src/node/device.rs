@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom};
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -63,6 +63,35 @@ impl Device {
 
     pub(super) fn grow_views(&self) -> Outcome<()> {
         self.views().try_for_each(|view| run(Command::new("losetup").arg("--set-capacity").arg(view.0)))
+    }
+
+    /// The size of the device's ext4, if it has one.
+    pub(super) fn ext4_bytes(&self) -> Outcome<Option<u64>> {
+        let mut superblock = [[0; 4]; 256];
+        let file = File::open(&self.0).map_err(failed)?;
+        file.read_exact_at(superblock.as_flattened_mut(), 1024).map_err(failed)?;
+        let [magic, low_blocks, high_blocks, block_shift] =
+            [0x38, 0x4, 0x150, 0x18].map(|at| u64::from(u32::from_le_bytes(superblock[at / 4])));
+        let bytes = (high_blocks << 32 | low_blocks).saturating_mul(1024 << block_shift.min(6));
+        Ok((magic & 0xffff == 0xef53).then_some(bytes))
+    }
+
+    /// Repairs an ext4 that has recorded errors, as a boot does. XFS checks itself when it is mounted.
+    pub(super) fn check_file_system(&self) -> Outcome<()> {
+        const ERRORS_REMAIN: i32 = 4;
+        if self.ext4_bytes()?.is_none() {
+            return Ok(());
+        }
+        // Any other failure means that nothing was checked, as if the file system is newer than the program.
+        let check = Command::new("e2fsck").arg("-p").arg(&self.0).output().map_err(failed)?;
+        if check.status.code() != Some(ERRORS_REMAIN) {
+            return Ok(());
+        }
+        let said = String::from_utf8_lossy(&check.stdout);
+        Err(failed(format!(
+            "the file system is damaged; take a snapshot, and repair it with e2fsck: {}",
+            said.trim()
+        )))
     }
 
     /// Makes the file system that is mounted in `folder` fill the device, unless it is read-only.

@@ -17,7 +17,7 @@ use paddock_mapper::Mapping;
 use tonic::Status;
 
 use self::device::Device;
-use crate::access::{FileSystem, PORTAL, TOKEN};
+use crate::access::{FileSystem, PORTAL, TOKEN, UNWRITTEN};
 use crate::proto::usage::Unit;
 use crate::proto::{
     Access, Capabilities, Empty, Id, NodeGrown, NodeGrowth, Publish, Stage, Statistics, Usage, VolumePath,
@@ -45,7 +45,7 @@ impl Node {
         let (staging, access) = (path(&wanted.staging_path)?, Access::required(wanted.access.as_ref())?);
         let device = stage(staging, &wanted.attachment, access)?;
         if access.kind()?.is_some() {
-            // A clone may be larger than its source.
+            // An earlier call may have been interrupted just after it had mounted the volume.
             device.grow_file_system(staging)?;
         }
         Ok(Empty {})
@@ -143,7 +143,14 @@ fn stage(staging: &Path, attachment: &HashMap<String, String>, access: &Access) 
     unstage(staging, Some(token))?;
     fs::write(staging.join(TOKEN), token).map_err(failed)?;
     if let (Some(kind), Some(wanted)) = (kind, &access.file_system)
-        && let Err(refusal) = mount(&device, staging, kind, &wanted.options, access.is_read_only())
+        && let Err(refusal) = mount(
+            &device,
+            staging,
+            kind,
+            &wanted.options,
+            access.is_read_only(),
+            attachment.contains_key(UNWRITTEN),
+        )
     {
         // The kubelet does not unstage what it could not stage.
         unstage(staging, None)?;
@@ -152,19 +159,25 @@ fn stage(staging: &Path, attachment: &HashMap<String, String>, access: &Access) 
     Ok(device)
 }
 
-/// What is only to be read is neither formatted nor grown.
+/// What is only to be read is neither formatted, repaired nor grown.
 fn mount(
     device: &Device,
     folder: &Path,
     kind: FileSystem,
     options: &[String],
     is_read_only: bool,
+    was_unwritten: bool,
 ) -> Outcome<()> {
     let options = [options, is_read_only.then(|| "ro".to_owned()).as_slice()].concat();
     if !options.iter().flat_map(|it| it.split(',')).any(|it| it == "ro") {
-        format::format_if_blank(device, kind)?;
+        format::format_if_blank(device, kind, was_unwritten)?;
+        if kind == FileSystem::Ext4 {
+            device.check_file_system()?;
+        }
     }
-    mounts::mount(&device.0, folder, kind, &options)
+    mounts::mount(&device.0, folder, kind, &options)?;
+    // A clone may be larger than its source.
+    device.grow_file_system(folder)
 }
 
 /// A view goes only after its mount, since the next loop device gets its number.

@@ -6,7 +6,7 @@
 set -eu
 PATH=$PATH:/usr/sbin
 mkdir -p layer/bin layer/etc
-for program in "$1" busybox blkid losetup mkfs.ext4 mkfs.xfs modprobe mount resize2fs xfs_growfs; do
+for program in "$1" busybox blkid e2fsck losetup mkfs.ext4 mkfs.xfs modprobe mount resize2fs xfs_growfs; do
     install --strip "$(command -v "$program")" layer/bin/
     ldd "$(command -v "$program")" 2>/dev/null | grep -o '/[^ ]*' | xargs -I{} cp --parents {} layer
 done

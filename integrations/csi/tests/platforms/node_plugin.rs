@@ -7,7 +7,6 @@ use std::process::Command;
 use paddock_admin_types::NewAttachment;
 use paddock_dev::Cluster;
 use paddock_guest::{Guest, Image, succeed};
-use paddock_known_issue::expect_failure;
 use tokio::runtime::Builder;
 use tonic::transport::Channel;
 use tonic::{Response, Status};
@@ -35,6 +34,7 @@ fn the_node_plugin_changes_only_what_it_may() {
     a_raw_volume_that_is_published_read_only_refuses_writes(plugin);
     neither_data_nor_a_volume_for_reading_is_formatted(plugin);
     an_interrupted_formatting_is_repeated(plugin);
+    a_volume_that_cannot_grow_is_not_left_mounted_and_recorded_errors_are_repaired(plugin);
 }
 
 fn a_raw_volume_that_is_published_read_only_refuses_writes(plugin: &Plugin) {
@@ -74,7 +74,7 @@ fn neither_data_nor_a_volume_for_reading_is_formatted(plugin: &Plugin) {
     };
     check("data", Mode::OneNode, "seek=999 count=1");
     check("blank", Mode::OneNodeReads, "count=0");
-    expect_failure("it was formatted", || check("late-data", Mode::OneNode, "seek=20000 count=1"));
+    check("late-data", Mode::OneNode, "seek=20000 count=1");
 }
 
 /// Each `mkfs` leaves the disk as it is just before its last write, and fails.
@@ -94,6 +94,19 @@ fn an_interrupted_formatting_is_repeated(plugin: &Plugin) {
         stage().unwrap();
         plugin.host.run(&format!("test -e /{kind}/file"));
     }
+}
+
+fn a_volume_that_cannot_grow_is_not_left_mounted_and_recorded_errors_are_repaired(plugin: &Plugin) {
+    let (wanted, device) = plugin.volume("worn", access(Mode::OneNode, Some("ext4")));
+    plugin.host.run(&format!("mkfs.ext4 -q {device} 100M; debugfs -wR 'ssv state 3' {device}"));
+    plugin.host.write("/usr/local/sbin/resize2fs", "#!/bin/sh\nrm $0; exit 1");
+    let stage = || plugin.call(async |it| it.node_stage_volume(wanted.clone()).await);
+
+    stage().unwrap_err();
+    assert!(!plugin.host.attempt("mountpoint /worn").status.success(), "it was left mounted");
+
+    // Linux refuses to grow a file system that has recorded errors.
+    stage().unwrap();
 }
 
 struct Plugin {

@@ -302,6 +302,7 @@ pub(super) fn describe(view: &View, disk: &membership::Disk, used: &Used) -> Dis
         labels: describe_labels(&disk.labels),
         attached_to: disk.attached_to().and_then(name_of),
         restricted: disk.access.is_restricted(),
+        unwritten: view.is_unwritten(disk),
         private: disk.access == Access::Private,
         in_use: disk.ownership.protector().is_some(),
         held: disk.ownership.protector().is_some_and(|it| it.hold != Hold::Unneeded),

@@ -228,7 +228,17 @@ impl Server {
         } else if is_ahead() {
             Err(Refusal::Subsystem)
         } else {
-            Subsystem::find(token, &self.pool, lookup)
+            let look = |lookup: &mut _| {
+                let subsystem = Subsystem::find(token, &self.pool, lookup)?;
+                connect.check_inquiry(subsystem.export.as_ref().map(|(name, _)| name.as_str()))?;
+                Ok(subsystem)
+            };
+            match look(lookup) {
+                // The host may know that the token has just ended.
+                Err(Refusal::OtherExport) if self.barrier.has_passed(arrived) => look(lookup),
+                Err(Refusal::OtherExport) => Err(Refusal::Busy),
+                found => found,
+            }
         }
     }
 
