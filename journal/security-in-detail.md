@@ -36,7 +36,7 @@ A guest chooses its data, and a gateway its stamps. Neither choice decides what 
 ## A node that is broken into
 
 It runs as the user `paddock`, and gains no more on its host. Before each start, root gives that user the files that the configuration names.
-It follows no symbolic link on the way that root has not made itself, and refuses a file with further hard links. Leave `fs.protected_hardlinks` on, as Debian has it.
+It follows no symbolic link on the way that root has not made itself, and refuses a file with further hard links.
 
 ## Revocations
 

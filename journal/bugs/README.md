@@ -12,10 +12,10 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open in part
 
+- [One hypervisor could hang the gateway of all its host's guests](hypervisor-hangs-its-gateway.md)
 - [Cinder left a host its token when it had two attachments](cinder-leaves-a-shared-token.md)
 - [A corrupt log needed `force-quorum` if the blackout came just after an event](corrupt-log-just-after-an-event.md)
 - [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
-- [The CSI node plugin wrote volumes that it should have left alone](csi-writes-what-it-should-not.md)
 - [A block gave `EIO`, and then older data](failed-block-gives-older-data.md)
 - [A bit that flipped between two checks reached the guest](flipped-bit-reaches-the-guest.md)
 - [The hold on the format lapses with its one node](hold-on-the-format-lapses.md)
@@ -100,7 +100,6 @@ These files still tell of an open case, whose test now passes.
 - [A late removal destroyed snapshots that its caller had never seen](late-removal-destroys-unseen-snapshots.md)
 - [A long request that started off a block boundary tore blocks](long-request-tears-a-block.md)
 - [Status named the wrong disk for a lost block under a clone](lost-block-under-a-clone.md)
-- [`disk map` and `disk unmap` mistook their device](map-and-unmap-mistake-their-device.md)
 - [A node joined with a mistyped zone, and nothing said so](mistyped-zone-goes-unremarked.md)
 - [A drive that worked again stayed failed while guests waited for it](needed-drive-stays-failed.md)
 - [The guide's job made backups that could not be restored](nightly-job-builds-on-another-snapshot.md)
@@ -113,6 +112,10 @@ These files still tell of an open case, whose test now passes.
 - [Pings kept a replica's window shut for ever](pings-keep-a-window-shut.md)
 - [A project could lift an operator's limits, and store far more than its quota](project-escapes-its-limits-and-quota.md)
 - [A project's disk was open to every gateway](project-s-disk-is-open-to-every-gateway.md)
+- [Resets of its controller stopped a mapped disk with one stalled slot](nvme-resets-stop-a-disk.md)
+- [A token's vhost-user-blk socket could not be reached if its disk had a long name](token-s-socket-is-out-of-reach.md)
+- [The CSI node plugin wrote volumes that it should have left alone](csi-writes-what-it-should-not.md)
+- [`disk map` and `disk unmap` mistook their device](map-and-unmap-mistake-their-device.md)
 - [A project saw the names of other projects' disks](project-sees-other-projects-disks.md)
 - [A diff from `export --quick` applied to the wrong base](quick-diff-fits-another-base.md)
 - [Recovery ran below its cap after a drive was removed](removed-drives-share-the-recovery-cap.md)

@@ -98,7 +98,7 @@ fn describe(
     let (token, role, host) = (key(attachment), role(attachment), &attachment.host);
     format!(
         "token        {token}\nrole         {role} on {host}\nuri          {uri}\n\
-         vhost-user   {export}, in the gateway's vhost_folder\n\
+         vhost-user   {export}, in the gateway's vhost_folder; leave the disk's name out if the path is too long\n\
          nvme/tcp     {nqn} at {portal}\n\n\
          For QEMU:\n{qemu}\n\nFor libvirt:\n{libvirt}"
     )

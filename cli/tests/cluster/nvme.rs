@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::thread;
 
-use paddock_admin_types::IssuedAttachment;
+use paddock_admin_types::{IssuedAttachment, Location};
 use paddock_dev::Options;
 use paddock_nvme_client::{Command, Controller, Error, Queue};
 use rustix::thread::{Uid, set_thread_uid};
@@ -77,6 +77,37 @@ fn the_gateway_tells_its_host_whether_a_token_is_for_a_disk() {
     assert!(matches!(check("scratch"), Err(paddock_mapper::Error::OtherExport(_))));
     rig.withdraw(&issued);
     assert!(matches!(check("scratch"), Err(paddock_mapper::Error::NoDevice)));
+}
+
+/// Linux resets its controller at each timeout, and then repeats every request.
+#[test]
+fn resets_beside_a_stalled_slot_do_not_keep_a_host_from_the_other_slots() {
+    let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
+    rig.run("disk create vm 256M");
+    rig.settle();
+    let issued = rig.issue("vm --host g1");
+    let nodes_at = |offset: u64| rig.json::<Location>(&format!("disk locate vm {offset}")).replicas;
+    let victims = &nodes_at(0)[..2];
+    let healthy = (0..64).map(|it| it * 4 * MIB).find(|&at| !nodes_at(at).contains(&victims[0])).unwrap();
+    let mut host = connect(&issued);
+    host.io.call(&Command::write(healthy, &[1; 4096])).unwrap();
+    rig.kill(victims).unwrap();
+
+    let data = vec![2; 1 << 20];
+    for reset in 0..70 {
+        let new = Command::write(3 * MIB + reset * 4096, &data[..4096]);
+        for write in [Command::write(0, &data), Command::write(MIB, &data), new] {
+            host.io.submit(&write.with_id(1)).unwrap();
+        }
+        host.io.submit(&Command::read(healthy, 4096).with_id(2)).unwrap();
+        assert_eq!((host.io.complete().unwrap().id, host.io.data[0]), (2, 1));
+        drop(host);
+        host = connect(&issued);
+    }
+
+    rig.start(victims).unwrap();
+    host.io.call(&Command::write(0, &[3; 4096])).unwrap();
+    assert!(fetch(&mut host.io, &Command::read(0, 4096)) == [3; 4096]);
 }
 
 #[test]

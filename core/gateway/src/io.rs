@@ -110,7 +110,7 @@ impl Io {
         offset
     }
 
-    pub(crate) fn length(&self) -> u32 {
+    pub fn length(&self) -> u32 {
         match *self {
             Self::Write { ref data, .. } => data.len().try_into().expect("front ends bound a payload"),
             Self::Read { length, .. }

@@ -71,6 +71,7 @@ super::json! {
         #[serde(flatten)]
         pub attachment: DiskAttachment,
         /// DISK~TOKEN: the name to ask for over NBD, and that of the socket in the gateway's vhost_folder.
+        /// If that path has over 107 bytes, the socket ~TOKEN is there too.
         pub export: String,
         pub uri: String,
         /// Arguments for QEMU, quoted for a shell.

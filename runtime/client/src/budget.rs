@@ -118,9 +118,9 @@ impl Budgets<'_> {
         }
     }
 
-    /// Releases all that the client still holds.
-    pub(crate) fn release_all(&mut self) {
-        self.release(self.client.held_bytes);
+    /// Releases what the client holds beyond `kept` bytes.
+    pub(crate) fn release_all_but(&mut self, kept: usize) {
+        self.release(self.client.held_bytes.saturating_sub(kept));
     }
 
     fn held_bytes(&mut self) -> [&mut usize; 3] {
@@ -153,7 +153,7 @@ mod tests {
             let second_client = &mut ClientBudget::default();
             let mut same_disk = Budgets { worker: healthy.worker, disk: healthy.disk, client: second_client };
             assert!(!same_disk.can_afford(), "only one at a time");
-            healthy.release_all();
+            healthy.release_all_but(0);
         }
     }
 

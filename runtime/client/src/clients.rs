@@ -26,6 +26,9 @@ use crate::{
 
 /// Well above the number of connections that any client opens, and far below the limit on open files.
 const MAX_CLIENTS_PER_DISK: usize = 64;
+/// For clients that have closed, and whose requests wait for a slot. Each reset of an NVMe controller can add one, up to
+/// the depth of its queue.
+const MAX_CLOSED_CLIENTS_PER_DISK: usize = 1024;
 /// Applies only while the worker is out of memory, or stalled clients keep all of a disk's from another. Otherwise
 /// a client may stall for as long as it likes, since a paused VM looks just the same.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -144,7 +147,11 @@ impl Clients {
         self.disconnect_dead_clients(now, core, &name);
         core.note_fates(now, &name, keys::fate_of);
         let key = self.clients.vacant_key();
-        if self.disks.clients_of(&name).len() >= MAX_CLIENTS_PER_DISK {
+        let others = self.disks.clients_of(&name);
+        let closed = others
+            .iter()
+            .filter(|&&it| matches!(self.clients[it].stage, Stage::Disconnected(Ending::Closed)));
+        if others.len() - closed.take(MAX_CLOSED_CLIENTS_PER_DISK).count() >= MAX_CLIENTS_PER_DISK {
             tracing::warn!(disk = name, "hung up on a client: the disk has {MAX_CLIENTS_PER_DISK} already");
             return;
         }
@@ -466,11 +473,12 @@ impl Clients {
             .collect()
     }
 
-    /// Hangs up on a client at once. The I/O that it has submitted runs to its end.
+    /// Hangs up on a client at once. The I/O that it has submitted runs to its end, unless it gives that up.
     fn disconnect(&mut self, now: Time, core: &mut Gateway, key: usize, reason: &Disconnect) {
         let client = &mut self.clients[key];
         reason.log(&self.disks.by_key[client.usage.disk].name);
         let has_ended = client.has_ended();
+        let gives_up = matches!(&client.stage, Stage::Open(frontend) if frontend.gives_up_at_end());
         let ending = match &mut client.stage {
             Stage::Open(_) if has_ended => Ending::Closed,
             Stage::Open(frontend) => frontend.ending(),
@@ -482,16 +490,20 @@ impl Clients {
         if ending == Ending::Closed && !client.usage.is_idle() {
             core.begin_closing(now, client.usage.id);
         }
+        if gives_up {
+            self.context(now, core, key).1.give_up(|_| true);
+        }
         self.remove_if_finished(now, core, key);
     }
 
     /// Closes and forgets a client that is disconnected and has no I/O in flight.
     fn remove_if_finished(&mut self, now: Time, core: &mut Gateway, key: usize) {
         let (&mut Stage::Disconnected(ending), mut context) = self.context(now, core, key) else { return };
+        context.release_unused();
         if !context.usage.is_idle() {
+            self.may_receive = true;
             return;
         }
-        context.budgets().release_all();
         context.core.close(now, context.usage.id, ending);
         context.core.note_fates(now, &context.disk.name, keys::fate_of);
         self.disks.remove_client(self.clients.remove(key).usage.disk, key);

@@ -39,6 +39,8 @@ pub(crate) struct ClientUsage {
     pub(crate) disk: usize,
     pub(crate) budget: ClientBudget,
     in_flight: u32,
+    /// The memory of that I/O alone.
+    in_flight_bytes: usize,
 }
 
 struct InFlight {
@@ -46,6 +48,7 @@ struct InFlight {
     tag: usize,
     kind: IoKind,
     bytes: u32,
+    memory_bytes: usize,
     started: Time,
 }
 
@@ -72,7 +75,7 @@ impl WorkerResources {
 
 impl ClientUsage {
     pub(crate) fn new(id: ClientId, disk: usize) -> Self {
-        Self { id, disk, budget: ClientBudget::default(), in_flight: 0 }
+        Self { id, disk, budget: ClientBudget::default(), in_flight: 0, in_flight_bytes: 0 }
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -115,8 +118,18 @@ impl ClientContext<'_> {
     /// to [`Frontend::complete`](crate::Frontend::complete), with the same `tag`.
     pub fn submit(&mut self, tag: usize, io: Io) {
         let (client, kind, bytes) = (self.usage.id, IoKind::of(&io), io.data_bytes());
-        let ticket = self.worker.in_flight.insert(InFlight { client, tag, kind, bytes, started: self.now });
+        let RequestCost { memory_bytes, .. } =
+            if bytes > 0 { RequestCost::of_data(bytes) } else { RequestCost::of_range(io.length()) };
+        let ticket = self.worker.in_flight.insert(InFlight {
+            client,
+            tag,
+            kind,
+            bytes,
+            memory_bytes,
+            started: self.now,
+        });
         self.usage.in_flight += 1;
+        self.usage.in_flight_bytes += memory_bytes;
         self.worker.poll_until = self.worker.poll_until.max(self.disk.rhythm.begin(self.now));
         self.core.submit(self.now, client, ticket as u64, io);
     }
@@ -146,8 +159,15 @@ impl ClientContext<'_> {
         self.take(ticket);
     }
 
+    /// Releases the memory of a client that has gone, except what its I/O in flight still takes.
+    pub(crate) fn release_unused(&mut self) {
+        let kept = self.usage.in_flight_bytes;
+        self.budgets().release_all_but(kept);
+    }
+
     fn take(&mut self, ticket: usize) -> InFlight {
         self.usage.in_flight -= 1;
+        self.usage.in_flight_bytes -= self.worker.in_flight[ticket].memory_bytes;
         self.worker.poll_until = self.worker.poll_until.max(self.disk.rhythm.end(self.now));
         self.worker.in_flight.remove(ticket)
     }

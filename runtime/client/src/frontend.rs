@@ -78,6 +78,11 @@ pub trait Frontend: Send {
     /// A client that opens the disk next then does not count as a second one.
     fn has_hung_up(&self) -> bool;
 
+    /// Whether the protocol says that the requests of a connection end with it, so that nobody counts on them.
+    fn gives_up_at_end(&self) -> bool {
+        false
+    }
+
     /// Who ends the connection. The worker drops it right after this call.
     fn ending(&mut self) -> Ending {
         if self.has_hung_up() { Ending::Closed } else { Ending::Lost }

@@ -20,6 +20,7 @@ mod context;
 mod environment;
 mod exits;
 mod frontend;
+mod interrupter;
 pub mod keys;
 mod lookup;
 mod open_disks;

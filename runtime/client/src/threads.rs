@@ -8,6 +8,7 @@ use paddock_types::DriveId;
 use paddock_wire::Request;
 
 use crate::Environment;
+use crate::interrupter::interrupt_long_turns;
 use crate::packing::Packing;
 use crate::thread::Thread;
 use crate::worker::{Command, Worker};
@@ -56,7 +57,8 @@ impl Threads {
         let (thread, mailbox) = Thread::new(index, self.clone())?;
         let stopwatch = Arc::new(Stopwatch::default());
         let watched = stopwatch.clone();
-        let run = Box::new(move || thread.run(&stopwatch));
+        let clock = self.environment.clock();
+        let run = Box::new(move || interrupt_long_turns(&stopwatch, clock, || thread.run(&stopwatch)));
         self.environment.spawn_thread(format!("gateway-{index}"), watched, run)?;
         Ok(place.insert(mailbox).clone())
     }

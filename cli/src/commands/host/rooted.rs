@@ -5,9 +5,9 @@
 //! descriptors, and only root's own links are followed.
 
 use std::ffi::OsStr;
-use std::fs::Metadata;
+use std::fs::{self, Metadata};
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
@@ -90,11 +90,19 @@ impl Walk {
             }
             entry => entry?,
         };
+        self.follow(folder, name, entry)
+    }
+
+    /// Checks the entry that was opened under this name, and follows it if it is a symbolic link.
+    fn follow(&mut self, folder: OwnedFd, name: &OsStr, entry: OwnedFd) -> io::Result<OwnedFd> {
         let found = rustix::fs::fstat(&entry)?;
         let refusal = |what| Err(io::Error::other(format!("{} {what}", name.display())));
         match FileType::from_raw_mode(found.st_mode) {
             FileType::Directory => Ok(entry),
             _ if found.st_nlink > 1 => refusal("has further hard links"),
+            _ if !has_kept_name(&folder, name, &entry)? => {
+                refusal("was moved or removed just as it was opened")
+            }
             FileType::Symlink if found.st_uid != 0 => refusal(FOREIGN_LINK),
             FileType::Symlink if self.links == MAX_LINKS => Err(Errno::LOOP.into()),
             FileType::Symlink => {
@@ -108,5 +116,38 @@ impl Walk {
             }
             _ => Ok(entry),
         }
+    }
+}
+
+/// A hard link that was removed after it had been opened no longer shows in its file's count of links.
+fn has_kept_name(folder: &OwnedFd, name: &OsStr, entry: &OwnedFd) -> io::Result<bool> {
+    let [folder, entry] =
+        [folder, entry].map(|it| PathBuf::from(format!("/proc/self/fd/{}", it.as_raw_fd())));
+    // A removal lowers the count before it takes the name away, and keeps readers out of the folder meanwhile.
+    fs::read_dir(&folder)?.next().transpose()?;
+    Ok(entry.read_link()? == folder.read_link()?.join(name))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+
+    use super::*;
+
+    #[test]
+    fn a_hard_link_is_refused_although_it_is_removed_just_after_it_was_opened() {
+        let folder = tempfile::tempdir().unwrap();
+        let [secret, link] = ["secret", "link"].map(|name| folder.path().join(name));
+        let open = |path: &Path| OwnedFd::from(File::open(path).unwrap());
+        let follow = |name: &str, entry| {
+            Walk { creates: false, links: 0 }.follow(open(folder.path()), name.as_ref(), entry)
+        };
+        fs::write(&secret, "").and_then(|()| fs::hard_link(&secret, &link)).unwrap();
+        let entry = open(&link);
+
+        fs::remove_file(link).unwrap();
+
+        assert!(follow("link", entry).is_err());
+        follow("secret", open(&secret)).unwrap();
     }
 }

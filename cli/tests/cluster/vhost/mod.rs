@@ -13,11 +13,9 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
 
 pub(crate) use self::bridge::bridge;
 use paddock_admin_types::Disk;
-use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Disks, Uri};
 use rustix::process::Pid;
 
@@ -60,9 +58,9 @@ fn a_hypervisor_that_makes_its_interrupts_block_does_not_hang_the_gateway() {
     hypervisor.kick();
     hypervisor.await_success();
 
-    hypervisor.stream.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
-    expect_failure("the worker hangs", || hypervisor.await_turn().expect("the worker hangs"));
+    await_hang_up(&mut hypervisor.stream);
     rustix::io::read(&hypervisor.call, &mut [0; 8]).unwrap();
+    hypervisor.reconnect(&rig.vhost_socket("g1", "vm")).unwrap();
 }
 
 /// The gateway has noted in it how many queues there are, before it had the log.
@@ -142,6 +140,20 @@ fn a_new_token_gets_its_socket_after_a_restart_beside_another_socket() {
     rig.client("vm").write(0, &[1]).unwrap();
 
     Hypervisor::connect(&rig.token_socket("g1", &rig.issue("vm --host g1").export));
+}
+
+#[test]
+fn a_token_of_a_disk_with_the_longest_name_gets_a_socket_that_can_be_reached() {
+    let (rig, name) = (small_cluster(1), "x".repeat(128));
+    rig.offer_vhost("g1", "");
+    rig.run(&format!("disk create {name} 4M"));
+    let issued = rig.issue(&format!("{name} --host g1"));
+
+    let mut hypervisor = Hypervisor::connect(&rig.token_socket("g1", &issued.export[name.len()..]));
+
+    hypervisor.queue(true);
+    hypervisor.kick();
+    hypervisor.await_success();
 }
 
 /// To that gateway, a VM that has ended looks just like one that has shut its socket and will reconnect.

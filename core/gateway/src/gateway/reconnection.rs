@@ -17,6 +17,8 @@
 //! A snapshot reads the whole disk. So a connection that may have been given up before one writes nothing after it.
 //! The same goes for a read on the other side of a migration, of which this gateway does not know the bytes.
 
+use std::collections::BTreeSet;
+
 use paddock_membership::{Disk, Key};
 use paddock_types::Time;
 
@@ -47,8 +49,12 @@ impl Gateway {
         let given_up = (self.requests.iter())
             .filter(|(_, request)| request.client == client && has_given_up(request.tag))
             .map(|(number, _)| number);
-        for number in Vec::from_iter(given_up) {
+        let given_up = BTreeSet::from_iter(given_up);
+        for &number in &given_up {
             self.requests.get_mut(number).expect("it was just listed").is_given_up = true;
+        }
+        if self.clients.get(&client).is_some_and(|it| it.has_left) {
+            self.withdraw_given_up(&given_up);
         }
         if let Some((disk, None)) = self.clients.get(&client).and_then(|client| client.target) {
             self.timers.insert((now, disk));

@@ -132,6 +132,10 @@ impl Protocol for Open {
         true
     }
 
+    fn gives_up_at_end(&self) -> bool {
+        true
+    }
+
     fn announce_growth(&mut self, export: Export) -> bool {
         self.set_export(export);
         true

@@ -188,6 +188,10 @@ impl<P: Protocol> Frontend for Connection<P> {
         self.socket.has_hung_up()
     }
 
+    fn gives_up_at_end(&self) -> bool {
+        self.protocol.gives_up_at_end()
+    }
+
     fn ending(&mut self) -> Ending {
         if self.input != Input::Ended && !self.socket.has_hung_up() {
             return Ending::Lost;

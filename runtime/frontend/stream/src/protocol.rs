@@ -29,6 +29,11 @@ pub trait Protocol: Send {
     /// See [`Frontend::announce_growth`](paddock_client::Frontend::announce_growth).
     fn announce_growth(&mut self, export: Export) -> bool;
 
+    /// See [`Frontend::gives_up_at_end`](paddock_client::Frontend::gives_up_at_end).
+    fn gives_up_at_end(&self) -> bool {
+        false
+    }
+
     /// What it means that the other side has ended the connection. `rest` is the start of what was never decoded.
     fn ending(&self, rest: &[u8]) -> Ending;
 }

@@ -2,7 +2,7 @@
 
 use std::borrow::{Borrow, BorrowMut};
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
@@ -81,7 +81,9 @@ impl Queue {
         if let Some(call) = &mut self.call
             && self.ring.take_interrupt()
         {
-            call.write_all(&1_u64.to_ne_bytes()).map_err(VhostError::Interrupt)?;
+            // If the hypervisor has made this block, a signal ends it, after which `write_all` would try again.
+            rustix::io::write(call, &1_u64.to_ne_bytes())
+                .map_err(|error| VhostError::Interrupt(error.into()))?;
         }
         Ok(published)
     }
