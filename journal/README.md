@@ -153,5 +153,6 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Runs at scale](runs-at-scale.md) | How did 600 nodes fare, on one machine and on 120? |
 | [Earlier audits](earlier-audits.md) | What did each run of the audit find? |
 | [Security in detail](security-in-detail.md) | What bounds a hostile gateway, and how does a revocation spread? |
+| [What credentials can still do](powers-of-credentials.md) | Which powers of a limited or stolen credential break no promise, and which are open? |
 | [The promises in detail](promises-in-detail.md) | Exactly where do the promises about full and old drives end? |
 | [Waits](waits.md) | Where does Paddock wait by design, and which test shows each case? |

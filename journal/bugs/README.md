@@ -116,6 +116,7 @@ These files still tell of an open case, whose test now passes.
 - [A token's vhost-user-blk socket could not be reached if its disk had a long name](token-s-socket-is-out-of-reach.md)
 - [The CSI node plugin wrote volumes that it should have left alone](csi-writes-what-it-should-not.md)
 - [`disk map` and `disk unmap` mistook their device](map-and-unmap-mistake-their-device.md)
+- [A read-only token let its host write](read-only-token-lets-its-host-write.md)
 - [A project saw the names of other projects' disks](project-sees-other-projects-disks.md)
 - [A diff from `export --quick` applied to the wrong base](quick-diff-fits-another-base.md)
 - [Recovery ran below its cap after a drive was removed](removed-drives-share-the-recovery-cap.md)

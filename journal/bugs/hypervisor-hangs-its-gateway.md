@@ -30,4 +30,4 @@ A thread for each of the gateway's, which wakes ten times a second, and a handle
 
 ## Test
 
-*cluster* `a_hypervisor_that_makes_its_interrupts_block_does_not_hang_the_gateway`
+*cluster* `a_hypervisor_that_makes_its_interrupts_block_does_not_hang_the_gateway`, and the expected failure `as_root_a_hypervisor_that_passes_a_file_which_never_answers_does_not_hang_the_gateway`.

@@ -348,6 +348,37 @@ fn a_project_s_disk_cannot_be_opened_at_a_gateway_that_it_was_never_given_to() {
 }
 
 #[test]
+fn a_host_with_only_a_read_only_token_reads_a_private_disk_without_ever_attaching_it() {
+    let rig = Rig::with(&Options { nodes: 3, gateways: 2, ..rig::options() });
+    Limited::join(&rig, "shop-script", "--project shop").run("disk create web 16M");
+    let (open, disk) = (crate::tokens::open, || rig.admin().disk("web").unwrap());
+    let issued = rig.issue("web --host g1 --read-only --label reader");
+    for (byte, host) in [(1, "g2"), (2, "g1"), (3, "g2")] {
+        let mut earlier = open(&issued).unwrap();
+        let token = rig.issue(&format!("web --host {host}"));
+        let mut writer = open(&token).unwrap();
+        writer.write(0, &[byte]).unwrap();
+        assert_eq!(earlier.read(0, 1).ok(), (host == "g1").then(|| vec![byte]));
+        // This leaves the disk unclean, which a node must mend.
+        rig.withdraw(&token);
+        drop((earlier, writer));
+
+        let mut reader = open(&issued).unwrap();
+        assert_eq!(reader.read(0, 1).unwrap(), [byte]);
+        rig::until("the disk is clean", || !disk().unclean);
+        rig.run(&format!("disk snapshot web {byte}"));
+        assert_eq!(reader.read(0, 1).unwrap(), [byte]);
+    }
+
+    let generation = disk().generation;
+    rig.kill(&["g1", "n3"]).unwrap();
+    rig.start(&["g1"]).unwrap();
+    rig::until("the gateway is back", || open(&issued).is_ok());
+    assert_eq!(open(&issued).unwrap().read(0, 1).unwrap(), [3]);
+    assert_eq!(disk().generation, generation, "the host has attached the disk, and so could write it");
+}
+
+#[test]
 fn a_token_opens_a_private_disk_or_snapshot_at_a_gateway_that_is_not_trusted() {
     let rig = small();
     let shop = Limited::join(&rig, "shop-script", "--project shop");

@@ -8,7 +8,7 @@ use std::iter;
 use paddock_types::{DiskId, GatewayId, LayerId, Peer};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, State};
+use crate::{Disk, Role, State};
 
 // Restricted access is off by default, because opening a disk is all that one VM on one host needs. With it a broken
 // hypervisor cannot read other hosts' disks, and a second VM is refused before it starts. Attach disks wherever a
@@ -104,6 +104,15 @@ impl State {
         disk.access != Access::Private
             || trust().is_some_and(|(projects, project)| projects.contains(project))
             || self.is_of_node(gateway)
+    }
+
+    /// Whether read-only tokens are all that the gateway has for a private disk. It may then not attach the disk, since
+    /// the replicas cannot tell an attached gateway's repairs from other writes. It reads as a migration's destination does.
+    pub fn may_only_read(&self, gateway: GatewayId, disk: &Disk) -> bool {
+        !self.is_trusted_with(gateway, disk)
+            && !disk.ownership.is_destination(gateway)
+            && disk.attachment.is_none_or(|it| it.gateway != gateway)
+            && disk.ownership.records().iter().all(|it| it.host != gateway || it.role == Role::Reader)
     }
 
     /// The gateways that the project trusts with all its disks.

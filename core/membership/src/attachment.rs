@@ -66,7 +66,9 @@ impl State {
     /// because that is how it fences a write that it must fail (quorum-write rule).
     pub fn may_attach(&self, disk: &Disk, to: GatewayProcess) -> bool {
         disk.attachment == Some(to)
-            || (disk.ownership.is_owned_by(to) && !self.is_switching_over(disk))
+            || (disk.ownership.is_owned_by(to)
+                && !self.is_switching_over(disk)
+                && !self.may_only_read(to.gateway, disk))
             || self.may_switch_over(disk, to)
     }
 
@@ -84,7 +86,7 @@ impl State {
         let awaits_check = disk.history.needs_seal() || self.needs_to_be_clean(disk);
         (disk.history.pending_recovery().is_some() || (will_be_unclean && awaits_check))
             && !self.is_switching_over(disk)
-            && self.connected_owner(disk).is_none()
+            && self.connected_owner(disk).is_none_or(|it| self.may_only_read(GatewayId::of(&it.name), disk))
             && disk.attachment.is_none_or(abandoned)
     }
 
@@ -97,9 +99,11 @@ impl State {
     ///
     /// An orphan write that is damaged has no good copy from which to repair it. Only a consistency check
     /// undoes it. Without one, the damage would be reported for as long as no guest opens the disk.
-    /// And the reads of a migration's destination wait for the check.
+    /// And the reads of a migration's destination wait for the check, as do those of a host that may only read.
     fn needs_to_be_clean(&self, disk: &Disk) -> bool {
-        self.has_damaged_top(disk) || disk.ownership.standby().is_some()
+        self.has_damaged_top(disk)
+            || disk.ownership.owner().is_some_and(|it| self.may_only_read(it.host, disk))
+            || disk.ownership.standby().is_some()
     }
 
     /// Whether this gateway, as part of a node, should attach the disk in the background now.

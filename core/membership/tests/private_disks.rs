@@ -70,11 +70,12 @@ fn a_snapshot_s_token_gives_its_host_neither_later_data_nor_the_right_to_write()
 }
 
 #[test]
-fn a_host_keeps_no_right_to_a_private_disk_after_its_last_token() {
+fn a_host_writes_a_private_disk_only_with_a_writer_s_token_and_keeps_no_right_after_its_last_token() {
     for role in [Role::Reader, Role::Writer] {
         let (mut cluster, host) = with_private_disk();
         let token = cluster.issue(host, None, role);
-        cluster.connect(host, Key::Token(token)).and_then(|()| cluster.attach(host)).unwrap();
+        cluster.connect(host, Key::Token(token)).unwrap();
+        assert_eq!(cluster.attach(host).is_ok(), role == Role::Writer, "a reader's host can write");
         cluster.order(cluster.step(host, Key::Token(token), Step::End)).unwrap();
         assert_eq!(cluster.reads_of(host), [true; 3]);
         _ = cluster.order(cluster.step(host, vm_on(host), Step::Connect));

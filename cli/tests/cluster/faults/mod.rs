@@ -2,7 +2,7 @@
 
 mod blackouts;
 mod culprits;
-mod drives;
+pub(crate) mod drives;
 mod fencing;
 mod network;
 mod overload;

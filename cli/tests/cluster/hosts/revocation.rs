@@ -465,10 +465,24 @@ fn a_gateway_whose_credential_was_issued_under_a_fast_clock_is_revoked() {
 
 #[test]
 fn a_credential_that_was_issued_under_a_fast_clock_and_never_used_is_revoked() {
+    assert_unused_credential_is_revoked(Serial(0));
+}
+
+/// `credential issue --force` takes the basis from one node, up to its own clock.
+#[test]
+fn a_credential_that_a_liar_gave_its_basis_under_a_fast_clock_is_revoked() {
+    expect_failure("still works", || assert_unused_credential_is_revoked(Serial(u64::MAX)));
+}
+
+fn assert_unused_credential_is_revoked(basis: Serial) {
     let site = Site::with_nodes(1);
     let tomorrow = Serial(Serial::now().0 + 24 * 3600 * 1_000_000);
     let authority = Authority::load(&site.path("n1/authority.pem")).unwrap();
-    authority.issue_with(Role::Admin, "ada", tomorrow).unwrap().save(&site.path("ada.pem")).unwrap();
+    authority
+        .issue_after(Role::Admin, "ada", tomorrow, basis.min(tomorrow), &Default::default())
+        .unwrap()
+        .save(&site.path("ada.pem"))
+        .unwrap();
 
     site.run("credential revoke admin ada --force --yes");
 

@@ -141,6 +141,10 @@ impl Hypervisor {
         self.await_answer();
     }
 
+    pub(super) fn give_call(&self, call: &File) {
+        self.send(SET_VRING_CALL, &[0], Some(call)).unwrap();
+    }
+
     pub(super) fn ask_for_features(&self) {
         self.send(GET_FEATURES, &[], None).unwrap();
     }

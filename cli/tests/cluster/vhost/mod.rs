@@ -13,9 +13,11 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 pub(crate) use self::bridge::bridge;
 use paddock_admin_types::Disk;
+use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Disks, Uri};
 use rustix::process::Pid;
 
@@ -61,6 +63,22 @@ fn a_hypervisor_that_makes_its_interrupts_block_does_not_hang_the_gateway() {
     await_hang_up(&mut hypervisor.stream);
     rustix::io::read(&hypervisor.call, &mut [0; 8]).unwrap();
     hypervisor.reconnect(&rig.vhost_socket("g1", "vm")).unwrap();
+}
+
+#[test]
+fn as_root_a_hypervisor_that_passes_a_file_which_never_answers_does_not_hang_the_gateway() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 4M");
+    let mut hypervisor = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    let (file, _file_system) = crate::faults::drives::fuse::silent_file(&rig.dir().join("silent"));
+
+    hypervisor.give_call(&file);
+
+    hypervisor.stream.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+    let is_silent =
+        hypervisor.await_turn().is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock);
+    expect_failure("the worker hangs", || assert!(!is_silent, "the worker hangs"));
 }
 
 /// The gateway has noted in it how many queues there are, before it had the log.

@@ -153,7 +153,8 @@ impl Admissions {
             None => opening.probed = None,
         }
         let Some(record) = self.reported(cx, status, connection) else { return Decision::Wait(None) };
-        if snapshot.is_none() && record.role != Role::Standby && disk.attachment != Some(cx.me) {
+        let is_unattached = record.role == Role::Standby || cx.view.may_only_read(cx.me.gateway, disk);
+        if snapshot.is_none() && !is_unattached && disk.attachment != Some(cx.me) {
             return Decision::Wait(None);
         }
         let base = self.requested_base(cx, connection);
@@ -301,7 +302,9 @@ fn probe_owner(
     };
     opening.probed = Some((disk.generation, before));
     let give_up_at = opening.give_up_at(cx);
-    let can_answer = rival.is_some_and(|it| it.hold == Hold::Unneeded && it.role != Role::Standby);
+    let can_answer = rival.is_some_and(|it| {
+        it.hold == Hold::Unneeded && it.role != Role::Standby && !cx.view.may_only_read(it.host, disk)
+    });
     if cx.now >= give_up_at || (can_answer && disk.probes_answered > before) {
         Decision::Refuse(error)
     } else if !can_answer && disk.probes > before {

@@ -158,7 +158,7 @@ impl DiskAttachment {
         let awaits_seal = may_seal(disk) && !self.is_quiesce_postponed;
         let is_writable = self.stage.may_write() && !cx.view.is_switching_over(disk) && !awaits_seal;
         if disk.ownership.is_owned_by(cx.me) {
-            return is_writable;
+            return is_writable || (!piece.purpose.writes() && cx.view.may_only_read(cx.me.gateway, disk));
         }
         // A migration's target reads under whatever generation the disk has, and writes nothing before the
         // switch-over.
@@ -294,7 +294,11 @@ impl DiskAttachment {
         let is_for_clients = match role {
             // The client's key has just been proposed. The attachment follows it without waiting, which saves
             // a round trip to the voters.
-            Role::Outsider => self.demand == Demand::Opening && !disk.ownership.is_destination(to.gateway),
+            Role::Outsider => {
+                self.demand == Demand::Opening
+                    && !disk.ownership.is_destination(to.gateway)
+                    && !cx.view.may_only_read(to.gateway, disk)
+            }
             // Attaching would complete the migration, for a write that has been given up.
             Role::Destination(_) if cx.view.is_switching_over(disk) && !self.has_deferred_write() => false,
             Role::Owner(_) | Role::Destination(_) => self.has_guests() && cx.view.may_attach(disk, to),

@@ -15,7 +15,7 @@ pub(crate) enum IoTarget {
     /// A disk that is attached here.
     Disk(FencingToken),
     /// A disk that a key of this host is attached to, and that this process has not attached. A migration's target
-    /// reads it under its owner's generation, and does not write it.
+    /// reads it under its owner's generation, and does not write it. So does a host that may only read.
     Unattached(FencingToken),
     Snapshot {
         disk: DiskId,

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use paddock_known_issue::expect_failure;
 use paddock_sim::story::{Block, Cluster, HostId, Sim};
 use paddock_types::{BlockRange, Blocks, Digest, DigestKey, ObjectId, ObjectIndex, Stamp, Version};
 use paddock_wire::{Group, Query, Refusal, ReplyBody, RequestBody, Summary, Target};
@@ -131,10 +132,19 @@ impl Attack {
 
 #[test]
 fn a_gateway_that_computes_digests_itself_cannot_make_an_object_look_empty() {
+    attack_with_key(DigestKey([0; 16]));
+}
+
+/// A node keeps the key after its revocation.
+#[test]
+fn a_gateway_that_has_the_key_of_a_revoked_node_cannot_make_an_object_look_empty() {
+    expect_failure("cancel out", || attack_with_key(paddock_page_store::Keys::PREDICTABLE.digests));
+}
+
+fn attack_with_key(key: DigestKey) {
     let mut attack = Attack::new();
-    let guessed = DigestKey([0; 16]);
     let stamps = stamps_that_cancel(|block, sequence| {
-        Digest::of_block(guessed, attack.object, block, attack.version(sequence)).low_bits()
+        Digest::of_block(key, attack.object, block, attack.version(sequence)).low_bits()
     });
     attack.assert_fails_with(&stamps);
 }

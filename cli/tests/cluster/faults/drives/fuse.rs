@@ -32,14 +32,34 @@ const INTERRUPT: u32 = 36;
 
 /// Mounts the medium over a new file. It is served until it is unmounted and closed.
 pub(super) fn mount(medium: Arc<Mutex<Medium>>, path: &Path) {
+    let (cuts, kernel) = (medium.lock().unwrap().cuts, mount_unserved(path));
+    thread::spawn(move || serve(kernel, &medium, cuts));
+}
+
+/// A file whose file system answers nothing more, until the second value is dropped. Even closing it waits till then.
+pub(crate) fn silent_file(path: &Path) -> (File, File) {
+    let (mut kernel, mut buffer) = (mount_unserved(path), vec![0; 2 * MAX_WRITE_BYTES as usize]);
+    let file = thread::scope(|scope| {
+        let opening = scope.spawn(|| File::open(path).unwrap());
+        while word(&buffer, 1) != OPEN {
+            assert!(kernel.read(&mut buffer).unwrap() >= HEADER_BYTES);
+            reply(&mut kernel, &buffer, describe(word(&buffer, 1)));
+        }
+        opening.join().unwrap()
+    });
+    rustix::mount::unmount(path, rustix::mount::UnmountFlags::DETACH).unwrap();
+    (file, kernel)
+}
+
+fn mount_unserved(path: &Path) -> File {
     let kernel = File::options().read(true).write(true).open("/dev/fuse").expect("this test needs FUSE");
     File::create(path).unwrap();
     let options = "fd=0,rootmode=100600,user_id=0,group_id=0";
     let mut mount = Command::new("mount");
     mount.args(["--internal-only", "--no-canonicalize", "--no-mtab", "-t", "fuse", "-o", options, "drive"]);
-    let (cuts, ours) = (medium.lock().unwrap().cuts, kernel.try_clone().unwrap());
+    let ours = kernel.try_clone().unwrap();
     succeed(mount.arg(path).stdin(kernel));
-    thread::spawn(move || serve(ours, &medium, cuts));
+    ours
 }
 
 fn serve(mut kernel: File, medium: &Mutex<Medium>, cuts: usize) {
@@ -59,10 +79,14 @@ fn serve(mut kernel: File, medium: &Mutex<Medium>, cuts: usize) {
             operation @ (READ | WRITE | FSYNC) => transfer(medium, cuts, operation, body),
             operation => describe(operation),
         };
-        let (error, body) = answer.map_or_else(|errno| (-errno.raw_os_error(), Vec::new()), |body| (0, body));
-        let length = u32::try_from(16 + body.len()).unwrap();
-        _ = kernel.write(&[&length.to_ne_bytes(), &error.to_ne_bytes(), &header[8..16], &body].concat());
+        reply(&mut kernel, header, answer);
     }
+}
+
+fn reply(kernel: &mut File, header: &[u8], answer: Result<Vec<u8>, Errno>) {
+    let (error, body) = answer.map_or_else(|errno| (-errno.raw_os_error(), Vec::new()), |body| (0, body));
+    let length = u32::try_from(16 + body.len()).unwrap();
+    _ = kernel.write(&[&length.to_ne_bytes(), &error.to_ne_bytes(), &header[8..16], &body].concat());
 }
 
 fn transfer(medium: &Mutex<Medium>, cuts: usize, operation: u32, body: &[u8]) -> Result<Vec<u8>, Errno> {

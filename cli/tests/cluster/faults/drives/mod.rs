@@ -4,7 +4,7 @@ mod alone;
 mod changes;
 mod displaced;
 mod drive;
-mod fuse;
+pub(crate) mod fuse;
 mod medium;
 mod moved;
 
