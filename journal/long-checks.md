@@ -84,3 +84,8 @@ Of the seeds from 6,000,000, on the cores of ba4d5b32, 91,765 passed, 8,222 were
 ## The last whole run of the tests
 
 Two tests failed. One showed that a repeated `disk apply` had got another error code, so the code was put back. The other counted 17 jobs of `transports`, which now has 18.
+
+## Six mutants that had come to survive
+
+Each was hidden by a second guard, and none showed a bug. The two of flattenings were hidden by the search for old copies, the offered entries by a process's doubt after its lease, and the late notice of a move by the leader, which drops stale proposals.
+The needless refusal was hidden because a silent drive is now waited for. Those five mutants now take out both guards. The newcomer that is not passed on is caught by another story.

@@ -38,9 +38,11 @@ fn a_late_notice_of_a_move_that_was_called_off_does_not_count_for_the_next() {
 
     set_intent(&mut cluster, first.outgoing_replica, Intent::Drain);
     cluster.wait_until(|cluster| cluster.incoming_replica(block) == Some(first.incoming_replica));
+    let second = cluster.slot(block).moving;
     cluster.release(first.handover);
     cluster.run_for(cluster.lease());
     cluster.audit();
+    assert_eq!(cluster.slot(block).moving, second, "the notice has ended a pass");
     assert!(cluster.replicas(block).contains(&first.outgoing_replica));
 }
 
