@@ -304,6 +304,16 @@ my sub may_run_on ($scfg, $disk, $host) {
     return 0;
 }
 
+# Runs a command that may begin a migration. Proxmox names the source when it starts a VM that migrates. Anything else,
+# such as a copy, brings no guest's memory.
+my sub paddock_from_source ($scfg, $disk, @command) {
+    return paddock_unless(qr/^replaced_vm_may_run$/, $scfg, @command, $disk) // do {
+        my $source = $ENV{PVE_MIGRATED_FROM} || paddock($scfg, qw(disk info), $disk)->{attached_to} // '';
+        # The match is for taint mode.
+        paddock($scfg, @command, (map {"--from=$_"} $source =~ /(.+)/), $disk);
+    };
+}
+
 # If another host uses the disk, this one becomes its standby, which takes the disk with its first write. A copy only
 # reads, and so takes nothing. After a host's death, its VM must get all its disks at once, as their only client.
 sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
@@ -315,7 +325,7 @@ sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@* or return 1;
     if ($writer->{host} ne $host) {
         return 1 if !$writer->{token} && !may_run_on($scfg, $disk, $writer->{host});
-        paddock($scfg, qw(disk migrate --to), $host, $disk);
+        paddock_from_source($scfg, $disk, qw(disk migrate --to), $host);
     } elsif ($writer->{token}) {
         # The disk was mapped when this host went down.
         $class->unmap_volume($storeid, $scfg, $volname);
@@ -335,7 +345,7 @@ sub deactivate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) 
 
 sub map_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my $export = export_of($storeid, $volname, $snapshot);
-    my $mapped = paddock($scfg, qw(disk map --standby --host), PVE::INotify::nodename(), $export);
+    my $mapped = paddock_from_source($scfg, $export, qw(disk map --standby --host), PVE::INotify::nodename());
     # The link leads through the UUID, since the kernel gives a removed device's name to the next.
     my $stable = "/dev/disk/by-id/nvme-uuid.$mapped->{uuid}";
     system(qw(udevadm wait --timeout 60), $stable) == 0 or die "udev has not made $stable\n";

@@ -24,6 +24,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [Fifteen mutants survived](mutants-survive.md)
 - [A named client that resumes at another gateway revokes its own name](name-that-moves-revokes-itself.md)
 - [The Proxmox plugin failed at starts, restarts and shutdowns](proxmox-calls-in-another-order.md)
+- [After `force-quorum`, a VM reconnected to another disk](guest-reconnects-to-another-disk.md)
 - [A readmission let a replaced VM write again](readmission-lets-a-replaced-guest-in.md)
 - [A removed snapshot keeps its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
 - [A VM that had lost its disk got it back by migrating](replaced-guest-migrates-back-in.md)

@@ -24,9 +24,15 @@ Forgetting only the oldest names was rejected, because an idle VM has the oldest
 
 A program that has lost a disk needs a restart, a name or `--force`. Each `readmit` can add 64 names to what the state keeps for one disk and host. A gateway cannot add more by itself.
 
+## `--force`
+
+It still let a replaced VM in. It is now the command `ReadmitPrograms`, which forgets only the processes that are no hypervisors. A hypervisor ends with its VM, and a name is new at each start, so neither needs it.
+Before format 3 it is refused if it would forget any other key. *cluster* `a_replaced_guest_beside_its_successor_gets_in_neither_by_force_nor_by_a_migration_from_their_host` fails without this.
+
 ## What remains
 
-`--force` still lets a replaced VM in, as it says. Nothing makes it necessary any more.
+With `--force`, a program gets in although it may still work for its old guest. One that reconnects for that guest and one that opens the disk for the next send the same bytes from the same process.
+For the same reason a plain `readmit` cannot let such a program in, although a script that plays many guests would like that.
 
 ## Test
 

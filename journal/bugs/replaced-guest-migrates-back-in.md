@@ -16,22 +16,38 @@ The command first waits up to three seconds for a running gateway to report such
 That first fix left `attachment create --standby` out. An independent test of the fix migrated a replaced QEMU with such a token, and it overwrote its successor's data.
 Both commands now share the wait and the check. The drivers always ask for a standby, so a token is checked only if the disk has a guest on another host. A repeat that finds its token begins no migration, and passes.
 
-An option that names the source was rejected, since scripts would not pass it.
+An option that names the source was rejected at first, since scripts would not pass it. That was wrong. Independent tests got past the check with a token, a rename and a readmission.
+They also showed it refusing innocent VMs: one that Proxmox had recovered, and those of a disk with a killed named source, or with a client of an earlier disk of its name.
+
+## The second fix: one rule
+
+A disk migrates only if no client that has lost it may run on the host that the guest leaves. `--from` names that host, which must have the disk. Without it, the guest may leave any host but the destination.
+Since an innocent caller now has a cheap answer, the check without `--from` can err on the safe side:
+
+- A readmission excuses nobody.
+- A renamed disk counts every revocation from between its creation and its renaming, unless that is known to be another disk's.
+- The state notes each host at which a token's client has lost a disk. The event `WatchTokens` turns that on, so older logs replay as before. The API sends it in place of its first barrier.
+
+The drivers repeat a refused request with the writer's host, since a platform migrates only the VM that it knows. Proxmox says which host that is.
+
+A free disk needs no command. But QEMU's arguments say that it is to receive a guest, so its gateway refuses it while another host has a revoked key.
 
 ## Cost
 
-After a host has crashed, its former disks migrate only once it is readmitted. A VM migrates on to a third host only once the process that it left behind has ended.
+A disk whose host has ever crashed under it needs `--from` for good. A saved VM is restored with `-incoming` too, and so waits for the readmission of such a host. Each open by a hypervisor reads one more file in `/proc`.
 
 ## What remains
 
-A free disk admits any new process, with no command. A VM that starts and one that receives an old VM's memory open it with the same bytes, so no process of Paddock can tell them apart.
-The same goes for a token that is issued for the old VM's destination while the disk is free, and for an old VM that runs on after its host was readmitted.
+In each of these pairs, every process of Paddock gets the same messages, and the second run must be served.
 
-The same independent test found two more ways past the check, for which no cure has been tried. A token that is taken away leaves no revocation. And revocations go by the disk's name, so a rename hides them.
+- The disk is free, and the destination shows a name or a token over TCP, or has arguments that Paddock does not know. It receives the old guest, or it starts a new one.
+- The disk is free, the old host's gateway is down, and the operator has readmitted it. Its VM runs on and migrates, or it has ended and a saved VM is restored.
+- A token is removed while its gateway is down, and the next VM starts on the same host. The old one is idle and is then migrated, or it has ended and the new one is.
+- The caller names a source that is not the one.
+
+A gateway could tell some variants apart, such as a token's client on its own socket that still runs. The state has no place for that, and it was not built.
 
 ## Test
 
-*cluster* `a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run`, which fails without the fix. `a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free` is expected to fail.
-
-*cluster* `a_standby_token_begins_no_migration_while_a_guest_that_has_lost_the_disk_may_run` fails without the check of tokens.
-`a_disk_is_not_migrated_while_a_guest_that_has_lost_its_token_may_run` and `a_renamed_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run` are expected to fail.
+*cluster* in `ownership.rs`, the tests from `a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run` to `a_renamed_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run`, and the last case of the Proxmox plugin's `vms.t`.
+`a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free` and `a_disk_is_not_migrated_from_a_host_with_a_guest_that_has_lost_its_token` are expected to fail.

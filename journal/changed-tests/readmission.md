@@ -10,3 +10,6 @@ Each pinned [a way for a replaced VM to get back in](../bugs/readmission-lets-a-
 | `a_host_with_64_revoked_names_*` | Only `--force` makes room. | A plain `readmit` does, and the old names stay out. |
 | `only_a_forced_readmission_*` | The refusal advised `readmit`, and then `--force`. | It advises `--force` at once. |
 | The audit's `stale_guests.py` and `layers.py` | Their own process got back in by a plain `readmit`. | They add `--force`, which has the same effect on it. |
+
+`--force` now keeps names out, so the last step of `a_replaced_guest_stays_out_although_its_proxy_was_restarted` expects a refusal.
+`a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run` let a readmission allow the migration beside the running old guest, and now expects a refusal there. Its dead host has a test of its own.

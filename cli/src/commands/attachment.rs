@@ -28,6 +28,9 @@ pub(crate) enum Command {
         /// For a live migration's destination, which takes over with its first write or the writer's removal
         #[arg(long, conflicts_with = "read_only")]
         standby: bool,
+        /// The host that the VM leaves; needed if a VM that has lost the disk may still run
+        #[arg(long, value_name = "GATEWAY", requires = "standby")]
+        from: Option<String>,
         /// For a reader beside the disk's writer, on the same host
         #[arg(long)]
         read_only: bool,
@@ -57,12 +60,13 @@ impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
         match self {
-            Self::Create { disk, host, standby, read_only, label, socket } => {
+            Self::Create { disk, host, standby, from, read_only, label, socket } => {
                 let socket = Some(socket.as_deref().unwrap_or(client.socket_of(&host)).display().to_string());
                 let issued = client.create_attachment(&NewAttachment {
                     disk,
                     host,
                     standby,
+                    from,
                     read_only,
                     label,
                     socket,

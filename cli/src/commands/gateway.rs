@@ -42,10 +42,10 @@ pub(crate) enum Command {
         /// Only this disk
         #[arg(long)]
         disk: Option<String>,
-        // Off by default, because a replaced VM that still runs would overwrite its successor's data. It lets a
-        // program that has lost a disk open it again without a restart. Use it once the old VM has ended. The gain was
-        // not measured. See journal/bugs/readmission-lets-a-replaced-guest-in.md.
-        /// Also let in the clients that lost those disks; an old VM among them would write again
+        // Off by default, because a program that still works for its old guest would overwrite its successor's data. It
+        // lets a program that has lost a disk open it again without a restart. Use it once that guest has ended. The
+        // gain was not measured. See journal/bugs/readmission-lets-a-replaced-guest-in.md.
+        /// Also let in the programs that lost those disks; hypervisors and names still stay out
         #[arg(long)]
         force: bool,
     },

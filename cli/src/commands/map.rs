@@ -34,6 +34,9 @@ even across a reboot. A host with no admin's credential can map DISK~TOKEN.")]
         /// For a migration's destination: if another host has the disk, the first write here takes it
         #[arg(long, conflicts_with = "read_only")]
         standby: bool,
+        /// The host that the VM leaves; needed if a VM that has lost the disk may still run
+        #[arg(long, value_name = "GATEWAY", requires = "standby")]
+        from: Option<String>,
         #[command(flatten)]
         host: Host,
         /// Where that gateway serves NVMe/TCP, if not at the default
@@ -65,7 +68,7 @@ pub(crate) struct Host {
 impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
-            Self::Map { disk, read_only, standby, host, portal } => match token_in(&disk)? {
+            Self::Map { disk, read_only, standby, from, host, portal } => match token_in(&disk)? {
                 Some(_) if read_only || standby => {
                     Err(Problem::new(Kind::Invalid, "bad_request", "a token decides whether it writes")
                         .next("map a token from `paddock attachment create` with that option"))
@@ -77,7 +80,7 @@ impl Command {
                 }
                 None => {
                     let writer = NewAttachment::writer(&disk, &host.gateway, LABEL);
-                    attach_and_map(context, &NewAttachment { read_only, standby, ..writer }, portal)
+                    attach_and_map(context, &NewAttachment { read_only, standby, from, ..writer }, portal)
                 }
             },
             Self::Unmap { disk, host, force } => {

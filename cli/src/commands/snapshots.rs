@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Disk, Kind, ListedSnapshot, NewClone, Problem, SnapshotFilter, nbd_uri};
+use paddock_admin_types::{
+    Disk, Kind, ListedSnapshot, MigrationTarget, NewClone, Problem, SnapshotFilter, nbd_uri,
+};
 use serde_json::json;
 
 use super::labels::{NewLabels, Selector};
@@ -86,6 +88,9 @@ Only damage that a read or a scrub has found is recovered. Snapshots stay as the
         name: String,
         #[arg(long, value_name = "GATEWAY", required_unless_present_any = ["cancel", "finish"])]
         to: Option<String>,
+        /// The host that the VM leaves; needed if a VM that has lost the disk may still run
+        #[arg(long, value_name = "GATEWAY", requires = "to")]
+        from: Option<String>,
         /// Cancel the migration; refused once the target has written
         #[arg(long, conflicts_with = "to")]
         cancel: bool,
@@ -156,8 +161,8 @@ impl Command {
             Self::Migrate { name, finish: true, .. } => {
                 context.show(&client.finish_migration(&name)?, format!("{name} has moved"));
             }
-            Self::Migrate { name, to, .. } => {
-                let disk = client.migrate(&name, to.as_deref())?;
+            Self::Migrate { name, to, from, .. } => {
+                let disk = client.migrate(&name, &MigrationTarget { gateway: to, from })?;
                 let text = match &disk.migrating_to {
                     Some(to) => format!("{to} may open {name}, and takes it over with its first write"),
                     None => format!("{name} stays where it is"),

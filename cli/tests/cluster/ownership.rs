@@ -412,9 +412,10 @@ fn a_replaced_guest_behind_a_tunnel_that_is_not_recognised_stays_out_at_a_readmi
         let open_through_tunnel = || {
             let (mut guest, tunnel) = UnixStream::pair().unwrap();
             let gateway = UnixStream::connect(rig.process("g1").socket).unwrap();
+            // A tunnel that asks for the export itself does not read ahead.
+            (&gateway).write_all(&raw::export_name(export)).unwrap();
             forward(&tunnel, &gateway);
             forward(&gateway, &tunnel);
-            guest.write_all(&raw::export_name(export)).unwrap();
             raw::try_await_export(&mut guest).map(|()| guest)
         };
         let _old_connection = open_through_tunnel().unwrap();
@@ -561,7 +562,7 @@ fn a_replaced_guest_stays_out_although_its_proxy_was_restarted() {
         assert!(!open_through_new_proxy(&rig, "third", "vm/guest").0, "the replaced guest was readmitted");
 
         rig.run("gateway readmit g1 --force");
-        assert!(open_through_new_proxy(&rig, "fourth", "vm/guest").0);
+        assert!(!open_through_new_proxy(&rig, "fourth", "vm/guest").0, "the replaced guest was forced in");
     }
 }
 
@@ -842,23 +843,73 @@ fn readers_that_were_killed_get_no_later_snapshot_and_leave_no_room_until_their_
 #[test]
 fn a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run() {
     let rig = two_hosts(LONG_HOLD);
-    for is_seen_to_end in [true, false] {
-        let replaced = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
-        rig.run("disk take-over vm --yes");
-        let mut successor = rig.open_at("g2").unwrap();
-        successor.write(0, &[2]).unwrap();
-        assert_eq!(rig.attempt("disk migrate vm --to n1").status.code(), Some(6));
+    let replaced = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
+    rig.run("disk take-over vm --yes");
+    let _successor = rig.open_at("g2").unwrap();
+    assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
+    rig.run("gateway readmit g1");
+    assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
 
-        if is_seen_to_end {
-            drop(replaced);
-        } else {
-            rig.kill(&["g1"]).unwrap();
-            rig.run("gateway readmit g1");
+    drop(replaced);
+    rig.run("disk migrate vm --to n1");
+}
+
+#[test]
+fn a_guest_whose_predecessor_s_host_has_died_migrates_if_its_own_host_is_named() {
+    let rig = two_hosts(LONG_HOLD);
+    let _replaced = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
+    rig.kill(&["g1"]).unwrap();
+    rig.run("disk take-over vm --yes");
+    let _successor = rig.open_at("g2").unwrap();
+
+    for migrate in ["disk migrate vm --to n1", "attachment create vm --host n1 --standby"] {
+        assert_awaits_replaced_guest(&rig.attempt(migrate));
+        let refusal = complaint_of(&mut rig.command(&format!("{migrate} --from g1")));
+        assert!(refusal.contains("from g1, which does not have it"), "{refusal}");
+
+        for _ in 0..2 {
+            rig.run(&format!("{migrate} --from g2"));
         }
-        rig.run("disk migrate vm --to n1");
+        assert_eq!(rig.vm().migrating_to.as_deref(), Some("n1"));
         rig.run("disk migrate vm --cancel");
-        rig.run("gateway readmit g1");
     }
+}
+
+#[test]
+fn a_replaced_guest_beside_its_successor_gets_in_neither_by_force_nor_by_a_migration_from_their_host() {
+    let rig = two_hosts(LONG_HOLD);
+    let mut replaced = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
+    rig.kill(&["g1"]).unwrap();
+    rig.run("disk take-over vm --yes");
+    rig.start_gateway("g1");
+
+    rig.run("gateway readmit g1 --force");
+
+    assert_fails(&mut replaced, "write -q 0 4k");
+    let _successor = rig.open_at("g1").unwrap();
+    assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to g2 --from g1"));
+}
+
+#[test]
+fn a_hypervisor_that_receives_a_guest_gets_no_free_disk_while_a_guest_that_has_lost_it_may_run() {
+    let rig = two_hosts(LONG_HOLD);
+    let replaced = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
+    rig.run("disk take-over vm --yes");
+    let start = |options: &str| {
+        let (input, mut monitor) = std::io::pipe().unwrap();
+        monitor.write_all(b"quit\n").unwrap();
+        let disk = format!("-drive if=none,format=raw,file={}", Uri::unix(rig.process("g2").socket, "vm"));
+        let line =
+            format!("qemu-system-x86_64 -M none -nodefaults -display none -monitor stdio {disk} {options}");
+        tool(&line).stdin(input).output().unwrap()
+    };
+    assert!(start("").status.success());
+
+    let said = String::from_utf8(start("-incoming defer").stderr).unwrap();
+    assert!(said.contains("may be one that has lost vm on g1"), "the destination was let in: {said}");
+
+    drop(replaced);
+    until("the destination starts", || start("-incoming defer").status.success());
 }
 
 #[test]
@@ -881,12 +932,13 @@ fn a_standby_token_begins_no_migration_while_a_guest_that_has_lost_the_disk_may_
 #[test]
 fn a_disk_is_not_migrated_while_a_guest_that_has_lost_its_token_may_run() {
     let rig = two_hosts(LONG_HOLD);
-    let _replaced = QemuIo::open(&rig, "g1", &rig.issue("vm --host g1").export, SHORT_RECONNECT);
-    rig.run("disk take-over vm --yes");
+    let token = rig.issue("vm --host g1");
+    let _replaced = QemuIo::open(&rig, "g1", &token.export, SHORT_RECONNECT);
+    rig.withdraw(&token);
     let _successor = rig.open_at("g2").unwrap();
 
-    let answer = rig.attempt("disk migrate vm --to n1");
-    expect_failure("the migration has begun", || assert_awaits_replaced_guest(&answer));
+    assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
+    rig.run("disk migrate vm --to n1 --from g2");
 }
 
 #[test]
@@ -897,7 +949,19 @@ fn a_renamed_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run() {
     rig.run("disk rename vm new");
     let _successor = rig.open_disk_at("g2", "new").unwrap();
 
-    let answer = rig.attempt("disk migrate new --to n1");
+    assert_awaits_replaced_guest(&rig.attempt("disk migrate new --to n1"));
+}
+
+/// The cluster sees the same if the old guest was stopped, as a platform does before it issues the next token.
+#[test]
+fn a_disk_is_not_migrated_from_a_host_with_a_guest_that_has_lost_its_token() {
+    let rig = two_hosts(LONG_HOLD);
+    let token = rig.issue("vm --host g1");
+    let _replaced = QemuIo::open(&rig, "g1", &token.export, SHORT_RECONNECT);
+    rig.withdraw(&token);
+    let _successor = rig.open_at("g1").unwrap();
+
+    let answer = rig.attempt("disk migrate vm --to g2 --from g1");
     expect_failure("the migration has begun", || assert_awaits_replaced_guest(&answer));
 }
 

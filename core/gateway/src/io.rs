@@ -200,7 +200,7 @@ pub enum OpenError {
     HostBarred { name: String, host: String },
     #[error(
         "{name} was changed, taken or removed since this client had it, so it may not reconnect; start a new client \
-         or ask for `{name}/NEW-CLIENT-NAME`, or if this one is no VM that had the disk, have an admin let it back in \
+         or ask for `{name}/NEW-CLIENT-NAME`, or if this one is no hypervisor and has no name, have an admin let it back in \
          with `paddock gateway readmit {host} --disk {name} --force`"
     )]
     Revoked { name: String, host: String },
@@ -228,6 +228,16 @@ pub enum OpenError {
          stopped, have an admin run `paddock gateway readmit {host} --disk {name}`"
     )]
     TooManyKeys { name: String, host: String },
+    #[error(
+        "this client has had another disk or snapshot as {name}, before a forced quorum undid some changes; \
+         give that its name back, or start a new client"
+    )]
+    AnotherDisk { name: String },
+    #[error(
+        "this hypervisor receives a running guest, which may be one that has lost {name} on {host}; \
+         once that VM has been stopped, have an admin run `paddock gateway readmit {host} --disk {name}`"
+    )]
+    MayBeReplaced { name: String, host: String },
     #[error("this gateway has too many clients to open {name}; close some")]
     TooManyClients { name: String },
     #[error(

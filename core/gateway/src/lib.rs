@@ -33,6 +33,7 @@ mod quorum;
 mod tuning;
 mod wait;
 
+pub use admission::{AdmissionNotes, Admitted, Past};
 pub use gateway::{Gateway, Output};
 pub use io::{ClientId, Ending, Export, Extent, Fate, Io, IoError, OpenError, Outcome};
 pub use qos::Fairness;

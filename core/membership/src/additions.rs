@@ -12,6 +12,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::lost_entries::LostEntries;
+use crate::owners::LostTokens;
 use crate::{Format, Limits, State};
 
 /// Only events of [`Format::THIRD`] or later add to these, so they are empty in an earlier format.
@@ -24,6 +25,7 @@ pub(crate) struct Additions {
     pub(crate) project_snapshots: OrdMap<DiskId, Vec<Position>>,
     /// The projects that trust each gateway with their private disks. No set is empty.
     pub(crate) trust: OrdMap<GatewayId, OrdSet<String>>,
+    pub(crate) lost_tokens: LostTokens,
 }
 
 /// One field of [`Additions`], as it is encoded. A new kind goes last.
@@ -33,16 +35,18 @@ enum Table {
     Ceilings(OrdMap<DiskId, Limits>),
     ProjectSnapshots(OrdMap<DiskId, Vec<Position>>),
     Trust(OrdMap<GatewayId, OrdSet<String>>),
+    LostTokens(LostTokens),
 }
 
 impl Additions {
     fn tables(&self) -> Vec<Table> {
-        let Self { lost_entries, ceilings, project_snapshots, trust } = self.clone();
+        let Self { lost_entries, ceilings, project_snapshots, trust, lost_tokens } = self.clone();
         vec![
             Table::LostEntries(lost_entries),
             Table::Ceilings(ceilings),
             Table::ProjectSnapshots(project_snapshots),
             Table::Trust(trust),
+            Table::LostTokens(lost_tokens),
         ]
     }
 
@@ -52,6 +56,7 @@ impl Additions {
             Table::Ceilings(table) => self.ceilings = table,
             Table::ProjectSnapshots(table) => self.project_snapshots = table,
             Table::Trust(table) => self.trust = table,
+            Table::LostTokens(table) => self.lost_tokens = table,
         }
         self
     }

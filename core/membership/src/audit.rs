@@ -171,6 +171,9 @@ impl State {
             Command::LiftBars { host, disk } => {
                 with(format!("gateway readmit {}", self.host_name(*host)), "--disk", disk.as_ref())
             }
+            Command::ReadmitPrograms { host, disk } => {
+                with(format!("gateway readmit {} --force", self.host_name(*host)), "--disk", disk.as_ref())
+            }
             Command::Readmit { host, disk, force } => with(
                 format!("gateway readmit {}{}", self.host_name(*host), forced(force)),
                 "--disk",

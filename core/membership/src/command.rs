@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Access, CopyId, Enrolment, Era, Format, Intent, JoinToken, Labels, Limits, Removal, Retention, Role,
-    SnapshotId, Token,
+    SnapshotId, State, Token,
 };
 
 /// Who gave a command, and what they knew then (command rule).
@@ -306,6 +306,11 @@ pub enum Command {
         host: GatewayId,
         is_trusted: bool,
     },
+    /// [`Self::LiftBars`], which also forgets the revoked processes that are no hypervisors.
+    ReadmitPrograms {
+        host: GatewayId,
+        disk: Option<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -351,10 +356,13 @@ impl Command {
         Self::RemoveDisk { disk, how: Removal { force, purge: true, snapshots: None } }
     }
 
-    /// The command for `paddock gateway readmit` in a cluster of this format.
-    pub fn readmit(format: Format, host: GatewayId, disk: Option<String>, force: bool) -> Self {
-        if force || format < Format::THIRD {
+    /// The command for `paddock gateway readmit`. A forced one that would forget a VM waits for [`Format::THIRD`].
+    pub fn readmit(state: &State, host: GatewayId, disk: Option<String>, force: bool) -> Self {
+        let is_safe = !force || state.owners.has_lost_only_programs(host, disk.as_deref());
+        if state.format() < Format::THIRD && is_safe {
             Self::Readmit { host, disk, force }
+        } else if force {
+            Self::ReadmitPrograms { host, disk }
         } else {
             Self::LiftBars { host, disk }
         }

@@ -62,13 +62,20 @@ class Disks:
     def roll_back(self, disk: str, snapshot: str) -> None:
         self._change("POST", f"{_path(disk, snapshot)}/rollback")
 
-    def attach(self, export: str, host: str, label: str, **role: bool) -> Json:
+    def attach(self, export: str, host: str, label: str, **role: object) -> Json:
         wanted = {"disk": export, "host": host, "label": label, "socket": self.api.socket_of(host), **role}
         with _ignoring("no_such_gateway"):
             issued: Json = self._change("POST", "/attachments", wanted)
             return {**issued, "portal": self.api.portal_of(host) or issued["portal"]}
         advice = "on that host, run `paddock join gateway` with this name"
         raise Refused({"code": "no_such_gateway", "message": f"no gateway is named {host!r}", "next": advice})
+
+    def attach_writer(self, disk: str, host: str, label: str) -> Json:
+        """Nova migrates only the instance that has the volume, and never one that it has evacuated."""
+        with _ignoring("replaced_vm_may_run"):
+            return self.attach(disk, host, label, standby=True)
+        source = next((it["host"] for it in self._attachments(disk) if it["role"] == "writer"), None)
+        return self.attach(disk, host, label, standby=True, **{"from": source})
 
     def attach_reader(self, disk: str, host: str, label: str) -> Json:
         """Only one host can read a disk at a time, so a migration has to fail before it disturbs its source."""

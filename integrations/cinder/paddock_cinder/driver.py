@@ -169,7 +169,7 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
             if _is_read_only(volume, connector) or self._disks.has_token(volume.name, READER):
                 issued = self._disks.attach_reader(volume.name, connector["host"], READER)
             else:
-                issued = self._disks.attach(volume.name, connector["host"], CONNECTION, standby=True)
+                issued = self._disks.attach_writer(volume.name, connector["host"], CONNECTION)
             self._records.begin(volume, connector)
         address, port = issued["portal"].rsplit(":", 1)
         data = {"target_nqn": issued["nqn"], "vol_uuid": issued["uuid"], "portals": [[address, port, "tcp"]]}

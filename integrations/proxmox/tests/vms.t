@@ -128,6 +128,12 @@ subtest 'a VM that is restarted on another host alone has a disk that it only re
     $new->io('read -q -P 1 0 4k');
     like(`$paddock attachment list pool.$archive`, qr/g2 +writer/);
     is(refusal(sub { $plugin->volume_resize($scfg, 'pool', $archive, 16 << 20) }), 'none');
+    on('n1');
+    for my $case ([g1 => qr/does not have it/], [g2 => qr/^none$/]) {
+        my ($source, $outcome) = @$case;
+        local $ENV{PVE_MIGRATED_FROM} = $source;
+        like(refusal(sub { $plugin->activate_volume('pool', $scfg, $archive) }), $outcome);
+    }
     system("$paddock dev resume --dir $folder g1");
 };
 

@@ -83,12 +83,10 @@ impl Client {
         self.send(&Request::new(Method::POST, format!("/disks/{}/recovery", escaped(disk))))
     }
 
-    /// Names the migration target. `None` cancels a migration.
-    pub fn migrate(&self, disk: &str, gateway: Option<&str>) -> Result<Disk> {
+    /// Names the migration target, or cancels a migration.
+    pub fn migrate(&self, disk: &str, target: &MigrationTarget) -> Result<Disk> {
         let path = format!("/disks/{}/migration-target", escaped(disk));
-        self.send(
-            &Request::new(Method::PUT, path).with(&MigrationTarget { gateway: gateway.map(str::to_owned) }),
-        )
+        self.send(&Request::new(Method::PUT, path).with(target))
     }
 
     pub fn finish_migration(&self, disk: &str) -> Result<Disk> {

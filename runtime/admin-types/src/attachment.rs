@@ -55,6 +55,9 @@ super::json! {
         /// The disk's VM is to migrate to this host. If the disk has no writer, this becomes the writer.
         #[serde(default)]
         pub standby: bool,
+        /// The gateway of the host that the VM leaves. It is needed if a VM that has lost the disk may still run.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub from: Option<String>,
         /// The token works beside the disk's writer, on that writer's host.
         #[serde(default)]
         pub read_only: bool,
@@ -94,10 +97,13 @@ super::json! {
     }
 }
 
+/// The code of a refusal to migrate, which naming the host that the VM leaves may resolve.
+pub const REPLACED_VM_MAY_RUN: &str = "replaced_vm_may_run";
+
 impl NewAttachment {
     pub fn writer(disk: &str, host: &str, label: &str) -> Self {
         let [disk, host, label] = [disk, host, label].map(str::to_owned);
-        Self { disk, host, standby: false, read_only: false, label, socket: None }
+        Self { disk, host, standby: false, from: None, read_only: false, label, socket: None }
     }
 }
 

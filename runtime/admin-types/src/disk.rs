@@ -138,6 +138,9 @@ super::json! {
     pub struct MigrationTarget {
         /// The gateway that may take the disk over. Leave it out to cancel a migration.
         pub gateway: Option<String>,
+        /// The gateway of the host that the VM leaves. It is needed if a VM that has lost the disk may still run.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub from: Option<String>,
     }
 
     /// A disk's rate limits. A rate that is absent or zero is unlimited.

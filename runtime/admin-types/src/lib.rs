@@ -21,7 +21,7 @@ mod top;
 
 pub use attachment::{
     AttachmentRole, DEFAULT_PORTAL, DiskAttachment, IssuedAttachment, KeyKind, NIL_TOKEN, NewAttachment,
-    RemovedAttachment,
+    REPLACED_VM_MAY_RUN, RemovedAttachment,
 };
 pub use audit::{AuditEntry, AuditFilter, AuditLog};
 pub use catalogue::{

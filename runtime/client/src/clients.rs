@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::{Registry, Token};
-use paddock_gateway::{ClientId, Fate, Gateway};
+use paddock_gateway::{AdmissionNotes, ClientId, Fate, Gateway, Past};
 use paddock_membership::State;
 use slab::Slab;
+use tokio::sync::watch;
 
 use crate::budget::DiskBudget;
 use crate::context::{ClientUsage, WorkerResources};
@@ -58,11 +59,13 @@ pub(crate) struct Clients {
     may_receive: bool,
     stopping: bool,
     reconnect_on_growth: bool,
+    notes: watch::Sender<AdmissionNotes>,
 }
 
 struct Client {
     stage: Stage,
     shown: Key,
+    past: Past,
     usage: ClientUsage,
     /// The disk's size, as the client was last told it.
     size: u64,
@@ -80,7 +83,12 @@ enum Stage {
 }
 
 impl Clients {
-    pub(crate) fn new(registry: Registry, reconnect_on_growth: bool, stats: Arc<WorkerStats>) -> Self {
+    pub(crate) fn new(
+        registry: Registry,
+        reconnect_on_growth: bool,
+        stats: Arc<WorkerStats>,
+        notes: watch::Sender<AdmissionNotes>,
+    ) -> Self {
         Self {
             clients: Slab::new(),
             disks: OpenDisks::default(),
@@ -92,6 +100,7 @@ impl Clients {
             may_receive: false,
             stopping: false,
             reconnect_on_growth,
+            notes,
         }
     }
 
@@ -160,10 +169,13 @@ impl Clients {
         }
         self.arrivals += 1;
         let id = ClientId((self.arrivals << u32::BITS) | key as u64);
-        core.open(now, id, &name, shown, pending.base());
+        let past =
+            Past { is_incoming: keys::is_incoming(shown), admitted: self.notes.borrow().get(&name, shown) };
+        core.open(now, id, &name, shown, pending.base(), past);
         let usage = ClientUsage::new(id, self.disks.add_client(name, key));
         self.clients.insert(Client {
             shown,
+            past,
             stage: Stage::Opening(pending),
             usage,
             size: u64::MAX,
@@ -223,7 +235,7 @@ impl Clients {
         let is_doubtful = !barrier.has_passed(*refused_at) && refused_at.elapsed() < RECHECK_TIMEOUT;
         if is_doubtful {
             core.close(now, id, Ending::Closed);
-            core.open(now, id, name, client.shown, pending.base());
+            core.open(now, id, name, client.shown, pending.base(), client.past);
         }
         is_doubtful
     }
@@ -246,6 +258,9 @@ impl Clients {
         let name = &self.disks.by_key[client.usage.disk].name;
         if let Some(generation) = core.changes_since(id) {
             pending.show_changes_since(generation);
+        }
+        if let Some((export, shown, admitted)) = core.admitted(id) {
+            self.notes.send_modify(|notes| notes.insert(export, shown, admitted));
         }
         match result {
             Ok(export) => match pending.accept(name, export) {

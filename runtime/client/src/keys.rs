@@ -85,6 +85,12 @@ pub fn arguments_of(Process { pid, .. }: Process) -> io::Result<Vec<String>> {
     Ok(read(pid, "cmdline")?.iter().flat_map(|all| all.split('\0')).map(str::to_owned).collect())
 }
 
+/// Whether the client is a QEMU that was started to receive a running guest. True in case of doubt.
+pub(crate) fn is_incoming(key: Key) -> bool {
+    let Key::Vm(process) = key else { return false };
+    !arguments_of(process).is_ok_and(|all| all.iter().all(|it| it != "-incoming" && it != "--incoming"))
+}
+
 pub fn parent_of(child: Process) -> io::Result<Option<Process>> {
     const PARENT: usize = 1;
     stat_field(child.pid, PARENT)?.map_or(Ok(None), process)

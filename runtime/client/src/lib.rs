@@ -40,7 +40,7 @@ pub use context::ClientContext;
 pub use environment::{Environment, Ordered};
 pub use frontend::{Disconnect, Frontend, PendingClient, ReceiveStatus, is_ready, secondary_token};
 pub use lookup::Lookup;
-pub use paddock_gateway::{Ending, Export, Extent, Io, IoError, OpenError, Outcome};
+pub use paddock_gateway::{AdmissionNotes, Ending, Export, Extent, Io, IoError, OpenError, Outcome};
 pub use paddock_membership::{BadToken, CopyId, Key, Process, Subject, Token, View};
 pub use paddock_types::{ClusterId, Generation, MAX_REQUEST_BYTES, RequestCost, Time};
 pub use pool::{Settings, WorkerPool};

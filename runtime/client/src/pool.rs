@@ -14,11 +14,12 @@ use paddock_membership::{NodeJob, NodeJobs};
 use paddock_process::{BackgroundJob, WorkerAssignment};
 use paddock_types::NodeId;
 use prometheus_client::collector::Collector;
+use tokio::sync::watch;
 
 use crate::stats::Stats;
 use crate::threads::{Delivery, Threads};
 use crate::worker::{Command, Worker, latest_view};
-use crate::{Environment, Key, Lookup, PendingClient, ReadBarrier, Subject, View, exits};
+use crate::{AdmissionNotes, Environment, Key, Lookup, PendingClient, ReadBarrier, Subject, View, exits};
 
 const MAX_DEFAULT_WORKERS: usize = 8;
 
@@ -41,6 +42,7 @@ pub struct WorkerPool {
     settings: Settings,
     stats: Arc<Stats>,
     threads: Arc<Threads>,
+    notes: watch::Sender<AdmissionNotes>,
     /// Locked to open a disk, never for I/O.
     table: Mutex<WorkerTable>,
 }
@@ -77,6 +79,7 @@ impl WorkerPool {
             environment,
             settings,
             stats: Arc::new(Stats::new(max_workers)),
+            notes: watch::Sender::default(),
             table: Mutex::new(table),
         }
     }
@@ -98,6 +101,11 @@ impl WorkerPool {
 
     pub fn environment(&self) -> &Arc<dyn Environment> {
         &self.environment
+    }
+
+    /// The process should save these as they change, and put them back before it opens a disk after its next start.
+    pub fn admission_notes(&self) -> &watch::Sender<AdmissionNotes> {
+        &self.notes
     }
 
     pub fn look_up(&self, subject: Subject) -> Lookup {
@@ -175,6 +183,7 @@ impl WorkerPool {
             self.environment.clone(),
             self.settings,
             self.stats.worker(index).clone(),
+            self.notes.clone(),
             alive,
         )?;
         let thread = self.threads.packing().add(index);

@@ -16,13 +16,14 @@ use paddock_membership::GatewayReport;
 use paddock_process::{BackgroundJob, GatewayEffect};
 use paddock_types::DriveId;
 use paddock_wire::Request;
+use tokio::sync::watch;
 
 use crate::clients::Clients;
 use crate::packing::Demand;
 use crate::router::Arrival;
 use crate::stats::WorkerStats;
 use crate::traffic::TrafficWindow;
-use crate::{Environment, Key, PendingClient, Settings, Time, View};
+use crate::{AdmissionNotes, Environment, Key, PendingClient, Settings, Time, View};
 
 /// Clients have the tokens below this one.
 const MAILBOX: Token = Token(1 << 62);
@@ -69,6 +70,7 @@ impl Worker {
         environment: Arc<dyn Environment>,
         settings: Settings,
         stats: Arc<WorkerStats>,
+        notes: watch::Sender<AdmissionNotes>,
         alive: mpsc::Sender<()>,
     ) -> io::Result<(Self, Arc<Mailbox<Command>>)> {
         let poll = Poll::new()?;
@@ -81,7 +83,12 @@ impl Worker {
             events: Events::with_capacity(1024),
             views: environment.views().subscribe(move || waker.wake()),
             core: Gateway::new(environment.attachment(), latest_view(&*environment), Tuning::default()),
-            clients: Clients::new(poll.registry().try_clone()?, settings.reconnect_on_growth, stats.clone()),
+            clients: Clients::new(
+                poll.registry().try_clone()?,
+                settings.reconnect_on_growth,
+                stats.clone(),
+                notes,
+            ),
             _alive: alive,
             report_at: Time::NEVER,
             traffic: TrafficWindow::default(),

@@ -80,6 +80,12 @@ pub struct NodeConfig {
 }
 
 impl Config {
+    /// For what a process keeps until its next start. It is the credential's folder, unless systemd provides one.
+    pub(crate) fn state_folder(&self) -> PathBuf {
+        let beside = || self.credential.parent().unwrap_or(Path::new("")).to_owned();
+        std::env::var_os("STATE_DIRECTORY").map_or_else(beside, PathBuf::from)
+    }
+
     pub const EXAMPLE: &str = include_str!("../paddock.example.toml");
 
     pub fn new(credential: PathBuf) -> Self {

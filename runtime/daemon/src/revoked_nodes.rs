@@ -1,7 +1,6 @@
 //! Keeps the list of revoked nodes from one start of a process to the next.
 
 use std::convert::Infallible;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,11 +19,8 @@ const MIN_INTERVAL: Duration = Duration::from_millis(100);
 /// Between the rounds of an inquiry. Contacts that are down end each round at once.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Reads the list, which lies beside the credential, unless systemd provides a folder.
 pub(crate) fn load(config: &Config, credential: &Credential) -> Arc<RevokedNodes> {
-    let beside = || config.credential.parent().unwrap_or(Path::new("")).to_owned();
-    let folder = std::env::var_os("STATE_DIRECTORY").map_or_else(beside, PathBuf::from);
-    Arc::new(RevokedNodes::load(&folder, credential.authority()))
+    Arc::new(RevokedNodes::load(&config.state_folder(), credential.authority()))
 }
 
 /// Finds out what a gateway has missed, which has no log of its own. If it knows of enough nodes, this waits until two

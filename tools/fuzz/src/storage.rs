@@ -228,6 +228,7 @@ impl Cluster {
             name,
             Key::Vm(Process { boot: gateway as u64, pid: 1, started: 1 }),
             None,
+            gateway::Past::default(),
         );
         self.run_until(WAIT_TIMEOUT, |it| it.opened.contains_key(&id));
         assert_eq!(self.opened.get(&id), Some(&true), "{name} does not open");

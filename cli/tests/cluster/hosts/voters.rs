@@ -184,6 +184,38 @@ fn old_event_logs_beside_current_stores_lose_no_disk_without_the_operator() {
 }
 
 #[test]
+fn a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has_given_its_disk_s_name() {
+    const NODES: [&str; 3] = ["n1", "n2", "n3"];
+    let mut site = Site::with_nodes(3);
+    for command in ["disk create vm 4M", "disk create next 4M", "wait --timeout 120s"] {
+        site.run(command);
+    }
+    let logs = NODES.map(|node| site.path(&format!("{node}/data/events")));
+    let backups = logs.each_ref().map(|log| fs::read(log).unwrap());
+    site.run("disk rename vm former");
+    site.run("disk rename next vm");
+    let mut lost = site.client("n1", "vm");
+    lost.write(0, b"monday").unwrap();
+    until("the gateway has saved its note", || site.path("n1/admissions-n1").exists());
+    for node in NODES {
+        site.power_off(node);
+    }
+    for (log, backup) in logs.iter().zip(backups) {
+        fs::write(log, backup).unwrap();
+    }
+    for node in NODES {
+        site.start("node", node);
+    }
+    site.until_voters_wait(3);
+    site.run("force-quorum --yes");
+
+    let again = paddock_load::Client::open(&site.uri("n1", "vm"), crate::rig::WAIT_TIMEOUT);
+
+    let refusal = again.err().expect("the client has reached another disk").to_string();
+    assert!(refusal.contains("has had another disk"), "{refusal}");
+}
+
+#[test]
 fn forcing_a_quorum_is_never_called_safe_and_is_called_unsafe_unless_the_whole_logs_meet_every_majority() {
     let mut site = Site::with_nodes(3);
     for node in ["n1", "n2", "n3"] {

@@ -150,6 +150,11 @@ impl Admissions {
                     decision => decision,
                 };
             }
+            None => {}
+        }
+        match connection.past.objection(&cx.view, &self.name, status, connection.key) {
+            Some(error) if snapshot.is_none() => return probe_owner(cx, disk, None, opening, error),
+            Some(error) => return opening.refuse_after_timeout(cx, error),
             None => opening.probed = None,
         }
         let Some(record) = self.reported(cx, status, connection) else { return Decision::Wait(None) };
@@ -191,6 +196,7 @@ impl Admissions {
         let Some(status) = self.status(cx) else { return Vec::new() };
         let opening = self.connections.iter().filter(|it| it.is_opening());
         let mut entrants = Vec::from_iter(opening.filter(|it| self.obstacle(cx, status, it.key).is_none()));
+        entrants.retain(|it| it.past.objection(&cx.view, &self.name, status, it.key).is_none());
         let needs_role = |key: Key| status.snapshot.is_none() && !key.is_token();
         let first = entrants.iter().map(|it| it.key).find(|&key| needs_role(key));
         entrants.retain(|it| !needs_role(it.key) || Some(it.key) == first);

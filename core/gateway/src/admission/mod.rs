@@ -7,6 +7,7 @@
 //! A key that the state knew before this process did has lost one.
 
 mod decision;
+mod past;
 mod report;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use paddock_types::{DiskId, Generation, Position, Time};
 
 use self::decision::Opening;
 pub(crate) use self::decision::{Admission, ExportId};
+pub use self::past::{AdmissionNotes, Admitted, Past};
 use crate::attachment::proposals::Proposals;
 use crate::context::Context;
 use crate::{ClientId, Ending, Fate};
@@ -27,7 +29,7 @@ use crate::{ClientId, Ending, Fate};
 pub(crate) struct Admissions {
     name: String,
     /// The connections that wait for a view which covers the name, each with its key and the base that it has named.
-    newcomers: Vec<(ClientId, Key, Option<String>)>,
+    newcomers: Vec<(ClientId, Key, Option<String>, Past)>,
     /// In the order of their arrival.
     connections: Vec<Connection>,
     /// Every key with a connection, and those of which the state has yet to hear something.
@@ -44,6 +46,7 @@ pub(crate) struct Admissions {
 struct Connection {
     id: ClientId,
     key: Key,
+    past: Past,
     serial: u64,
     state: ConnectionState,
     arrived: Time,
@@ -118,19 +121,20 @@ impl Admissions {
         Self { name, newcomers, connections, clients, serial: 0, reported_under: None, proposals }
     }
 
-    pub(crate) fn connect(&mut self, id: ClientId, key: Key, base: Option<&str>) {
-        self.newcomers.push((id, key, base.map(str::to_owned)));
+    pub(crate) fn connect(&mut self, id: ClientId, key: Key, base: Option<&str>, past: Past) {
+        self.newcomers.push((id, key, base.map(str::to_owned), past));
     }
 
     /// The view must cover the name. It says whether a key has lost a connection, and a key that wrongly seemed not to
     /// would have its revocation ended.
     pub(crate) fn take_in_newcomers(&mut self, cx: &mut Context) {
-        for (id, key, base) in std::mem::take(&mut self.newcomers) {
+        for (id, key, base, past) in std::mem::take(&mut self.newcomers) {
             self.serial = cx.draw_serial();
             self.client(cx, key);
             self.connections.push(Connection {
                 id,
                 key,
+                past,
                 serial: self.serial,
                 state: ConnectionState::Opening(Opening::new(cx.now)),
                 arrived: cx.now,

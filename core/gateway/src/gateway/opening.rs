@@ -9,7 +9,7 @@ use super::reconnection::ReconnectGuard;
 use super::{Gateway, Output, limits_of};
 use crate::admission::{Admission, Admissions, Demand, ExportId};
 use crate::context::Context;
-use crate::{ClientId, Ending, Export, Fate, OpenError};
+use crate::{Admitted, ClientId, Ending, Export, Fate, OpenError, Past};
 
 #[derive(Debug)]
 pub(super) struct Client {
@@ -35,7 +35,15 @@ pub(super) struct Client {
 impl Gateway {
     /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`, and answers with [`Output::Opened`]. A client must
     /// show the same `key` whenever it reconnects. If it wants a dirty bitmap, `base` names that bitmap's snapshot.
-    pub fn open(&mut self, now: Time, client: ClientId, export: &str, key: Key, base: Option<&str>) {
+    pub fn open(
+        &mut self,
+        now: Time,
+        client: ClientId,
+        export: &str,
+        key: Key,
+        base: Option<&str>,
+        past: Past,
+    ) {
         self.cx.now = now;
         self.probes.start(&self.cx);
         self.scheduler.join(now, client, export, limits_of(&self.cx.view, export));
@@ -54,13 +62,24 @@ impl Gateway {
                 guard: None,
             },
         );
-        admissions_of(&mut self.admissions, &mut self.cx, export).connect(client, key, base);
+        admissions_of(&mut self.admissions, &mut self.cx, export).connect(client, key, base, past);
         self.review_admissions(export);
     }
 
     /// What an admitted client that has named a base must ask [`Io::Changes`](crate::Io::Changes) for.
     pub fn changes_since(&self, client: ClientId) -> Option<Generation> {
         self.admissions.get(&self.clients.get(&client)?.export)?.changes_since(client)
+    }
+
+    /// What the host must [note](crate::AdmissionNotes) of a client that has just been admitted. A token needs no note,
+    /// since it is for one disk.
+    pub fn admitted(&self, client: ClientId) -> Option<(&str, Key, Admitted)> {
+        let client = self.clients.get(&client).filter(|it| it.key.may_reconnect() && !it.key.is_token())?;
+        Some((
+            &client.export,
+            client.key,
+            Admitted { target: client.target?, at: self.cx.view.latest_generation() },
+        ))
     }
 
     /// Says that either side has hung up, although requests may still be read from the connection. During a

@@ -194,7 +194,9 @@ impl State {
                     .of_host(host)
                     .any(|disk| was_opened(disk) && self.disk(disk).is_some_and(is_at_host))
             }
-            Command::Readmit { host, ref disk, .. } | Command::LiftBars { host, ref disk } => {
+            Command::Readmit { host, ref disk, .. }
+            | Command::LiftBars { host, ref disk }
+            | Command::ReadmitPrograms { host, ref disk } => {
                 self.owners.has_lost_after(seen, host, disk.as_deref())
             }
             Command::EndMaintenance { ref nodes } => nodes
@@ -260,7 +262,8 @@ impl Command {
                 SetAccess { access: Access::Only(host), .. }
                 | Migrate { to: Some(host), .. }
                 | Readmit { host, .. }
-                | LiftBars { host, .. },
+                | LiftBars { host, .. }
+                | ReadmitPrograms { host, .. },
                 Evict { host: other, .. },
             )
             | (

@@ -62,7 +62,7 @@ impl Change<'_> {
         self.lift_bars(host, is_meant, step);
         match step {
             Step::Forget => self.make_room(host, is_meant, Step::Forget),
-            Step::CallStopped => {
+            Step::CallStopped | Step::ForgetProgram => {
                 self.make_room(host, is_meant, Step::Revoke);
                 self.lift_bars(host, is_meant, step);
             }
@@ -175,6 +175,13 @@ impl Change<'_> {
             self.fence_host(id, owner.host);
             if owner.role == Role::Writer && owner.state != KeyState::Idle {
                 self.disk_mut(id).last_owner_change = OwnerChange::Taken;
+                // Beside a standby, this is how a migration ends.
+                if owner.key.is_token()
+                    && ownership.standby().is_none()
+                    && let Some(lost) = &mut self.state.additions.lost_tokens
+                {
+                    lost.entry(id).or_default().insert(owner.host);
+                }
             }
         }
         self.change_ownership(id, |ownership| ownership.displaced_mut().retain(|it| !which(it)));

@@ -5,8 +5,8 @@
 use paddock_types::{DiskId, GatewayId, Position};
 
 use crate::{
-    Attachment, Disk, Format, GatewayProcess, Hold, Key, KeyState, Revocation, Role, SnapshotId, State,
-    Token, Unfinished,
+    Attachment, Disk, GatewayProcess, Hold, Key, KeyState, Revocation, Role, SnapshotId, State, Token,
+    Unfinished,
 };
 
 /// How one export stands for one host.
@@ -103,6 +103,16 @@ impl<'a> ExportStatus<'a> {
         let mut readmitted = self.revocations().iter().filter(|it| it.state == KeyState::Readmitted);
         let own = readmitted.find(|it| it.key.is_same_client(key) && self.record(key).is_none());
         own.map(|it| Obstacle::Revoked(it.host))
+    }
+
+    /// Another host with a replaced guest, if a hypervisor with this new key would take the disk with no migration begun.
+    /// If that hypervisor is to receive a guest, it may be this one.
+    pub fn replaced_guest_for(&self, key: Key) -> Option<GatewayId> {
+        let is_unannounced = self.record(key).is_none()
+            && self.admission(key) == Ok(Role::Writer)
+            && !self.disk.ownership.is_destination(self.host);
+        let mut revoked = self.revocations().iter().filter(|it| it.state == KeyState::Revoked);
+        revoked.find(|it| is_unannounced && it.host != self.host).map(|it| it.host)
     }
 
     /// Whether the host's reports count, which they do if any of its keys could connect. Any other host could keep
@@ -226,20 +236,6 @@ impl State {
         let disk = self.disk(disk)?;
         let Some(snapshot) = snapshot else { return Some(disk.name.clone()) };
         Some(format!("{}@{}", disk.name, disk.history.snapshot(snapshot)?.name))
-    }
-
-    /// A client that has lost the disk, may still run, and may be the one that an operator is about to migrate to `to`.
-    /// It would arrive there with a new key, and with memory that does not match the disk.
-    pub fn replaced_guest(&self, disk: &Disk, to: GatewayId) -> Option<&Revocation> {
-        let is_new_place = !disk.ownership.is_destination(to) && disk.attached_to() != Some(to);
-        let may_run = |it: &Revocation| {
-            // In earlier formats, a readmission leaves no trace but the lifted bar.
-            it.state == KeyState::Revoked
-                && (self.format() >= Format::THIRD || self.owners.is_barred(&disk.name, it.host))
-        };
-        let writer = disk.ownership.writer().map(|it| it.key);
-        let mut revoked = self.owners.revocations(&disk.name).iter();
-        revoked.find(|it| is_new_place && it.host != to && Some(it.key) != writer && may_run(it))
     }
 
     /// The export's token for this host and label.

@@ -17,6 +17,7 @@
 //! | `transitions` | Every transition of a key, in one table. |
 //! | `ownership` | One disk's attachments, and its migration. |
 //! | `export` | Whether a key may open a disk or a snapshot now. |
+//! | `replaced` | Whether a disk may migrate. |
 //! | `event` | What a gateway may say about its clients. |
 //!
 //! [`Access`](crate::Access) is the operator's setting of which hosts may use a disk at all. The one process that
@@ -29,6 +30,7 @@ mod index;
 mod invariants;
 mod key;
 mod ownership;
+mod replaced;
 mod transitions;
 
 use std::time::Duration;
@@ -43,6 +45,7 @@ pub use self::export::{ExportStatus, Obstacle, WatchedKey};
 use self::index::Index;
 pub use self::key::{BadToken, Key, Process, Token};
 pub use self::ownership::{Attachment, BitmapBase, Hold, Migration, OwnerChange, Ownership, Role};
+pub(crate) use self::replaced::LostTokens;
 pub use self::transitions::{KeyState, Step};
 use crate::{Session, SnapshotId};
 
@@ -146,6 +149,12 @@ impl Owners {
         let bars = self.bars.iter().filter(|(it, _)| is_meant(it)).filter_map(|(_, hosts)| hosts.get(&host));
         let revocations = self.revocations.iter().filter(|(it, _)| is_meant(it)).flat_map(|(_, all)| all);
         bars.chain(revocations.filter(|it| it.host == host).map(|it| &it.since)).any(|&since| since > seen)
+    }
+
+    /// Whether every key that the host has lost this name with, or any name, is a program's.
+    pub(crate) fn has_lost_only_programs(&self, host: GatewayId, name: Option<&str>) -> bool {
+        let meant = self.revocations.iter().filter(|(it, _)| name.is_none_or(|name| name == *it));
+        meant.flat_map(|(_, all)| all).all(|it| it.host != host || matches!(it.key, Key::Program(..)))
     }
 
     /// The names under which the host has a bar or a revoked key.

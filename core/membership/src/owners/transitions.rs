@@ -48,6 +48,8 @@ pub enum Step {
     Forget,
     /// An operator says that the host's old guests have stopped.
     CallStopped,
+    /// The same, and the host's programs that are no hypervisors have done with their old guests.
+    ForgetProgram,
 }
 
 impl KeyState {
@@ -69,7 +71,8 @@ impl KeyState {
             (Connected | Awaited | Unreachable, Lapse) => Lapsed,
             (Connected | Awaited | Unreachable | Lapsed, Revoke) => Revoked,
             (Revoked, Readmit) if key.may_be_program() => Readmitted,
-            (Revoked | Readmitted, CallStopped) => Stopped,
+            (Revoked | Readmitted | Stopped, ForgetProgram) if matches!(key, Key::Program(..)) => Unknown,
+            (Revoked | Readmitted, CallStopped | ForgetProgram) => Stopped,
             (_, Forget) if key.is_token() => self,
             (_, End) | (Awaited | Unreachable | Lapsed | Revoked | Readmitted | Stopped, Forget) => Unknown,
             _ => self,
@@ -98,7 +101,8 @@ mod tests {
     use super::*;
     use crate::{Process, Token};
 
-    const STEPS: [Step; 9] = [Connect, Await, Break, Lapse, End, Revoke, Readmit, Forget, CallStopped];
+    const STEPS: [Step; 10] =
+        [Connect, Await, Break, Lapse, End, Revoke, Readmit, Forget, CallStopped, ForgetProgram];
     const PROCESS: Process = Process { boot: 1, pid: 1, started: 1 };
     const SELF_ATTACHED: [Key; 3] = [Key::Name([1; 16]), Key::Vm(PROCESS), Key::Program(PROCESS, 1)];
 
@@ -107,7 +111,10 @@ mod tests {
         for key in SELF_ATTACHED {
             for from in [Connected, Awaited, Unreachable, Lapsed, Revoked, Readmitted, Stopped] {
                 for step in STEPS.into_iter().filter(|&step| from.after(step, key) == Unknown) {
-                    assert!(matches!(step, End | Forget), "{key:?} is forgotten by {step:?} when {from:?}");
+                    assert!(
+                        matches!((step, key), (End | Forget, _) | (ForgetProgram, Key::Program(..))),
+                        "{key:?} is forgotten by {step:?} when {from:?}"
+                    );
                 }
             }
         }

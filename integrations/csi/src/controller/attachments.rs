@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Disk, NewAttachment};
+use paddock_admin_types::{Disk, IssuedAttachment, NewAttachment, Problem, REPLACED_VM_MAY_RUN};
 
 use super::Controller;
 use super::class::Class;
@@ -19,7 +19,7 @@ impl Controller {
         let standby =
             Access::required(wanted.access.as_ref())?.check(Class::parse(&wanted.context)?.may_migrate)?;
         let writer = NewAttachment::writer(&wanted.volume, required(&wanted.node, "node id")?, LABEL);
-        let issued = self.ask(|client| client.create_attachment(&NewAttachment { standby, ..writer }))?;
+        let issued = self.ask(|client| attach(client, NewAttachment { standby, ..writer }))?;
         let token = issued.attachment.token.unwrap_or_default();
         let mut attachment = HashMap::from([(TOKEN.into(), token), (PORTAL.into(), issued.portal)]);
         // The token comes first, since it keeps every other writer out.
@@ -46,5 +46,16 @@ impl Controller {
             self.ask(|client| client.remove_attachment(&token))?;
         }
         Ok(Empty {})
+    }
+}
+
+/// KubeVirt migrates only the VM that has the volume, and never one on a node that it has given up.
+fn attach(client: &Client, wanted: NewAttachment) -> Result<IssuedAttachment, Problem> {
+    match client.create_attachment(&wanted) {
+        Err(problem) if problem.code == REPLACED_VM_MAY_RUN => {
+            let from = client.disk(&wanted.disk)?.attached_to;
+            client.create_attachment(&NewAttachment { from, ..wanted })
+        }
+        outcome => outcome,
     }
 }

@@ -27,7 +27,7 @@ pub(super) struct Eviction {
 pub(super) struct Readmission {
     /// Lift only the bar on the disk of this name.
     disk: Option<String>,
-    /// Also let in the processes and names that lost those disks. An old VM among them would write again.
+    /// Also let in the programs that lost those disks. Hypervisors and names still stay out.
     #[serde(default)]
     force: bool,
 }
@@ -78,7 +78,7 @@ pub(super) async fn readmit(
     key: IdempotencyKey,
 ) -> JsonResult<Gateway> {
     let view = cluster
-        .command(key, |view| Ok(Command::readmit(view.format(), find_gateway(view, &name)?, disk, force)))
+        .command(key, |view| Ok(Command::readmit(view, find_gateway(view, &name)?, disk, force)))
         .await?;
     run_blocking(move || gateway_response(&view, &name)).await
 }

@@ -15,6 +15,7 @@ mod lists;
 mod local;
 mod loss;
 mod maintenance;
+mod migration_source;
 mod nodes;
 mod outages;
 mod projects;

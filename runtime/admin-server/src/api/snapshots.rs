@@ -9,10 +9,11 @@ use paddock_membership::{Command, Unfinished, View};
 use paddock_types::GatewayId;
 use tokio::time::timeout;
 
+use super::JsonResult;
 use super::attachments::await_gateway;
 use super::cluster::{Cluster, Committed, IdempotencyKey, IdempotencyKeyHeader};
 use super::disks::{changed_disk, find_disk, find_disk_of_snapshots, parse_labels};
-use super::{ApiError, JsonResult};
+use super::migration_source::Source;
 
 /// How long the response waits for a pending snapshot to be sealed. A disk in use is quiesced in
 /// milliseconds, so the client rarely has to poll.
@@ -172,45 +173,17 @@ pub(super) async fn migrate(
     State(cluster): State<Cluster>,
     Path(disk): Path<String>,
     key: IdempotencyKey,
-    Json(MigrationTarget { gateway }): Json<MigrationTarget>,
+    Json(MigrationTarget { gateway, from }): Json<MigrationTarget>,
 ) -> JsonResult<Disk> {
     let to = gateway.as_deref().map(GatewayId::of);
-    await_replaced_guest(&cluster, &disk, |_| to).await;
+    let source = Source(from.as_deref());
+    source.await_replaced_guest(&cluster, &disk, |_| to).await;
     let committed = cluster.command(key.with(&gateway), |view| {
         let disk = find_disk(view, &disk)?;
-        check_no_replaced_guest(view, disk, to)?;
+        source.check(view, disk, to)?;
         Ok(Command::Migrate { disk: disk.id, to })
     });
     changed_disk(&committed.await?)
-}
-
-/// Waits briefly before a migration to `destination`, since the source of the last one may have only just ended.
-pub(super) async fn await_replaced_guest(
-    cluster: &Cluster,
-    disk: &str,
-    destination: impl Fn(&paddock_membership::Disk) -> Option<GatewayId>,
-) {
-    await_gateway(cluster, |view| {
-        let disk = find_disk(view, disk)?;
-        let replaced = destination(disk).and_then(|to| view.replaced_guest(disk, to));
-        Ok(replaced.is_some_and(|it| view.gateway(it.host).is_some_and(|host| host.live)))
-    })
-    .await;
-}
-
-/// Refuses a migration to `destination`, if there is one, while a VM that has lost the disk may run.
-pub(super) fn check_no_replaced_guest(
-    view: &View,
-    disk: &paddock_membership::Disk,
-    destination: Option<GatewayId>,
-) -> Result<(), ApiError> {
-    let Some(replaced) = destination.and_then(|to| view.replaced_guest(disk, to)) else { return Ok(()) };
-    let (disk, host) = (&disk.name, view.host_name(replaced.host));
-    let message = format!(
-        "cannot migrate {disk}, because a VM that has lost it may still run on {host}, and migrating that one would ruin it"
-    );
-    let problem = Problem::new(Kind::Conflict, "replaced_vm_may_run", message);
-    Err(problem.next(format!("stop that VM, then paddock gateway readmit {host} --disk {disk}")).into())
 }
 
 /// Give a disk to its migration target, whose VM has not written yet. The source must have closed it

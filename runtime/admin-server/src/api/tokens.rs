@@ -16,7 +16,7 @@ use super::attachments::await_gateway;
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
 use super::disks::find_disk;
 use super::gateways::find_gateway;
-use super::snapshots::{await_replaced_guest, check_no_replaced_guest};
+use super::migration_source::Source;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -85,13 +85,14 @@ pub(super) async fn create(
         Ok(writer.is_some_and(Attachment::may_be_released) || view.gateway(host).is_none())
     })
     .await;
-    // A standby begins a migration only beside a guest on another host. Otherwise it is simply the writer.
+    // A standby begins a migration only beside a guest on another host. Otherwise it is the writer of a new guest.
     let destination = |disk: &Disk| {
         let has_source = disk.ownership.writer().is_some_and(|it| it.host != host && !it.key.is_copy());
-        (role == Role::Standby && snapshot.is_none() && has_source).then_some(host)
+        (role == Role::Standby && snapshot.is_none() && (has_source || wanted.from.is_some())).then_some(host)
     };
+    let source = Source(wanted.from.as_deref());
     if wanted.standby {
-        await_replaced_guest(&cluster, disk, destination).await;
+        source.await_replaced_guest(&cluster, disk, destination).await;
     }
     let (label, random) = (wanted.label.clone(), rand::random());
     let token = Box::new(NewToken { snapshot: snapshot.map(str::to_owned), host, role, label, random });
@@ -99,7 +100,7 @@ pub(super) async fn create(
         .command(key.with(&wanted), |view| {
             let disk = find_disk(view, disk)?;
             find_gateway(view, &wanted.host)?;
-            check_no_replaced_guest(view, disk, destination(disk))?;
+            source.check(view, disk, destination(disk))?;
             Ok(Command::CreateToken { disk: disk.id, token })
         })
         .await?;

@@ -2,20 +2,24 @@
 //!
 //! The libraries leave it to this module to decide what a panic leads to.
 
+mod admission_file;
 mod config;
 mod environment;
 
 use std::io;
 use std::panic::{self, AssertUnwindSafe};
+use std::path::Path;
 use std::process;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use paddock_client::WorkerPool;
+use paddock_client::{AdmissionNotes, WorkerPool};
 pub use paddock_frontend_nbd::Tls as NbdTls;
 use paddock_types::NodeId;
+use tokio::sync::watch;
 
+use self::admission_file::AdmissionFile;
 pub use self::config::GatewayConfig;
 use self::environment::DaemonEnvironment;
 use crate::Handle;
@@ -24,6 +28,9 @@ use crate::Handle;
 pub(crate) struct Gateways {
     pool: Arc<WorkerPool>,
     servers: Vec<ServerThread>,
+    admission_file: AdmissionFile,
+    /// Has seen only the notes that were loaded.
+    admission_notes: watch::Receiver<AdmissionNotes>,
 }
 
 /// The thread on which a front end accepts its clients.
@@ -45,9 +52,16 @@ pub enum GatewayError {
 }
 
 impl Gateways {
-    pub(crate) fn start(config: &GatewayConfig, handle: &Handle) -> Result<Self, GatewayError> {
+    pub(crate) fn start(
+        config: &GatewayConfig,
+        state_folder: &Path,
+        handle: &Handle,
+    ) -> Result<Self, GatewayError> {
         let pool = Arc::new(WorkerPool::new(Arc::new(DaemonEnvironment(handle.clone())), config.pool()));
         handle.metrics().register_collector(pool.metrics());
+        let admission_file = AdmissionFile(state_folder.join(format!("admissions-{}", handle.name())));
+        pool.admission_notes().send_replace(admission_file.load());
+        let admission_notes = pool.admission_notes().subscribe();
         let mut servers = Vec::new();
         // This comes first, because scripts take the NBD socket for the sign that a gateway serves.
         if let Some(address) = config.nvme {
@@ -69,7 +83,7 @@ impl Gateways {
             let thread = spawn("vhost-server".into(), || server.run())?;
             servers.push(ServerThread { stop: Box::new(|| stopper.stop()), thread });
         }
-        Ok(Self { pool, servers })
+        Ok(Self { pool, servers, admission_file, admission_notes })
     }
 
     /// Runs the background jobs that fall to this process, if it is a node. Never returns.
@@ -80,6 +94,11 @@ impl Gateways {
     /// Releases the disks of clients that exit without a connection. Never returns.
     pub(crate) async fn watch_exits(&self) {
         self.pool.watch_client_exits().await;
+    }
+
+    /// Never returns.
+    pub(crate) async fn save_admissions(&self) {
+        self.admission_file.follow(self.admission_notes.clone()).await;
     }
 
     /// Finishes the I/O in flight, hangs up and detaches every disk. A disk that is still attached at the deadline

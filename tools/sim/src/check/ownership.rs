@@ -274,7 +274,7 @@ impl Step<'_> {
 
     fn lifts_bar(&self, name: &str, host: GatewayId) -> bool {
         self.any(|event| {
-            matches!(event, Event::Command(Command::LiftBars { host: it, disk }, _)
+            matches!(event, Event::Command(Command::LiftBars { host: it, disk } | Command::ReadmitPrograms { host: it, disk }, _)
                 if *it == host && disk.as_deref().is_none_or(|disk| disk == name))
         })
     }

@@ -292,8 +292,8 @@ fn writes_under_a_name_that_was_given_up_are_reported_lost() {
     assert!(is_reported_lost(&mut cluster, block), "the guest's disk has vanished in silence");
 }
 
-#[test]
-fn a_guest_without_a_token_reconnects_to_another_disk_if_a_swap_of_their_names_was_given_up() {
+/// Returns the gateway at which guest 1 has opened `web-1` while that was another disk.
+fn give_up_a_swap_of_names() -> (Cluster, HostId) {
     let (mut cluster, guest, block) = monday(six_nodes());
     let other = cluster.create_disk("db");
     cluster.close(guest);
@@ -308,7 +308,20 @@ fn a_guest_without_a_token_reconnects_to_another_disk_if_a_swap_of_their_names_w
     force_back_to(&mut cluster, stale, &[entries]);
 
     assert!(cluster.open_with(token, guest.gateway, "web-1").is_err());
-    let is_refused = cluster.open_as(1, guest.gateway, "web-1").is_err();
+    (cluster, guest.gateway)
+}
+
+#[test]
+fn a_guest_does_not_reconnect_to_another_disk_if_a_swap_of_their_names_was_given_up() {
+    let (mut cluster, gateway) = give_up_a_swap_of_names();
+    assert!(cluster.open_as(1, gateway, "web-1").is_err(), "the guest has reached another disk");
+    cluster.open_as(2, gateway, "web-1").unwrap();
+}
+
+#[test]
+fn a_guest_reaches_no_other_disk_through_another_gateway_if_a_swap_of_their_names_was_given_up() {
+    let (mut cluster, _) = give_up_a_swap_of_names();
+    let is_refused = cluster.open_as(1, cluster.gateway(2), "web-1").is_err();
     expect_failure("another disk", || assert!(is_refused, "the guest has reached another disk"));
 }
 

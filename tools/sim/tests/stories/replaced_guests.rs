@@ -59,7 +59,9 @@ fn a_replaced_program_stays_out_after_a_readmission_of_either_format() {
         cluster.launch(old.gateway);
 
         let host = cluster.gateway_id(old.gateway);
-        order(&mut cluster, Command::readmit(format, host, None, false));
+        let (earlier, later) =
+            (Command::Readmit { host, disk: None, force: false }, Command::LiftBars { host, disk: None });
+        order(&mut cluster, if format < Format::THIRD { earlier } else { later });
 
         assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::Revoked { .. })));
     }

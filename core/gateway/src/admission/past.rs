@@ -1,0 +1,68 @@
+//! What a host knows of a client's past, and the cluster's state does not.
+
+use std::collections::VecDeque;
+
+use paddock_membership::{Era, ExportStatus, Key, View};
+use paddock_types::Generation;
+use serde::{Deserialize, Serialize};
+
+use super::ExportId;
+use crate::OpenError;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Past {
+    /// The client is a hypervisor that was started to receive a running guest.
+    pub is_incoming: bool,
+    /// What its key was last let in to under this name.
+    pub admitted: Option<Admitted>,
+}
+
+/// The disk or snapshot that a client has got, and the state's latest generation at that time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admitted {
+    pub(crate) target: ExportId,
+    pub(crate) at: Generation,
+}
+
+/// A host's latest admissions, oldest first. They must outlast its gateway's process, because a forced quorum can take
+/// the state's own record of them away.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AdmissionNotes(VecDeque<(Key, String, Admitted)>);
+
+impl Past {
+    /// Why the client must not have an export that the state would give it.
+    pub(super) fn objection(
+        &self,
+        view: &View,
+        name: &str,
+        status: ExportStatus,
+        key: Key,
+    ) -> Option<OpenError> {
+        let is_another = |it: Admitted| {
+            let (era, position) = Era::and_position(it.at);
+            it.target != (status.disk.id, status.snapshot) && view.era_at(position) != era
+        };
+        if self.admitted.is_some_and(is_another) {
+            return Some(OpenError::AnotherDisk { name: name.to_owned() });
+        }
+        let host = self.is_incoming.then(|| status.replaced_guest_for(key))??;
+        Some(OpenError::MayBeReplaced { name: name.to_owned(), host: view.host_name(host) })
+    }
+}
+
+impl AdmissionNotes {
+    /// Only the latest entries of the log can be given up, so the oldest note makes way.
+    const MAX: usize = 8192;
+
+    pub fn get(&self, export: &str, key: Key) -> Option<Admitted> {
+        self.0.iter().find(|(other, name, _)| *other == key && name == export).map(|&(.., admitted)| admitted)
+    }
+
+    pub fn insert(&mut self, export: &str, key: Key, admitted: Admitted) {
+        self.0.retain(|(other, name, _)| *other != key || name != export);
+        if self.0.len() >= Self::MAX {
+            self.0.pop_front();
+        }
+        self.0.push_back((key, export.to_owned(), admitted));
+    }
+}
