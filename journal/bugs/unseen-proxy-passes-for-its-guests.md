@@ -37,6 +37,7 @@ The extra byte is the first of the next answer, which is zero for every option, 
 
 So an unlisted process gets a plain name only if its answer came first. That replaces the list of known proxies, and the search for connections to other machines over TCP, UDP, SCTP, MPTCP and vsock.
 The search for an accepted connection stays, since it finds proxies that speak NBD, such as nbdkit.
+A review of this argument found that `qemu-nbd` and `qemu-storage-daemon` passed for hypervisors. They and nbdkit can dial before they accept, so all three now need a name.
 
 ## What remains
 

@@ -69,6 +69,15 @@ fn a_proxy_needs_a_name_although_it_has_no_other_socket_and_its_program_is_unkno
 }
 
 #[test]
+fn a_server_of_disks_needs_a_name_although_it_has_no_client_yet() {
+    let rig = with_snapshot();
+    for server in ["nbdkit", "qemu-nbd"] {
+        assert!(!is_admitted(&rig, server, "vm@first"), "{server}");
+        assert!(is_admitted(&rig, server, "vm@first/guest"), "{server}");
+    }
+}
+
+#[test]
 fn a_process_that_the_gateway_cannot_look_into_needs_a_name_unless_its_program_is_listed_as_root() {
     let rig = with_snapshot();
     let _gateway = restart_without_insight(&rig);

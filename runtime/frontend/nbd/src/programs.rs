@@ -8,6 +8,9 @@ use paddock_client::{Key, Process, keys};
 use crate::read_ahead::ReadAhead;
 use crate::relays::{RelayDetector, Sign};
 
+/// These speak NBD themselves, and can open a disk before they have a client.
+const SERVERS: [&str; 3] = ["nbdkit", "qemu-nbd", "qemu-storage-daemon"];
+
 /// The programs that are treated differently from the rest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Programs {
@@ -53,6 +56,8 @@ pub(crate) enum Anonymous {
         "it has read beyond the greeting as a proxy does, and its program is not in `[nbd] direct_clients`"
     )]
     ReadsAhead,
+    #[error("its program serves disks to others")]
+    Server,
     #[error("the gateway cannot look into its process, and its program is not in `[nbd] direct_clients`")]
     Hidden,
 }
@@ -82,16 +87,19 @@ impl PlainNames {
         &mut self,
         peer: Process,
         read_ahead: &ReadAhead,
-        is_known: impl FnOnce(Key) -> bool,
+        is_known: impl Fn(Key) -> bool,
     ) -> io::Result<Result<Key, Anonymous>> {
         let names = keys::names_of(peer)?;
-        match self.programs.special_key(peer, &names) {
+        let (special, key) = (self.programs.special_key(peer, &names), keys::of_program(peer, &self.socket));
+        let is_server =
+            names.iter().any(|it| SERVERS.contains(&it.as_str())) && !self.programs.is_direct(&names);
+        match special {
+            _ if is_server && !is_known(special.unwrap_or(key)) => return Ok(Err(Anonymous::Server)),
             Some(Key::Jobs(job)) => return Ok(Ok(Key::Jobs(starter_of(job, &names)?))),
             Some(key) => return Ok(Ok(key)),
             None => {}
         }
         let sign = self.relays.sign_of(peer.pid)?;
-        let key = keys::of_program(peer, &self.socket);
         Ok(match sign {
             Sign::Accepted => Err(Anonymous::Accepted),
             _ if is_known(key) || self.programs.is_direct(&names) => Ok(key),
