@@ -46,3 +46,15 @@ A rejoin after an absence of half a grace period now counts twice. Such a node i
 We first let the grace run on until the node had caught up. That brought back [an earlier bug](two-short-reboots-move-data.md), whose test failed.
 
 Test: `a_node_that_seldom_rejoins_and_never_catches_up_is_replaced_within_two_grace_periods`.
+
+## A node whose network keeps failing
+
+A review of the stated limits listed the cost above as a broken promise. In a story, six absences of a few seconds opened a move.
+
+The leader now spares a flapping drive for one grace period from when it first saw it behind, if its store has stayed open since. A crash or a drive's failure opens the store anew, so those are replaced as soon as before.
+Counting rejoins differently would have changed what an old event does.
+
+The cost is that such a node's slots can have two copies for that long. A node that has still not caught up by then loses its slots, or they could stay at two copies for ever.
+A leader that is elected after the sixth rejoin gives no grace, since each could otherwise give another.
+
+Test: `a_node_whose_network_keeps_failing_during_its_catch_up_keeps_its_slots_for_the_grace_period`, which fails without the fix.

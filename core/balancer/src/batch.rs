@@ -38,10 +38,12 @@ pub(crate) struct Batch {
     first_moves: usize,
     /// The nodes that can take no further routine move in this batch, or no urgent one.
     busy: BTreeSet<(NodeId, bool)>,
+    /// The drives that are no targets, and yet keep their slots.
+    spared: BTreeSet<DriveId>,
 }
 
 impl Batch {
-    pub(crate) fn begin(state: &State, space: &SpaceEstimate) -> Self {
+    pub(crate) fn begin(state: &State, space: &SpaceEstimate, spared: BTreeSet<DriveId>) -> Self {
         let mut oversized = BTreeSet::new();
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
         let max_steps = (MOVES_TIMES_MEMBERS / state.drives().len().max(1)).max(MIN_MOVES_IN_BATCH);
@@ -77,6 +79,7 @@ impl Batch {
             max_steps,
             first_moves: 0,
             busy: BTreeSet::new(),
+            spared,
         }
     }
 
@@ -248,7 +251,8 @@ impl Batch {
         replicas.sort_by_key(|&drive| state.is_source(drive, slot));
         // Moving a running holder ends no stall. Beside a seat that nobody holds, every quorum would then need the incoming drive.
         let has_unheld_seat = state.slot(slot).is_some_and(|it| it.holders().count() < it.seats.len());
-        let must_stay = |drive| has_unheld_seat && state.is_source(drive, slot);
+        let must_stay =
+            |drive| (has_unheld_seat && state.is_source(drive, slot)) || self.spared.contains(&drive);
         let step = replicas
             .map(|outgoing_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
             .into_iter()

@@ -8,6 +8,7 @@
 
 mod batch;
 mod evening;
+mod flapping;
 mod leveller;
 mod links;
 mod move_planner;

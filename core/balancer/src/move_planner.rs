@@ -11,6 +11,7 @@ use paddock_types::{DriveId, Peer, Position, Time};
 use crate::Tuning;
 use crate::batch::Batch;
 use crate::evening::Evening;
+use crate::flapping::CatchUps;
 use crate::scan::{NeededMove, Scan};
 
 /// The pause between two slices of work, in which the control thread does its other duties.
@@ -26,6 +27,7 @@ pub(crate) struct MovePlanner {
     /// A batch that takes several polls to put together.
     batch: Option<Batch>,
     evening: Evening,
+    catch_ups: CatchUps,
     last_batch_finished: Time,
     /// The position of the state from which the last batch was begun.
     last_batch_position: Position,
@@ -48,6 +50,7 @@ impl MovePlanner {
             phase: Phase::Moving(Vec::new()),
             batch: None,
             evening: Evening::default(),
+            catch_ups: CatchUps::default(),
             last_batch_finished: Time::ZERO,
             last_batch_position: Position(0),
             next_batch: Time::NEVER,
@@ -56,6 +59,7 @@ impl MovePlanner {
 
     pub(crate) fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Vec<Event> {
         self.follow_targets(now, state);
+        self.catch_ups.follow(now, state);
         if self.batch.is_none() {
             self.next_batch = self.schedule(state);
         }
@@ -65,7 +69,7 @@ impl MovePlanner {
         let space = SpaceEstimate::of(state, reports);
         let batch = self.batch.get_or_insert_with(|| {
             self.last_batch_position = state.position();
-            let batch = Batch::begin(state, &space);
+            let batch = Batch::begin(state, &space, self.catch_ups.in_grace(now, state));
             if let Phase::Moving(needed_moves) = &mut self.phase {
                 batch.postpone_oversized(needed_moves);
             }
