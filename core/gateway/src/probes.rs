@@ -2,13 +2,14 @@
 //!
 //! Guests' requests cannot show that: an idle guest sends none, and reads avoid a silent replica. So a worker probes a
 //! fixed sample of the nodes, from every zone, and any node that is late with a request. A bad port or a cut between
-//! zones is in many samples, and a large cluster costs each process no more than a small one.
+//! zones is in many samples, and a large cluster costs each process no more than a small one. The other replicas of
+//! the worker's disks take turns, since its guests rely on each of those links.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_membership::{Member, Probed};
+use paddock_membership::{Disk, Member, Probed};
 use paddock_placement::tie_break;
-use paddock_types::{DriveId, Epoch, NodeId, SlotId, Time};
+use paddock_types::{DiskId, DriveId, Epoch, NodeId, SlotId, Time};
 use paddock_wire::{Request, RequestBody, RequestId};
 
 use crate::Output;
@@ -16,7 +17,7 @@ use crate::context::Context;
 use crate::quorum::tracker::ReplicaTracker;
 
 const SAMPLE: usize = 12;
-/// With the late ones.
+/// With the late ones, and those whose turn it is.
 const MAX_WATCHED: usize = 16;
 /// That takes two leases or more, within which a node that has stopped is reported gone.
 const MISSES_OF_A_BROKEN_LINK: u32 = 4;
@@ -28,6 +29,8 @@ pub(crate) struct Probes {
     watched: BTreeMap<NodeId, Watch>,
     next_round: Option<Time>,
     sent: u64,
+    /// The replica outside the sample that has last had its turn.
+    last_turn: Option<DriveId>,
 }
 
 #[derive(Debug)]
@@ -66,12 +69,18 @@ impl Probes {
         });
     }
 
-    pub(crate) fn round(&mut self, cx: &mut Context, tracker: &ReplicaTracker, has_clients: bool) {
+    pub(crate) fn round(
+        &mut self,
+        cx: &mut Context,
+        tracker: &ReplicaTracker,
+        has_clients: bool,
+        disks: impl Iterator<Item = DiskId>,
+    ) {
         self.next_round = None;
         if !has_clients && !self.is_for_node {
             return self.watched.clear();
         }
-        self.choose(cx, tracker);
+        self.choose(cx, tracker, disks);
         for (&node, watch) in &mut self.watched {
             let earlier =
                 std::mem::replace(&mut watch.delivered_before, tracker.delivered_before(watch.drive));
@@ -107,23 +116,41 @@ impl Probes {
     }
 
     /// A node stays watched for as long as it owes an answer.
-    fn choose(&mut self, cx: &Context, tracker: &ReplicaTracker) {
+    fn choose(&mut self, cx: &Context, tracker: &ReplicaTracker, disks: impl Iterator<Item = DiskId>) {
         self.watched.retain(|_, watch| watch.ahead_of.is_some());
-        let own_zone = own_node(cx).map(|(_, member)| &member.zone);
         let late = tracker.late_replicas().filter(|&drive| cx.view.is_present(drive));
         for (nth, drive) in sample(cx).chain(late).enumerate() {
             if nth >= SAMPLE && self.watched.len() >= MAX_WATCHED {
                 break;
             }
-            self.watched.entry(drive.host()).or_insert_with(|| Watch {
-                drive,
-                since: cx.view.epoch(),
-                is_in_own_zone: cx.view.member(drive.host()).map(|member| &member.zone) == own_zone,
-                misses: 0,
-                ahead_of: None,
-                delivered_before: RequestId::default(),
-            });
+            self.watch(cx, drive);
         }
+        let slots = disks.filter_map(|id| cx.view.disk(id)).flat_map(Disk::slots);
+        let replicas = slots.filter_map(|id| cx.view.slot(id)).flat_map(|slot| slot.occupants());
+        let mut turns = Vec::from_iter(BTreeSet::from_iter(replicas));
+        turns.retain(|&drive| cx.view.is_present(drive));
+        turns.sort_by_key(|&drive| Some(drive) <= self.last_turn);
+        for drive in turns {
+            if self.watched.len() >= MAX_WATCHED {
+                break;
+            }
+            if own_node(cx).is_none_or(|(me, _)| me != drive.host()) {
+                self.watch(cx, drive);
+            }
+            self.last_turn = Some(drive);
+        }
+    }
+
+    fn watch(&mut self, cx: &Context, drive: DriveId) {
+        let own_zone = || own_node(cx).map(|(_, member)| &member.zone);
+        self.watched.entry(drive.host()).or_insert_with(|| Watch {
+            drive,
+            since: cx.view.epoch(),
+            is_in_own_zone: cx.view.member(drive.host()).map(|member| &member.zone) == own_zone(),
+            misses: 0,
+            ahead_of: None,
+            delivered_before: RequestId::default(),
+        });
     }
 }
 
