@@ -15,8 +15,8 @@ while it floods. These bounds hold for each gateway, over all its connections:
 | reads and writes, or requests for an epoch that has not come | Once a node's queue is full, only peers that have less than an equal share of it are let in. | Other gateways are not refused. |
 | large reads | 2 MiB of them are at a node's drive at once, and commits go first. | Another host's request waits behind no more than that. |
 | hints that a node has missed writes, detaches and restarts that stand for hints, or reads of lost blocks | 16,384 slots at once, and then 1,000 a second, at each node. | Catching up and moves go on. |
-| claims that it cannot reach a node | While it has a disk, that holds up `wait`, and each wait of a `roll`, for the grace period. `maintenance begin` needs `--force`. | No seat or job moves. `LINKS_BROKEN` names the gateway. |
-| claims that a node has missed writes | They hold up `wait`, and each wait of a `roll`, until all nodes have compared their copies, and for the grace period if the gateway has a disk. | Maintenance goes on. `WRITES_MISSED` names the gateway, as `ROLLBACK_SEEN` does one that claims to have seen a drive lose writes. |
+| claims that it cannot reach a node | While it has a disk, that holds up `wait`, and each wait of a `roll`, for the grace period. `maintenance begin` and `roll` need `--force`. | No seat or job moves. `LINKS_BROKEN` names the gateway. |
+| claims that a node has missed writes | They hold up `wait`, and each wait of a `roll`, until all nodes have compared their copies, and for the grace period if the gateway has a disk. | Maintenance goes on, with `--force` if the gateway has a disk. `WRITES_MISSED` names the gateway, as `ROLLBACK_SEEN` does one that claims to have seen a drive lose writes. |
 | blocks that it writes as damaged | None. Replicas refuse them. | Everything. |
 | connections, without reading the replies | 128 MiB of replies on each drive of a node, and 64 MiB on its control thread, beside those to requests that are under way. Beyond that it is cut off. | A node's memory stays bounded. |
 

@@ -30,7 +30,7 @@ While any disk is open, `paddock status` takes up to a quarter of a lease longer
 
 *sim* `status_does_not_say_three_copies_between_a_write_and_its_gateway_s_next_heartbeat` and `no_wave_is_approved_between_a_write_that_a_replica_has_missed_and_its_gateway_s_next_heartbeat`,
 *cluster* `neither_status_nor_maintenance_goes_by_what_a_gateway_said_before_it_hung`, `a_wave_is_advised_against_until_every_host_with_a_disk_has_accounted_for_the_writes_before_the_request`
-and `a_gateway_that_never_accounts_for_its_writes_holds_a_wave_up_only_for_the_grace_period`.
+and `a_gateway_that_never_accounts_for_its_writes_holds_a_wave_up_only_while_it_has_a_disk`.
 
 ## Attack
 

@@ -48,3 +48,8 @@ The fixes behind these tests were undone one at a time: the note of a command's 
 | `a_roll_needs_no_right_to_read_the_lock_that_another_user_s_roll_has_left`, which was expected to fail | It made the unreadable lock by hand. A roll cannot tell whether such a lock is held, so it must refuse. [The bug](../bugs/roll-uses-another-cluster-s-progress.md#attack) was that a roll made one. | `a_roll_is_not_shut_out_by_the_lock_that_another_user_s_roll_has_left_under_a_strict_umask`: a roll makes the lock under a umask of 077. The next has only the rights that this gives to others, and must give its command. It fails without the fix. |
 
 A review that had no part in the change found the roll's new test as strict: it requires the command to be given, and its scene fails on the earlier program.
+
+## After a wave ceased to overrule a gateway with disks
+
+`a_gateway_that_never_accounts_for_its_writes_holds_a_wave_up_only_for_the_grace_period` required [the bug](../bugs/roll-relies-on-a-cut-off-gateway.md).
+It is now `a_gateway_that_never_accounts_for_its_writes_holds_a_wave_up_only_while_it_has_a_disk`, which requires the refusal after a hundred grace periods too, and that a gateway without disks is still overruled.

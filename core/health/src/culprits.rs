@@ -20,7 +20,7 @@ const MIN_COMPARED: usize = 3;
 
 pub(crate) struct Culprits {
     /// Each with the process that complains first. A standalone gateway is heard only if it has a disk.
-    links: Vec<(Peer, NodeId)>,
+    pub(crate) links: Vec<(Peer, NodeId)>,
     pub(crate) slow_drives: Vec<DrivePace>,
 }
 

@@ -101,12 +101,13 @@ pub(crate) fn has_disks(state: &State, host: GatewayId) -> bool {
 /// Whether a wait that has lasted this long may disregard what those gateways say, and the `unaccounted` ones.
 ///
 /// A gateway that has disks may really be cut off from a node, and its guests would then stall when another
-/// zone stops. So its operator gets the grace period to repair that, as for a node that is away.
+/// zone stops. So its operator gets the `grace` to repair that.
 pub(crate) fn are_overruled(
     state: &State,
     reports: &Reports,
     unaccounted: &BTreeSet<GatewayId>,
     waited: Duration,
+    grace: Duration,
 ) -> bool {
     // A report is a little older than the heartbeat that carries it.
     let margin = state.settings().lease;
@@ -125,6 +126,5 @@ pub(crate) fn are_overruled(
         return false;
     }
     let senders = &(&senders(state, reports) | &unheard(state, reports)) | unaccounted;
-    !senders.is_empty()
-        && (waited >= state.settings().grace || !senders.iter().any(|&host| has_disks(state, host)))
+    !senders.is_empty() && (waited >= grace || !senders.iter().any(|&host| has_disks(state, host)))
 }

@@ -177,7 +177,7 @@ impl Health {
         }
         // No wait cures a lost block. Its slot does not count as degraded, so that nodes can still be rebooted.
         health.has_lost_blocks = state.lost_blocks().next().is_some();
-        if hints::are_overruled(state, reports, &findings.unaccounted, waited) {
+        if hints::are_overruled(state, reports, &findings.unaccounted, waited, state.settings().grace) {
             findings.behind = 0;
         }
         // Reports do not name their slots, and mostly speak of the same ones as the state.

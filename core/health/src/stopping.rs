@@ -38,7 +38,7 @@ pub fn relied_on_without(state: &State, wave: &[NodeId]) -> BTreeMap<NodeId, &'s
 
 /// Why guests would wait or get an error if the wave stopped now, if they would. The reports must cover every write from
 /// before the request, which was `asked` this long ago. A caller that has `waited` long enough, over all its requests, no
-/// longer believes a gateway, as in [`Health::after_waiting`](crate::Health::after_waiting).
+/// longer believes a gateway without disks. One with disks is always believed, since its guests would stall.
 pub fn reason_not_to_stop(
     state: &State,
     reports: &Reports,
@@ -65,7 +65,9 @@ pub fn reason_not_to_stop(
         Peer::Gateway(_) => true,
     };
     if let Some((from, to)) = culprits
-        .links_after(state, waited)
+        .links
+        .iter()
+        .copied()
         .find(|&(from, to)| relied_on.contains_key(&to) && needs_its_links(from))
     {
         return Some(format!(
@@ -80,7 +82,7 @@ pub fn reason_not_to_stop(
     }
     let reports = &without_writes_missed_by(wave, reports);
     let unaccounted = hints::unaccounted_gateways(state, reports, asked);
-    if hints::are_overruled(state, reports, &unaccounted, waited) {
+    if hints::are_overruled(state, reports, &unaccounted, waited, Duration::MAX) {
         return None;
     }
     if let Some((drive, _)) = stores.iter().find(|(_, store)| store.slots_behind > 0) {

@@ -139,19 +139,23 @@ fn a_wave_is_advised_against_until_every_host_with_a_disk_has_accounted_for_the_
 }
 
 #[test]
-fn a_gateway_that_never_accounts_for_its_writes_holds_a_wave_up_only_for_the_grace_period() {
+fn a_gateway_that_never_accounts_for_its_writes_holds_a_wave_up_only_while_it_has_a_disk() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let process = cluster.hello("g1", 1);
-    cluster.open(process).unwrap();
-    cluster.reports.entry(Peer::Gateway(process.gateway)).or_default().report.gateway.lag = Duration::MAX;
+    let report = &mut cluster.reports.entry(Peer::Gateway(process.gateway)).or_default().report.gateway;
+    (report.lag, report.hints_owed) = (Duration::MAX, 1);
     for node in ["n1", "n2", "n3"] {
         cluster.store(node).compared_within = Some(seconds(1));
     }
     let grace = cluster.state.settings().grace;
-    for (waited, is_refused) in [(grace / 2, true), (grace, false)] {
-        let reason = reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(1), waited);
-        assert_eq!(reason.is_some(), is_refused, "after {waited:?}");
-    }
+    let refusals = |cluster: &Cluster| {
+        [seconds(0), grace / 2, grace * 100].map(|waited| {
+            reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(1), waited).is_some()
+        })
+    };
+    assert_eq!(refusals(&cluster), [true, false, false]);
+    cluster.open(process).unwrap();
+    assert_eq!(refusals(&cluster), [true; 3]);
 }
 
 #[test]
