@@ -493,6 +493,36 @@ fn a_roll_that_has_noted_no_reservation_does_not_take_somebody_else_s_for_its_ow
 }
 
 #[test]
+fn a_roll_that_is_killed_while_it_reserves_a_wave_goes_on_unless_the_reservation_is_somebody_else_s() {
+    for is_replaced in [false, true] {
+        let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+        rig.settle();
+        // The roll notes its request and stops there, since no other zone may be reserved beside this one.
+        rig.run("maintenance begin n3");
+        assert_eq!(roll(&rig, "", "true").status().unwrap().code(), Some(3));
+        rig.run("maintenance end n3");
+        // So the file and the cluster are left if the request takes effect, and the roll never hears of that.
+        let file = progress_file(&rig.admin_config());
+        let mut progress: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+        let wave = serde_json::from_value(progress["request"]["reservation"].take()).unwrap();
+        let request = rig.admin().prepare_reservation(wave).unwrap();
+        rig.admin().send_reservation(&request).unwrap();
+        progress["request"] = json!(request);
+        fs::write(file, progress.to_string()).unwrap();
+        if is_replaced {
+            rig.run("maintenance end n1");
+            rig.run("maintenance begin n1");
+        }
+
+        let code = roll(&rig, "", "false").status().unwrap().code();
+
+        let expected = if is_replaced { (Some(3), 0) } else { (Some(1), 1) };
+        assert_eq!((code, asked(&rig).len()), expected);
+        assert!(rig.member("n1").maintenance_reservation_id.is_some());
+    }
+}
+
+#[test]
 fn a_resumed_roll_does_not_claim_the_nodes_of_its_interrupted_wave_that_were_back_already() {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     let restart = format!("{}; test -e {}/works", restart_unless_broken(&rig), rig.dir().display());

@@ -81,6 +81,14 @@ pub struct KnownSerials {
     pub is_unconfirmed: bool,
 }
 
+/// A request for a reservation that takes effect once, even if another process sends it again.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct PreparedReservation {
+    pub reservation: MaintenanceReservation,
+    key: u64,
+    seen: u64,
+}
+
 impl Client {
     /// Reads an `admin.toml` and the credential that it names. No connection is made until the first request.
     pub fn open(config: &Path) -> Result<Self> {
@@ -318,7 +326,16 @@ impl Client {
 
     /// Checks that the nodes are safe to stop, reserves them, and waits for their stand-ins.
     pub fn begin_maintenance(&self, reservation: &MaintenanceReservation) -> Result<StandIns> {
-        self.send(&Request::new(Method::POST, "/maintenance/begin").with(reservation))
+        self.send_reservation(&self.prepare_reservation(reservation.clone())?)
+    }
+
+    pub fn prepare_reservation(&self, reservation: MaintenanceReservation) -> Result<PreparedReservation> {
+        Ok(PreparedReservation { reservation, key: rand::random(), seen: self.seen()? })
+    }
+
+    pub fn send_reservation(&self, prepared: &PreparedReservation) -> Result<StandIns> {
+        let request = Request::new(Method::POST, "/maintenance/begin").with(&prepared.reservation);
+        self.send_command(&request.with_key(prepared.key).seen_at(prepared.seen))
     }
 
     pub fn end_maintenance(&self, nodes: &[String]) -> Result<()> {
@@ -446,8 +463,15 @@ impl Client {
         if request.is_read() {
             return self.ask(&self.contacts, request, REQUEST_TIMEOUT);
         }
-        let request = request.seen_at(self.seen.map_or_else(|| self.position(), Ok)?);
-        self.ask(&self.contacts, &request, REQUEST_TIMEOUT).map_err(|problem| match problem.kind {
+        self.send_command(&request.seen_at(self.seen()?))
+    }
+
+    fn seen(&self) -> Result<u64> {
+        self.seen.map_or_else(|| self.position(), Ok)
+    }
+
+    fn send_command<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
+        self.ask(&self.contacts, request, REQUEST_TIMEOUT).map_err(|problem| match problem.kind {
             Kind::Unreachable if problem.code != "no_issuer" => problem.with_unknown_outcome(),
             _ => problem,
         })

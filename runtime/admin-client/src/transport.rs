@@ -122,6 +122,10 @@ impl Request {
         Self { seen: Some(position), ..self.clone() }
     }
 
+    pub(crate) fn with_key(self, key: u64) -> Self {
+        Self { idempotency_key: key.into(), ..self }
+    }
+
     pub(crate) fn addressed_to(&self, node: &str) -> Self {
         Self { addressee: Some(node.to_owned()), ..self.clone() }
     }

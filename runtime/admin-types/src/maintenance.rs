@@ -3,6 +3,8 @@
 impl MaintenanceReservation {
     /// The code of the refusal that `force` overrules. It often passes by itself.
     pub const REPLICA_BEHIND: &str = "replica_behind";
+    /// The code of a refusal that leaves the nodes reserved. A request with `renew` waits further for their stand-ins.
+    pub const STAND_INS_PENDING: &str = "stand_ins_pending";
 }
 
 super::json! {
@@ -40,8 +42,8 @@ super::json! {
         /// Replaces the reservations that these nodes have, where otherwise those would refuse the request.
         #[serde(default)]
         pub renew: bool,
-        /// Reserves the nodes although another replica is full or has missed writes. Guests may then wait, or
-        /// get an error, while they are down.
+        /// Reserves the nodes although another replica is full or has missed writes, or stand-ins are not ready. Guests
+        /// may then wait, or get an error, while they are down.
         #[serde(default)]
         pub force: bool,
         /// How long the caller has waited for the cluster to settle, as in a request for the status.

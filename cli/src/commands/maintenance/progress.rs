@@ -5,6 +5,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use paddock_admin_client::PreparedReservation;
 use paddock_admin_types::{Kind, Node, NodeState, Problem};
 use paddock_types::ClusterId;
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,9 @@ pub(super) struct Progress {
     /// The id of the reservation that this roll has made for each node of its last wave.
     #[serde(default)]
     reservations: BTreeMap<String, u64>,
+    /// The request that may have made reservations which are not noted there yet.
+    #[serde(default)]
+    request: Option<PreparedReservation>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -142,11 +146,21 @@ impl Progress {
         self.save()
     }
 
+    pub(super) fn request(&self) -> Option<PreparedReservation> {
+        self.request.clone()
+    }
+
+    pub(super) fn note_request(&mut self, request: Option<PreparedReservation>) -> Outcome {
+        self.request = request;
+        self.save()
+    }
+
     /// Call this just after the wave has been reserved.
     pub(super) fn note_reservations(&mut self, nodes: &[Node]) -> Outcome {
         let wave = nodes.iter().filter(|node| self.wave.contains_key(&node.name));
         self.reservations =
             wave.filter_map(|it| Some((it.name.clone(), it.maintenance_reservation_id?))).collect();
+        self.request = None;
         self.save()
     }
 

@@ -10,6 +10,8 @@ use crate::format::{count, parse_time};
 
 /// How long a replica that misses writes is waited for. With the default lease that is three tries.
 const MISSED_WRITES_WAIT: Duration = Duration::from_secs(15);
+/// How long stand-ins are waited for. A wave of a hundred nodes can need several requests.
+const STAND_IN_WAIT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub(crate) struct ReservationArgs {
@@ -25,7 +27,7 @@ pub(crate) struct ReservationArgs {
     // Off by default, because guests may then wait or get errors. It lets maintenance begin beside a replica that is
     // full or behind. Use it if the work is the cure, as when that very node is to be stopped. The gain was not
     // measured. See journal/bugs/maintenance-ignores-a-replica-that-is-behind.md.
-    /// Go on although a replica in another zone is full or has missed writes, so that guests may wait or get errors
+    /// Go on although a replica in another zone is full or has missed writes, or stand-ins are not ready, so that guests may wait or get errors
     #[arg(long)]
     force: bool,
 }
@@ -47,7 +49,7 @@ impl ReservationArgs {
 /// catches up, and one that has only just died is reported gone. Each try is checked in full, and the wait overrules
 /// no gateway.
 pub(crate) fn reserve(client: &Client, reservation: &MaintenanceReservation) -> Outcome<StandIns> {
-    repeat_while_behind(MISSED_WRITES_WAIT, || client.begin_maintenance(reservation))
+    repeat_while_unready(reservation, Instant::now(), MISSED_WRITES_WAIT, |it| client.begin_maintenance(it))
 }
 
 /// What one more failure would cost while the wave is down. `None` if the wave has no slots.
@@ -62,14 +64,29 @@ pub(super) fn describe(stand_ins: &StandIns) -> Option<String> {
     }
 }
 
-/// Needs no pause, since a node waits for heartbeats before it refuses.
-fn repeat_while_behind<T>(limit: Duration, mut ask: impl FnMut() -> Outcome<T>) -> Outcome<T> {
-    let began = Instant::now();
+/// Waits for a replica that is behind until `limit` after `began`, and for stand-ins at least as long. It needs no pause,
+/// since a node waits before it refuses.
+pub(super) fn repeat_while_unready<T>(
+    reservation: &MaintenanceReservation,
+    began: Instant,
+    limit: Duration,
+    mut ask: impl FnMut(&MaintenanceReservation) -> Outcome<T>,
+) -> Outcome<T> {
+    let (mut request, mut is_reserved) = (reservation.clone(), false);
     loop {
-        match ask() {
-            Err(problem)
-                if problem.code == MaintenanceReservation::REPLICA_BEHIND && began.elapsed() < limit => {}
-            outcome => return outcome,
+        let problem = match ask(&request) {
+            Ok(answer) => return Ok(answer),
+            Err(problem) => problem,
+        };
+        let is_behind = problem.code == MaintenanceReservation::REPLICA_BEHIND;
+        if problem.code == MaintenanceReservation::STAND_INS_PENDING
+            && began.elapsed() < limit.max(STAND_IN_WAIT)
+        {
+            (request.renew, is_reserved) = (true, true);
+        } else if !is_behind || began.elapsed() >= limit {
+            let end = format!("paddock maintenance end {}, which stay reserved", request.nodes.join(" "));
+            let says_so = problem.next.as_ref().is_some_and(|next| next.contains(&end));
+            return Err(if is_reserved && !says_so { problem.next(end) } else { problem });
         }
     }
 }
@@ -83,7 +100,10 @@ mod tests {
     /// Whether a cluster approves that first gives these refusals.
     fn is_approved(limit: Duration, codes: &[&'static str]) -> bool {
         let mut refusals = codes.iter().map(|&code| Problem::new(Kind::Unsafe, code, "cannot stop n1"));
-        repeat_while_behind(limit, || refusals.next().map_or(Ok(()), Err)).is_ok()
+        repeat_while_unready(&MaintenanceReservation::default(), Instant::now(), limit, |_| {
+            refusals.next().map_or(Ok(()), Err)
+        })
+        .is_ok()
     }
 
     #[test]
@@ -92,5 +112,16 @@ mod tests {
         assert!(is_approved(Duration::MAX, &[behind, behind]));
         assert!(!is_approved(Duration::MAX, &[behind, "unsafe_to_stop"]));
         assert!(!is_approved(Duration::ZERO, &[behind]));
+    }
+
+    #[test]
+    fn stand_ins_are_waited_for_by_renewals_and_a_later_refusal_says_that_the_nodes_stay_reserved() {
+        let wave = MaintenanceReservation { nodes: vec!["n1".into()], ..MaintenanceReservation::default() };
+        let outcome = repeat_while_unready::<()>(&wave, Instant::now(), Duration::ZERO, |request| {
+            let code =
+                if request.renew { "unsafe_to_stop" } else { MaintenanceReservation::STAND_INS_PENDING };
+            Err(Problem::new(Kind::Unsafe, code, "cannot stop n1"))
+        });
+        assert_eq!(outcome.unwrap_err().next.unwrap(), "paddock maintenance end n1, which stay reserved");
     }
 }

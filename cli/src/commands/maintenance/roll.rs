@@ -18,7 +18,7 @@ use paddock_admin_types::{Intent, Kind, MaintenanceReservation, Node, NodeState,
 use serde_json::json;
 
 use super::progress::{BootIds, Progress, unusable};
-use super::reservation::{ReservationArgs, describe};
+use super::reservation::{ReservationArgs, describe, repeat_while_unready};
 use crate::context::{Confirmation, Context, Outcome, progress_bar};
 use crate::format::{count, list, parse_time};
 
@@ -66,6 +66,7 @@ impl Roll {
         }
         let waves = client.maintenance_plan()?.waves;
         let bar = progress_bar(waves.len() as u64);
+        settle_request(client, &mut progress)?;
         if self.restart {
             self.abandon_wave(client, &mut progress, &bar)?;
         }
@@ -118,7 +119,7 @@ impl Roll {
         nodes.retain(|node| names.contains(&node.name) && node.state != NodeState::Out);
         let boot_ids = self.boot_ids(client, &nodes)?;
         let names = Vec::from_iter(nodes.iter().map(|node| node.name.clone()));
-        let stand_ins = self.reserve(client, &self.reservation.for_nodes(&names), began)?;
+        let stand_ins = self.reserve(client, &self.reservation.for_nodes(&names), began, progress)?;
         progress.begin_wave(&nodes, &boot_ids)?;
         if let Some(text) = describe(&stand_ins) {
             bar.suspend(|| remark!("  stand-ins: {text}"));
@@ -147,7 +148,7 @@ impl Roll {
         if !left.is_empty() {
             bar.suspend(|| remark!("going on with the interrupted wave"));
             let renewal = MaintenanceReservation { renew, ..self.reservation.for_nodes(&progress.wave()) };
-            self.reserve(client, &renewal, Instant::now())?;
+            self.reserve(client, &renewal, Instant::now(), progress)?;
             progress.note_reservations(&client.nodes()?)?;
             let queued =
                 Vec::from_iter(left.iter().map(|it| it.name.clone()).filter(|it| progress.has_succeeded(it)));
@@ -185,22 +186,21 @@ impl Roll {
         progress.clear()
     }
 
-    /// Waits for a replica that is behind, as `paddock wait` would, and fails at once for any other refusal.
+    /// Waits for a replica that is behind, as `paddock wait` would, and for stand-ins. It fails at once for any other refusal.
     fn reserve(
         &self,
         client: &Client,
         reservation: &MaintenanceReservation,
         began: Instant,
+        progress: &mut Progress,
     ) -> Outcome<StandIns> {
-        loop {
-            let waited = began.elapsed();
-            let waited_ms = waited.as_millis().try_into().unwrap_or(u64::MAX);
-            match client.begin_maintenance(&MaintenanceReservation { waited_ms, ..reservation.clone() }) {
-                Err(problem)
-                    if problem.code == MaintenanceReservation::REPLICA_BEHIND && waited < self.timeout => {}
-                outcome => return outcome,
-            }
-        }
+        repeat_while_unready(reservation, began, self.timeout, |request| {
+            let waited_ms = began.elapsed().as_millis().try_into().unwrap_or(u64::MAX);
+            let prepared =
+                client.prepare_reservation(MaintenanceReservation { waited_ms, ..request.clone() })?;
+            progress.note_request(Some(prepared.clone()))?;
+            client.send_reservation(&prepared)
+        })
     }
 
     fn reboot(&self, client: &Client, nodes: &[Node], progress: &mut Progress) -> Outcome {
@@ -335,6 +335,23 @@ fn next_to_end<'a>(
         thread::sleep(Duration::from_millis(10));
     }
     None
+}
+
+/// Finds out whether an interrupted roll's last request has reserved its nodes, by sending it again. If their wave had not
+/// begun, they are released, and take their turn like any others.
+fn settle_request(client: &Client, progress: &mut Progress) -> Outcome {
+    let Some(request) = progress.request() else { return Ok(()) };
+    match client.send_reservation(&request) {
+        Err(problem) if problem.kind == Kind::Unreachable => Err(problem),
+        Err(problem) if problem.code != MaintenanceReservation::STAND_INS_PENDING => {
+            progress.note_request(None)
+        }
+        _ if progress.wave().is_empty() => {
+            client.end_maintenance(&request.reservation.nodes)?;
+            progress.note_request(None)
+        }
+        _ => progress.note_reservations(&client.nodes()?),
+    }
 }
 
 /// Ends the roll's own reservations of these nodes. Somebody may be about to stop a node under any other.

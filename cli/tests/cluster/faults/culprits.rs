@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use paddock_admin_types::{Status, Top, VoterState};
+use paddock_admin_types::{MaintenanceReservation, Status, Top, VoterState};
 use paddock_dev::{Options, Partition};
 
 use super::{DISKS, NEW, crowded};
@@ -121,4 +121,28 @@ fn a_slow_drive_is_named_and_heads_top_and_only_its_own_zone_may_stop() {
     fail("none");
     rig.settle();
     load.stop().assert_clean();
+}
+
+#[test]
+fn a_wave_is_not_approved_before_its_stand_ins_are_ready() {
+    // With this lease, no probe shows the broken link within the request.
+    let rig = Rig::with(&Options { nodes: 6, zones: 6, lease: Duration::from_secs(10), ..rig::options() });
+    rig.settle();
+    let mut slots = (0..).map(|nth| {
+        rig.run(&format!("disk create vm-{nth} 4M"));
+        rig.replicas(&format!("vm-{nth}"), 0)
+    });
+    let follows = |name: &String| rig.member(name).voter != Some(VoterState::Leading);
+    let replicas = slots.find(|replicas| replicas.iter().all(follows)).unwrap();
+    let [one, other] = [1, 2].map(|nth| rig.addresses(&replicas[nth..=nth]));
+    let partition = Partition::between(&one, &other).unwrap();
+    let wave =
+        MaintenanceReservation { nodes: replicas[..1].to_vec(), lasts_seconds: 3600, ..Default::default() };
+
+    let refusal = rig.admin().begin_maintenance(&wave).unwrap_err();
+    assert_eq!(refusal.code, MaintenanceReservation::STAND_INS_PENDING, "{refusal:?}");
+
+    drop(partition);
+    let stand_ins = rig.admin().begin_maintenance(&MaintenanceReservation { renew: true, ..wave }).unwrap();
+    assert!(stand_ins.covered_slots > 0 && stand_ins.uncovered_slots == 0, "{stand_ins:?}");
 }

@@ -84,6 +84,11 @@ impl State {
         self.outcomes.get(command).map(|record| &record.outcome)
     }
 
+    /// Where a recent command was first applied.
+    pub fn position_of_command(&self, command: ProposalId) -> Option<Position> {
+        self.outcomes.get(command).map(|record| record.position)
+    }
+
     /// The disk that a recent command made or changed: as it is now, or as it was when it was removed.
     pub fn disk_of_command(&self, command: ProposalId) -> Option<&Disk> {
         let id = match &self.outcomes.get(command)?.product {

@@ -296,6 +296,11 @@ impl Cluster {
 }
 
 impl Committed {
+    /// Where the first copy of the request took effect.
+    pub(super) fn applied_at(&self) -> Result<Position, Problem> {
+        self.view.position_of_command(self.id).ok_or_else(forgotten)
+    }
+
     /// The disk that the command made or changed, even if it has been removed since. One that has left the caller's
     /// project is not shown.
     pub(super) fn disk(&self) -> Result<&Disk, Problem> {

@@ -9,12 +9,14 @@ use paddock_admin_types::{
     Kind, MaintenancePlan, MaintenanceReservation, Problem, StandIns, VoterState, Wave,
 };
 use paddock_health::{Cover, reason_not_to_stop, relied_on_without};
+use paddock_membership::words::count;
 use paddock_membership::{Command, MemberState, View};
 use paddock_types::{NodeId, Peer};
 use tokio::time::sleep;
 
 use super::cluster::{
-    Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, no_quorum, run_blocking,
+    Cluster, ClusterReport, Committed, Freshness, IdempotencyKey, IdempotencyKeyHeader, no_quorum,
+    run_blocking,
 };
 use super::{ApiError, JsonResult, nodes};
 
@@ -25,7 +27,7 @@ const LEAD_MOVE_TIMEOUT: Duration = Duration::from_secs(15);
 const VOTER_SILENCE_LIMIT: Duration = Duration::from_secs(5);
 /// How long the nodes that stay may take to report that they can do without the wave's voters.
 const LEASE_REPORT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long after the start of its request a wave is approved without the stand-ins that are still missing.
+/// How long after its start a request waits for stand-ins. The client's own time limit allows no more.
 const STAND_IN_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long the end of a reservation waits for running nodes to get their seats back.
 const RELIEF_TIMEOUT: Duration = Duration::from_secs(5);
@@ -68,12 +70,14 @@ pub(super) async fn begin(
         verdict => verdict,
     };
     let reserved = cluster.command(key.with(&request), |view| verdict.and_then(|()| begin(view))).await?;
+    check_not_replaced(&reserved, &request)?;
     await_voters_placed(&cluster, &reserved, &request).await?;
     await_leases(&cluster, &reserved, &request).await?;
     await_stand_ins(&cluster, &reserved, &request, deadline).await.map(Json)
 }
 
-/// A wave is as safe without stand-ins, so at the deadline this only says how many are missing.
+/// Waits until every slot that can have a stand-in has one. A levelling that does not end may be the only sign that the
+/// replicas which stay cannot reach each other.
 async fn await_stand_ins(
     cluster: &Cluster,
     reserved: &View,
@@ -93,7 +97,11 @@ async fn await_stand_ins(
             );
         }
         let cover = run_blocking(move || Cover::of(&view, &reports)).await;
-        if cover.pending == 0 || Instant::now() > deadline {
+        let is_late = Instant::now() > deadline;
+        if cover.pending > 0 && is_late && !request.force {
+            return Err(stand_ins_pending(request, cover.pending).into());
+        }
+        if cover.pending == 0 || is_late {
             return Ok(StandIns {
                 covered_slots: cover.covered,
                 uncovered_slots: cover.uncovered,
@@ -252,6 +260,17 @@ fn check_still_reserved(
     Ok(())
 }
 
+/// A late copy of the request must not pass off as its own a reservation that somebody else has made since.
+fn check_not_replaced(reserved: &Committed, request: &MaintenanceReservation) -> Result<(), Problem> {
+    let own = reserved.applied_at()?;
+    let mut reservations = request.nodes.iter().filter_map(|name| reserved.member_named(name)?.1.maintenance);
+    if reservations.any(|it| it.id > own) {
+        return Err(refusal(request, "unsafe_to_stop")
+            .because("this reservation has ended, and another has been made since"));
+    }
+    Ok(())
+}
+
 fn cut_off(request: &MaintenanceReservation, cause: &str) -> Problem {
     let nodes = request.nodes.join(" ");
     refusal(request, "unsafe_to_stop")
@@ -265,6 +284,16 @@ fn still_leads(request: &MaintenanceReservation, leader: &str) -> Problem {
         .because(format!("{leader} still leads, so nothing shows that the voters that stay reach each other"))
         .next(format!(
             "paddock maintenance end {nodes}, which stay reserved; then paddock status, or add --force"
+        ))
+}
+
+fn stand_ins_pending(request: &MaintenanceReservation, slots: usize) -> Problem {
+    let nodes = request.nodes.join(" ");
+    refusal(request, MaintenanceReservation::STAND_INS_PENDING)
+        .because(format!("the other replicas have not yet made ready for a stand-in in {}", count(slots, "slot")))
+        .next(format!(
+            "paddock maintenance end {nodes}, which stay reserved; then check the links between the other nodes, or \
+             add --force"
         ))
 }
 
