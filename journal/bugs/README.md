@@ -6,6 +6,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open
 
+- [A request that is repeated long afterwards can take effect twice (open)](forgotten-request-takes-effect-twice.md)
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
 - [In a full cluster, the first overwrite of a block that a snapshot holds gets ENOSPC (open)](overwrite-of-a-snapshot-s-block-needs-space.md)
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
@@ -23,13 +24,17 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A read waited for ever for space, beside a lost seat that was never levelled again](lost-seat-is-never-levelled-again.md)
 - [Fifteen mutants survived](mutants-survive.md)
 - [A named client that resumes at another gateway revokes its own name](name-that-moves-revokes-itself.md)
+- [Beyond twelve nodes, status and maintenance could miss a broken link](probes-miss-a-link.md)
+- [A project could lift an operator's limits, and store far more than its quota](project-escapes-its-limits-and-quota.md)
 - [The Proxmox plugin failed at starts, restarts and shutdowns](proxmox-calls-in-another-order.md)
 - [After `force-quorum`, a VM reconnected to another disk](guest-reconnects-to-another-disk.md)
 - [A readmission let a replaced VM write again](readmission-lets-a-replaced-guest-in.md)
 - [A removed snapshot keeps its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
 - [A VM that had lost its disk got it back by migrating](replaced-guest-migrates-back-in.md)
 - [A revoked admin kept the proof for `force-quorum`](revoked-admin-keeps-the-node-proof.md)
+- [`roll` and `wait` went on beside a gateway that was cut off from a zone](roll-relies-on-a-cut-off-gateway.md)
 - [The seeds excused more than the fault model does](seeds-excuse-too-much.md)
+- [A fill behind a silent link kept another drive from being filled](silent-link-holds-up-a-fill.md)
 - [A migration's standby was revoked when it closed after losing a connection](standby-is-revoked-by-its-own-close.md)
 - [Two histories met, and nobody was told](two-histories-ignore-each-other.md)
 - [Two unrelated runs of fio wrote one disk](two-runs-of-fio-write-one-disk.md)
@@ -88,6 +93,9 @@ These files still tell of an open case, whose test now passes.
 - [`drive add` gave up a drive with the last copy](drive-add-gives-up-a-needed-drive.md)
 - [A failed `apply` was never undone once its base had been removed](failed-apply-loses-its-base.md)
 - [A clone's block went on failing after its base had a good copy again](floor-hides-a-healed-base.md)
+- [A disk that is renamed between two pages of a list is missed, or comes twice (no bug)](rename-between-two-pages.md)
+- [A roll that was interrupted while it reserved a wave could not go on](roll-trips-over-its-own-reservation.md)
+- [A wave was approved before its stand-ins were ready](wave-is-approved-before-its-stand-ins.md)
 - [A write waited for ever for a fill that did not fit](write-waits-for-a-fill-that-does-not-fit.md)
 - [A file system's space counted once for each folder on it](file-system-counts-several-times.md)
 - [A flattening gave up a block that a replaced drive still had](flattening-gives-up-an-old-copy.md)

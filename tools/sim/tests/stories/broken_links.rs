@@ -1,10 +1,12 @@
 //! Links that pass heartbeats and no data (culprit rule).
 
-use paddock_health::Code;
-use paddock_membership::{Command, Reach};
+use paddock_health::{Code, reason_not_to_stop};
+use paddock_known_issue::expect_failure;
+use paddock_membership::{Command, MemberState, Reach};
 use paddock_sim::story::{Cluster, Ending, HostId, Interception, Sim, Traffic};
 
 use crate::layers::take_snapshot;
+use crate::levelling::await_levelling;
 use crate::{begin_move, is_verified, minutes, monday, seven_nodes};
 
 /// Drops all requests and replies between the two sides.
@@ -106,4 +108,116 @@ fn no_link_is_blamed_for_a_reboot() {
             assert!(blamed(&mut cluster, leader).is_empty(), "{ending:?}");
         }
     }
+}
+
+#[test]
+fn no_wait_is_so_long_that_a_wave_may_rely_on_a_gateway_s_broken_link() {
+    for writes in [false, true] {
+        let (mut cluster, guest, block) = monday(Sim::new().grace(minutes(1)));
+        let [unreached, sound, _] = cluster.replicas(block);
+        cut(&mut cluster, &[guest.gateway], &[unreached]);
+        if writes {
+            cluster.write(guest, block, "tuesday");
+        }
+        cluster.run_for(minutes(2));
+
+        let reports = cluster.reports(sound);
+        let is_refused = [sound, unreached].map(|node| {
+            reason_not_to_stop(cluster.state(), &reports, &[cluster.id(node)], cluster.lease(), minutes(2))
+                .is_some()
+        });
+        assert_eq!(is_refused, [true, false], "writes: {writes}");
+    }
+}
+
+#[test]
+fn no_wait_succeeds_beside_a_gateway_that_is_cut_off_from_a_replica() {
+    let (mut cluster, guest, block) = monday(Sim::new().grace(minutes(1)));
+    let [unreached, sound, _] = cluster.replicas(block);
+    cut(&mut cluster, &[guest.gateway], &[unreached]);
+    cluster.run_for(minutes(2));
+
+    let is_settled = cluster.health_after_waiting(sound, minutes(2)).is_settled(minutes(2));
+    expect_failure("the wait succeeds", || assert!(!is_settled, "the wait succeeds"));
+}
+
+#[test]
+fn an_idle_guest_s_broken_link_is_named_whichever_of_many_nodes_it_leads_to() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(30).zones(3));
+    let replicas = cluster.replicas(block);
+    for node in replicas {
+        let cuts = cut(&mut cluster, &[guest.gateway], &[node]);
+        cluster.run_for(cluster.lease() * 4);
+        assert_eq!(blamed(&mut cluster, node), ["g1", &cluster.member(node).name]);
+        for it in cuts {
+            cluster.lose(it);
+        }
+    }
+}
+
+#[test]
+fn a_broken_link_between_any_two_of_many_nodes_is_named() {
+    let mut cluster = Sim::new().nodes(30).zones(3).start();
+    let nodes = cluster.nodes();
+    for pair in nodes.chunks(2) {
+        cut(&mut cluster, &pair[..1], &pair[1..]);
+    }
+    cluster.run_for(minutes(1));
+
+    let named = blamed(&mut cluster, nodes[0]).len();
+    assert!(named > 0);
+    expect_failure("a link is missed", || assert_eq!(named, nodes.len(), "a link is missed"));
+}
+
+#[test]
+fn a_fill_behind_a_silent_link_makes_way_for_another_drive_s() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [returning, wiped, source] = cluster.replicas(block);
+    cluster.stop(returning, Ending::Goodbye);
+    await_levelling(&mut cluster, block);
+    cut(&mut cluster, &[returning], &[source]);
+    cluster.start(returning);
+    cluster.wait_until(|cluster| cluster.incoming_replica(block) == Some(returning));
+
+    cluster.wipe(wiped);
+    cluster.start(wiped);
+
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
+    assert_eq!(cluster.finish(read), Ok("monday"));
+    cluster.wait_until(|cluster| is_verified(cluster, returning, block));
+}
+
+#[test]
+fn a_node_that_only_gateways_reach_still_counts_as_a_replica_after_a_snapshot() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [isolated, second, _] = cluster.replicas(block);
+    let others = cluster.nodes_but(&[isolated]);
+    cut(&mut cluster, &[isolated], &others);
+    take_snapshot(&mut cluster, block, "night");
+    cluster.run_for(minutes(1));
+
+    cluster.stop(second, Ending::Goodbye);
+    let write = cluster.begin_write(guest, block, "tuesday");
+
+    let stalls = cluster.stalls(write);
+    expect_failure("the write waits", || assert!(!stalls, "the write waits"));
+}
+
+#[test]
+fn a_node_whose_network_keeps_failing_during_its_catch_up_keeps_its_slots_for_the_grace_period() {
+    let (mut cluster, _, block) = monday(seven_nodes().grace(minutes(4)));
+    let node = cluster.replicas(block).into_iter().find(|&it| Some(it) != cluster.leader()).unwrap();
+    let others = cluster.nodes_but(&[node]);
+    cluster.intercept(Traffic::Resyncs, &[node], &others);
+    while !cluster.drive_record(node).is_flapping() {
+        let silence = cluster.intercept(Traffic::Heartbeats, &[node], &others);
+        cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Away);
+        cluster.lose(silence);
+        cluster.wait_until(|cluster| cluster.member(node).state == MemberState::CatchingUp);
+    }
+
+    let is_moving = |cluster: &Cluster| cluster.incoming_replica(block).is_some_and(|it| it != node);
+    assert!(!cluster.comes_within(minutes(1), is_moving), "its slot moves within the grace period");
+    assert!(cluster.comes_within(minutes(3), is_moving), "a node that never catches up is not replaced");
 }

@@ -1,6 +1,7 @@
 //! A drive that has lost its seat returns by being made equal to two others. Its old copy is only a cache (fill rule).
 
 use paddock_gateway::IoError;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent, MemberState, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, OBJECT_BYTES};
@@ -226,6 +227,24 @@ fn a_wiped_drive_is_filled_beside_one_whose_fill_does_not_fit() {
 
     assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
     assert_eq!(cluster.incoming_replica(block), Some(small));
+}
+
+#[test]
+fn a_slot_whose_third_drive_is_too_full_to_catch_up_gets_a_copy_on_another() {
+    let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
+    let [small, ..] = cluster.replicas(block);
+    cluster.set_capacity(small, SMALL_BYTES);
+    cluster.settle();
+    cluster.stop(small, Ending::Goodbye);
+    await_levelling(&mut cluster, block);
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    cluster.launch_with_capacity(small, SMALL_BYTES);
+    cluster.run_for(minutes(3));
+
+    let copies = cluster.slot(block).holders().count();
+    expect_failure("a copy is missing", || assert_eq!(copies, 3, "a copy is missing"));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paddock_membership::{Command, MemberState, Standing};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS};
 
 use crate::{MOMENT, minutes, monday};
@@ -195,4 +195,106 @@ fn a_limping_replica_that_no_request_waits_for_lengthens_no_gap_between_epochs()
         let reports = cluster.reports(cluster.nodes()[0]);
         assert!(reports.values().all(|it| it.report.gateway.overtaken_round_trip.is_zero()));
     }
+}
+
+/// Begins a read and a write each millisecond, whatever has become of the earlier ones, and returns the longest wait. The
+/// host is paused for nine tenths of each second.
+fn longest_wait_beside_a_limp(
+    cluster: &mut Cluster,
+    guests: &[(Guest, Block)],
+    (limping, from): (HostId, u64),
+    milliseconds: u64,
+) -> Duration {
+    let (mut longest, mut pending) = (Duration::ZERO, Vec::new());
+    for (nth, &(guest, first)) in (0..milliseconds).zip(guests.iter().cycle()) {
+        match nth.checked_sub(from).map(|it| it % 1000) {
+            Some(0) => cluster.pause(limping, Thread::ALL),
+            Some(900) => cluster.resume(limping),
+            _ => {}
+        }
+        let turn = nth / guests.len() as u64;
+        let block = first.plus(turn % 8 * u64::from(OBJECT_BLOCKS) + turn / 8 % 400 * 2);
+        pending.push((cluster.age(), cluster.begin_read(guest, block)));
+        pending.push((cluster.age(), cluster.begin_write(guest, block.plus(1), "wednesday")));
+        cluster.run_for(MILLISECOND);
+        pending.retain(|&(_, request)| !cluster.has_ended(request));
+        if let Some(&(began, _)) = pending.first() {
+            longest = longest.max(cluster.age() - began);
+        }
+    }
+    longest
+}
+
+fn write_everything(cluster: &mut Cluster, guests: &[(Guest, Block)], word: &'static str) {
+    for &(guest, first) in guests {
+        for object in 0..8 {
+            let write =
+                cluster.begin_long_write(guest, first.plus(object * u64::from(OBJECT_BLOCKS)), 128, word);
+            cluster.finish(write).unwrap();
+        }
+    }
+}
+
+fn a_wave_that_returns() -> (Cluster, Vec<(Guest, Block)>) {
+    let mut cluster = Sim::new().nodes(5).gateways(2).auditing_one_write_in(1000).start();
+    let guests = Vec::from_iter((0..4).map(|nth| {
+        let block = cluster.create_disk_of(&format!("vm-{nth}"), 32 << 20);
+        (cluster.open(cluster.gateway(1 + nth % 2), block), block)
+    }));
+    write_everything(&mut cluster, &guests, "monday");
+    cluster.settle();
+    let home = cluster.nodes()[0];
+    reserve(&mut cluster, &[home]);
+    cluster.run_for(cluster.lease());
+    cluster.stop(home, Ending::Goodbye);
+    write_everything(&mut cluster, &guests[..3], "tuesday");
+    cluster.launch(home);
+    (cluster, guests)
+}
+
+#[test]
+fn no_request_waits_for_a_host_that_limps_during_a_wave_s_catch_up() {
+    for (leads, from) in [(false, 0), (false, 150), (true, 40)] {
+        let (mut cluster, guests) = a_wave_that_returns();
+        let leader = cluster.leader().unwrap();
+        let limping = if leads { leader } else { cluster.nodes_but(&[leader])[1] };
+
+        let longest = longest_wait_beside_a_limp(&mut cluster, &guests, (limping, from), 4000);
+
+        assert_eq!(cluster.state().stand_in_count(), 0);
+        assert!(longest < 10 * MILLISECOND, "{longest:?}, from {from} ms on");
+    }
+}
+
+#[test]
+fn two_drives_that_die_in_turn_stall_only_their_common_slots_and_only_until_one_is_filled() {
+    // At their pace, the fills would take two seconds for each slot.
+    let sim = Sim::new().nodes(5).tune(|it| it.replica.min_bytes_per_second = 128 << 10);
+    let mut cluster = sim.auditing_one_write_in(1000).start();
+    let first = cluster.create_disk_of("vm", 32 << 20);
+    let guest = cluster.open(cluster.gateway(1), first);
+    write_everything(&mut cluster, &[(guest, first)], "monday");
+    cluster.settle();
+    let leader = cluster.leader();
+    let dead = Vec::from_iter(cluster.replicas(first).into_iter().filter(|&it| Some(it) != leader).take(2));
+
+    cluster.wipe(dead[0]);
+    cluster.run_for(3 * cluster.lease());
+    cluster.wipe(dead[1]);
+    let blocks = (0..8).map(|nth| first.plus(nth * u64::from(OBJECT_BLOCKS)));
+    let reads = Vec::from_iter(blocks.map(|block| (block, cluster.begin_read(guest, block))));
+    cluster.run_for(50 * MILLISECOND);
+    for &(block, read) in &reads {
+        let has_one_copy = dead.iter().all(|it| cluster.replicas(block).contains(it));
+        assert_eq!(cluster.has_ended(read), !has_one_copy);
+    }
+
+    let began = cluster.age();
+    for node in dead {
+        cluster.launch(node);
+    }
+    for (_, read) in reads {
+        assert_eq!(cluster.finish(read), Ok("monday"));
+    }
+    assert!(cluster.age() - began < 800 * MILLISECOND, "{:?}", cluster.age() - began);
 }
