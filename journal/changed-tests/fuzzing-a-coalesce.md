@@ -6,3 +6,6 @@ That start stays, and another has the event applied. So the milestone now shows 
 
 A review then found that any accepted event reached that milestone. It now needs a step that gives a disk its first alias.
 One kind of step ends the transfers that are ready, as an honest node would, so the milestone no longer depends on guessing an event.
+
+An independent review (model-labelled) finds it as strict as the first form. The count of runs and every other milestone are the same, and a start that is already coalesced no longer reaches this one.
+The new kind of step takes a tenth of the steps that went to random events.

@@ -7,3 +7,6 @@ The writes were from the first round, in which n4 was reserved, and n1 and n5 we
 The first round's locations were not kept, so those writes could not be judged again.
 
 Each stall now keeps the locations of its own round. Faults, timing and load are unchanged.
+
+An independent review (model-labelled) finds it as strict. Each round locates into a new table, so no later round can change an earlier one's, and each stall must still have a write that should wait.
+The old form could also have missed a wrong acknowledgement in the first two rounds. The scenario passed with the seed that had failed, in one run of 58,740 requests.

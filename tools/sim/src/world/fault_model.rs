@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 
-use paddock_membership::{Disk, MemberState, Seat, Slot, Standing, State};
+use paddock_membership::{BlockId, Disk, MemberState, Seat, Slot, Standing, State};
 use paddock_types::{Content, DiskId, DriveId, Lineage, ObjectId, ObjectIndex, SlotId};
 
 use super::World;
@@ -193,7 +193,17 @@ impl World {
 
     /// Whether such a block is still stored, perhaps on other nodes than those where it was corrupted.
     pub(crate) fn has_lost_blocks(&self) -> bool {
-        let has_some = |drive| self.bad_blocks(drive).is_some_and(|bad| !bad.is_empty());
+        self.has_lost_block(|_| true)
+    }
+
+    /// The same, for the layers that the disk reads, which include those of its bases.
+    pub(crate) fn has_lost_blocks_in(&self, disk: &Disk) -> bool {
+        let layers = Vec::from_iter(iter::successors(Some(disk.top), |&it| self.head().layer(it)?.parent));
+        self.has_lost_block(|block| layers.contains(&block.object.layer))
+    }
+
+    fn has_lost_block(&self, counts: impl Fn(&BlockId) -> bool) -> bool {
+        let has_some = |drive| self.bad_blocks(drive).is_some_and(|bad| bad.iter().any(&counts));
         self.has_lasting_rot()
             && self.drives().into_iter().any(|drive| self.thread_of(drive).is_some() && has_some(drive))
     }

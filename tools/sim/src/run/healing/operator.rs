@@ -101,7 +101,7 @@ fn awaited_by_flattening(world: &World) -> Option<NodeId> {
     let head = world.head();
     let mut gone = world.retired.iter().filter_map(|&host| world.host(host).node());
     gone.find(|&node| head.member(node).is_some_and(|member| !member.is_given_up))
-        .filter(|_| head.disks().any(|disk| disk.history.flattening) && world.has_lost_blocks())
+        .filter(|_| head.disks().any(|disk| disk.history.flattening && world.has_lost_blocks_in(disk)))
 }
 
 /// Whether every node that will ever come back has, and the others are `Out`.
