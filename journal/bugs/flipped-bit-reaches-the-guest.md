@@ -35,3 +35,16 @@ A gateway takes XXH3 of each read twice. A store also takes it of what resyncs a
 
 `a_bit_that_flips_while_a_piece_waits_for_the_others_does_not_reach_the_guest`, `a_bit_that_flips_while_a_read_waits_gets_no_new_checksum` and `a_store_refuses_zeroes_whose_stamp_has_changed`.
 The store's conformance suite demands a checksum of every answer. No test can flip a bit between the store's two steps, so none shows their order.
+
+## Writes that wait
+
+An independent review checked the argument under "What remains". It holds for the moment after whichever check is last, but it did not cover writes.
+A write got its checksum only when its piece started, after any wait for the disk's limits or for an overlapping write. A bit that flipped meanwhile was stored on all three drives, under valid tags.
+
+The gateway now takes the checksum as it cuts the request into pieces. For whole blocks that checksum goes to the stores, so nothing more is hashed. A partial write is checked once it has been copied into its block, or merged with another.
+That hashes its own bytes two more times, and three more for each merge. Either way the guest gets `EIO`.
+
+`as_root_a_bit_that_flips_while_a_write_waits_for_its_turn_is_not_stored` flips bits in a real gateway's memory, and found them on the disk without the fix. No test shows the check of a merge.
+
+The front ends' own buffers still have no cover, in either direction, and no proof excuses the length of that wait. A check there was not tried.
+`as_root_a_bit_that_flips_while_a_reply_waits_for_its_client_does_not_reach_that` is expected to fail.

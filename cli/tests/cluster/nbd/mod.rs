@@ -1,5 +1,6 @@
 //! The gateway as its NBD clients see it: the usual tools, a restart, and hostile clients.
 
+mod flipped_bits;
 mod hostile;
 mod late_writes;
 mod limits;

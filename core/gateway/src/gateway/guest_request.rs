@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::object_map::Coverage;
-use crate::operation::piece::{MapUse, Piece, PieceResult, Purpose};
+use crate::operation::piece::{GuestData, MapUse, Piece, PieceResult, Purpose};
 use crate::operation::target::IoTarget;
 use crate::qos::FlowId;
 use crate::{ClientId, Extent, Io, IoError, Outcome};
@@ -246,9 +246,11 @@ fn piece(io: &Io, request_offset: u64, bytes: Range<u64>, map_use: MapUse) -> (P
         Io::Status { .. } => Purpose::Status { since: None, map_use },
         Io::Changes { since, .. } => Purpose::Status { since: Some(*since), map_use },
         Io::Zero { .. } if whole => Purpose::Zero(map_use),
-        Io::Zero { .. } => Purpose::Patch { at, data: Bytes::from_static(&ZEROES[..length]) },
+        Io::Zero { .. } => Purpose::Patch { at, data: GuestData::new(Bytes::from_static(&ZEROES[..length])) },
         Io::Write { data, .. } => {
-            let data = data.slice(small(bytes.start - request_offset)..small(bytes.end - request_offset));
+            let data = GuestData::new(
+                data.slice(small(bytes.start - request_offset)..small(bytes.end - request_offset)),
+            );
             if whole { Purpose::Write(data) } else { Purpose::Patch { at, data } }
         }
     };

@@ -6,23 +6,21 @@
 //! The others stay in line meanwhile, and go on by themselves if it fails or its generation ends. Their bytes may then
 //! be written a second time. That changes nothing, because no two of them overlap.
 
-use bytes::Bytes;
-
 use crate::context::OperationId;
-use crate::operation::piece::Purpose;
+use crate::operation::piece::{GuestData, Purpose};
 use crate::operation::{Operation, Phase};
 
 /// A partial write, with the later ones that it carries out too.
 #[derive(Debug)]
 pub(crate) struct Merged {
     at: usize,
-    data: Bytes,
+    data: GuestData,
     others: Vec<OperationId>,
 }
 
 impl Operation {
     /// Which bytes of its blocks a partial write changes: where they begin, and their data.
-    pub(super) fn patch(&self) -> Option<(usize, &Bytes)> {
+    pub(super) fn patch(&self) -> Option<(usize, &GuestData)> {
         match (&self.merged, &self.piece.purpose) {
             (Some(merged), _) => Some((merged.at, &merged.data)),
             (None, Purpose::Patch { at, data }) => Some((*at, data)),
@@ -51,10 +49,12 @@ impl Operation {
         let mut both = [self.patch()?, next.patch()?];
         both.sort_by_key(|&(at, _)| at);
         let [(at, lower), (upper_at, upper)] = both;
-        (at + lower.len() == upper_at).then(|| Merged {
+        let merged = (at + lower.bytes.len() == upper_at).then(|| Merged {
             at,
-            data: [&lower[..], upper].concat().into(),
+            data: GuestData::new([&lower.bytes[..], &upper.bytes].concat().into()),
             others: [self.merged_others(), &[next.id]].concat(),
-        })
+        });
+        // The new checksum would vouch for a bit that has flipped in either.
+        merged.filter(|_| lower.is_intact() && upper.is_intact())
     }
 }

@@ -1,7 +1,7 @@
 //! A piece is the unit of work: some blocks of one object, and what to do with them.
 
 use bytes::Bytes;
-use paddock_types::{BlockRange, Blocks, Generation, ObjectIndex};
+use paddock_types::{BlockRange, Blocks, Generation, ObjectIndex, Stamp, Version, Voucher};
 use paddock_wire::Class;
 
 #[derive(Clone, Debug)]
@@ -26,13 +26,13 @@ pub(crate) enum Purpose {
         since: Option<Generation>,
         map_use: MapUse,
     },
-    Write(Bytes),
+    Write(GuestData),
     /// Reads the versions, and writes zeroes where the blocks may hold anything else.
     Zero(MapUse),
     /// Changes part of one block, or of two in a row: a read, then a write.
     Patch {
         at: usize,
-        data: Bytes,
+        data: GuestData,
     },
     /// Writes each block again under a new stamp, unless it has one of this generation. The consistency check
     /// uses this.
@@ -42,6 +42,30 @@ pub(crate) enum Purpose {
     /// Overwrites each block that has no good copy with the older data beneath it. The result has that data's version
     /// for each such block, or a damaged one if there is none.
     Recover,
+}
+
+/// What a guest writes. Its checksum is taken as it arrives, since it may wait for long, and a later one would vouch for
+/// a bit that had flipped meanwhile.
+#[derive(Clone, Debug)]
+pub(crate) struct GuestData {
+    pub bytes: Bytes,
+    checksum: Voucher,
+}
+
+impl GuestData {
+    pub(crate) fn new(bytes: Bytes) -> Self {
+        Self { checksum: Voucher::checksum(&bytes), bytes }
+    }
+
+    pub(crate) fn is_intact(&self) -> bool {
+        self.checksum == Voucher::checksum(&self.bytes)
+    }
+
+    /// A write of whole blocks, which the stores check against the checksum.
+    pub(crate) fn to_blocks(&self, range: BlockRange, stamp: Stamp) -> Blocks {
+        let Self { bytes, checksum } = self.clone();
+        Blocks { voucher: checksum, ..Blocks::uniform(range, Version::untagged(stamp), bytes) }
+    }
 }
 
 /// What a piece of a block status or a discard does with the [object maps](crate::object_map).
@@ -71,7 +95,7 @@ impl Purpose {
     pub(crate) fn zeroes(&self) -> bool {
         match self {
             Self::Zero(_) => true,
-            Self::Patch { data, .. } => data.iter().all(|&byte| byte == 0),
+            Self::Patch { data, .. } => data.bytes.iter().all(|&byte| byte == 0) && data.is_intact(),
             _ => false,
         }
     }
