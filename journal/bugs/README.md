@@ -7,6 +7,9 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 ## Open
 
 - [A request that is repeated long afterwards can take effect twice (open)](forgotten-request-takes-effect-twice.md)
+- [A node that is killed cannot restart while one of its devices hangs](killed-node-waits-for-a-hung-device.md)
+- [A store does not start if two pages at its log's end cannot be read](unreadable-end-of-the-log-stops-a-store.md)
+- [An empty store does not warn of a full file system](empty-store-gives-no-warning.md)
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
 - [In a full cluster, the first overwrite of a block that a snapshot holds gets ENOSPC (open)](overwrite-of-a-snapshot-s-block-needs-space.md)
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
@@ -273,6 +276,7 @@ These files still tell of an open case, whose test now passes.
 - [An incoming replica repaired from the outgoing one alone, and `wait` passed with two copies](incoming-replica-repairs-from-the-outgoing-one.md)
 - [A proxy under inetd, or one that dials first, was not recognised](inetd-proxies-were-not-recognised.md)
 - [`inspect` showed a store that its node no longer used](inspect-shows-a-replaced-store.md)
+- [One store without a header made `inspect` fail for all](one-bad-store-fails-inspect.md)
 - [An inspection destroyed the last copy of an acknowledged write](inspection-outranks-an-acknowledged-write.md)
 - [An interrupted import left half a disk, or barred its own host](interrupted-import-leaves-half-a-disk-or-a-bar.md)
 - [An interrupted `paddock init` could not be repeated](interrupted-set-up-cannot-be-repeated.md)

@@ -57,6 +57,9 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [A review of the changes from 81323db2 to e61fb9a5](review-after-81323db2.md)
 - [Review of the changed tests that had none at `a744c78a`, and of later ones](review-after-a744c78a.md)
 - [Review of the tests that changed after `f77e60a8`](review-after-f77e60a8.md)
+- [Tests that had been weakened or lost, and are back](restored-tests.md)
+- [The audit judged each stall by the last round's replicas](replicas-of-a-stall.md)
+- [The simulated operator gives up a node for a flattening](giving-up-a-node-for-a-flattening.md)
 - [Revocations](revocations.md)
 - [Resumed rolls and long writes](rolls-and-long-writes.md)
 - [Tests that changed with seats](seats.md)

@@ -390,9 +390,18 @@ fn a_diff_that_grows_its_disk_is_applied_although_the_gateway_hangs_up_on_the_cl
 
 #[test]
 fn a_disk_with_half_a_diff_serves_nobody_and_is_rolled_back_if_the_command_is_killed() {
+    kill_and_repeat_a_diff(IMAGE_BYTES);
+}
+
+#[test]
+fn a_diff_of_several_objects_is_whole_when_it_is_repeated_after_a_kill() {
+    kill_and_repeat_a_diff(20 << 20);
+}
+
+fn kill_and_repeat_a_diff(size: usize) {
     let rig = small_cluster(1);
     // The check has nothing to read, so it is the writing that is held up.
-    let line = prepare_diff(&rig, 0, IMAGE_BYTES);
+    let line = prepare_diff(&rig, 0, size);
     throttle(&rig, "copy");
     let mut apply = spawn(rig.command(&line));
     until("the diff is being written", || info(&rig, "copy").unfinished.is_some());
@@ -407,6 +416,7 @@ fn a_disk_with_half_a_diff_serves_nobody_and_is_rolled_back_if_the_command_is_ki
     assert_is_at_monday(&rig, 0);
     rig.run(&line);
     assert_eq!(info(&rig, "copy").unfinished, None);
+    assert!(rig.client("copy@tuesday").read(0, size.try_into().unwrap()).unwrap() == vec![2; size]);
 }
 
 #[test]

@@ -198,10 +198,16 @@ fn inspect_counts_a_write_s_copies_and_scrub_repairs_a_damaged_one() {
     assert_eq!(rig.json::<Value>("scrub")["damaged_blocks"], 1);
     assert_eq!(copies().len(), 3);
 
+    // The store loses its header, first with data left behind that, and then with none.
     store.set_len(0).unwrap();
-    let output = rig.command("inspect").args(manifest.nodes.iter().map(|node| &node.data)).output().unwrap();
-    let rows = String::from_utf8(output.stdout).unwrap().lines().skip(1).count();
-    assert_eq!((output.status.code(), rows), (Some(1), manifest.nodes.len() - 1));
+    store.write_all_at(&[7; 4096], 8 << 20).unwrap();
+    for length in [9 << 20, 0] {
+        store.set_len(length).unwrap();
+        let output =
+            rig.command("inspect").args(manifest.nodes.iter().map(|node| &node.data)).output().unwrap();
+        let rows = String::from_utf8(output.stdout).unwrap().lines().skip(1).count();
+        assert_eq!((output.status.code(), rows), (Some(1), manifest.nodes.len() - 1));
+    }
 }
 
 #[test]

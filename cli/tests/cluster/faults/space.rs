@@ -12,6 +12,7 @@ use std::time::Duration;
 use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Status, VoterState};
 use paddock_dev::{Options, Partition};
+use paddock_known_issue::expect_failure;
 use paddock_load::Client;
 use paddock_load::nbd::{Errno, Error};
 use rustix::fs::FallocateFlags;
@@ -114,6 +115,25 @@ fn start_empty_on(mount: &Mount, rig: &Rig, node: &str) -> PathBuf {
 }
 
 #[test]
+fn empty_stores_warn_of_a_file_system_that_is_nearly_full_as_root() {
+    let mount = Mount::new();
+    let rig = Rig::under(mount.0.path(), &Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
+    rig.until_status("every store has told its space", |status| status.writable_bytes > 64 * MIB);
+
+    leave_8_mib(&mount);
+
+    rig.until_status("a store has noticed", |status| status.writable_bytes < 32 * MIB);
+    expect_failure("no warning", || assert!(warns(&rig.status()), "status has no warning"));
+}
+
+/// Returns the file that takes the rest. A sixty-fourth of the file system stays free, so nothing has been refused yet.
+fn leave_8_mib(mount: &Mount) -> PathBuf {
+    let (foreign, space) = (mount.0.path().join("foreign"), rustix::fs::statvfs(mount.0.path()).unwrap());
+    fs::write(&foreign, vec![1; (space.f_bavail * space.f_frsize - 8 * MIB).try_into().unwrap()]).unwrap();
+    foreign
+}
+
+#[test]
 fn a_filling_file_system_gives_a_warning_then_enospc_and_stops_no_node_as_root() {
     let mount = Mount::new();
     let rig = Rig::under(mount.0.path(), &Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
@@ -125,10 +145,7 @@ fn a_filling_file_system_gives_a_warning_then_enospc_and_stops_no_node_as_root()
     rig.settle();
     assert!(!warns(&rig.status()));
 
-    let foreign = mount.0.path().join("foreign");
-    let space = rustix::fs::statvfs(mount.0.path()).unwrap();
-    // It leaves a sixty-fourth of the file system, so nothing has been refused yet.
-    fs::write(&foreign, vec![1; (space.f_bavail * space.f_frsize - 8 * MIB).try_into().unwrap()]).unwrap();
+    let foreign = leave_8_mib(&mount);
     rig.until_status("the idle nodes warn", warns);
     fs::remove_file(foreign).unwrap();
     rig.until_status("the warning ends", |status| !warns(status));

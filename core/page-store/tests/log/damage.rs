@@ -1,6 +1,7 @@
 //! Rot and failed reads, also together with a crash.
 
 use fastrand::Rng;
+use paddock_known_issue::expect_failure;
 use paddock_page_store::format::{PAGE, ROOTS, SUPERBLOCKS};
 use paddock_page_store::log::Settings;
 use paddock_store_api::{MemoryDevice, OpenError, PAGE_BYTES, SECTOR_BYTES};
@@ -143,6 +144,26 @@ fn the_loss_of_both_frames_of_a_commit_is_reported() {
     let store = Started::open(&mut rotten, rig.store.settings).unwrap();
     assert!(store.log.has_lost_commits() && store.log.durable() == 1);
     assert!(matches!(Started::open(&mut unreadable, rig.store.settings), Err(OpenError::Unreadable { .. })));
+}
+
+/// In the second run those two pages hold a commit that was answered, and its seal. No other page of the log differs.
+#[test]
+fn a_store_starts_although_the_two_pages_after_its_log_s_end_cannot_be_read() {
+    let [unused, used] = [1, 2].map(|commits| {
+        let mut rig = Rig::with(1, 16, Settings::default());
+        for _ in 0..commits {
+            rig.put(1, 0);
+            rig.drain();
+        }
+        let mut device = rig.device.clone();
+        for page in rig.store.superblock.ring().skip(2).take(2) {
+            device.fail_reads_of(page * PAGE);
+        }
+        Started::open(&mut device, rig.store.settings).map(|store| store.log.durable())
+    });
+
+    assert!(matches!(used, Err(OpenError::Unreadable { .. })), "{used:?}");
+    expect_failure("Unreadable", || assert_eq!(unused.unwrap(), 1));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A full cluster refuses writes that need space, and does everything else.
 
 use paddock_gateway::IoError;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, MemberState, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
@@ -543,6 +544,19 @@ fn a_block_that_fitted_only_a_drive_that_is_then_wiped_is_not_read_before_the_op
     }
 }
 
+#[test]
+fn a_block_whose_only_copy_is_wiped_reads_as_an_error_after_the_loss_is_accepted() {
+    let (mut cluster, block, [last, ..]) = leave_the_data_on_one_replica(seven_nodes());
+    cluster.wipe(last);
+    cluster.start(last);
+    cluster.accept_loss();
+
+    let guest = cluster.take_over(cluster.gateway(1), block);
+    let read = cluster.begin_read(guest, block);
+    let found = cluster.finish(read);
+    expect_failure(r#"it reads Ok("")"#, || assert_eq!(found, Err(IoError::Damaged), "it reads {found:?}"));
+}
+
 /// Two small replicas resync after an accepted loss, and meanwhile acknowledge the write, if any. A later write
 /// reaches only the third, whose drive is replaced while the others still wait for space.
 fn read_after_resyncs_that_do_not_fit(acknowledged: Option<&'static str>) -> Result<&'static str, IoError> {
@@ -637,6 +651,14 @@ fn read_after_a_given_up_holder_returns(is_replaced: bool, is_drive_old: bool) -
 fn a_holder_that_was_given_up_changes_no_block_when_it_returns() {
     for (is_replaced, is_drive_old) in [(false, false), (false, true), (true, false)] {
         assert_eq!(read_after_a_given_up_holder_returns(is_replaced, is_drive_old), [""; 2]);
+    }
+}
+
+#[test]
+fn a_holder_that_was_given_up_brings_the_last_data_of_a_block_back() {
+    for is_drive_old in [false, true] {
+        let [_, found] = read_after_a_given_up_holder_returns(false, is_drive_old);
+        expect_failure(r#"it reads """#, || assert_eq!(found, "tuesday", "it reads {found:?}"));
     }
 }
 

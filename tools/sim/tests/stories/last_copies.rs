@@ -55,19 +55,35 @@ fn a_drive_that_is_put_back_keeps_the_last_good_copy_of_a_block_whose_damage_nob
         cluster.stop(sound, ending);
         let old_drive = replace_drive(&mut cluster, sound);
         afterwards(&mut cluster, block);
-        for node in rotten {
-            cluster.stop(node, Ending::Goodbye);
-            cluster.corrupt_block_unnoticed(node, block);
-            cluster.start(node);
-        }
-        cluster.settle();
-        assert!(lost_blocks(&cluster).is_empty());
+        corrupt_unnoticed(&mut cluster, rotten, block);
 
         put_back(&mut cluster, sound, old_drive);
 
         let guest = cluster.take_over(cluster.gateway(1), block);
         assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));
     }
+}
+
+#[test]
+fn a_running_guest_gets_such_a_last_good_copy_and_no_orphan_write_with_it() {
+    let (mut cluster, guest, block, sound, old_drive) = replace_a_drive_with_an_orphan_write();
+    let [_, rotten @ ..] = cluster.replicas(block);
+    corrupt_unnoticed(&mut cluster, rotten, block.plus(1));
+
+    put_back(&mut cluster, sound, old_drive);
+
+    assert_eq!(try_read(&mut cluster, guest, block.plus(1)), Ok("neighbour"));
+    assert_eq!(cluster.read_from(&[sound, rotten[0]], guest, block), "monday");
+}
+
+fn corrupt_unnoticed(cluster: &mut Cluster, nodes: [HostId; 2], block: Block) {
+    for node in nodes {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.corrupt_block_unnoticed(node, block);
+        cluster.start(node);
+    }
+    cluster.settle();
+    assert!(lost_blocks(cluster).is_empty());
 }
 
 /// Gives the node an empty drive, waits for its fill, and returns the drive that it had.
@@ -836,7 +852,9 @@ fn a_node_that_an_acceptance_has_removed_can_bring_back_the_last_good_copy_of_a_
     let named = [leave_last_good_copy_on_a_stopped_node(&mut cluster, block), partner.unwrap()];
     cluster.stop(named[1], Ending::Goodbye);
     cluster.wait_until(|cluster| !cluster.state().is_present(cluster.drive(named[1])));
+    let before = cluster.state().clone();
     cluster.accept_loss_of(&named);
+    assert!(!cluster.state().losses_accepted_since(&before).contains(&cluster.slot_id(block)));
     cluster.release(levellings);
 
     cluster.run_for(minutes(2));
@@ -966,6 +984,7 @@ fn a_fill_that_spans_a_handover_copies_the_damaged_stamp_of_a_write_that_it_has_
     cluster.lose(from_wiped);
     cluster.start(wiped);
     cluster.wait_until(|cluster| cluster.replicas(block).contains(&incoming));
+    assert!(!is_verified(&cluster, wiped, block), "the fill has ended before the handover");
 
     cluster.lose(from_rotten);
     cluster.wait_until(|cluster| is_verified(cluster, wiped, block));

@@ -299,3 +299,23 @@ fn a_new_drive_and_one_that_grows_take_their_share_and_one_that_is_removed_hands
     assert!(cluster.state().drive(old).unwrap().is_removed());
     assert_eq!(cluster.read(guest, block), "monday");
 }
+
+/// The seeds' check of needless moves sees only those between nodes.
+#[test]
+fn no_slot_moves_between_a_node_s_drives_at_rest_or_for_a_restart() {
+    let (mut cluster, guest, block, drive) = monday_on(3, &[3]);
+    let (before, node) = (seats(&cluster), cluster.host_with(drive));
+    let has_moved = |cluster: &Cluster| {
+        let mut incoming = cluster.state().moves().filter_map(|(slot, it)| Some((slot, it.incoming()?)));
+        incoming.any(|seat| !before.contains(&seat))
+    };
+    for ending in [Ending::Goodbye, Ending::Kill, Ending::PowerLoss] {
+        cluster.stop(node, ending);
+        cluster.write(guest, block, "tuesday");
+        assert!(!cluster.comes_within(cluster.lease() * 3, has_moved), "{ending:?}");
+        cluster.launch(node);
+        assert!(!cluster.comes_within(minutes(2), has_moved), "{ending:?}");
+        cluster.settle();
+        assert!(seats(&cluster) == before, "{ending:?}");
+    }
+}

@@ -405,6 +405,27 @@ fn a_guest_that_has_left_its_source_keeps_its_disk_although_the_migration_is_can
     assert_eq!(cluster.disk(block).attached_to(), Some(cluster.gateway_id(destination.gateway)));
 }
 
+/// The request for the disk belongs to the first migration, and is ordered during the second.
+#[test]
+fn a_write_that_waits_at_a_destination_takes_no_disk_if_the_migration_is_cancelled_and_ordered_again() {
+    let (mut cluster, [source, destination], block) = migrating();
+    let delay = cluster.intercept(Traffic::Events, &[destination.gateway], &cluster.everyone());
+    let write = cluster.begin_write(destination, block, "stale");
+    cluster.wait_until(|cluster| cluster.has_intercepted(delay));
+    assert!(!cluster.has_ended(write));
+    for to in [None, Some(cluster.gateway_id(destination.gateway))] {
+        order(&mut cluster, Command::Migrate { disk: block.disk, to });
+    }
+
+    cluster.release(delay);
+
+    assert_eq!(cluster.finish(write), Err(IoError::Fenced));
+    cluster.run_for(MOMENT);
+    assert!(cluster.disk(block).ownership.migration().is_some_and(|it| it.switch_over.is_none()));
+    assert_eq!(cluster.read(source, block), "monday");
+    cluster.write(source, block, "tuesday");
+}
+
 #[test]
 fn the_source_of_a_migration_is_revoked_from_the_destination_s_first_write_until_it_has_closed() {
     let (mut cluster, [source, destination], block) = migrating();

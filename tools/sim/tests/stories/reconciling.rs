@@ -88,6 +88,11 @@ impl Scene {
         }
     }
 
+    fn read_in_a_new_guest(&mut self) -> &'static str {
+        let guest = self.cluster.take_over(self.cluster.gateway(1), self.clone);
+        self.cluster.read(guest, self.clone)
+    }
+
     /// Lets the fills end, and every replica resync from every other.
     #[track_caller]
     fn reads_monday_for_ever(&mut self) {
@@ -368,30 +373,40 @@ fn a_snapshot_has_one_content_after_the_operator_has_given_up_one_of_two_holders
         cluster.accept_loss_of(&[dead]);
 
         has_one_content_and_says_that_it_may_have_changed(cluster, scene.block, scene.layer);
+        if let Trick::HigherStamp = trick {
+            expect_failure("promise 6", || assert_eq!(scene.read_in_a_new_guest(), "monday"));
+        }
     }
 }
 
 #[test]
 fn a_snapshot_has_one_content_after_a_holder_is_given_up_beside_a_forced_quorum() {
-    let mut scene = Scene::new(Trick::SameStamp);
-    let Scene { ref mut cluster, block, layer, hider, others: [_, dead], .. } = scene;
-    let survivor = cluster.voters().into_iter().find(|it| !cluster.replicas(block).contains(it)).unwrap();
-    cluster.run_for(MOMENT);
-    cluster.stop_all(&cluster.nodes_but(&[hider]), Ending::PowerLoss);
-    for node in cluster.nodes_but(&[survivor]) {
-        cluster.lose_log(node);
-    }
-    for node in cluster.nodes_but(&[dead]) {
-        cluster.launch(node);
-    }
-    cluster.run_for(minutes(1));
-    cluster.force_quorum_back_to(survivor);
-    cluster.wait_until(|cluster| cluster.nodes_but(&[dead]).into_iter().all(|it| cluster.takes_requests(it)));
-    cluster.wait_until(|cluster| !cluster.member(dead).state.is_present());
+    for trick in [Trick::SameStamp, Trick::HigherStamp] {
+        let mut scene = Scene::new(trick);
+        let Scene { ref mut cluster, block, layer, hider, others: [_, dead], .. } = scene;
+        let survivor = cluster.voters().into_iter().find(|it| !cluster.replicas(block).contains(it)).unwrap();
+        cluster.run_for(MOMENT);
+        cluster.stop_all(&cluster.nodes_but(&[hider]), Ending::PowerLoss);
+        for node in cluster.nodes_but(&[survivor]) {
+            cluster.lose_log(node);
+        }
+        for node in cluster.nodes_but(&[dead]) {
+            cluster.launch(node);
+        }
+        cluster.run_for(minutes(1));
+        cluster.force_quorum_back_to(survivor);
+        cluster.wait_until(|cluster| {
+            cluster.nodes_but(&[dead]).into_iter().all(|it| cluster.takes_requests(it))
+        });
+        cluster.wait_until(|cluster| !cluster.member(dead).state.is_present());
 
-    cluster.accept_loss_of(&[dead]);
+        cluster.accept_loss_of(&[dead]);
 
-    has_one_content_and_says_that_it_may_have_changed(cluster, block, layer);
+        has_one_content_and_says_that_it_may_have_changed(cluster, block, layer);
+        if let Trick::HigherStamp = trick {
+            expect_failure("promise 6", || assert_eq!(scene.read_in_a_new_guest(), "monday"));
+        }
+    }
 }
 
 /// An accepted loss merges the levelled drive's copy, with whatever that hides.

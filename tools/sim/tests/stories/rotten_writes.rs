@@ -188,3 +188,9 @@ fn a_fill_beside_a_lost_seat_keeps_the_older_data_beneath_a_corrupt_write() {
     assert_eq!(orphan.0, acknowledged.0, "something tells the two runs apart");
     assert_eq!([orphan.1, acknowledged.1], [Found::Recovered("monday"), Found::Failed]);
 }
+
+#[test]
+fn a_write_beneath_a_corrupt_orphan_is_read_without_a_recovery_although_another_drive_was_wiped() {
+    let (_, found) = read_after_a_fill_beside_a_corrupt_earlier_write(false);
+    expect_failure("the read fails", || assert_eq!(found, Found::Read("monday"), "the read fails"));
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 use paddock_gateway::IoError;
 use paddock_membership::{Command, Limits};
 use paddock_sim::story::{Block, Cluster, Guest, Pending, Sim, Traffic};
+use paddock_types::OBJECT_BLOCKS;
 
 use crate::{MOMENT, monday};
 
@@ -50,9 +51,18 @@ fn a_write_that_waited_for_its_limit_never_lands_after_a_takeover() {
 
 #[test]
 fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_on_any_host_uses_its_drives() {
-    let (mut cluster, busy, block) = monday(Sim::new().nodes(3).tune(|it| {
+    keep_a_busy_disk_to_its_window(Duration::ZERO);
+}
+
+#[test]
+fn a_busy_disk_does_so_too_once_it_has_spent_the_default_credit() {
+    keep_a_busy_disk_to_its_window(paddock_gateway::Tuning::default().fairness.max_credit);
+}
+
+fn keep_a_busy_disk_to_its_window(max_credit: Duration) {
+    let (mut cluster, busy, block) = monday(Sim::new().nodes(3).tune(move |it| {
         let fairness = &mut it.gateway.fairness;
-        (fairness.busy_load, fairness.memory, fairness.max_credit) = (4, 1, Duration::ZERO);
+        (fairness.busy_load, fairness.memory, fairness.max_credit) = (4, 1, max_credit);
     }));
     let other = cluster.create_disk("web-2");
     let quiet = cluster.open(cluster.gateway(2), other);
@@ -72,6 +82,11 @@ fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_on_any_host_uses_its_d
     };
 
     for (writes, word, started) in [(1, "tuesday", 50), (20, "wednesday", 4), (0, "thursday", 50)] {
+        if !max_credit.is_zero() {
+            for write in begin_writes(&mut cluster, busy, block.plus(50), 200) {
+                assert_eq!(cluster.finish(write), Ok(""));
+            }
+        }
         for _ in 0..writes {
             cluster.write(quiet, other, word);
         }
@@ -83,7 +98,7 @@ fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_on_any_host_uses_its_d
 
 #[test]
 fn a_drive_keeps_bulk_writes_from_its_store_for_a_quiet_disk_but_never_falls_far_behind() {
-    for (quiet_writes, bulk_writes, kept_back) in [(1, 50, 0..=0), (20, 50, 45..=49), (20, 950, 690..=700)] {
+    for (quiet_writes, bulk_writes, kept_back) in [(1, 50, 0..=0), (20, 50, 45..=49), (20, 1000, 690..=700)] {
         let sim = Sim::new()
             .nodes(3)
             .tune(|it| (it.gateway.fairness.bulk_load, it.gateway.fairness.memory) = (4, 16));
@@ -98,10 +113,12 @@ fn a_drive_keeps_bulk_writes_from_its_store_for_a_quiet_disk_but_never_falls_far
         }
         cluster.run_for(MOMENT / 10);
 
+        // The writes end where the object does, so all go to one slot.
+        let first = block.plus(u64::from(OBJECT_BLOCKS) - bulk_writes);
         let [slow, ..] = cluster.replicas(block);
         let before = cluster.counters(slow).writes;
         cluster.hang_drive(slow);
-        for write in begin_writes(&mut cluster, busy, block.plus(50), bulk_writes) {
+        for write in begin_writes(&mut cluster, busy, first, bulk_writes) {
             assert_eq!(cluster.finish(write), Ok(""));
         }
         cluster.run_for(Duration::from_millis(5));
@@ -111,7 +128,7 @@ fn a_drive_keeps_bulk_writes_from_its_store_for_a_quiet_disk_but_never_falls_far
         cluster.resume(slow);
         cluster.wait_until(|cluster| cluster.counters(slow).writes - before >= bulk_writes);
         cluster.run_for(MOMENT);
-        assert_eq!(cluster.copy_on(slow, block.plus(49 + bulk_writes)), Some("tuesday"));
+        assert_eq!(cluster.copy_on(slow, first.plus(bulk_writes - 1)), Some("tuesday"));
     }
 }
 

@@ -4,7 +4,8 @@ use std::fs::File;
 use std::process::Command;
 
 use paddock_admin_types::NodeState;
-use paddock_dev::Fault;
+use paddock_dev::{Fault, Process};
+use paddock_known_issue::expect_failure;
 use rustix::process::{Pid, Signal};
 
 use super::drive::{Drive, Kind, with_private_mounts};
@@ -99,23 +100,54 @@ fn as_root_a_node_stops_and_starts_while_its_threads_are_stuck_in_the_kernel_on_
             let (process, session) = (rig.process("n1"), rig.member("n1").session);
             let hang = drive.medium();
             until("it has left", || rig.drive("n1/1").state != NodeState::Up);
-            send_signal(Pid::from_raw(process.pid.unwrap()).unwrap(), Signal::TERM);
-            let status =
-                || std::fs::read_to_string(format!("/proc/{}/status", process.pid.unwrap())).unwrap();
-            until("its main thread has ended", || status().contains("zombie"));
-
-            let log = File::options().append(true).open(&process.log).unwrap();
-            let (program, arguments) = process.command.split_first().unwrap();
-            successor = Some(Background::spawn(Command::new(program).args(arguments).stderr(log)));
+            successor = Some(replace_process(&process, Signal::TERM));
             until("the next process has rejoined", || rig.member("n1").session != session);
             ["n1/2", "n1/3", "n1/4"].into_iter().for_each(|name| rig.until_up(name));
             keeps_writing(load);
-            assert!(!status().contains("Threads:\t1\n"), "no thread was stuck");
+            assert!(!status_of(&process).contains("Threads:\t1\n"), "no thread was stuck");
 
             drop(hang);
             rig.until_up("n1/1");
         });
     });
+}
+
+#[test]
+fn as_root_a_node_that_is_killed_starts_while_its_threads_are_stuck_in_the_kernel_on_a_dead_drive() {
+    with_private_mounts(|| {
+        let rig = hosts(3, false);
+        let drive = Drive::install(&rig, "n1", Kind::Raw);
+        let mut successor = None;
+        rig.under_load(|_| {
+            let (process, session) = (rig.process("n1"), rig.member("n1").session);
+            let hang = drive.medium();
+            until("it has left", || rig.drive("n1/1").state != NodeState::Up);
+
+            let next = successor.insert(replace_process(&process, Signal::KILL));
+            until("it has rejoined or ended", || !next.is_running() || rig.member("n1").session != session);
+            expect_failure("is in use by another process", || {
+                assert!(next.is_running(), "{}", rig.log_of("n1"))
+            });
+
+            drop(hang);
+            rig.kill(&["n1"]).unwrap();
+            rig.start(&["n1"]).unwrap();
+            rig.until_up("n1/1");
+        });
+    });
+}
+
+/// Starts the next process as soon as this one's main thread has ended.
+fn replace_process(process: &Process, signal: Signal) -> Background {
+    send_signal(Pid::from_raw(process.pid.unwrap()).unwrap(), signal);
+    until("its main thread has ended", || status_of(process).contains("zombie"));
+    let log = File::options().append(true).open(&process.log).unwrap();
+    let (program, arguments) = process.command.split_first().unwrap();
+    Background::spawn(Command::new(program).args(arguments).stderr(log))
+}
+
+fn status_of(process: &Process) -> String {
+    std::fs::read_to_string(format!("/proc/{}/status", process.pid.unwrap())).unwrap()
 }
 
 #[test]

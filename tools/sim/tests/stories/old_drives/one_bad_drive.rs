@@ -2,6 +2,7 @@
 //! they are complete (promises 1 and 7).
 
 use paddock_gateway::IoError;
+use paddock_known_issue::expect_failure;
 use paddock_sim::story::{Cluster, Ending, Traffic};
 
 use super::Scene;
@@ -81,7 +82,8 @@ fn a_block_beneath_a_corrupt_orphan_can_be_recovered_although_an_unverified_driv
     let read = cluster.begin_read(guest, block);
     cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read));
     cluster.set_capacity(full, 64 << 20);
-    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+    let found = cluster.finish(read);
+    expect_failure("Err(Damaged)", || assert_eq!(found, Ok("monday")));
     crate::recovering::recover(&mut cluster, block);
     assert_eq!(cluster.read(guest, block), "monday");
 }
