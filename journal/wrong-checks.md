@@ -54,3 +54,9 @@ It now names both explanations. The run still fails unless a rollback took one o
 
 Seed 73100018732, at 81fcd6f6, reported seats that were unverified without a fault. Its last entry had an `accept-loss`, which doubts the holders, and one of their slots was no longer in use at the end.
 The check finds acceptances by their slots' records, which go with the slot. It now also allows for an entry that has the command and puts a slot out of use. The seed takes another course by now, so only its trace supports this.
+
+## A slow link beside many nodes
+
+Seed 92103152 (e6234d86) was the one failure in the first 6,000 fresh seeds with mixed aims. It drew `steady-load` and 18 nodes, and a read had not ended after 20 s.
+In that time the link carried 1,938 padded probes and echoes outwards, and 116 reads and writes. With a lease of 500 ms the probes come ten times as often as in a real cluster, and alone exceed that link.
+A run now draws that aim only with up to seven nodes. `--aim steady-load` is unchanged.

@@ -43,15 +43,26 @@ impl Aim {
         value.map(|value| format!(" --aim {}", value.get_name())).unwrap_or_default()
     }
 
-    /// The aim that the caller has asked for, and those of [`Feature::MixedAims`].
-    pub(super) fn draw(asked: Option<Self>, features: &Features, rng: &mut Rng) -> Vec<Self> {
+    /// The aim that the caller has asked for, and those of [`Feature::MixedAims`]. They shape the cluster.
+    pub(super) fn draw(
+        asked: Option<Self>,
+        features: &Features,
+        setup: &mut Setup,
+        rng: &mut Rng,
+    ) -> Vec<Self> {
         let is_drawn =
             |&aim: &Self| Some(aim) == asked || (features.has(Feature::MixedAims) && rng.one_in(4));
-        Self::value_variants().iter().copied().filter(is_drawn).collect()
+        let mut aims = Vec::from_iter(Self::value_variants().iter().copied().filter(is_drawn));
+        for aim in &aims {
+            aim.shape(setup, rng);
+        }
+        // With a run's short lease, the probes of more nodes than this are enough to fill the slow link.
+        aims.retain(|&aim| aim != Self::SteadyLoad || Some(aim) == asked || setup.nodes <= 7);
+        aims
     }
 
     /// Changes the cluster that the seed has drawn, if the aim is about that.
-    pub(super) fn shape(self, setup: &mut Setup, rng: &mut Rng) {
+    fn shape(self, setup: &mut Setup, rng: &mut Rng) {
         match self {
             Self::ManyNodes => (setup.nodes, setup.zones) = (9 + rng.below(10), rng.pick(&[0, 3, 3, 4, 5])),
             Self::ManyWorkers => setup.gateway_workers = rng.pick(&[2, 3]),
