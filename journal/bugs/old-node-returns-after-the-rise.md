@@ -9,3 +9,8 @@ An independent test of the upgrade found this. The node was cut off until it was
 One could instead report no fork of a peer with an older format. But only voters know a peer's format, and only from its heartbeats. The cost of the fix is one more round trip in each upgrade.
 
 `a_program_of_format_2_finds_the_term_of_a_later_format_s_snapshot_where_it_expects_that` and `no_message_has_entries_from_both_sides_of_the_format_s_rise` fail without the fixes. Both cases were also run with the real 0.2.0.
+
+## What remains
+
+A test of this fix found that 0.2.0 cannot decode a snapshot at all once a disk has a kind of access or key that only format 3 has. It then stays out, silently, until its program is replaced, and loses nothing.
+A snapshot without disks would reach it, but it would install that before it stops, and might delete its blocks. So that was not built.
