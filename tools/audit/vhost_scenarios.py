@@ -44,7 +44,8 @@ def migrations(t, running, gateways_fail=False):
     def move(machine):
         time.sleep(random.uniform(0, 1))
         there = next(gateway for gateway in t.gateways() if t.dir / gateway not in machine.path.parents)
-        answer = t.attempt("disk", "migrate", machine.disk, "--to", there)
+        here = next(gateway for gateway in t.gateways() if t.dir / gateway in machine.path.parents)
+        answer = t.attempt("disk", "migrate", machine.disk, "--from", here, "--to", there)
         if "gateway readmit" in answer.stderr:
             require(gateways_fail, f"{there} is barred from {machine.disk}, although no gateway has failed")
             # That gateway was gone when the machine left it, and so could not tell that the old process has ended.
