@@ -36,3 +36,4 @@ So each such refusal costs an event, and takes three leases without a quorum. Te
 
 The voters drop the probes of a host that may not use the disk, and a snapshot has none. So for those refusals, and for an unknown name, the worker orders a barrier and asks the core again until that has passed, for at most ten seconds.
 Such a refusal now takes 0.8 s, and costs an event. *cluster* `a_gateway_that_hears_late_that_a_disk_was_attached_to_it_refuses_no_guest` fails without that. It replaces the story of that name, since the simulator has no such worker.
+An independent test then found the same with a project's trust, which was new, and is now among those refusals.

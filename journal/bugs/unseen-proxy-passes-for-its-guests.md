@@ -39,6 +39,8 @@ So an unlisted process gets a plain name only if its answer came first. That rep
 The search for an accepted connection stays, since it finds proxies that speak NBD, such as nbdkit.
 A review of this argument found that `qemu-nbd` and `qemu-storage-daemon` passed for hypervisors. They and nbdkit can dial before they accept, so all three now need a name.
 
+An independent test of this fix found 5 of 151,768 handshakes never answered. The gateway waited for the answer's event in its second epoll, which Linux fills just after the one that wakes it. It now asks the socket itself.
+
 ## What remains
 
 A proxy that speaks NBD itself, or whose client answers a greeting that it has not read, if it has accepted no connection. In one run, a program reads the greeting, opens the disk, and writes what a pipe brings from a replaced VM.

@@ -245,7 +245,7 @@ impl OpenError {
     /// Whether the gateway gives this refusal without having made sure that its view is current.
     pub fn may_come_of_an_old_view(&self) -> bool {
         match self {
-            Self::NotFound { .. } | Self::NotAttachedHere { .. } => true,
+            Self::NotFound { .. } | Self::NotAttachedHere { .. } | Self::NotTrusted { .. } => true,
             Self::Revoked { name, .. } | Self::TooManyKeys { name, .. } => name.contains('@'),
             _ => false,
         }

@@ -8,8 +8,9 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 
-use rustix::event::Timespec;
+use paddock_client::is_ready;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::event::{PollFlags, Timespec};
 
 const HAS_READ_ALL: u64 = 0;
 const HAS_ANSWERED: u64 = 1;
@@ -36,10 +37,13 @@ impl ReadAhead {
     }
 
     /// Call it before each read of the socket, and read only if it returns true. A read takes the answer's event away.
-    pub(crate) fn decide(&mut self) -> io::Result<bool> {
+    pub(crate) fn decide(&mut self, socket: &impl AsFd) -> io::Result<bool> {
         if let Self::Watching(events) = self {
-            let Some(first) = first_of(events)? else { return Ok(false) };
-            *self = if first == HAS_ANSWERED { Self::NotSeen } else { Self::Seen };
+            // The caller may have been woken before the answer's event is listed here, and is not woken again.
+            if !is_ready(socket, PollFlags::IN) {
+                return Ok(false);
+            }
+            *self = if first_of(events)? == Some(HAS_READ_ALL) { Self::Seen } else { Self::NotSeen };
         }
         Ok(true)
     }
@@ -59,18 +63,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_answer_is_read_although_its_event_is_not_listed_yet() {
+        let (own, mut peer) = UnixStream::pair().unwrap();
+        let mut read_ahead = ReadAhead::Watching(epoll::create(CreateFlags::CLOEXEC).unwrap());
+        peer.write_all(&[0; 4]).unwrap();
+
+        assert!(read_ahead.decide(&own).unwrap());
+    }
+
+    #[test]
     fn the_order_of_a_peer_s_steps_shows_although_it_has_taken_both_before_the_gateway_looks() {
         for read_first in [18, 19] {
             let (mut own, mut peer) = UnixStream::pair().unwrap();
             let mut read_ahead = ReadAhead::watch(&own).unwrap();
             own.write_all(&[0; 19]).unwrap();
-            assert!(!read_ahead.decide().unwrap());
+            assert!(!read_ahead.decide(&own).unwrap());
 
             peer.read_exact(&mut vec![0; read_first]).unwrap();
             peer.write_all(&[0; 4]).unwrap();
             peer.read_exact(&mut vec![0; 19 - read_first]).unwrap();
 
-            assert!(read_ahead.decide().unwrap());
+            assert!(read_ahead.decide(&own).unwrap());
             assert_eq!(matches!(read_ahead, ReadAhead::Seen), read_first == 19);
         }
     }
