@@ -10,6 +10,7 @@ An independent review listed the fault tests that had changed with no equal repl
 | e7127e24 took all credit from the busy disk that must keep to its window. With the default credit, 49 of its 50 writes start, and not 4. | That is the rule which the commit added. `a_busy_disk_does_so_too_once_it_has_spent_the_default_credit` demands the old counts after 200 earlier writes. |
 | 887ac378 renamed the story of a migration that is cancelled and ordered again. Its source's close now moves the disk, so its write no longer raced with the commands. | `a_write_that_waits_at_a_destination_takes_no_disk_if_the_migration_is_cancelled_and_ordered_again` has the race. A cancellation now revokes the standby, so the write must fail and never land. |
 | The seeds' check of needless moves ignores those within a node. | It still does, since drives are evened out by their bytes, which the log does not show. `no_slot_moves_between_a_node_s_drives_at_rest_or_for_a_restart` covers restarts and idle time. |
+| `waves_in_a_mix_*` has no bad drive beside a loss of power. | The audit's `waves_beside_power_cuts_and_a_bad_drive` has one in each round, and checks all data. It lets `accept-loss` cut guests off, which is a known issue with its own test. Three runs passed with 458,385 requests, and two of them cut guests off. |
 | The images of `copies.rs` lie in one object. | `a_diff_of_several_objects_is_whole_when_it_is_repeated_after_a_kill` has 20 MiB. |
 
 The four tests of corruption were strict again since 11550d2f, and the five stated limits were expected failures since 44f83c11. The two stories that had accepted older data demanded the write or an error again.
@@ -49,6 +50,5 @@ Each is in [the known issues](../../docs/known-issues.md).
 
 ## Not restored
 
-- `waves_in_a_mix_*` still has no bad drive beside a loss of power. One expected failure stands for that mix.
 - The tests that use `filled_disks` still have half their slots. Twice the disks would lengthen about 70 tests with real processes.
-- The trials of a full store and of a hung replica keep their excuses, which were not reviewed again.
+- The trial of a full store keeps its excuses. Each needs a drive that really lacks the space, and excuses only a wait. The trial of a hung replica may still run twice.

@@ -8,6 +8,7 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager
 
 from cluster import require, until
 from drives import are_all_back, one_drive_each
+from host_faults import follow_runbooks
 from record import DISK_BYTES, OBJECT_BYTES
 from scenarios import ABSENCES, scenario, snapshots_of, write_to_every_object
 from trial import Trial
@@ -157,8 +158,32 @@ def waves_in_a_mix(t: Trial) -> None:
             t.read_everything()
 
 
+def waves_beside_power_cuts_and_a_bad_drive(t: Trial) -> None:
+    """Guests may be cut off once the cluster has asked for its operator, but no write may be lost."""
+    t.allowed_errors.add("hangup")
+    for _ in range(3):
+        first, (amnesiac, other) = random.choice(t.nodes()), random.sample(t.nodes(), 2)
+        reserve(t, first, "--force")
+        with t.down("pause", [amnesiac]):
+            t.copy_folder(amnesiac)
+        disturb(t, first, None)
+        with t.down("power-off", [other]), random.choice(list(FORGETFUL.values()))(t, [amnesiac]):
+            time.sleep(random.choice((0, 0.2, 1)))
+        t.attempt("maintenance", "end", first)
+        if t.attempt("wait", "--timeout", "15s").returncode:
+            t.may_fail(t.guests)
+            follow_runbooks(t)
+            t.unload()
+            t.run("gateway", "readmit", "g1")
+            t.load("g1")
+        t.settle()
+        t.serves(1)
+        t.read_everything()
+
+
 for size, options in CLUSTERS.items():
     scenario(options, f"wave_and_a_second_failure_{size}")(second_failures)
     scenario(f"{options} --lease 1s --grace 5s", f"waves_in_a_mix_{size}")(waves_in_a_mix)
 scenario(f"{CLUSTERS['six']} --lease 2s")(two_of_three_beside_a_stand_in)
 scenario(f"{CLUSTERS['four']} --lease 2s")(orphans_in_a_wave)
+scenario(f"{CLUSTERS['six']} --lease 1s --grace 5s")(waves_beside_power_cuts_and_a_bad_drive)
