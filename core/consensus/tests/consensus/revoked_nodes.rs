@@ -571,7 +571,7 @@ impl Scene {
             state.apply(entry);
         }
         let (position, term) = (state.position(), entries[entries.len() - 1].term);
-        let bytes = postcard::to_stdvec(&Snapshot { state, term, ..Snapshot::blank() }).unwrap().into();
+        let bytes = Snapshot { state, term, ..Snapshot::blank() }.to_wire().into();
         self.lie(Statement::Compacted { head: position });
         self.lie(Statement::SnapshotChunk(SnapshotChunk { position, offset: 0, bytes, is_last: true }));
     }
