@@ -8,6 +8,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -20,6 +21,16 @@ const HARDWARE_CLOCK: &str = "/sys/class/rtc/rtc0/since_epoch";
 /// The hardware clock's resolution and a slow reading together stay below this.
 const JUMP_MILLIS: u64 = 2000;
 const MAX_READING_TIME: Duration = Duration::from_millis(100);
+/// A reading can fail while the clock ticks.
+const READING_ATTEMPTS: usize = 5;
+/// Only x86 has the processor's flag, and a hypervisor may hide that.
+const SIGNS_OF_A_HYPERVISOR: [(&str, &[&str]); 5] = [
+    ("proc/cpuinfo", &[" hypervisor"]),
+    ("proc/device-tree/compatible", &["dummy-virt", "xenvm"]),
+    ("sys/class/dmi/id/sys_vendor", &["QEMU", "VMware", "Xen"]),
+    ("sys/class/dmi/id/product_name", &["KVM", "Virtual", "OpenStack"]),
+    ("sys/hypervisor/type", &["xen"]),
+];
 
 /// Reads how many milliseconds the hardware clock is ahead of the kernel's. `None` if it cannot.
 pub(super) type Lead = Box<dyn Fn() -> Option<i64> + Send + Sync>;
@@ -40,15 +51,18 @@ impl ClockGuard {
                 forget()?;
             }
             note.write([now.cast_unsigned()])?;
+        } else if note.read::<1>().is_some() {
+            forget()?;
+            note.empty()?;
         }
         Ok(Self { lead, last: Mutex::new(now), note })
     }
 
     /// Call this between reading messages and answering them. After a jump the note keeps the earlier lead, so that the
-    /// node's next process sees the jump too.
+    /// node's next process sees the jump too. A clock that can no longer be read may have jumped.
     pub(crate) fn has_jumped(&self) -> bool {
         let mut last = self.last.lock().expect("a panic ends the process");
-        let Some(now) = (self.lead)() else { return false };
+        let Some(now) = (self.lead)() else { return last.is_some() };
         if last.is_some_and(|last| is_jump(last, now)) {
             return true;
         }
@@ -66,9 +80,14 @@ fn is_jump(before: i64, after: i64) -> bool {
 
 /// A physical host cannot be reverted, and setting its clock should not restart its node. So it gets no readings.
 pub(super) fn lead_of_this_host() -> Lead {
-    let is_virtual = fs::read_to_string("/proc/cpuinfo").is_ok_and(|it| it.contains(" hypervisor"));
-    let clock = File::open(HARDWARE_CLOCK).ok().filter(|_| is_virtual);
-    Box::new(move || read_lead(clock.as_ref()?))
+    let clock = File::open(HARDWARE_CLOCK).ok().filter(|_| is_virtual(Path::new("/")));
+    Box::new(move || (0..READING_ATTEMPTS).find_map(|_| read_lead(clock.as_ref()?)))
+}
+
+pub(super) fn is_virtual(root: &Path) -> bool {
+    SIGNS_OF_A_HYPERVISOR.iter().any(|(file, words)| {
+        fs::read_to_string(root.join(file)).is_ok_and(|text| words.iter().any(|word| text.contains(word)))
+    })
 }
 
 fn read_lead(clock: &File) -> Option<i64> {

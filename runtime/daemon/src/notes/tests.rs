@@ -24,6 +24,8 @@ struct Host {
     lead: Arc<AtomicI64>,
 }
 
+const UNREADABLE_CLOCK: i64 = i64::MIN;
+
 impl Host {
     fn new() -> Self {
         let memory = TempDir::new_in("/dev/shm").unwrap();
@@ -41,7 +43,7 @@ impl Host {
         Notes::open_with(
             Some(&self.folder()),
             &self.credential,
-            Box::new(move || Some(lead.load(Ordering::Relaxed))),
+            Box::new(move || Some(lead.load(Ordering::Relaxed)).filter(|&it| it != UNREADABLE_CLOCK)),
         )
     }
 
@@ -249,4 +251,33 @@ fn as_root_a_process_removes_the_notes_of_the_user_who_usually_runs_the_node() {
     assert_eq!(host.finds(), (None, None));
     chown(host.folder(), Some(0), None).unwrap();
     assert_eq!(host.finds(), (None, None));
+}
+
+#[test]
+fn notes_are_not_believed_once_the_hardware_clock_can_no_longer_be_read() {
+    let host = Host::new();
+    host.run_and_crash();
+    let running = host.start().unwrap();
+    host.lead.store(UNREADABLE_CLOCK, Ordering::Relaxed);
+    assert!(running.clock.has_jumped());
+    drop(running);
+    assert_eq!(host.finds(), (None, None));
+
+    host.run_and_crash();
+    assert_eq!(host.finds(), (Some(COMMITS), Some(LOG)), "a host without the clock never keeps its notes");
+}
+
+#[test]
+fn a_virtual_machine_is_recognised_without_the_flag_of_x86() {
+    for (file, text, is_virtual) in [
+        ("proc/device-tree/compatible", "linux,dummy-virt\0", true),
+        ("sys/class/dmi/id/sys_vendor", "QEMU\n", true),
+        ("sys/class/dmi/id/sys_vendor", "Supermicro\n", false),
+    ] {
+        let root = TempDir::new().unwrap();
+        let path = root.path().join(file);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, text).unwrap();
+        assert_eq!(super::clock::is_virtual(root.path()), is_virtual, "{text}");
+    }
 }
