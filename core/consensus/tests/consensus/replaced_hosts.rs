@@ -1,6 +1,7 @@
 //! Two hosts of one name: a replacement and its predecessor, or a host and its copy.
 
 use std::mem;
+use std::time::Duration;
 
 use paddock_consensus::{Exit, LivenessMessage, Tuning};
 use paddock_known_issue::expect_failure;
@@ -733,8 +734,8 @@ fn voters_that_a_forced_replacement_never_reached_can_elect_the_first_host() {
     expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }
 
-#[test]
-fn two_histories_that_each_have_a_quorum_name_each_other_once_they_meet() {
+/// Voters 0 and 1 are forced beside a copy of voter 4, and the other three go on. The sides meet after `apart`.
+fn let_two_histories_meet(apart: Duration) -> Cluster {
     let mut cluster = Cluster::of(5, 5);
     cluster.run_for(seconds(1));
     let copy = cluster.add_copy(4);
@@ -746,9 +747,23 @@ fn two_histories_that_each_have_a_quorum_name_each_other_once_they_meet() {
     cluster.create_disk(0, "one");
     // With the shorter log, this side's leader would yield to the later terms, and the side would stop.
     (0..30).for_each(|disk| cluster.create_disk(2, &format!("other-{disk}")));
+    cluster.run_for(apart);
 
     cluster.cuts.retain(|&(from, to)| from >= 4 || to >= 4);
     cluster.run_for(LEASE * 2);
+    cluster
+}
+
+#[test]
+fn a_history_that_was_given_up_stops_once_it_meets_its_missing_nodes_in_the_forced_one() {
+    let cluster = let_two_histories_meet(LEASE * 2);
+    assert_eq!([0, 1, 2, 3].map(|host| cluster.runs(host)), [true, true, false, false]);
+}
+
+/// Neither has reported the other's nodes gone yet, so the forced one could be a mere copy of the cluster.
+#[test]
+fn two_histories_that_each_have_a_quorum_name_each_other_once_they_meet() {
+    let cluster = let_two_histories_meet(Duration::ZERO);
     for (host, strangers) in [(0, [2, 3]), (2, [0, 1])] {
         let named = cluster.forked_peers(host);
         assert!(strangers.iter().any(|&it| named.contains(&cluster.process(it).peer)), "n{host}: {named:?}");
