@@ -28,6 +28,8 @@ const BURST_BYTES: usize = 1 << 20;
 const PAUSE: Duration = Duration::from_micros(200);
 /// Room for what a message has beside its excerpt.
 const ENVELOPE_BYTES: usize = 1024;
+/// What the list of an excerpt's parts and the new ones may take together. The rest is for the outcomes of proposals.
+const MAX_CONTENTS_BYTES: usize = MAX_MESSAGE_BYTES / 16 * 15;
 
 pub(crate) struct Feeder {
     batch_bytes: usize,
@@ -206,7 +208,8 @@ impl Reader {
         let (kept, lacking): (Vec<_>, Vec<_>) =
             cut.parts().partition(|(id, _)| self.request.parts.contains(id));
         // An excerpt is of use only once it is whole, and parts keep changing. So each message must carry many.
-        let mut fits = budget(4 * batch_bytes);
+        let room = MAX_CONTENTS_BYTES.saturating_sub((kept.len() + lacking.len()) * size_of(&cut.total));
+        let mut fits = budget(room.min(4 * batch_bytes));
         let new = Vec::from_iter(lacking.into_iter().take_while(|(_, bytes)| fits(bytes.len())));
         self.request.parts = kept.iter().chain(&new).map(|&(&id, _)| id).collect();
         self.total = PartId::sum(self.request.parts.iter().copied());

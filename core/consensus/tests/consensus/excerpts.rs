@@ -1,11 +1,12 @@
 //! The excerpt rule: a gateway holds only what it uses, gets only what has changed, and believes no other history.
 
 use paddock_consensus::{Message, Tuning};
+use paddock_known_issue::expect_failure;
 use paddock_learner::log::LogId;
 use paddock_learner::message::{Contents, Excerpt, ExcerptRequest, Request, Statement};
 use paddock_membership::{
-    Command, Cutter, Entry, Event, ExportStatus, GatewayProcess, Key, KeyReport, KeyStep, OwnerEvent,
-    Proposal, ProposalId, Session, State, Step, Subject,
+    Command, Cutter, Entry, Event, ExportStatus, GatewayProcess, Key, KeyReport, KeyStep, NewDisk,
+    OwnerEvent, Proposal, ProposalId, Session, State, Step, Subject,
 };
 use paddock_types::{GatewayId, Peer, Position};
 
@@ -261,4 +262,45 @@ fn a_large_excerpt_is_cut_in_steps_and_comes_whole() {
         .tell(gateway, |process, now| subjects.iter().for_each(|it| process.control.hold(now, it.clone())));
     (100..110).for_each(|disk| cluster.create_disk(0, &format!("d{disk}")));
     cluster.wait(LEASE, "it has all", |cluster| state(cluster, gateway).disks().count() == 110);
+}
+
+/// Whether a gateway gets its excerpt, if it starts on a host whose clients have so many disks.
+fn is_fed_with(disks: usize) -> bool {
+    let (mut cluster, gateway) = with_disks(0, Tuning::default());
+    let host = GatewayId::of(&cluster.hosts[gateway].name);
+    let by = GatewayProcess { gateway: host, session: cluster.newest.gateway(host).unwrap().session };
+    cluster.kill([gateway]);
+    for first in (0..disks).step_by(1000) {
+        let new =
+            Vec::from_iter((first..first + 1000).map(|disk| NewDisk::new(&format!("d{disk}"), 1 << 20)));
+        let creations = Event::command(Command::CreateDisks(new.clone()), cluster.newest.position());
+        cluster.order(0, creations, seconds(1)).unwrap();
+        let mut openings = Vec::from_iter(new.iter().map(|it| opening(&cluster.newest, by, &it.name)));
+        let last = openings.pop().unwrap();
+        cluster
+            .tell(0, |process, now| openings.into_iter().for_each(|it| _ = process.control.propose(now, it)));
+        cluster.order(0, last, seconds(1)).unwrap();
+    }
+    cluster.start([gateway]);
+    cluster.run_for(LEASE);
+    cluster.process(gateway).control.view().is_some_and(|view| view.disks().count() == disks)
+}
+
+fn opening(state: &State, by: GatewayProcess, name: &str) -> Event {
+    let ExportStatus { snapshot, version: replaces, .. } = state.export_status(name, by.gateway).unwrap();
+    let disk = state.disk_named(name).unwrap().id;
+    let steps = vec![KeyStep { key: Key::Name([1; 16]), step: Step::Connect, bases: Vec::new() }];
+    OwnerEvent::Report(KeyReport { disk, snapshot, by, replaces, serial: 1, steps, is_unwritten: false })
+        .into()
+}
+
+#[test]
+fn a_gateway_with_forty_thousand_disks_gets_its_excerpt() {
+    assert!(is_fed_with(40_000));
+}
+
+#[test]
+fn a_gateway_with_seventy_thousand_disks_gets_its_excerpt() {
+    let is_fed = is_fed_with(70_000);
+    expect_failure("no excerpt", || assert!(is_fed, "the gateway has no excerpt"));
 }
