@@ -462,6 +462,7 @@ These files still tell of an open case, whose test now passes.
 - [`--wait` reports success when the work has become impossible](waiting-reports-false-success.md)
 - [A write that waited for a reconciliation landed on newer data](waiting-write-was-overtaken.md)
 - [A wiped or corrupt voter took an old one's word](wiped-voter-believes-an-old-one.md)
+- [No link formed over a round trip of 400 ms](no-link-over-a-long-round-trip.md)
 - [A gateway with tens of thousands of disks got no excerpt](large-excerpt-is-never-sent.md)
 - [The clock guard was off on ARM, and once its clock could not be read](clock-guard-fails-open.md)
 - [New writes were acknowledged and dropped after old voters had undone an attachment](writes-lose-to-an-undone-attachment.md)

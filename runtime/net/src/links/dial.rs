@@ -26,6 +26,10 @@ const MAX_REJECTED_BACKOFF: Duration = Duration::from_secs(1);
 const BACKOFF_RESET_AFTER: Duration = Duration::from_secs(5);
 /// Shorter than the second that TCP waits before it repeats a lost SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
+/// Of so many failed dials in a row, the second gets [`SLOW_CONNECT_TIMEOUT`], in case the round trip is that long. If
+/// all did, each partition would last longer.
+const DIALS_PER_SLOW_DIAL: u32 = 16;
+const SLOW_CONNECT_TIMEOUT: Duration = Duration::from_millis(950);
 /// Long, because the peer's kernel has answered: the process is busy or paused, and dialing again would not help.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -60,6 +64,7 @@ pub(super) struct Route {
 struct Failure {
     at: Instant,
     backoff: Duration,
+    in_a_row: u32,
 }
 
 impl Links {
@@ -89,7 +94,10 @@ impl Links {
         let address = self.address_of(self.target(id)).ok_or(LinkError::NoAddress)?;
         let socket = socket::dial(self.endpoint.source(), address, self.lane)?;
         self.register(id, &socket)?;
-        self.enter_phase(id, Phase::Connecting(socket), CONNECT_TIMEOUT);
+        let failures = self.routes[&self.target(id)].last_failure.map_or(0, |failure| failure.in_a_row);
+        let timeout =
+            if failures % DIALS_PER_SLOW_DIAL == 1 { SLOW_CONNECT_TIMEOUT } else { CONNECT_TIMEOUT };
+        self.enter_phase(id, Phase::Connecting(socket), timeout);
         Ok(())
     }
 
@@ -132,10 +140,11 @@ impl Links {
         let now = Instant::now();
         let route = self.routes.entry(target).or_default();
         let before = route.last_failure.filter(|failure| now - failure.at < BACKOFF_RESET_AFTER);
+        let in_a_row = before.map_or(1, |failure| failure.in_a_row.wrapping_add(1));
         let before = before.map(|failure| failure.backoff);
         let limit = if error.needs_an_operator() { MAX_REJECTED_BACKOFF } else { MAX_BACKOFF };
         let backoff = before.map_or(MIN_BACKOFF, |before| 2 * before).min(limit);
-        route.last_failure = Some(Failure { at: now, backoff });
+        route.last_failure = Some(Failure { at: now, backoff, in_a_row });
         let address = self.address_of(target).map(tracing::field::display);
         if backoff == MAX_REJECTED_BACKOFF && before != Some(MAX_REJECTED_BACKOFF) {
             warn!(lane = ?self.lane, address, "cannot link to a node: {error}");

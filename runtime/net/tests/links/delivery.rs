@@ -149,3 +149,22 @@ fn renewing_a_credential_disturbs_no_link() {
     assert_eq!(node.seen.links.load(Ordering::SeqCst), 1);
     assert!(cluster.gateway("g2").reaches(node.id));
 }
+
+#[test]
+fn a_dial_that_has_timed_out_is_repeated_with_time_for_a_long_round_trip() {
+    let cluster = Cluster::new();
+    let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
+    let (id, address) = (node.id, node.address);
+    drop(node);
+    // The kernel answers no dial while a listener's queue is full.
+    let deaf = TcpListener::bind(address).unwrap();
+    socket2::SockRef::from(&deaf).listen(0).unwrap();
+    let _queued = std::net::TcpStream::connect(address).unwrap();
+
+    let (began, silent) = (Instant::now(), LinkEvent::Lost { peer: Peer::Node(id), loss: Loss::Unexplained });
+    for _ in 0..2 {
+        gateway.links.send(id.drive(1), |_| Bytes::new());
+        wait_until("the dial times out", || gateway.turn().contains(&silent));
+    }
+    assert!(began.elapsed() > Duration::from_millis(400 + 900), "both ended within {:?}", began.elapsed());
+}
