@@ -112,3 +112,22 @@ Old, swapped, truncated and damaged `heard` files got no sound drive distrusted 
 
 [The clock guard](../clock-guard.md) cures this where the virtual machine has a hardware clock that follows the hypervisor.
 The gateway that made the write now [refuses older data](../floors.md), even if other writes have raised the fallen watermark again: `a_hidden_revert_gives_no_older_data_to_the_gateway_that_wrote_the_newer`.
+
+## The voters' clocks
+
+A review of the known bugs proposed to compare clocks or counters with other processes.
+
+**Clocks help.** Each reply to a heartbeat already had a reading of the voter's clock. A node now stops, as after a loss of power, if enough voters have counted over a second more than it has between two replies.
+A read after a revert waits for such replies, so the node stops before it answers. That needs no hardware clock, and covers reverts from one second up.
+
+- The first version had a tolerance of 0.5 s, and treated an alarm as a proven revert, which gives the drives up. Seed 516, one of 600, then stopped a node that nobody had reverted; the seeds run some clocks at wrong rates.
+  A slow clock cannot be told from one that was set back, so an alarm now costs only a verification.
+- One voter's word is not enough, or one fast clock would restart both other nodes of three. So with three voters, both others must answer.
+- The cost is that a node restarts when its virtual machine is paused for over a second, and again and again if its clock runs at under a third of the true rate.
+
+**Counters add nothing.** The trail already compares them with the voters, and [the floors](../floors.md) with the gateway. In the first run above only the dead gateway and the hung B have seen a later counter.
+
+So what remains is a revert after which the machine's clocks are within a second of the true time, or that too few voters can time. To all others, that is a pause of the process.
+The comparison stops [a reverted voter](voter-reverted-with-its-memory.md) too, but perhaps only after it has voted.
+
+Test: `a_revert_that_no_heartbeat_has_preceded_shows_against_the_clocks_of_the_voters`.

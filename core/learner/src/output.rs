@@ -55,6 +55,12 @@ pub enum Exit {
          next:  keep one of the two switched off; a host that was replaced must join again to return"
     )]
     Replaced,
+    #[error(
+        "this host's clock has fallen behind those of the voters, so the node stops\n  \
+         cause: its virtual machine was paused or reverted to a snapshot, and may have forgotten writes\n  \
+         next:  start the node again; it then verifies its data, as after a loss of power"
+    )]
+    LostTime,
 }
 
 /// The outputs that the driver has not yet taken, oldest first.

@@ -586,3 +586,14 @@ fn a_guest_s_reads_wait_for_no_heartbeat_after_snapshots_of_its_disk_or_its_imag
     cluster.run_for(MOMENT);
     read_both(&mut cluster);
 }
+
+#[test]
+fn a_revert_that_no_heartbeat_has_preceded_shows_against_the_clocks_of_the_voters() {
+    let (mut cluster, guest, block, [reverted, partner]) = revert_a_replica(|cluster, node| {
+        cluster.pause(node, &[Thread::Control, Thread::Liveness, Thread::Data]);
+        cluster.run_for(cluster.lease() / 4);
+    });
+    cluster.stop(guest.gateway, Ending::Kill);
+    awaits(&mut cluster, block, |cluster| cluster.resume(partner));
+    assert!(cluster.control(reverted).is_none());
+}
