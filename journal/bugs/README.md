@@ -62,6 +62,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
 - [A revoked node can stop the cluster by way of a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md)
 - [Two voters with old drives at once undo events](two-old-voters-undo-events.md)
+- [An operator is needed after a blackout from which a replica does not return whole](blackout-waits-for-every-replica.md)
 - [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
 - [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
 - [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)

@@ -36,6 +36,13 @@ To wait in both would make every blackout need an operator, who would know no mo
 
 The same holds for a `force-quorum` through one old drive. The voters that run have just what they would have if the silent one had committed nothing more, and the command exists to go on then.
 
+An independent check of this proof found three cases that it does not cover. None has been attempted.
+
+- **A node that remembers the entry answers after 0.5 s, or is not among those asked.** Hosts boot minutes apart, so no short wait covers that, and a wait for all makes one dead node need `force-quorum`.
+  The loss is loud then: that node stops for another history, and a store that has acted on the entry is set aside.
+- **Damage to the last write of two logs** passes for tearing. A second write before each acknowledgement would tell the two apart, and double the time of every commit.
+- **The writes that followed entries which `force-quorum` gave up** are on the drives that are set aside. No command exports them, and the `accept-loss` that lets those drives serve again deletes them.
+
 ## Cost
 
 A cold start waits 0.5 s for nodes that do not answer, and up to half a lease for a store that is being opened. Two messages and a table of the state need format 3.
