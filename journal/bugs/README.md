@@ -16,6 +16,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open in part
 
+- [A deleted Kubernetes volume kept its nightly snapshots for good](deleted-volume-keeps-its-nights.md)
 - [One hypervisor could hang the gateway of all its host's guests](hypervisor-hangs-its-gateway.md)
 - [Cinder left a host its token when it had two attachments](cinder-leaves-a-shared-token.md)
 - [A corrupt log needed `force-quorum` if the blackout came just after an event](corrupt-log-just-after-an-event.md)

@@ -38,6 +38,11 @@ The plugin then reads only the first 64 MiB, since the kubelet repeats that atta
 | Go by the state alone. | Release 0.1.0 flattened clones without leaving a trace. |
 | Refuse every disk that was ever opened. | A pod that moves before its first `mkfs` would strand its volume. |
 
+## Loop devices after a restart
+
+A later independent test restarted the plugin in a mount namespace of its own, as its pod has. The plugin then missed its loop devices: a reader did not grow, and a repeated publication gave its number to another volume.
+It had gone by the path in sysfs, which reads `/nvme0n1` once that namespace has ended. It now asks the kernel for the device's number, and so does `disk unmap`.
+
 ## Cost
 
 A first staging reads 64 MiB, or all of a blank disk that was ever opened. An ext4 with errors that `e2fsck -p` cannot mend is no longer mounted.

@@ -8,6 +8,7 @@ use std::{iter, thread};
 
 use paddock_admin_types::{NodeState, VoterState};
 use paddock_dev::Cluster;
+use paddock_known_issue::expect_failure;
 use paddock_nbd_client::{Client, Uri};
 use support::proto::access::Mode;
 use support::proto::*;
@@ -125,6 +126,24 @@ fn a_node_is_told_that_a_volume_is_unwritten_only_if_nothing_can_have_written_it
     admin.flatten("clone").unwrap();
     until("it is flattened", || admin.disk("clone").unwrap().clone_of.is_none());
     assert!(!admin.disk("clone").unwrap().unwritten && !is_unwritten(&clone));
+}
+
+#[test]
+fn an_operator_s_snapshot_goes_with_its_volume_unless_kubernetes_has_adopted_it() {
+    let site = Site::new();
+    let is_kept = |name: &str, before_deletion: &dyn Fn(&Volume, SnapshotQuery)| {
+        let volume = site.csi.create(new_volume(name, 8)).unwrap();
+        site.cluster.client().unwrap().snapshot(name, "night-1").unwrap();
+        let query = SnapshotQuery { snapshot: format!("{}@night-1", volume.id), ..SnapshotQuery::default() };
+        before_deletion(&volume, query.clone());
+        site.delete(&volume).unwrap();
+        !site.snapshots(query).concat().is_empty()
+    };
+
+    assert!(!is_kept("plain", &|_, _| {}));
+    assert!(is_kept("adopted", &|_, query| _ = site.snapshots(query)));
+    let leaks = is_kept("mixed", &|volume, _| _ = site.snapshot(volume, "own").unwrap());
+    expect_failure("it is kept", || assert!(!leaks, "it is kept"));
 }
 
 #[test]

@@ -7,6 +7,7 @@ use paddock_admin_types::{Disk, NewClone, NewDisk, Removal, SnapshotsFate};
 use tonic::Status;
 
 use super::class::Class;
+use super::snapshots::NO_SNAPSHOTS;
 use super::{Controller, await_seal, plain_name};
 use crate::proto::verdict::Confirmed;
 use crate::proto::{
@@ -32,6 +33,7 @@ impl Controller {
         class
             .labels
             .extend(source.snapshot.iter().chain(&source.volume).map(|it| (SOURCE.into(), it.id.clone())));
+        class.labels.insert(NO_SNAPSHOTS.into(), "true".into());
         let disk = match self.find(|client| client.disk(&name))? {
             Some(earlier) => earlier,
             None => self.create_disk(name, &sizes, &source, class.labels.clone())?,
@@ -92,9 +94,12 @@ impl Controller {
         self.ask(|client| client.create_clone(&disk, snapshot.as_deref(), &clone))
     }
 
-    /// The disk goes to the trash. Its snapshots stay, since Kubernetes deletes those separately.
+    /// The disk goes to the trash. Its snapshots stay if Kubernetes may know of any, since that deletes those separately.
     pub(crate) fn delete_volume(&self, Id { id }: &Id) -> Outcome {
-        let how = Removal { snapshots: Some(SnapshotsFate::Keep), ..Removal::default() };
+        let is_alone =
+            self.find(|client| client.disk(id))?.is_some_and(|it| it.labels.contains_key(NO_SNAPSHOTS));
+        let fate = if is_alone { SnapshotsFate::Remove } else { SnapshotsFate::Keep };
+        let how = Removal { snapshots: Some(fate), ..Removal::default() };
         self.find(|client| client.remove_disk_with(id, how))?;
         Ok(Empty {})
     }

@@ -24,7 +24,8 @@ fn the_node_plugin_changes_only_what_it_may() {
     host.await_boot();
     host.join(&cluster, &paddock_guest::package(&support::paddock(), folder.path()));
     host.write("/root/driver", fs::read(DRIVER).unwrap());
-    host.run("systemd-run /root/driver --socket /run/csi --gateway host");
+    // It has mounts of its own, as in its pod.
+    host.run("systemd-run --unit plugin unshare --mount --propagation unchanged /root/driver --socket /run/csi --gateway host");
     host.until("test -S /run/csi");
     let socket = folder.path().join("csi");
     let forward = format!("-L{}:/run/csi", socket.display());
@@ -51,6 +52,8 @@ fn a_raw_volume_that_is_published_read_only_refuses_writes(plugin: &Plugin) {
     assert!(!plugin.host.attempt("echo new | dd of=/reader conv=fsync").status.success());
     assert_eq!(plugin.host.run("head -c 3 /reader"), "old");
 
+    plugin.host.run("rm /run/csi; systemctl restart plugin");
+    plugin.host.until("test -S /run/csi");
     plugin.host.run("paddock disk grow raw 1G");
     plugin.host.until("[ $(blockdev --getsize64 /writer) = 1073741824 ]");
     let growth = NodeGrowth { volume: "raw".into(), path: "/reader".into(), ..NodeGrowth::default() };
