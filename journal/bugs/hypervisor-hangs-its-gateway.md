@@ -10,7 +10,7 @@ A file that is passed over a socket shares its flags with the sender. A socket t
 
 ## Fix
 
-Each of a gateway's threads has an *interrupter*, which signals it once a turn has lasted 100 ms. The call then fails, and the gateway hangs up on that hypervisor.
+An *interrupter* signals any of a gateway's threads whose turn has lasted 100 ms. The call then fails, and the gateway hangs up on that hypervisor.
 
 | Other cure | Why not |
 | --- | --- |
@@ -26,7 +26,7 @@ No signal ends a wait for FUSE, and even closing such a file waits for its serve
 
 ## Cost
 
-A thread for each of the gateway's, which wakes ten times a second, and a handler for `SIGURG`.
+One more thread, which wakes ten times a second, and a handler for `SIGURG`.
 
 ## Test
 

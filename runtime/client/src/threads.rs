@@ -8,7 +8,7 @@ use paddock_types::DriveId;
 use paddock_wire::Request;
 
 use crate::Environment;
-use crate::interrupter::interrupt_long_turns;
+use crate::interrupter::Interrupter;
 use crate::packing::Packing;
 use crate::thread::Thread;
 use crate::worker::{Command, Worker};
@@ -20,6 +20,8 @@ pub(crate) struct Threads {
     /// A thread is started when it is first needed.
     mailboxes: Mutex<Vec<Option<Arc<Mailbox<Delivery>>>>>,
     packing: Mutex<Packing>,
+    /// It is started with the first thread.
+    interrupter: OnceLock<Arc<Interrupter>>,
 }
 
 /// What one thread hands to another.
@@ -34,6 +36,7 @@ pub(crate) enum Delivery {
 impl Threads {
     pub(crate) fn new(environment: Arc<dyn Environment>, count: usize) -> Arc<Self> {
         Arc::new(Self {
+            interrupter: OnceLock::new(),
             environment,
             workers: (0..count).map(|_| OnceLock::new()).collect(),
             mailboxes: Mutex::new(vec![None; count]),
@@ -57,8 +60,14 @@ impl Threads {
         let (thread, mailbox) = Thread::new(index, self.clone())?;
         let stopwatch = Arc::new(Stopwatch::default());
         let watched = stopwatch.clone();
-        let clock = self.environment.clock();
-        let run = Box::new(move || interrupt_long_turns(&stopwatch, clock, || thread.run(&stopwatch)));
+        let interrupter = match self.interrupter.get() {
+            Some(running) => running.clone(),
+            None => {
+                let started = Interrupter::start(self.environment.clock())?;
+                self.interrupter.get_or_init(|| started).clone()
+            }
+        };
+        let run = Box::new(move || interrupter.watch(&stopwatch, || thread.run(&stopwatch)));
         self.environment.spawn_thread(format!("gateway-{index}"), watched, run)?;
         Ok(place.insert(mailbox).clone())
     }
