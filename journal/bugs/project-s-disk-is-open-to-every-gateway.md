@@ -20,6 +20,9 @@ Only those last two can put a key on record themselves. A snapshot's token shows
 | Close every disk that has the label `project`. | Stopped VMs would be refused from the moment that the format rises, before which no trust can be given. Operators also use that label only for quotas. |
 | A token makes the project trust its host. | One volume's host would get all the others. |
 
+An independent test of the fix found that a gateway which was distrusted and evicted kept the snapshots that it had open, since an eviction ended only their tokens. It now ends every reader there.
+It also found that the refusal of an operator's clone, which has no project, advised only trust. Such a clone stays private, since it has the project's data, and the advice now names `disk attach` too.
+
 ## What stays as it was
 
 A disk that an operator makes, or that is older than format 3, is open to every gateway until it is attached. That is how a VM starts on any host with no control plane, which the product is meant to do.

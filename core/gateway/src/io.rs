@@ -184,8 +184,8 @@ pub enum OpenError {
     #[error("disk {name} is not attached to this gateway; see `paddock disk attach`")]
     NotAttachedHere { name: String },
     #[error(
-        "{name} is private to a project that does not trust gateway {host}; \
-         use a token, or see `paddock project trust {host}`"
+        "{name} is private, and is in no project that trusts gateway {host}; \
+         use a token, or see `paddock project trust {host}` and `paddock disk attach`"
     )]
     NotTrusted { name: String, host: String },
     #[error(

@@ -85,3 +85,21 @@ fn a_host_writes_a_private_disk_only_with_a_writer_s_token_and_keeps_no_right_af
         assert_eq!((cluster.reads_of(host), cluster.disk("d1").attachment), ([false; 3], None), "{role:?}");
     }
 }
+
+#[test]
+fn a_gateway_that_is_distrusted_and_evicted_loses_the_snapshots_that_it_had_open() {
+    let (mut cluster, by) = with_private_disk();
+    let set_trust = |is_trusted| Command::SetTrust { project: "shop".into(), host: by.gateway, is_trusted };
+    cluster.command(set_trust(true)).unwrap();
+    let status = cluster.state.export_status("d1@monday", by.gateway).unwrap();
+    let (disk, snapshot, replaces) = (status.disk.id, status.snapshot, status.version);
+    let steps = vec![KeyStep { key: vm_on(by), step: Step::Connect, bases: Vec::new() }];
+    let report = KeyReport { disk, snapshot, by, replaces, serial: 1, steps, is_unwritten: false };
+    cluster.order(OwnerEvent::Report(report).into()).unwrap();
+    cluster.command(set_trust(false)).unwrap();
+    assert_eq!(cluster.reads_of(by), [true, false, false]);
+
+    cluster.command(Command::Evict { host: by.gateway, force: true }).unwrap();
+
+    assert_eq!(cluster.reads_of(by), [false; 3]);
+}

@@ -49,7 +49,10 @@ impl Change<'_> {
             self.fence_host(disk.id, host);
         }
         for (snapshot, name) in self.snapshots_read_at(host) {
-            self.step_readers((snapshot, &name), host, Step::Revoke, |it| it.key.is_token());
+            // Any reader gives its host the right to read a private disk's snapshot.
+            let status = self.state.export_status(&name, host);
+            let is_trusted = status.is_none_or(|it| self.state.is_trusted_with(host, it.disk));
+            self.step_readers((snapshot, &name), host, Step::Revoke, |it| it.key.is_token() || !is_trusted);
         }
         Ok(())
     }
