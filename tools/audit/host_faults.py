@@ -15,6 +15,7 @@ from cluster import in_background, retry
 from last_resorts import says
 from scenarios import ABSENCES, fault_round, overlap_faults, scenario, snapshots_of
 from vhost_scenarios import machines
+from trial import Trial
 
 
 @contextmanager
@@ -71,7 +72,7 @@ SICK_HOSTS = {
 }
 
 
-def follow_runbooks(t):
+def follow_runbooks(t: Trial) -> None:
     """Gives the commands that status asks for, once the cluster has had time to heal by itself."""
     for _ in range(4):
         if t.attempt("wait", "--timeout", "15s").returncode == 0:
