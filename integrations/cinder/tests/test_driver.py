@@ -170,6 +170,17 @@ def test_ending_either_side_of_a_migration_fences_it_and_a_forced_detach_fences_
         assert works(uri, "read -P 2 0 1M", "write -P 2 0 1M") == (ended not in (host, None))
 
 
+def test_an_instance_migrates_although_an_earlier_one_has_lost_the_volume_and_runs_on(backend):
+    volume = backend.volume(pattern=1)
+    earlier = ["qemu-io", "-f", "raw", backend.attach(volume, "g1")]
+    with subprocess.Popen(earlier, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as qemu:
+        assert qemu.stdout.read(8) == b"qemu-io>"
+        backend.driver.terminate_connection(volume, {"host": "g1"})
+        backend.attach(volume, "g2")
+
+        assert backend.driver.initialize_connection(volume, {"host": "n1"})["data"]["target_nqn"]
+
+
 def test_a_host_keeps_the_volume_until_the_last_of_its_attachments_ends(backend):
     volume, connector = backend.volume(), {"host": "g1"}
     records = [objects.VolumeAttachment(backend.context, volume_id=volume.id) for _ in range(2)]

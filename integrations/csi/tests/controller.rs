@@ -186,6 +186,20 @@ fn a_repeated_detachment_waits_for_the_nodes_that_could_still_serve_the_host() {
 }
 
 #[test]
+fn a_vm_migrates_although_an_earlier_one_has_lost_its_volume_and_runs_on() {
+    let site = Site::new();
+    let (accesses, parameters) =
+        (vec![access(Mode::ManyWrite, None)], [("liveMigration".into(), "true".into())].into());
+    let volume = site.csi.create(NewVolume { accesses, parameters, ..new_volume("vm", 8) }).unwrap();
+    let _earlier = site.open(&volume, "g1", Mode::ManyWrite);
+    site.csi.detach(&volume, "g1");
+
+    let [_source, mut destination] = ["g1", "g2"].map(|node| site.open(&volume, node, Mode::ManyWrite));
+
+    destination.write(0, &[1; 512]).unwrap();
+}
+
+#[test]
 fn a_vm_s_volume_is_attached_to_both_sides_of_its_migration() {
     let site = Site::new();
     let (accesses, parameters) =
