@@ -11,6 +11,6 @@ The mutant `readmitting_lets_old_guest_in` now breaks the new command.
 
 `a_hypervisor_is_sent_an_answer_as_soon_as_its_gateway_has_ended` now stops a queue first. While a flag is set, the keeper [knows that no answer is owed](../bugs/vhost-migration-loses-reads.md#a-socket-that-closes-in-spite-of-the-keeper), and must send none.
 `a_device_that_its_gateway_has_let_go_of_*` used that answer as its sign, and now reads the keeper's log.
-In `restart_the_gateway`, the tests' hypervisor dropped its held socket with marks uncollected, and then introduced itself as a new one. That is now refused. So it waits for the keeper to hang up, as QEMU does.
+In `restart_the_gateway`, the tests' hypervisor asked for the disk's size first, as only a new QEMU does. With the flag still set, that is now refused. So it asks afterwards, and the scenes are the same as before.
 
 The tunnel in `a_replaced_guest_behind_a_tunnel_that_is_not_recognised_*` was now recognised in some runs. It sends the request itself, so that it never is. The assertions are the same.

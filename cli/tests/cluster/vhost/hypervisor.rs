@@ -77,6 +77,15 @@ impl Hypervisor {
         self.start_queues()
     }
 
+    /// Likewise, but asks for the disk's size only afterwards, so that the gateway does not take it for a new hypervisor.
+    pub(super) fn reconnect_as_qemu(&mut self, socket: &Path) -> io::Result<()> {
+        self.stream = UnixStream::connect(socket)?;
+        self.stream.set_read_timeout(Some(WAIT_TIMEOUT))?;
+        self.send(SET_PROTOCOL_FEATURES, &[CONFIG | SHARED_LOG], None)?;
+        self.start_queues()?;
+        self.await_admission()
+    }
+
     /// Asks for the disk's size, which is all that the gateway does not answer before the disk is open.
     fn await_admission(&mut self) -> io::Result<()> {
         self.stream.set_read_timeout(Some(WAIT_TIMEOUT))?;

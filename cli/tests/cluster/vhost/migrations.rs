@@ -18,8 +18,7 @@ const ON_DISK: [u8; 512] = [7; 512];
 
 #[test]
 fn a_gateway_that_is_restarted_during_a_migration_has_every_page_sent_again() {
-    let (rig, mut guest, log) = guest_that_has_read_during_a_migration();
-    collect(&log);
+    let (rig, mut guest, _) = guest_that_has_read_during_a_migration();
 
     guest.features |= LOG_ALL;
     restart_the_gateway(&rig, &mut guest);
@@ -198,8 +197,7 @@ fn a_guest_whose_migration_fails_while_its_gateway_is_away_is_served_and_can_be_
 /// QEMU starts a paused guest's queues when it reconnects, and does not stop them when the migration ends.
 #[test]
 fn a_paused_guest_whose_pages_have_all_been_sent_again_is_served_at_the_destination() {
-    let (rig, mut guest, log) = guest_that_has_read_during_a_migration();
-    collect(&log);
+    let (rig, mut guest, _) = guest_that_has_read_during_a_migration();
     guest.features |= LOG_ALL;
     restart_the_gateway(&rig, &mut guest);
     let log = guest.start_log();
@@ -253,10 +251,9 @@ fn guest_that_has_read_during_a_migration() -> (Rig, Hypervisor, File) {
 
 fn restart_the_gateway(rig: &Rig, guest: &mut Hypervisor) {
     rig.kill(&["g1"]).unwrap();
-    await_hang_up(&mut guest.stream);
     rig.start(&["g1"]).unwrap();
     let socket = rig.vhost_socket("g1", "vm");
-    until("the hypervisor has reconnected", || guest.reconnect(&socket).is_ok());
+    until("the hypervisor has reconnected", || guest.reconnect_as_qemu(&socket).is_ok());
 }
 
 fn await_pause(rig: &Rig) {
