@@ -8,15 +8,11 @@ An independent test of the clients had a name lose its connection to one gateway
 
 The state records a key for each host. The name at the second host displaces its own record at the first, and a revocation counts at every host.
 
-## Fix
+## What remains
 
-When the name comes back, its gateway ends the revocation if the name is still the disk's writer, had displaced only itself, and its hold at the other host is over. That needs no new event.
-If another client takes the disk first, it revokes the name at the other host, and so everywhere. A migration's source is not displaced, and stays out.
-
-## Cost
-
-If two VMs are wrongly given one name, the first can now get back in once the second has been absent for a hold. That was so already if both used one gateway.
+A cure was built in 408e18c7. When the name came back, its gateway ended the revocation if the name had displaced only itself, and its hold at the other host was over.
+An independent test then gave two VMs one name. The replaced one got back in, and overwrote the other's data. The gateways get the same bytes in both runs, and a needless refusal is the lesser harm, so the cure was taken out.
 
 ## Test
 
-*sim* `a_named_client_resumes_at_another_gateway_and_then_at_the_first`, which fails without the fix.
+*sim* `a_named_client_resumes_at_another_gateway_and_then_at_the_first` is expected to fail.

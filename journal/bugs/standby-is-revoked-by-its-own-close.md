@@ -19,7 +19,7 @@ Until that process ends, no other client can be the standby without `--cancel`. 
 ## Names
 
 Nothing shows a name's end, so awaiting it would block every later try of the migration. It is reported as unreachable instead, which starts its hold, and it lapses as soon as another client opens the disk there.
-So for that hold, a migration to a third host needs `--cancel`. `a_named_standby_that_closes_after_losing_a_connection_can_come_back` fails without this.
+So for that hold, a migration to a third host needs `--cancel`. So does the next standby if the gateway has restarted, as an independent test found. `a_named_standby_that_closes_after_losing_a_connection_can_come_back` fails without this.
 
 ## Test
 

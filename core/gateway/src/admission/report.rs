@@ -120,21 +120,13 @@ impl Admissions {
             && (record.key.process().is_some() || record.key.is_name() && !has_successor)
     }
 
-    /// Whether a name is back here that only its own use of another gateway has displaced, and whose hold there is over.
-    fn has_returned(&self, cx: &Context, key: Key) -> bool {
-        self.connections_of(key).any(Connection::is_opening)
-            && self
-                .status(cx)
-                .is_some_and(|it| it.snapshot.is_none() && it.disk.ownership.may_return(cx.me.gateway, key))
-    }
-
-    /// The revoked keys whose clients are certainly done, or have lost the disk only to themselves.
+    /// The revoked keys whose clients are certainly done.
     fn ended_revocations(&self, cx: &Context) -> impl Iterator<Item = Event> {
         let has_ended = |key: Key| {
             let is_fenced = self.connections_of(key).any(|it| matches!(it.state, ConnectionState::Fenced));
             self.clients.get(&key).is_some_and(|it| it.fate == Fate::Ended || !(it.has_lost || is_fenced))
         };
-        let ended = self.revocations(cx).filter(move |it| has_ended(it.key) || self.has_returned(cx, it.key));
+        let ended = self.revocations(cx).filter(move |it| has_ended(it.key));
         ended.map(|it| {
             OwnerEvent::RevokedEnded {
                 export: self.name.clone(),

@@ -192,12 +192,6 @@ impl Ownership {
         self.writer().filter(|it| it.state != KeyState::Idle)
     }
 
-    /// Whether the key was displaced at this host only by itself, at another host where it no longer protects the disk.
-    pub fn may_return(&self, host: GatewayId, key: Key) -> bool {
-        self.writer().is_some_and(|writer| writer.key == key && !writer.protects())
-            && self.displaced.iter().any(|it| (it.host, it.key) == (host, key))
-    }
-
     pub(crate) fn displaced(&self) -> &[Attachment] {
         &self.displaced
     }

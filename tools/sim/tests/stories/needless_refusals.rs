@@ -81,7 +81,7 @@ fn a_named_standby_that_closes_after_losing_a_connection_can_come_back() {
 
 #[test]
 fn a_named_client_resumes_at_another_gateway_and_then_at_the_first() {
-    let (mut cluster, guest, block) = monday_over_tcp();
+    let (mut cluster, guest, _) = monday_over_tcp();
     cluster.break_connection(guest);
     cluster.run_for(minutes(3));
     let elsewhere = cluster.open_as(1, cluster.gateway(2), "web-1").unwrap();
@@ -90,7 +90,7 @@ fn a_named_client_resumes_at_another_gateway_and_then_at_the_first() {
 
     let back = cluster.reconnect(guest, "web-1");
 
-    assert_eq!(cluster.read(back.unwrap(), block), "monday");
+    expect_failure("Revoked", || _ = back.unwrap());
 }
 
 #[test]
