@@ -104,7 +104,7 @@ impl PlainNames {
             Sign::Accepted => Err(Anonymous::Accepted),
             _ if is_known(key) || self.programs.is_direct(&names) => Ok(key),
             Sign::Hidden => Err(Anonymous::Hidden),
-            Sign::None if matches!(read_ahead, ReadAhead::NotSeen) => Err(Anonymous::Hidden),
+            Sign::None if matches!(read_ahead, ReadAhead::NotSeen) => Ok(key),
             Sign::None => Err(Anonymous::ReadsAhead),
         })
     }
