@@ -44,7 +44,7 @@ An independent test of this fix found 5 of 151,768 handshakes never answered. Th
 ## What remains
 
 A proxy that speaks NBD itself, or whose client answers a greeting that it has not read, if it has accepted no connection. In one run, a program reads the greeting, opens the disk, and writes what a pipe brings from a replaced VM.
-In another, the same program writes what the pipe brings from a new VM. The gateway gets the same bytes from the same program, and no other process of Paddock has any contact with either. So it can only refuse both, and with them every script.
+In another, the same program writes what the pipe brings from a new VM. The gateway gets the same bytes from the same program, and no other process of Paddock has any contact with either. So it can only refuse both, and with them every script. That was tried in e3bc8b58. QEMU went on working, but a script on libnbd was refused on `paddock dev`, and the only way to admit it, listing `python3`, would also admit every proxy in Python that is caught today.
 
 ## Cost
 
