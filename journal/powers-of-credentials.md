@@ -13,7 +13,7 @@
 | A gateway sees all names. A project learns that a name is taken, and can attach its own disks anywhere. | V60 is about data and orders. A refusal of a taken name shows nothing else of that disk, and changes nothing. |
 | A disk that an operator made and never attached is open to every gateway, and a gateway's socket ignores projects. | V60 closes disks that are attached or detached. V74 binds a project's credential, which no socket takes. |
 | A node that is behind lets a gateway read a disk that has been detached from it. | It holds every write of a later generation until it has applied that entry. So it has only what that gateway was allowed to read. |
-| Root in a container on the host's network can connect to the NVMe port. | V75 admits root on that host, and the kernel says that this is the same user. In a user namespace it is another, and is refused. |
+| Root in a container on the host's network can connect to the NVMe port. | V75 admits root on that host, and the kernel says that this is the same user. In a user namespace it is another, and was refused when we tried. |
 
 We looked for a way to admit only the kernel's NVMe sockets. Their owner and cgroup are those of whoever asked for the connection, who may be the CSI driver in its container.
 Such a container can read every NQN and secret in sysfs. Only root could see that no process has the socket, and the gateway is not root.

@@ -27,6 +27,7 @@ A link on the way to the data folder must belong to root.
 
 Read the walk, the hand-over of the notes and the package's scripts for other links that root follows, and found none that hands anything over. The outside script behaves.
 The count of hard links is checked after the file is opened. With `fs.protected_hardlinks` off, another process of that user could link any file, and remove the link between those two steps.
+Beside a loop that did so as root, `paddock prepare` gave the file away at its tenth run. With the next fix it did not in 1,735 runs.
 
 Root now also checks that the descriptor still has the name by which it was opened, which the kernel never gives back to one that was removed. Looking the name up again would only repeat the race.
 Refusing to start with that setting off would have stopped hosts that work today. The test is `a_hard_link_is_refused_although_it_is_removed_just_after_it_was_opened`.
