@@ -20,7 +20,7 @@ The file is written anew after each open, at most ten times a second. No open wa
 ## What remains
 
 A named client that reconnects through another gateway. With its first host dead, no surviving process or drive has seen its name, so it looks like a new client of the name's earlier disk.
-The same goes for a gateway that is killed before it has saved the note.
+Two variants are not covered by that argument, and no cure was tried for them. The first host may still run, and could be asked. And a gateway may be killed before it has saved its note of a process, whose start time would show that it is older than the era.
 
 ## Test
 

@@ -32,9 +32,12 @@ The drivers repeat a refused request with the writer's host, since a platform mi
 
 A free disk needs no command. But QEMU's arguments say that it is to receive a guest, so its gateway refuses it while another host has a revoked key.
 
+An independent test of this fix found three mistakes, which are mended. A token that was lost beside a standby was not noted. Before format 3, a readmission did not excuse a killed name.
+And a process from an earlier PID namespace of the same boot passed for a running one for ever.
+
 ## Cost
 
-A disk whose host has ever crashed under it needs `--from` for good. A saved VM is restored with `-incoming` too, and so waits for the readmission of such a host. Each open by a hypervisor reads one more file in `/proc`.
+A disk whose host has ever crashed under it needs `--from` for good. A saved VM is restored with `-incoming` too, and so waits for the readmission of such a host. So does a disk that is plugged into a VM which once arrived by migration. Each open by a hypervisor reads one more file in `/proc`.
 
 ## What remains
 
@@ -46,6 +49,7 @@ In each of these pairs, every process of Paddock gets the same messages, and the
 - The caller names a source that is not the one.
 
 A gateway could tell some variants apart, such as a token's client on its own socket that still runs. The state has no place for that, and it was not built.
+That test also got onto a free disk after a rename, and after the loss of a token, since a gateway's excerpt has neither. Nor is a token noted that ends with its side of a migration. No cure was tried for these.
 
 ## Test
 

@@ -942,6 +942,16 @@ fn a_disk_is_not_migrated_while_a_guest_that_has_lost_its_token_may_run() {
 }
 
 #[test]
+fn a_disk_is_not_migrated_while_a_guest_that_has_lost_its_token_to_a_standby_may_run() {
+    let rig = two_hosts(LONG_HOLD);
+    let _replaced = QemuIo::open(&rig, "g1", &rig.issue("vm --host g1").export, SHORT_RECONNECT);
+    rig.issue("vm --host g2 --standby");
+    rig.run("disk take-over vm --yes");
+
+    assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
+}
+
+#[test]
 fn a_renamed_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run() {
     let rig = two_hosts(LONG_HOLD);
     let _replaced = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);

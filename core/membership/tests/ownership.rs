@@ -529,3 +529,22 @@ fn a_process_from_before_an_upgrade_is_readmitted_without_force_only_if_it_is_no
     cluster.command(Command::TakeOver { disk }).unwrap();
     assert!(cluster.connect(other, program).is_err());
 }
+
+#[test]
+fn a_readmitted_host_s_guest_migrates_although_a_name_or_a_process_of_another_namespace_has_lost_its_disk_there()
+ {
+    let vm_in = |namespace: u64| Key::Vm(Process { boot: namespace << 16 | 0x1234, pid: 7, started: 99 });
+    for (format, loser) in [(Format::FIRST, Key::Name([1; 16])), (Format::THIRD, vm_in(1))] {
+        let mut cluster =
+            Cluster::founded_with(Settings { format, ..Settings::default() }, 3, 3).with_disks(1);
+        let (disk, host) = (cluster.disk("d1").id, cluster.hello("g1", 1));
+        cluster.connect(host, loser).unwrap();
+        cluster.command(Command::TakeOver { disk }).unwrap();
+        cluster.command(Command::readmit(&cluster.state, host.gateway, None, false)).unwrap();
+        cluster.connect(host, vm_in(2)).unwrap();
+
+        let obstacle =
+            cluster.state.replaced_guest(cluster.disk("d1"), Some(host.gateway), GatewayId::of("g2"));
+        assert_eq!(obstacle, None, "{loser:?}");
+    }
+}

@@ -178,9 +178,7 @@ impl Change<'_> {
             self.fence_host(id, owner.host);
             if owner.role == Role::Writer && owner.state != KeyState::Idle {
                 self.disk_mut(id).last_owner_change = OwnerChange::Taken;
-                // Beside a standby, this is how a migration ends.
                 if owner.key.is_token()
-                    && ownership.standby().is_none()
                     && let Some(lost) = &mut self.state.additions.lost_tokens
                 {
                     lost.entry(id).or_default().insert(owner.host);

@@ -111,7 +111,7 @@ impl<'a> ExportStatus<'a> {
         let is_unannounced = self.record(key).is_none()
             && self.admission(key) == Ok(Role::Writer)
             && !self.disk.ownership.is_destination(self.host);
-        let mut revoked = self.revocations().iter().filter(|it| it.state == KeyState::Revoked);
+        let mut revoked = self.revocations().iter().filter(|it| self.state.awaits_readmission(self.name, it));
         revoked.find(|it| is_unannounced && it.host != self.host).map(|it| it.host)
     }
 

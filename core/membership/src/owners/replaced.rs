@@ -24,10 +24,16 @@ impl State {
         };
         // A gateway reports the end of each process of its boot. Of other clients, only an operator can say that.
         let may_run = |it: &Revocation| match (it.key.process(), writer.and_then(|key| key.process())) {
-            (Some(loser), Some(writer)) => loser.shortened().boot == writer.shortened().boot,
-            _ => it.state == KeyState::Revoked,
+            (Some(loser), Some(writer)) if loser != loser.shortened() => loser.boot == writer.boot,
+            _ => self.awaits_readmission(&disk.name, it),
         };
         losers.any(|it| it.host == from && may_run(it)).then_some(from)
+    }
+
+    pub(super) fn awaits_readmission(&self, name: &str, revocation: &Revocation) -> bool {
+        // In earlier formats, a readmission leaves no trace but the lifted bar.
+        revocation.state == KeyState::Revoked
+            && (self.format() >= Format::THIRD || self.owners.is_barred(name, revocation.host))
     }
 
     /// Revocations go by name, and the state keeps no former names. So any that could be from under one counts.
