@@ -49,7 +49,7 @@ In each of these pairs, every process of Paddock gets the same messages, and the
 - The caller names a source that is not the one.
 
 A gateway could tell some variants apart, such as a token's client on its own socket that still runs. The state has no place for that, and it was not built.
-That test also got onto a free disk after a rename, and after the loss of a token, since a gateway's excerpt has neither. Nor is a token noted that ends with its side of a migration. No cure was tried for these.
+That test also got onto a free disk after a rename, and after the loss of a token, since a gateway's excerpt has neither. Nor is a token noted that ends with its side of a migration. A migration within one host, and a save and a restore, also got onto a free disk. No cure was tried for these.
 
 ## Test
 
