@@ -37,3 +37,7 @@ The test is `a_raw_image_is_refused_if_it_ends_before_its_file_system_or_its_gpt
 
 The rest has no cure. Every string of bytes is the whole raw image of some disk, so for a damaged file there is a run in which the same file is right, and `import` sees no difference.
 `a_raw_image_without_a_partition_table_is_refused_if_it_is_cut_short` is expected to fail.
+
+## Check of the proof
+
+An independent review (model-labelled) has checked the proof, and it holds for changed bytes, and for data that does not state its length. It does not cover a short image of a file system that does state it and that `import` does not know, such as NTFS or FAT.

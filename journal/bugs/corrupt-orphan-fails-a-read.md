@@ -56,3 +56,7 @@ The code was read for an orphan above an acknowledged write that only a verifier
 
 `a_write_beneath_a_corrupt_orphan_is_read_without_a_recovery_although_other_drives_were_unverified` shows that, and is expected to fail.
 A review suggested recovering such blocks automatically, since a drive must keep what it has synced. We did not: the second run above would then give a stale read after one old drive and one bad sector.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the proof, and it holds, also if B was wiped. It does not cover a B of which the voters heard a heartbeat from after the gateway was fenced, which rules the second run out, although that read fails too.

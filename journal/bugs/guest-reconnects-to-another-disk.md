@@ -26,3 +26,7 @@ Two variants are not covered by that argument, and no cure was tried for them. T
 
 *sim* `a_guest_does_not_reconnect_to_another_disk_if_a_swap_of_their_names_was_given_up`, and *cluster* `a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has_given_its_disk_s_name`.
 `a_guest_reaches_no_other_disk_through_another_gateway_if_a_swap_of_their_names_was_given_up` is expected to fail.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the argument, and it holds for a named client whose first host is dead. It does not cover the two variants that are named above.

@@ -55,3 +55,7 @@ What remains is in the expected failure `an_old_drive_and_a_replaced_host_begin_
 Someone else read this fix together with that for a revoked node's hearsay. That found the variant with a wiped and forced voter, and that a survey kept a node's reply for two seconds after its revocation. The keeping of boots above is that reader's work.
 
 A further reader checked the keeping of boots, by reading only, and found nothing. A voter adopts them only with the decision to vote, from installed voters' replies, and never its own boot or one below a confirmed one.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the proof for six voters, and it holds. It does not cover a run in which those four can reach a node that has heard of the newcomer.

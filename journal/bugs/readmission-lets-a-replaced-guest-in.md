@@ -39,3 +39,7 @@ For the same reason a plain `readmit` cannot let such a program in, although a s
 *cluster* `a_program_that_outlives_its_guest_opens_the_disk_again_only_once_it_is_readmitted_by_force`, `a_replaced_guest_behind_a_tunnel_that_is_not_recognised_stays_out_at_a_readmission` and
 `readers_that_were_killed_get_no_later_snapshot_and_leave_no_room_until_their_host_is_readmitted`, which fail without the fix.
 *sim* `a_replaced_program_stays_out_after_a_readmission_of_either_format` and `a_program_that_was_readmitted_by_force_opens_a_migration_s_destination_again_after_closing_it`.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the argument about `--force`, and it holds for a program over NBD. Refusing both runs would cure it too, at the price of that program's restart.

@@ -55,3 +55,7 @@ That test also got onto a free disk after a rename, and after the loss of a toke
 
 *cluster* in `ownership.rs`, the tests from `a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run` to `a_renamed_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run`, and the last case of the Proxmox plugin's `vms.t`.
 `a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free` and `a_disk_is_not_migrated_from_a_host_with_a_guest_that_has_lost_its_token` are expected to fail.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the four pairs, and they hold over NBD. They do not cover the variants for which no cure was tried, nor a destination on vhost-user-blk, whose rings show that its guest has run before.

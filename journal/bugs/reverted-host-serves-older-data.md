@@ -131,3 +131,7 @@ So what remains is a revert after which the machine's clocks are within a second
 The comparison stops [a reverted voter](voter-reverted-with-its-memory.md) too, but perhaps only after it has voted.
 
 Test: `a_revert_that_no_heartbeat_has_preceded_shows_against_the_clocks_of_the_voters`.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the proof, and it holds for a revert that no clock shows. It does not cover one that a single voter can time, or that the hardware clock shows by less than the guard's threshold, where a node could stop at the price of false alarms.

@@ -53,3 +53,7 @@ A cold start waits 0.5 s for nodes that do not answer, and up to half a lease fo
 `a_store_that_comes_late_with_an_entry_that_old_voters_undid_is_set_aside_and_ends_the_era`, and with real processes `old_event_logs_beside_current_stores_lose_no_disk_without_the_operator`.
 
 `two_voters_with_old_drives_at_once_can_lose_a_disk` is expected to fail. `old_drives_leave_the_voters_just_what_an_earlier_blackout_does` plays both runs of the proof, and finds the same files.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the proof, and it holds if every process and drive that remembers the entry stays off, also for `force-quorum`. It does not cover the three cases that are listed above.

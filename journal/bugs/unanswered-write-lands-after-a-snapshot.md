@@ -70,3 +70,7 @@ The first fix's reasoning about orphans held. The attacker wrote these cures.
 
 A third person read those cures against each stage of the attachment, and found no way round them. A gateway that has lost its attachment still knows its last generation, so it sees a seal in whichever view that comes.
 No test needed the exemption for connections that are admitted after the seal. It matters only if one view shows both, which now has a story and a mutant.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the proof, and it holds behind a proxy, and for a client that has only stopped waiting. It does not cover a direct client over TCP that has closed its socket, which a probe would find.

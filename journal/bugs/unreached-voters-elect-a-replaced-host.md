@@ -42,3 +42,7 @@ With the same credential such a copy looks just like a reboot. The command now w
 A second review checked both points of the proof, and found no gap. The first also holds for a copy: `an_original_cannot_tell_that_its_copy_was_forced_from_a_crash_that_it_must_survive`.
 But a warning was not enough, and the command was also wrong beside a change of voters. [It now never calls itself safe](forced-quorum-is-called-safe.md).
 "Every majority has a voter that has answered the newcomer" helps only while that voter remembers it. It forgot [with a note and a lost file](note-forgets-a-boot.md), and [with an old drive](old-drive-recovers-beside-a-replaced-host.md).
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the proof again, and it holds while the two sides are apart. It does not cover sides that [have met and still both go on](two-histories-ignore-each-other.md#what-remains).

@@ -54,3 +54,7 @@ An unlisted client gets its first answer in two parts, and must cope with a shor
 ## Test
 
 *cluster* the three tests in `nbd/plain_names.rs`, which fail without the fixes, and the one in `read_ahead.rs`. No real `ssh -R` was run.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the proof, and it holds for a program with nothing but pipes and dialed sockets. It does not cover an unknown proxy that already listens when it dials, which `/proc` shows.

@@ -31,3 +31,7 @@ One more question in `accept-loss`. Two events, a command and a table of the sta
 
 `a_disk_whose_creation_was_given_up_is_reported_and_kept_although_its_drives_hold_no_other`, `a_written_disk_whose_creation_was_given_up_shows_as_lost_data`,
 and with real processes `old_event_logs_beside_current_stores_lose_no_disk_without_the_operator`.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the proof, and it holds for the entries. It does not cover the disk's blocks, which are on the drives until `accept-loss` deletes them.

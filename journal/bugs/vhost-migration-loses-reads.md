@@ -75,3 +75,7 @@ A request that waits in another device's queue at the switch-over can also start
 
 **Tests.** With QEMU, `a_guest_whose_socket_closes_during_its_migration_is_served_only_at_its_source`, `a_guest_whose_keeper_is_killed_after_its_gateway_is_served_only_at_its_source`
 and `a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset`. `a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed` is expected to fail.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the argument, and it holds for the guest's memory. It does not cover the same hypervisor's NBD disks at that gateway, or a request in another device's queue, both of which the gateway could refuse.

@@ -45,3 +45,7 @@ The other 23 forked. With the dead processes' connections kept cut, 30 of 30 for
 ## Later
 
 [The clock guard](../clock-guard.md) cures this where the virtual machine has a hardware clock that follows the hypervisor.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the proof, and it holds for a revert that no clock shows. It does not cover one that only another voter's clock shows, since the reverted voter could compare clocks before it votes.
