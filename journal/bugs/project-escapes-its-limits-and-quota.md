@@ -23,7 +23,7 @@ A project's own commands are held to its [footprint](../../docs/access.md#projec
 An independent test of this fix found that `--keep` then stopped for good at a full quota. It now removes the oldest snapshots first, if a dry run shows that the new ones will fit.
 The test is *cluster* `a_nightly_job_makes_room_in_a_full_quota_but_removes_nothing_in_vain`.
 
-Another test found two faults in that. A late repeat of the request got the remembered `over_quota`, and made room again for a snapshot that it would not take, which removed a night that was to stay. It now makes room only once.
+Another test found two faults in that. A late repeat of the request got the remembered `over_quota`, and made room again for a snapshot that it would not take, which removed a night that was to stay. It now makes room only once. The first cure recorded no outcome if there was no room, so a third test had a refused night take effect later.
 And one disk whose oldest night was being read cost every disk its night. Such a disk is now refused by itself.
 The tests are `a_late_repeat_of_a_night_makes_no_room_in_the_quota_again` and `a_reader_of_an_old_night_costs_only_its_own_disk_the_new_one_in_a_full_quota`.
 

@@ -208,14 +208,24 @@ fn a_late_repeat_of_a_night_makes_no_room_in_the_quota_again() {
     let rig = small();
     let shop = Limited::join(&rig, "shop-script", "--project shop");
     shop.run("disk create web 16M");
-    rig.run("project quota shop 48M");
     let api = Api::new(&shop.config.with_file_name("admin.pem"), rig.member("n1").address.parse().unwrap());
 
-    for night in [1, 2, 3, 4, 5, 3] {
+    // The quota is too small for night 9.
+    for (night, quota, status) in [
+        (1, 48, 200),
+        (2, 48, 200),
+        (9, 32, 409),
+        (3, 48, 200),
+        (4, 48, 200),
+        (5, 48, 200),
+        (3, 48, 200),
+        (9, 48, 409),
+    ] {
+        rig.run(&format!("project quota shop {quota}M"));
         let batch = format!(r#"{{"groups": [["web"]], "name": "night-{night}", "keep": 2}}"#);
         assert_eq!(
             api.call("POST /snapshot-batches", &[&format!("idempotency-key: {night}")], &batch).0,
-            200
+            status
         );
     }
 

@@ -41,13 +41,15 @@ pub(super) async fn create(
     let over_quota = committed.as_ref().err().map(|it| it.0.clone()).filter(|it| it.code == "over_quota");
     if let (Some(_), Some(retention), Some(project)) = (&over_quota, &retention, cluster.scope().project) {
         let (view, again) = (cluster.view().await?, key.with(&(&batch, "with room")));
-        if again.outcome_in(&view).is_some() {
-            // A repeat takes no snapshot, so it must not make room for one.
-            committed = cluster.command(again, |_| command(Vec::new())).await;
-        } else if let Some(room) = retention.room_in_quota(&view, known(&view), &project) {
+        let mut groups = known(&view);
+        // A repeat takes no snapshot, so it must not make room for one.
+        if again.outcome_in(&view).is_none()
+            && let Some(room) = retention.room_in_quota(&view, groups.clone(), &project)
+        {
             remove(&cluster, key.with(&batch), &view, room.surplus).await;
-            committed = cluster.command(again, |_| command(room.groups)).await;
+            groups = room.groups;
         }
+        committed = cluster.command(again, |_| command(groups)).await;
     }
     let committed = committed?;
     if let Some(unknown) = batch.groups.iter().find_map(|names| find_group(&committed, names).err()) {
