@@ -13,7 +13,9 @@ The option was taken for the operator's word on this node's log, whatever else c
 The command looks for two signs, and vouches only if it finds neither. The node then catches up before it votes, as any with an old drive does.
 
 - Another node has switched, and this one has no record of having prepared. Nobody switches before all have prepared, so the copy is from before that. A file in the data folder keeps this for repeats of the command.
-- Another voter accepts connections, or its host does not answer. An independent check of this file found that silence had counted as stopped. A copy from the middle of the upgrade has no sign in its files, but a node can have voted only if others have run.
+- Another voter accepts connections. A copy from the middle of the upgrade has no sign in its files, but a node can have voted only if others have run.
+
+An independent check of this file found that a voter whose host was silent counted as stopped. The first cure vouched for nothing then, and still succeeded. A test of that left three nodes without a quorum after an outage of two seconds. The command now fails, and can be repeated.
 
 ## Cost
 

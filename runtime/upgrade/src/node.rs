@@ -293,23 +293,29 @@ impl Files {
         let is_installed = |plan: &Plan| plan.log(0) == self.log.contents();
         if taken.iter().any(|(node, plan)| node == self.name() && is_installed(plan))
             && let Some(plan) = Plan::latest(taken, &[])
-            && let note = plan.note(self.name(), &options.without).filter(|_| !self.may_have_voted(&plan))
-            && (note.is_some() || !is_installed(&plan))
         {
-            return self.install(&plan, 0, note);
+            if !is_installed(&plan) {
+                self.install(&plan, 0, None)?;
+            }
+            if let Some(note) = plan.note(self.name(), &options.without)
+                && !self.may_have_voted(&plan)?
+            {
+                self.install(&plan, 0, Some(note))?;
+            }
         }
         Ok(())
     }
 
     /// A copy from the middle of the upgrade shows no sign of its age. But a node votes only once others run.
-    fn may_have_voted(&self, plan: &Plan) -> bool {
-        // A voter that does not answer at all may run behind a broken link.
-        let is_stopped = |address| {
-            TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)
-                .is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
-        };
-        self.restored_path().exists()
-            || !plan.addresses().all(|address| address.parse().is_ok_and(is_stopped))
+    fn may_have_voted(&self, plan: &Plan) -> Result<bool, Error> {
+        for address in plan.addresses() {
+            match address.parse().map(|it| TcpStream::connect_timeout(&it, CONNECT_TIMEOUT)) {
+                Ok(Ok(_)) => return Ok(true),
+                Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {}
+                _ => return Err(Error::SilentVoter(address.into())),
+            }
+        }
+        Ok(self.restored_path().exists())
     }
 
     fn tidy(&self) -> io::Result<()> {
