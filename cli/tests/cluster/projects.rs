@@ -319,6 +319,17 @@ fn a_project_can_lower_the_limits_that_an_operator_set_and_cannot_lift_them() {
 }
 
 #[test]
+fn an_absent_gateway_whose_last_credential_was_revoked_by_its_serial_gets_no_token() {
+    let rig = small();
+    rig.run("disk create web 16M");
+    rig.stop(&["g1"]).unwrap();
+    let later: Token = rig.json("token create --role gateway --name hv-1");
+    rig.run(&format!("credential revoke gateway g1 --through {} --force --yes", later.serial));
+
+    assert_refused(rig.command("attachment create web --host g1"), "host_revoked");
+}
+
+#[test]
 fn a_revoked_gateway_gets_no_token_that_would_keep_the_disk_from_other_hosts() {
     let rig = small();
     rig.run("disk create web 16M");

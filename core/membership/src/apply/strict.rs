@@ -92,10 +92,26 @@ impl State {
     /// The log may not know a credential that was made from the authority's file. So a host that has started since its
     /// revocation counts as having a new one.
     fn check_host_is_not_revoked(&self, host: GatewayId) -> Outcome {
+        self.check_host_has_credential(host, |subject, it| {
+            self.credentials.were_all_revoked_after(subject, it.since)
+        })
+    }
+
+    /// The check before a token is proposed. It also refuses an absent host whose credentials were revoked by their serials.
+    pub fn check_host_can_return(&self, host: GatewayId) -> Outcome {
+        self.check_host_has_credential(host, |_, gateway| !gateway.live)
+    }
+
+    /// Refuses a host that `is_suspect`, if every credential of it that the log knows is revoked.
+    fn check_host_has_credential(
+        &self,
+        host: GatewayId,
+        is_suspect: impl Fn(&str, &crate::GatewayMember) -> bool,
+    ) -> Outcome {
         let gateway = self.gateway(host).ok_or(Refusal::NoSuchGateway)?;
         let subject = format!("{}/{}", if self.is_of_node(host) { "node" } else { "gateway" }, gateway.name);
-        let is_revoked = self.credentials.were_all_revoked_after(&subject, gateway.since)
-            && self.is_revoked(&subject, self.serial_of(&subject).unwrap_or(0));
+        let is_revoked =
+            is_suspect(&subject, gateway) && self.is_revoked(&subject, self.serial_of(&subject).unwrap_or(0));
         if is_revoked { Err(Refusal::HostRevoked { host: gateway.name.clone() }) } else { Ok(()) }
     }
 }

@@ -100,6 +100,7 @@ pub(super) async fn create(
         .command(key.with(&wanted), |view| {
             let disk = find_disk(view, disk)?;
             find_gateway(view, &wanted.host)?;
+            view.check_host_can_return(host)?;
             source.check(view, disk, destination(disk))?;
             Ok(Command::CreateToken { disk: disk.id, token })
         })
