@@ -116,7 +116,7 @@ fn the_repeats_of_stalled_reads_go_behind_a_later_write_on_a_slow_link() {
     cluster.run_for(cluster.lease());
 
     let write = cluster.begin_write(guest, sound, "tuesday");
-    let has_ended = cluster.comes_within(cluster.lease() * 2, |cluster| cluster.has_ended(write));
+    let has_ended = cluster.comes_within(cluster.lease() / 2, |cluster| cluster.has_ended(write));
     assert!(has_ended, "a write to a sound slot waits for the stalled ones");
     assert!(reads.iter().all(|&read| !cluster.has_ended(read)));
 }
