@@ -23,3 +23,8 @@ A node's recovery still says that it has changed no block, although such a block
 ## Test
 
 `the_floor_of_a_clone_s_write_outlasts_its_flattening` and `a_recovery_of_the_closed_disk_ends_the_error`.
+
+## A recovery changed a snapshot
+
+An independent test of this fix found that the end of a recovery also voided the floors of the disk's snapshots. One that had given `EIO` then gave older data, and was exported.
+A recovery rewrites only the top layer, so it now spares the snapshots from before it. `a_recovery_of_the_disk_leaves_the_error_in_its_snapshot` shows that.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::iter;
 use std::ops::Range;
 
-use paddock_membership::{MemberState, State};
+use paddock_membership::{DiskRecovery, MemberState, Snapshot, State};
 use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, DiskId, DriveId, Epoch, Generation, LayerId, OBJECT_BLOCKS,
     ObjectIndex, Position, SlotId, Stamp, Time, Version,
@@ -250,12 +250,17 @@ impl Overrides {
         })
     }
 
-    /// A recovery counts once it has ended. If it runs on this gateway, it finds the lost blocks by their floors.
+    /// A recovery counts once it has ended, and not for the snapshots from before it. If it runs on this gateway, it finds
+    /// the lost blocks by their floors.
     fn are_the_latest(self, view: &State, layer: LayerId) -> bool {
         let Some((now, disk)) = Self::of(view, layer).zip(view.disk_of_layer(layer)) else { return false };
+        let spares_layer = |recovery: DiskRecovery| {
+            let is_earlier = |it: &Snapshot| it.layer == layer && it.requested.position <= recovery.asked_at;
+            recovery.outcome.is_none() || disk.history.snapshots.iter().any(is_earlier)
+        };
         (now.rewritten_at == self.rewritten_at || (self.is_clone && !now.is_clone))
             && now.forced_at == self.forced_at
-            && (now.recovery == self.recovery || disk.history.recovery.is_none_or(|it| it.outcome.is_none()))
+            && (now.recovery == self.recovery || disk.history.recovery.is_none_or(spares_layer))
     }
 }
 

@@ -142,3 +142,14 @@ fn a_write_that_one_drive_loses_reads_as_an_error_once_the_other_is_given_up() {
         assert_fails(&mut cluster, guest, block);
     }
 }
+
+#[test]
+fn a_recovery_of_the_disk_leaves_the_error_in_its_snapshot() {
+    let (mut cluster, guest, block) = without_tuesday();
+    take_snapshot(&mut cluster, block, "daily");
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    recover(&mut cluster, block);
+
+    let reader = cluster.open(guest.gateway, clone);
+    assert_fails(&mut cluster, reader, clone);
+}
