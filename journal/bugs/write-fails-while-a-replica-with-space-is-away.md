@@ -36,6 +36,9 @@ And if X had lost its seat, it was not awaited during its fill unless it had amp
 An independent test of that fix found that X stayed full in the gateway's eyes after it had taken 80 MiB more. A granted write shows no room, since a full drive takes overwrites.
 But a reservation that another replica refuses does, and now counts: `a_write_waits_for_a_rebooting_replica_that_was_once_full_and_has_had_room_since`.
 
+Another test found that X still counted as full if F filled only during X's reboot. So a drive that is low on space now says if it has over 8 MiB left, with `DoneWithSomeRoom`:
+`a_write_waits_for_a_replica_that_was_once_full_although_the_other_fills_only_during_its_reboot`.
+
 ## Cost
 
 A gateway that has never been refused by the absent drive waits for it, for up to its grace period, and so do reads of the same blocks.

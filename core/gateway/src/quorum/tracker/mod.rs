@@ -359,6 +359,7 @@ impl ReplicaTracker {
         match reply.body {
             ReplyBody::Done => replica.space = (Space::Ample, reply.epoch),
             ReplyBody::Refused(Refusal::Full) => replica.space = (Space::Full, reply.epoch),
+            ReplyBody::DoneWithSomeRoom => replica.space.0 = Space::Unknown,
             // A full replica still takes overwrites.
             ReplyBody::DoneLowOnSpace | ReplyBody::ReservedBesideStuckFill
                 if replica.space.0 == Space::Ample =>
