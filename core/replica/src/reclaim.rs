@@ -10,7 +10,10 @@ use std::time::Duration;
 
 use paddock_membership::{Standing, State};
 use paddock_store_api::{BlockStore, Op};
-use paddock_types::{Epoch, LayerId, SlotId, Time};
+use paddock_types::{
+    BLOCK_BYTES, BlockRange, Blocks, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, ObjectIndex, ReserveAccess,
+    SlotId, Time, Version,
+};
 
 use crate::context::Context;
 use crate::job::Job;
@@ -59,6 +62,9 @@ impl Reclaim {
         *self = Self { merger: mem::take(&mut self.merger), ..Self::default() };
         for slot in Vec::from_iter(cx.store.slots().map(|(slot, _)| slot)) {
             self.examine(cx, resync, slot);
+            if cx.view.forced_at() != Epoch::default() {
+                truncate(cx, slot);
+            }
         }
         self.due = self.next_search(cx);
     }
@@ -141,6 +147,28 @@ pub(crate) fn is_held_by_others_since(cx: &Context<impl BlockStore>, id: SlotId)
     let is_sound = slot.seats.iter().all(|seat| seat.standing == Standing::Verified && seat.is_at_home());
     let are_running = slot.holders().all(|holder| cx.view.is_present(holder));
     slot.seats.iter().map(|seat| seat.since).max().filter(|_| is_sound && are_running)
+}
+
+/// Deletes the slot's blocks that lie beyond their disk's end. They followed a growth that a forced quorum gave up, and the
+/// next growth would show them.
+fn truncate(cx: &mut Context<impl BlockStore>, slot: SlotId) {
+    for id in Vec::from_iter(cx.stored_layers(slot, LayerId(0)..=LayerId(u64::MAX))) {
+        let Some(disk) = cx.view.resolve_layer(id).and_then(|layer| cx.view.disk_of_layer(layer)) else {
+            continue;
+        };
+        let (end, per_object) = (disk.size.div_ceil(BLOCK_BYTES as u64), u64::from(OBJECT_BLOCKS));
+        let Ok(last) = u32::try_from(end / per_object) else { continue };
+        let kept = u16::try_from(end % per_object).expect("it is within an object");
+        let at = |index| ObjectId { slot, layer: id, index: ObjectIndex(index) };
+        for (object, _) in Vec::from_iter(cx.store.objects(at(last)..=at(u32::MAX))) {
+            let range = BlockRange::new(if object == at(last) { kept } else { 0 }, OBJECT_BLOCKS);
+            let blocks = Blocks::uniform(range, Version::UNWRITTEN, Default::default());
+            cx.submit(
+                Job::Ignored,
+                Op::Replace { object, blocks, reserve_access: ReserveAccess::WholeReserve },
+            );
+        }
+    }
 }
 
 pub(crate) fn delete(cx: &mut Context<impl BlockStore>, slot: SlotId) {
