@@ -30,3 +30,21 @@ The first form [got two of these wrong](bugs/floors-end-with-the-wrong-commands.
 ## Cost
 
 One insertion into a tree for each write, and a search of up to eight for each read. A busy slot takes about 1 MB, by arithmetic.
+
+## Logged floors
+
+A floor in memory ends with its process, and no other host has it. So a block [gave `EIO` and then older data](bugs/failed-block-gives-older-data.md), and another host read older data although the writer knew better.
+
+| Option | Verdict |
+| --- | --- |
+| The gateway writes a mark on a quorum. | A gateway that is broken into could [fail every `wait`](marks.md) again, and a mark needs space. |
+| It keeps the disk until an operator takes it over. | That ends with a crash, and the next host then reads the older data. |
+| It logs the floor, and every gateway enforces it. | Chosen, and the only one built. No node goes by a floor, and it holds only for the layer that its gateway could have overwritten. |
+
+A read that finds a lost block proposes `LogFloors`, and fails only once its view has that. Nodes take the floors as suspects, which also [names the block after a restart](bugs/restart-hides-a-lost-block.md).
+Once two holders of a batch have stopped and its slot serves again, a *floor check* reads the versions of the batch's objects. It takes no lock, so that a stalled slot holds up no guest. A seal or a detachment waits for it for up to a lease.
+
+A layer has at most 256 floors. Beyond that the nearest are joined, so sound blocks between them fail too, until `disk recover` writes them again. Forgetting the oldest would have given older data.
+Damage that a quorum has is logged only while there are under 32. Floors end with their layer, or with an `accept-loss` that cuts guests off.
+
+The first failed read of a block takes at least 100 ms longer, and needs the voters. Each read makes one more search of a table, which is nearly always empty.

@@ -64,8 +64,12 @@ Also expected to fail, where the operator accepts the loss of one such drive or 
 An independent review pointed out that the proof needs the gateway to die. A gateway that survives now [remembers its writes](../floors.md), and fails their blocks. That also covers `accept-loss` and `recovery whole-copies accept`.
 The stories are in `old_drives/floors.rs`. The expected failures now end the gateway too, which is run 1 above.
 
-Still open, and not covered by the proof: another host that reads the disk or its snapshot while the writing gateway runs. Gateways do not talk to each other, and the cluster cannot act on one's word.
-`another_host_does_not_read_the_data_before_such_a_write_while_its_gateway_runs` is expected to fail.
+A gateway that still has the disk now [logs what is missing](../floors.md#logged-floors), so other hosts fail those blocks too: `another_host_does_not_read_the_data_before_such_a_write_while_its_gateway_runs`.
+If it is cut off until its disk is taken over, the others cannot tell it from a dead one, and the proof holds.
+
+Still open, and not covered by the proof: the disk is closed, migrated or sealed between the write and its drives' next heartbeat, or while the slot is stalled. A gateway may log no floor for a layer that it can no longer write.
+A cure would make each of those wait for the heartbeat, and so pause guests at every snapshot and migration. We did not build that. A forced quorum also voids the floors that are not logged yet.
+`another_host_does_not_read_the_data_before_a_write_that_is_lost_just_after_its_disk_was_closed` is expected to fail.
 
 ### Both drives are wiped
 
@@ -78,3 +82,4 @@ The third drive may then show a write that a read had gone without. These two ru
 
 C has only the newer data, which the second run must return. `an_orphan_write_that_a_read_went_without_does_not_show_after_an_accepted_loss` is the first run without that restart, and is expected to fail.
 A gateway that remembered all that it had read could give an error there. That was not tried.
+Nor was an error for all of C's blocks of a generation that ended uncleanly, which is right in both runs. The state keeps no such generations, and one can hold months of a guest's writes, all of which would fail.

@@ -13,10 +13,8 @@ While a disk is attached, its replicas cannot tell a lone damaged version from a
 
 The damaged version becomes the block's [floor](../floors.md). Once the disk is closed, the replicas spread the mark as before.
 
-## What remains
-
-If the gateway crashes first, the disk is unclean, and the lone damaged version is undone as an orphan. Every drive then holds what it would after a write that was never answered.
-`a_block_that_has_failed_gives_no_older_data_after_its_gateway_s_crash` shows that, and is expected to fail.
+If the gateway crashed first, the disk was unclean, and the lone damaged version was undone as an orphan. So the floor is now [logged](../floors.md#logged-floors) before the read fails.
+`a_block_that_has_failed_gives_no_older_data_after_its_gateway_s_crash` shows that.
 
 ## Cost
 

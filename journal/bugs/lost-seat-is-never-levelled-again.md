@@ -26,3 +26,9 @@ A rebuild in the slot of an unclean disk can be interrupted by a levelling, at e
 ## Test
 
 `an_unclean_disk_is_read_in_a_full_cluster_although_the_first_levelling_of_a_lost_seat_has_failed`.
+
+## Why that read must wait
+
+In the story only A has the write. The other two holders are unverified and have no room for it, and nor has the returning drive.
+In one run it was never answered. In another, B acknowledged it and lost it with its power. The drives and the log are the same, so the read may not return the older data.
+Nor may it return the write from A alone: in the first run A's death would then be the only bad drive, and would take back what a guest has read. An error would fail a request that can be served once there is space.

@@ -13,10 +13,11 @@ The restart forgot which objects to check again. The node looked at the other re
 
 A node also checks the listed objects of its slots whenever those lists change.
 
+If every replica restarted before any had listed the block, nothing named it. A disk's gateway now [logs a floor](../floors.md#logged-floors) before its read fails, and nodes check those objects too.
+
 ## What remains
 
-If every replica restarts before any has listed the block, nothing names it until a guest or a scrub reads it again. No read is wrong.
-Listing sooner would only shorten that time. A cure needs the suspects on the drive, which is a new format, or a read of all stamps at each start. We have tried neither.
+Nothing is logged for a read of a snapshot, which has no attachment. Nor is it for an unclean disk or a partial write, whose damaged version may be an orphan. Such a block is named once a guest or a scrub reads it again. No read is wrong.
 
 ## Cost
 
@@ -24,7 +25,7 @@ One read of each listed object's stamps, on each replica, when a list changes.
 
 ## Test
 
-`a_lost_block_is_named_although_a_replica_restarts_before_it_is_listed`. `a_lost_block_is_named_although_every_replica_restarts_before_it_is_listed` is expected to fail.
+`a_lost_block_is_named_although_a_replica_restarts_before_it_is_listed` and `a_lost_block_is_named_although_every_replica_restarts_before_it_is_listed`. `a_lost_block_that_fails_a_partial_write_is_named_although_every_replica_restarts` is expected to fail.
 
 ## Attack
 

@@ -74,6 +74,7 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Tests that were changed after they failed: third copies](third-copies.md)
 - [Tests that changed with unreadable table pages and returning drives](unreadable-pages-and-returning-drives.md)
 - [Vhost-user-blk and migration](vhost-and-migration.md)
+- [Tests that changed when gateways began to vouch for drives](vouching.md)
 - [Tests that changed with the errors for late stamps, and the end of starving by removals](late-stamps-and-quick-removals.md)
 - [Tests that changed with the voter-recovery rule](voters.md)
 - [Two audit scenarios that changed after their first failure](waves.md)

@@ -11,6 +11,7 @@ use paddock_types::{DiskId, GatewayId, Position};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::logged_floors::LoggedFloors;
 use crate::lost_entries::LostEntries;
 use crate::owners::LostTokens;
 use crate::{Format, Limits, State};
@@ -26,6 +27,7 @@ pub(crate) struct Additions {
     /// The projects that trust each gateway with their private disks. No set is empty.
     pub(crate) trust: OrdMap<GatewayId, OrdSet<String>>,
     pub(crate) lost_tokens: LostTokens,
+    pub(crate) floors: OrdMap<DiskId, LoggedFloors>,
 }
 
 /// One field of [`Additions`], as it is encoded. A new kind goes last.
@@ -36,23 +38,26 @@ enum Table {
     ProjectSnapshots(OrdMap<DiskId, Vec<Position>>),
     Trust(OrdMap<GatewayId, OrdSet<String>>),
     LostTokens(LostTokens),
+    Floors(OrdMap<DiskId, LoggedFloors>),
 }
 
 impl Additions {
     fn tables(&self) -> Vec<Table> {
-        let Self { lost_entries, ceilings, project_snapshots, trust, lost_tokens } = self.clone();
+        let Self { lost_entries, ceilings, project_snapshots, trust, lost_tokens, floors } = self.clone();
         vec![
             Table::LostEntries(lost_entries),
             Table::Ceilings(ceilings),
             Table::ProjectSnapshots(project_snapshots),
             Table::Trust(trust),
             Table::LostTokens(lost_tokens),
+            Table::Floors(floors),
         ]
     }
 
     fn with(mut self, table: Table) -> Self {
         match table {
             Table::LostEntries(table) => self.lost_entries = table,
+            Table::Floors(table) => self.floors = table,
             Table::Ceilings(table) => self.ceilings = table,
             Table::ProjectSnapshots(table) => self.project_snapshots = table,
             Table::Trust(table) => self.trust = table,

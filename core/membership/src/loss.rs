@@ -215,6 +215,17 @@ impl State {
             || slot.seats.iter().any(|seat| self.is_unverified_since_override(seat))
     }
 
+    /// Whether the word of the slot's gateways may verify the drive's seat, since their guests would otherwise be cut off
+    /// (rejoin rule).
+    pub fn awaits_vouch(&self, drive: DriveId, slot: SlotId) -> bool {
+        self.has_lost_data(slot) && !self.slots.is_doubted_since_override(drive)
+    }
+
+    /// How many disks store objects in the slot.
+    pub fn disks_in_slot(&self, slot: SlotId) -> usize {
+        self.slots.users(slot) as usize
+    }
+
     /// The disks that read from any of these slots, in order of name. A clone reads from the slots of the
     /// snapshot under it too, and so on to any depth.
     pub fn disks_using(&self, slots: &[SlotId]) -> Vec<&Disk> {

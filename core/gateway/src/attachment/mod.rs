@@ -93,6 +93,10 @@ impl DiskAttachment {
         matches!(self.stage, Stage::Serving(_))
     }
 
+    pub(crate) fn may_write(&self) -> bool {
+        self.stage.may_write()
+    }
+
     pub(crate) fn is_quiescing(&self) -> bool {
         matches!(self.stage, Stage::Quiescing(_))
     }

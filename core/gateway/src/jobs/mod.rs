@@ -2,11 +2,13 @@
 //! [`transfer`] needs no attachment, and falls to the gateway inside one of the disk's replicas.
 
 pub(crate) mod consistency_check;
+mod floor_check;
 mod old_copies;
 pub(crate) mod pacer;
 pub(crate) mod recovery;
 mod step;
 pub(crate) mod transfer;
+pub(crate) mod vouching;
 
 use std::collections::BTreeSet;
 
@@ -17,7 +19,9 @@ use paddock_wire::FencingToken;
 use crate::IoError;
 use crate::context::{Context, OperationId};
 use crate::jobs::consistency_check::{CheckProgress, ConsistencyCheck};
+use crate::jobs::floor_check::FloorCheck;
 use crate::jobs::recovery::Recovery;
+use crate::jobs::vouching::Vouching;
 use crate::operation::piece::PieceResult;
 use crate::operation::table::{Job, Operations, Requester};
 use crate::operation::target::IoTarget;
@@ -31,6 +35,8 @@ pub(crate) struct BackgroundJobs {
     /// a block. One may have missed an orphan write that has since spread, and would still undo it.
     restamping: Option<BTreeSet<OperationId>>,
     pub recovery: Option<Recovery>,
+    pub floor_check: FloorCheck,
+    pub vouching: Vouching,
 }
 
 impl BackgroundJobs {
@@ -47,7 +53,8 @@ impl BackgroundJobs {
             self.recovery = asked_at.map(Recovery::new);
         }
         let recovery = self.recovery.as_mut().and_then(|it| it.advance(cx, operations, disk));
-        self.advance_check(cx, tracker, operations, disk).into_iter().chain(recovery).min()
+        let vouching = self.vouching.advance(cx, tracker, disk);
+        self.advance_check(cx, tracker, operations, disk).into_iter().chain(recovery).chain(vouching).min()
     }
 
     fn advance_check(

@@ -39,6 +39,10 @@ pub(crate) enum Purpose {
     Restamp,
     /// Finds the blocks' versions, which show the damage that is known.
     Versions,
+    /// Logs the floors, up to this stamp, that the blocks are below. It takes no lock, so it may miss a later write.
+    CheckFloors {
+        through: Stamp,
+    },
     /// Overwrites each block that has no good copy with the older data beneath it. The result has that data's version
     /// for each such block, or a damaged one if there is none.
     Recover,
@@ -101,7 +105,7 @@ impl Purpose {
     }
 
     pub(crate) fn writes(&self) -> bool {
-        !matches!(self, Self::Read | Self::Status { .. } | Self::Versions)
+        !matches!(self, Self::Read | Self::Status { .. } | Self::Versions | Self::CheckFloors { .. })
     }
 }
 

@@ -4,9 +4,9 @@
 //! drives that acknowledged a write lose it before that, only the gateway knows that it existed. The write's stamp is
 //! the block's *floor*, and a version below the floor counts as a damaged copy of that write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use paddock_membership::{DiskRecovery, MemberState, Snapshot, State};
 use paddock_types::{
@@ -41,6 +41,8 @@ struct Batch {
     began: u64,
     /// By the block's number on its disk.
     stamps: RangeMap<u64, Stamp>,
+    /// A [check](crate::jobs::floor_check) has begun since its last write.
+    is_checked: bool,
 }
 
 /// Where a batch's writes went.
@@ -86,6 +88,7 @@ impl Floors {
         let holders = slot.into_iter().flat_map(|slot| slot.holders());
         let holders = holders.filter_map(|drive| Some((drive, view.drive(drive)?.rejoin_epoch))).collect();
         if let Some(batch) = self.open_batch(view, now, (layer, index), holders) {
+            batch.is_checked = false;
             batch.stamps.extend(
                 runs(index, blocks).filter(|it| it.1 != Version::UNWRITTEN).map(|it| (it.0, it.1.stamp)),
             );
@@ -111,6 +114,27 @@ impl Floors {
             stamps.insert(run, version.stamp);
         }
         is_news
+    }
+
+    pub(crate) fn has_unchecked(&self, view: &State, disk: DiskId) -> bool {
+        let mut slots = self.batches.range(slots_of(disk));
+        slots.any(|(&(_, slot), batches)| batches.iter().any(|it| it.needs_check(view, slot)))
+    }
+
+    /// The disk's objects whose writes must be looked for now, and the latest stamp of those.
+    pub(crate) fn take_unchecked(&mut self, view: &State, disk: DiskId) -> (BTreeSet<ObjectIndex>, Stamp) {
+        let (mut objects, mut latest) = (BTreeSet::new(), Stamp::default());
+        let index = |block| u32::try_from(block / u64::from(OBJECT_BLOCKS)).expect("it is within an object");
+        for (&(_, slot), batches) in self.batches.range_mut(slots_of(disk)) {
+            for batch in batches.iter_mut().filter(|it| it.needs_check(view, slot)) {
+                batch.is_checked = true;
+                for (run, &stamp) in batch.stamps.iter() {
+                    objects.extend((index(run.start)..=index(run.end - 1)).map(ObjectIndex));
+                    latest = latest.max(stamp);
+                }
+            }
+        }
+        (objects, latest)
     }
 
     pub(crate) fn has_any(&self, view: &State, place: Place) -> bool {
@@ -151,10 +175,12 @@ impl Floors {
         let batches =
             view.disk_of_layer(layer).and_then(|disk| self.batches.get(&(disk.id, disk.slot_of(index))));
         let batches = batches.into_iter().flatten();
+        let logged = view.logged_floors(layer).filter(move |it| it.overlaps(&numbers(index, range)));
         batches
             .filter(move |it| it.stamps.overlaps(&numbers(index, range)) && it.origin.shows_in(view, layer))
             .flat_map(move |it| it.stamps.overlapping(numbers(index, range)))
             .map(|(run, &stamp)| (run.clone(), stamp))
+            .chain(logged.map(|it| (it.blocks.clone(), it.stamp)))
             .filter(move |(_, stamp)| since.is_none_or(|since| stamp.generation >= since))
     }
 
@@ -185,7 +211,7 @@ impl Floors {
         {
             batches.remove(oldest);
         }
-        batches.push(Batch { origin, began: self.sweeps, stamps: RangeMap::new() });
+        batches.push(Batch { origin, began: self.sweeps, stamps: RangeMap::new(), is_checked: false });
         batches.last_mut()
     }
 
@@ -209,6 +235,12 @@ impl Floors {
     }
 }
 
+impl Batch {
+    fn needs_check(&self, view: &State, slot: SlotId) -> bool {
+        !self.is_checked && self.origin.stopped(view) >= 2 && !view.is_stalled(slot)
+    }
+}
+
 impl Origin {
     /// Whether a read of this layer must show the writes.
     fn shows_in(&self, view: &State, layer: LayerId) -> bool {
@@ -226,16 +258,19 @@ impl Origin {
 
     /// Whether the writes may be gone unnoticed: two of the holders have stopped since, or one has yet to catch up.
     fn is_in_doubt(&self, view: &State) -> bool {
-        let (mut steady, mut is_catching_up) = (0, false);
-        for &(drive, rejoin_epoch) in &self.holders {
-            let Some(record) = view.drive(drive) else { continue };
-            if record.rejoin_epoch == rejoin_epoch {
-                steady += usize::from(record.state.is_present());
-            } else {
-                is_catching_up |= record.state == MemberState::CatchingUp;
-            }
-        }
-        steady == 0 || self.holders.len() - steady >= 2 || is_catching_up
+        let is_catching_up = |&(drive, rejoin_epoch): &(DriveId, Epoch)| {
+            view.drive(drive)
+                .is_some_and(|it| it.rejoin_epoch != rejoin_epoch && it.state == MemberState::CatchingUp)
+        };
+        self.stopped(view) >= self.holders.len().min(2) || self.holders.iter().any(is_catching_up)
+    }
+
+    /// How many of the holders have stopped since.
+    fn stopped(&self, view: &State) -> usize {
+        let has_stopped = |&&(drive, rejoin_epoch): &&(DriveId, Epoch)| {
+            view.drive(drive).is_none_or(|it| it.rejoin_epoch != rejoin_epoch || !it.state.is_present())
+        };
+        self.holders.iter().filter(has_stopped).count()
     }
 }
 
@@ -269,12 +304,17 @@ pub(crate) fn missing(floor: Stamp) -> Version {
     Version::untagged(floor).damaged()
 }
 
+fn slots_of(disk: DiskId) -> RangeInclusive<(DiskId, SlotId)> {
+    (disk, SlotId(0))..=(disk, SlotId(u32::MAX))
+}
+
 fn numbers(index: ObjectIndex, range: BlockRange) -> Range<u64> {
     let first = u64::from(index.0) * u64::from(OBJECT_BLOCKS);
     first + u64::from(range.start)..first + u64::from(range.end)
 }
 
-fn runs(index: ObjectIndex, blocks: &Blocks) -> impl Iterator<Item = (Range<u64>, Version)> {
+/// The spans, by the numbers of their blocks on the disk.
+pub(crate) fn runs(index: ObjectIndex, blocks: &Blocks) -> impl Iterator<Item = (Range<u64>, Version)> {
     blocks.spans.iter().scan(blocks.start, move |end, span| {
         *end += span.count;
         Some((numbers(index, BlockRange::new(*end - span.count, *end)), span.version))

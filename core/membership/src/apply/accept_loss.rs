@@ -119,6 +119,7 @@ impl Change<'_> {
         }
         for disk in Vec::from_iter(plan.disks.iter().filter_map(|&disk| Some(self.state.disk(disk)?.id))) {
             self.revoke_all_keys(disk);
+            self.state.additions.floors.remove(&disk);
             // The copies that are left may disagree, as after any attachment that did not quiesce (unclean-disk
             // rule).
             self.fence_attachment(disk);

@@ -7,7 +7,7 @@ use paddock_types::{DriveId, Epoch, Losses, SlotId, Watermark};
 
 use super::{Change, Outcome, require};
 use crate::rejoin::Verdict;
-use crate::{DriveArrival, SeatChange};
+use crate::{DriveArrival, SeatChange, Standing};
 
 impl Change<'_> {
     /// Gives the drive's seats the standing that its drive has earned. Call this before the member is updated. Returns
@@ -83,6 +83,15 @@ impl Change<'_> {
         require(self.state.slots.would_verify(drive, as_of, &except))?;
         self.state.slots.verify_drive(drive, as_of, &except);
         self.rely_on_report(drive, watermark);
+        self.causes.name(self.state.drive_name(drive), "verified");
+        Ok(())
+    }
+
+    pub(super) fn verify_stand_in(&mut self, drive: DriveId, rejoin_epoch: Epoch, id: SlotId) -> Outcome {
+        self.reporter(drive, rejoin_epoch)?;
+        let slot = self.state.slot(id).filter(|slot| slot.stand_in() == Some(drive));
+        require(slot.and_then(|slot| slot.standing_of(drive)) == Some(Standing::Unverified))?;
+        self.change_seat_of(drive, id, SeatChange::Verified);
         self.causes.name(self.state.drive_name(drive), "verified");
         Ok(())
     }

@@ -125,6 +125,8 @@ impl Cutter {
             names.extend(was.into_iter().chain(is));
             hosts.extend(state.disk(id).into_iter().flat_map(hosts_of));
         }
+        let with_new_floors = changed_keys(&earlier.additions.floors, &state.additions.floors);
+        names.extend(with_new_floors.filter_map(|disk| Some(state.disk(disk)?.name.as_str())));
         let layers = state.layers.changed_since(&earlier.layers);
         names.extend(layers.filter_map(|layer| Some(state.disk_of_layer(layer)?.name.as_str())));
         let (slots, drives) = state.slots.records_changed_since(&earlier.slots);
@@ -277,6 +279,11 @@ impl NameParts {
         let slots = named.disk.as_ref().map(|disk| disk.slots()).unwrap_or_default();
         let (origins, mut mentioned) = (named.origins(state), named.hosts());
         let mut named = vec![encode_counting(&Part::Name(named), work)];
+        if let Some(disk) = state.disk_named(name)
+            && let Some(floors) = state.additions.floors.get(&disk.id)
+        {
+            named.push(encode_counting(&Part::Floors(disk.id, floors.clone()), work));
+        }
         for keys in RevokedKeys::under(&state.owners, name) {
             mentioned.extend(keys.hosts());
             named.push(encode_counting(&Part::RevokedKeys(keys), work));

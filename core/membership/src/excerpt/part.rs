@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Subject;
 use crate::credentials::Credentials;
 use crate::era::EraStart;
+use crate::logged_floors::LoggedFloors;
 use crate::owners::{HostKeys, NameKeys, RevokedKeys};
 use crate::tables::{LayerRecord, SlotRecord};
 use crate::{Access, Disk, Drive, DriveInfo, EpochRecord, GatewayMember, Member, Settings, State};
@@ -68,6 +69,8 @@ pub(super) enum Part {
     RevokedKeys(RevokedKeys),
     /// The projects that trust the host, if any does.
     Trust(GatewayId, OrdSet<String>),
+    /// Only a disk that has some has this part.
+    Floors(DiskId, LoggedFloors),
 }
 
 /// A node's drives with these numbers, which look the same to a gateway.

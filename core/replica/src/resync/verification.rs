@@ -3,12 +3,12 @@
 //! After a blackout every seat of every drive is unverified, and every process applies every report. So a report lists
 //! only the seats that are left. It is made when none is left, when the rest makes no progress, or after a growing pause.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_membership::Event;
 use paddock_store_api::BlockStore;
-use paddock_types::{Epoch, SlotId, Time};
+use paddock_types::{DiskId, Epoch, SlotId, Time};
 
 use crate::context::Context;
 
@@ -21,6 +21,8 @@ pub(super) struct Verification {
     /// When the first and the last thing happened that no report has told.
     news: Option<(Time, Time)>,
     reports: u32,
+    /// For pending seats, the disks of which the drive is known to have lost no write.
+    vouched: BTreeMap<SlotId, BTreeSet<DiskId>>,
     /// The report that has yet to take effect, and when to repeat it. Equal repeats are ordered only once.
     open: Option<(Event, Time)>,
 }
@@ -52,8 +54,17 @@ impl Verification {
     pub(super) fn end(&mut self, cx: &Context<impl BlockStore>, slot: SlotId, since: Epoch) {
         if self.pending_since(slot) == Some(since) {
             self.pending.remove(&slot);
+            self.vouched.remove(&slot);
             self.note_news(cx);
         }
+    }
+
+    /// Returns whether the gateways of all the slot's disks have now vouched for the drive.
+    pub(super) fn count_vouch(&mut self, cx: &Context<impl BlockStore>, slot: SlotId, disk: DiskId) -> bool {
+        let disks = self.vouched.entry(slot).or_default();
+        disks.insert(disk);
+        disks.retain(|&it| cx.view.disk(it).is_some_and(|it| it.slots().contains(&slot)));
+        disks.len() == cx.view.disks_in_slot(slot)
     }
 
     pub(super) fn tick(&mut self, cx: &mut Context<impl BlockStore>, rejoin_epoch: Epoch) {

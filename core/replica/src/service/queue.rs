@@ -63,7 +63,8 @@ impl Ticket {
                 RequestBody::Ping
                 | RequestBody::Probe
                 | RequestBody::Hint { .. }
-                | RequestBody::CheckOffers { .. },
+                | RequestBody::CheckOffers { .. }
+                | RequestBody::Vouch { .. },
             ) => return None,
             (Class::Bulk, _) => LaneId::Bulk,
             (Class::Background, _) => LaneId::Background,

@@ -599,16 +599,9 @@ fn one_dead_drive_beside_an_unverified_and_a_vacant_seat_cuts_no_guest_off() {
     for node in [dead, unverified, absent] {
         cluster.launch(node);
     }
-    cluster.wait_until(|cluster| {
-        cluster.nodes().into_iter().all(|node| cluster.takes_requests(node))
-            && cluster.state().is_lost(cluster.slot_id(block))
-    });
-    let read = cluster.begin_read(guest, block);
-    cluster.accept_loss();
-
-    let answer = cluster.finish(read);
-    assert_ne!(answer, Ok("tuesday"), "the orphan write shows");
-    expect_failure("the guest was cut off", || assert_eq!(answer, Ok("monday"), "the guest was cut off"));
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.settle();
+    assert_eq!(cluster.copy_on(absent, block), Some("monday"), "the orphan write is left");
 }
 
 /// The second drive goes back too, but only to just after the write.

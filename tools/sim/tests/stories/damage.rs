@@ -5,7 +5,7 @@ use std::time::Duration;
 use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{BlockId, Command, MemberState};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Pending, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, Content, GatewayId, OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::{Refusal, ReplyBody};
 
@@ -228,12 +228,18 @@ fn no_wait_succeeds_between_a_failed_read_and_the_listing_of_its_block() {
 
 #[test]
 fn a_lost_block_is_named_although_a_replica_restarts_before_it_is_listed() {
-    assert!(is_named_after_restarts(1));
+    assert!(is_named_after_restarts(1, Cluster::begin_read));
 }
 
 #[test]
 fn a_lost_block_is_named_although_every_replica_restarts_before_it_is_listed() {
-    let is_named = is_named_after_restarts(3);
+    assert!(is_named_after_restarts(3, Cluster::begin_read));
+}
+
+#[test]
+fn a_lost_block_that_fails_a_partial_write_is_named_although_every_replica_restarts() {
+    let is_named =
+        is_named_after_restarts(3, |cluster, guest, block| cluster.begin_write(guest, block, "tuesday"));
     expect_failure("is not named", || assert!(is_named, "the block is not named"));
 }
 
@@ -272,12 +278,14 @@ fn shows_nothing_during_a_coalesce(lost: u64) -> bool {
     has_shown_nothing
 }
 
-/// That many replicas restart just after a read of a lost block has failed.
-fn is_named_after_restarts(restarts: usize) -> bool {
-    let (mut cluster, guest, block) =
-        monday(Sim::new().tune(|tunings| tunings.replica.resend_interval = Duration::from_secs(10)));
+/// That many replicas restart just after a request for half of a lost block has failed.
+fn is_named_after_restarts(restarts: usize, begin: fn(&mut Cluster, Guest, Block) -> Pending) -> bool {
+    let (mut cluster, guest, block) = monday(
+        Sim::new().half_blocks().tune(|tunings| tunings.replica.resend_interval = Duration::from_secs(10)),
+    );
     corrupt_everywhere(&mut cluster, block);
-    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+    let request = begin(&mut cluster, guest, block);
+    assert_eq!(cluster.finish(request), Err(IoError::Damaged));
     let restarted = &cluster.replicas(block)[..restarts];
     cluster.stop_all(restarted, Ending::Goodbye);
     restarted.iter().for_each(|&node| cluster.launch(node));

@@ -345,6 +345,24 @@ fn writes_after_a_growth_that_was_given_up_are_reported_lost() {
 }
 
 #[test]
+fn a_disk_that_grows_again_shows_no_write_from_after_a_growth_that_was_given_up() {
+    let (mut cluster, block) = give_up_a_growth();
+    cluster.accept_loss();
+    cluster.settle();
+    take_snapshot(&mut cluster, block, "daily");
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    cluster.launch(cluster.gateway(2));
+    for grown in [block, clone] {
+        cluster.command(Command::GrowDisk { disk: grown.disk, size: 17 * OBJECT_BYTES });
+        cluster.wait_until(|cluster| cluster.disk(grown).size > OBJECT_BYTES);
+    }
+
+    let guest = cluster.open(cluster.gateway(2), clone);
+    assert_eq!(cluster.read(guest, clone), "monday");
+    assert_eq!(cluster.read(guest, clone.plus(16 * u64::from(OBJECT_BLOCKS))), "");
+}
+
+#[test]
 fn a_snapshot_is_reconciled_although_a_growth_that_was_given_up_has_left_an_object_beyond_the_end() {
     let (mut cluster, block) = give_up_a_growth();
     cluster.accept_loss();

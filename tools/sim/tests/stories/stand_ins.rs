@@ -403,14 +403,8 @@ fn one_dead_drive_beside_a_stand_in_that_has_lost_power_cuts_no_guest_off() {
     cluster.stop_all(&[dead, stand_in], Ending::PowerLoss);
     cluster.wipe(dead);
     [dead, stand_in].into_iter().for_each(|node| cluster.start(node));
-    assert!(cluster.state().is_lost(cluster.slot_id(block)));
 
-    cluster.accept_loss();
-    cluster.run_for(cluster.lease());
-    let read = cluster.begin_read(guest, block);
-    let answer = cluster.finish(read);
-    assert_ne!(answer, Ok("monday"), "the write is lost");
-    expect_failure("the guest was cut off", || assert_eq!(answer, Ok("tuesday"), "the guest was cut off"));
+    assert_eq!(cluster.read(guest, block), "tuesday");
 }
 
 #[test]

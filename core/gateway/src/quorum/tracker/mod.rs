@@ -251,6 +251,14 @@ impl ReplicaTracker {
         Some(self.dispatch_as(cx, drive, (turn.class, ask), RequestPurpose::Operation(operation)))
     }
 
+    /// Sends a small request whose answer nobody awaits, unless the link is full. A drive that holds its reads back
+    /// looks silent, and must get it all the same.
+    pub(crate) fn notify(&mut self, cx: &mut Context, drive: DriveId, ask: RequestBody) {
+        if self.replicas.entry(drive).or_default().transit.has_room() {
+            self.dispatch(cx, drive, ask, RequestPurpose::Operation(OperationId::default()));
+        }
+    }
+
     /// The turn of an operation that has just sent this request, and may have to repeat it.
     pub(crate) fn turn_after(&self, turn: Turn, request: RequestId) -> Turn {
         Turn { place: self.newest_operation, previous_request: Some(request), ..turn }

@@ -2,9 +2,9 @@
 
 use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, MemberState};
-use paddock_sim::story::{Block, Cluster, Guest};
-use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
+use paddock_membership::{Command, Event, Floor, MemberState};
+use paddock_sim::story::{Block, Cluster, Ending, Guest};
+use paddock_types::{Generation, OBJECT_BLOCKS, OBJECT_BYTES, Stamp};
 
 use super::Scene;
 use crate::layers::take_snapshot;
@@ -13,10 +13,20 @@ use crate::{minutes, monday, seven_nodes};
 
 /// Two replicas acknowledge "tuesday", and lose it before their next heartbeats.
 pub(super) fn lose_a_write_twice(cluster: &mut Cluster, guest: Guest, block: Block) {
+    lose_a_write_twice_after(cluster, guest, block, |_| {});
+}
+
+pub(super) fn lose_a_write_twice_after(
+    cluster: &mut Cluster,
+    guest: Guest,
+    block: Block,
+    step: impl FnOnce(&mut Cluster),
+) {
     let [first, second, _] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
     let backups = [first, second].map(|node| (node, cluster.back_up(node)));
     cluster.write_to(&[first, second], guest, block, "tuesday");
+    step(cluster);
     for (node, backup) in backups {
         cluster.restore(node, backup);
     }
@@ -71,8 +81,46 @@ fn another_host_does_not_read_the_data_before_such_a_write_while_its_gateway_run
     let (mut cluster, guest, block) = without_tuesday();
     cluster.close(guest);
     let guest = cluster.open(cluster.gateway(2), block);
-    let read = cluster.begin_read(guest, block);
-    expect_failure("promise 2", || assert_eq!(cluster.finish(read), Err(IoError::Damaged)));
+    assert_fails(&mut cluster, guest, block);
+    assert_eq!(cluster.read(guest, block.plus(1)), "");
+    cluster.write(guest, block, "wednesday");
+    assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+#[test]
+fn a_logged_floor_holds_for_later_snapshots_on_other_hosts_and_not_for_earlier_ones() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    take_snapshot(&mut cluster, block, "before");
+    let before = cluster.clone_disk(block, "before", "web-2");
+    lose_a_write_twice(&mut cluster, guest, block);
+    take_snapshot(&mut cluster, block, "after");
+    cluster.stop(guest.gateway, Ending::Kill);
+
+    let after = cluster.clone_disk(block, "after", "web-3");
+    let [sound, failing] = [before, after].map(|clone| cluster.open(cluster.gateway(2), clone));
+    assert_eq!(cluster.read(sound, before), "monday");
+    assert_fails(&mut cluster, failing, after);
+}
+
+#[test]
+fn a_gateway_logs_no_floor_for_another_host_s_disk_nor_one_that_later_writes_cannot_reach() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (disk, generation) = (block.disk, cluster.disk(block).generation);
+    for (gateway, of) in [(cluster.gateway(2), generation), (guest.gateway, Generation(generation.0 + 1))] {
+        let floors = vec![Floor { blocks: 0..8, stamp: Stamp { generation: of, sequence: u64::MAX } }];
+        cluster.propose_as(gateway, Event::LogFloors { disk, generation, floors });
+        cluster.run_for(cluster.lease());
+        assert_eq!(cluster.read(guest, block), "monday");
+    }
+}
+
+/// Only a gateway that has the disk may log a floor.
+#[test]
+fn another_host_does_not_read_the_data_before_a_write_that_is_lost_just_after_its_disk_was_closed() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    lose_a_write_twice_after(&mut cluster, guest, block, |cluster| cluster.close(guest));
+    let guest = cluster.open(cluster.gateway(2), block);
+    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
 }
 
 #[test]

@@ -1,0 +1,70 @@
+//! Looks for this gateway's latest writes once two of their drives have stopped (floor rule).
+//!
+//! Both may have lost a write unnoticed. Its floor must then be logged, or another host would read the older data.
+
+use paddock_membership::Disk;
+use paddock_types::{BlockRange, ObjectIndex, Stamp, Time};
+use paddock_wire::FencingToken;
+
+use crate::context::Context;
+use crate::operation::piece::{Piece, Purpose};
+use crate::operation::table::{Operations, Requester};
+use crate::operation::target::IoTarget;
+
+const MAX_RUNNING_READS: usize = 8;
+
+#[derive(Debug, Default)]
+pub(crate) struct FloorCheck {
+    left: Vec<ObjectIndex>,
+    running: Vec<ObjectIndex>,
+    /// A disk's seal and its detachment wait for the check until then. A fault can hold that up for any time.
+    awaited_until: Time,
+    /// No write that it looks for has a later stamp.
+    latest: Stamp,
+    resume_at: Time,
+}
+
+impl FloorCheck {
+    /// Starts what can be started. Returns when to call this again if no read ends.
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context,
+        operations: &mut Operations,
+        disk: &Disk,
+    ) -> Option<Time> {
+        let (objects, latest) = cx.floors.take_unchecked(&cx.view, disk.id);
+        if !objects.is_empty() {
+            self.left.retain(|index| !objects.contains(index));
+            self.left.extend(objects);
+            (self.awaited_until, self.latest) = (cx.now + cx.view.settings().lease, latest.max(self.latest));
+        }
+        while self.running.len() < MAX_RUNNING_READS
+            && self.resume_at <= cx.now
+            && let Some(index) = self.left.pop()
+        {
+            let io_target = IoTarget::Disk(FencingToken { disk: disk.id, generation: disk.generation });
+            let piece = Piece::new(index, BlockRange::OBJECT, Purpose::CheckFloors { through: self.latest });
+            operations.start(cx, io_target, piece, Requester::FloorCheck(index));
+            self.running.push(index);
+        }
+        let times = [self.resume_at, self.awaited_until].into_iter();
+        times.filter(|&at| cx.now < at && !self.is_done()).min()
+    }
+
+    pub(crate) fn read_ended(&mut self, cx: &Context, index: ObjectIndex, has_failed: bool) {
+        let Some(nth) = self.running.iter().position(|&it| it == index) else { return };
+        self.running.swap_remove(nth);
+        if has_failed {
+            self.left.insert(0, index);
+            self.resume_at = cx.after_back_off();
+        }
+    }
+
+    pub(crate) fn is_awaited(&self, now: Time) -> bool {
+        now < self.awaited_until && !self.is_done()
+    }
+
+    fn is_done(&self) -> bool {
+        self.left.is_empty() && self.running.is_empty()
+    }
+}

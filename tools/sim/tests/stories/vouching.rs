@@ -1,0 +1,94 @@
+//! A disk's gateway vouches for an unverified drive that no other can verify (rejoin rule).
+
+use paddock_known_issue::expect_failure;
+use paddock_membership::Standing;
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId};
+use paddock_types::DiskId;
+use paddock_wire::{FencingToken, Refusal, ReplyBody, RequestBody};
+
+use crate::{monday, seven_nodes};
+
+/// Returns the two holders that are left.
+fn with_a_vacant_seat() -> (Cluster, Guest, Block, [HostId; 2]) {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [absent, holders @ ..] = cluster.replicas(block);
+    cluster.stop(absent, Ending::Goodbye);
+    cluster.wait_until(|cluster| cluster.standing(absent, block) == Some(Standing::Vacant));
+    cluster.run_for(cluster.lease() * 2);
+    (cluster, guest, block, holders)
+}
+
+fn stays_lost(cluster: &mut Cluster, block: Block) -> bool {
+    !cluster.comes_within(cluster.lease() * 4, |cluster| !cluster.state().is_lost(cluster.slot_id(block)))
+}
+
+#[test]
+fn the_last_holder_of_a_slot_needs_no_operator_after_a_loss_of_power_if_its_gateway_runs() {
+    let (mut cluster, guest, block, holders @ [dead, last]) = with_a_vacant_seat();
+    cluster.write(guest, block, "tuesday");
+    cluster.stop_all(&holders, Ending::PowerLoss);
+    cluster.wipe(dead);
+    cluster.start(last);
+    cluster.start(dead);
+
+    assert!(!stays_lost(&mut cluster, block));
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+/// After a second loss of power the drive has all that it had in its last boot.
+#[test]
+fn no_vouch_verifies_a_drive_that_has_lost_its_very_last_write() {
+    for reboots_again in [false, true] {
+        let (mut cluster, guest, block, [dead, last]) = with_a_vacant_seat();
+        let backup = cluster.back_up(last);
+        cluster.write(guest, block, "tuesday");
+        cluster.restore(last, backup);
+        cluster.wipe(dead);
+        cluster.start(last);
+        if reboots_again {
+            cluster.begin_write(guest, block.plus(1), "later");
+            cluster.run_for(cluster.lease() * 2);
+            cluster.stop(last, Ending::PowerLoss);
+            cluster.start(last);
+        }
+        cluster.start(dead);
+
+        assert!(stays_lost(&mut cluster, block));
+        assert_eq!(cluster.standing(last, block), Some(Standing::Unverified));
+    }
+}
+
+/// The slot is lost, and nobody knows what its last holder has acknowledged.
+fn without_its_gateway() -> (Cluster, Block, HostId) {
+    let (mut cluster, guest, block, [dead, last]) = with_a_vacant_seat();
+    cluster.stop_all(&[guest.gateway, dead, last], Ending::PowerLoss);
+    cluster.wipe(dead);
+    cluster.launch(guest.gateway);
+    cluster.start(dead);
+    (cluster, block, last)
+}
+
+#[test]
+fn a_gateway_cannot_vouch_for_the_slot_of_another_host_s_disk() {
+    let (mut cluster, block, last) = without_its_gateway();
+    cluster.start(last);
+    let (own, slot) = (cluster.create_disk("web-2"), cluster.slot_id(block));
+    let gateway = cluster.open(cluster.gateway(2), own).gateway;
+    cluster.wait_until(|cluster| cluster.disk(own).attachment.is_some());
+    let mut vouch = |disk: DiskId| {
+        let token = FencingToken { disk, generation: cluster.state().disk(disk).unwrap().generation };
+        cluster.ask_as(gateway, last, RequestBody::Vouch { token, slot, last_seen: None })
+    };
+
+    assert_eq!(vouch(block.disk), ReplyBody::Refused(Refusal::Invalid));
+    assert!(vouch(own.disk).is_done());
+    assert!(stays_lost(&mut cluster, block));
+}
+
+#[test]
+fn the_last_holder_of_a_slot_needs_no_operator_although_its_gateway_has_lost_power_too() {
+    let (mut cluster, block, last) = without_its_gateway();
+    cluster.start(last);
+    let is_lost = stays_lost(&mut cluster, block);
+    expect_failure("counts as lost", || assert!(!is_lost, "the slot's data counts as lost"));
+}
