@@ -86,7 +86,7 @@ impl QuorumWrite {
         if reply.body.is_done() {
             self.stuck_fills.retain(|it| *it != drive);
         }
-        if reply.body == ReplyBody::ReservedBesideStuckFill {
+        if reply.body == ReplyBody::DoneBesideStuckFill {
             self.stuck_fills.push(drive);
         }
         self.call.accept(cx, drive, reply, |answer| answer.is_done().then_some(()));
@@ -139,6 +139,7 @@ impl QuorumWrite {
         if is_refused && reserve_access != self.max_allowance() {
             return self.enter(cx, tracker, Stage::Reserving(self.max_allowance()));
         }
+        self.ask_after_fill(cx);
         let ask = |reserve_access| {
             let Write { token, index, ref blocks, cause } = self.write;
             let versions = blocks.without_data();
@@ -148,13 +149,6 @@ impl QuorumWrite {
             self.call.restart(tracker);
             self.call.ask_all(cx, tracker, |_| ask(None));
             return Some(Written::Nowhere);
-        }
-        // Only a handover can give the write its quorum. No epoch would show that the fill has run out of space.
-        if let Some(incoming) = self.call.slot.incoming()
-            && self.call.slot.holders().any(|drive| self.call.is_full(drive))
-            && !self.call.replicas().is_write_quorum(|drive| !self.call.is_full(drive))
-        {
-            self.call.reopen_later(cx, incoming);
         }
         self.call.ask_all(cx, tracker, |_| ask(Some(reserve_access)));
         None
@@ -174,6 +168,7 @@ impl QuorumWrite {
         if is_turned_down && !self.write.blocks.matches_checksum() {
             return Some(Written::Corrupt);
         }
+        self.ask_after_fill(cx);
         let Write { token, index, ref blocks, cause } = self.write;
         // If a replica that had space has fallen silent since, a required repair needs another to take its
         // place, even out of the reserve. So does a guest's write in a slot that is nearly full: it might
@@ -201,6 +196,17 @@ impl QuorumWrite {
             }
         }
         None
+    }
+
+    /// Has the incoming drive asked again if only its handover can give the write a quorum. No epoch would show that its
+    /// fill has run out of space.
+    fn ask_after_fill(&mut self, cx: &Context) {
+        if let Some(incoming) = self.call.slot.incoming()
+            && self.call.slot.holders().any(|drive| self.call.is_full(drive))
+            && !self.call.replicas().is_write_quorum(|drive| !self.call.is_full(drive))
+        {
+            self.call.reopen_later(cx, incoming);
+        }
     }
 
     /// A drive in its first pass that has yet to answer since its rejoin, if the write can do without it.

@@ -854,3 +854,25 @@ fn a_write_beside_a_full_replica_ends_although_a_drive_whose_fill_does_not_fit_h
     assert!(cluster.comes_within(minutes(1), |cluster| cluster.has_ended(write)), "the write waits");
     assert_eq!(cluster.finish(write), Err(IoError::NoSpace));
 }
+
+/// The write needs no reservation, since two drives had ample space.
+#[test]
+fn a_write_that_was_sent_ends_although_a_drive_whose_fill_does_not_fit_has_stored_it() {
+    let mut cluster = Sim::new().nodes(3).start();
+    let block = cluster.create_disk_of("web-1", 9 * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), block);
+    let [full, replaced, _] = cluster.replicas(block);
+    cluster.set_capacity(full, 2 * SMALL_BYTES);
+    cluster.settle();
+    for number in 1..=110 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    cluster.wipe(replaced);
+    let write = cluster.begin_long_write(guest, block.plus(8 * u64::from(OBJECT_BLOCKS)), 20, "wednesday");
+    assert!(cluster.stalls(write));
+
+    cluster.limit_resyncs_to(replaced, SMALL_BYTES / 8);
+    cluster.launch_with_capacity(replaced, SMALL_BYTES);
+    assert!(cluster.comes_within(minutes(1), |cluster| cluster.has_ended(write)), "the write waits");
+    assert_eq!(cluster.finish(write), Err(IoError::NoSpace));
+}

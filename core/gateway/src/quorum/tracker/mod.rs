@@ -369,9 +369,7 @@ impl ReplicaTracker {
             ReplyBody::Refused(Refusal::Full) => replica.space = (Space::Full, reply.epoch),
             ReplyBody::DoneWithSomeRoom => replica.space.0 = Space::Unknown,
             // A full replica still takes overwrites.
-            ReplyBody::DoneLowOnSpace | ReplyBody::ReservedBesideStuckFill
-                if replica.space.0 == Space::Ample =>
-            {
+            ReplyBody::DoneLowOnSpace | ReplyBody::DoneBesideStuckFill if replica.space.0 == Space::Ample => {
                 replica.space.0 = Space::Unknown
             }
             _ => {}
