@@ -10,3 +10,8 @@ All ran on one busy machine, with release builds without LTO.
 | Seeds 91090000 to 91092999 | e263fe95 | One failed: 91090852, a write that waits for space. It is not traced, so the new rule for full replicas may be its cause. |
 | The rolling upgrade from 81fcd6f6 | 103ca3ae | It passed. |
 | `cargo xtask platforms` | a tree that changed during the run | One of Tempest's cases failed on Cinder's own locked database, and the test of Kubernetes did not end in time. The node plugin's test failed in that run, and passed alone, also at e263fe95. |
+
+## The stall of `unnoticed_old_drive`
+
+With losses of power, that scenario once waited for 90 s. Its record shows that the old drive had been noticed after all, and had lost its seats. The other two drives were unverified, and status offered `accept-loss --whole-copies`.
+That is [the wait by design](whole-copies.md). The check plays the operator only when it waits for the cluster, and here it first waited for its guest.

@@ -32,6 +32,7 @@ All drives, memories and logs are the same, and a guest that goes on would get o
 
 A disk that is closed, unclean or being flattened or reconciled has no vouch either, nor one whose gateway has never heard B in that boot. That proof does not cover all of those, and nothing was tried for them.
 `the_last_holder_of_a_slot_needs_no_operator_although_its_gateway_has_lost_power_too` is expected to fail.
+The outside check `mix_with_old_drives` still fails with losses of power. In our one run, the gateways had restarted and a quorum was forced.
 
 ## A wrong guess
 
