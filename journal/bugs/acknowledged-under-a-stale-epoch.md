@@ -19,21 +19,22 @@ The barrier below was built again, since its cost is now accepted. It differs in
 - **The nodes confirm to the leader alone, in a roll call over the heartbeats' links.** A heartbeat would wake all eight voters, and make each copy its table. The control links do not reach from the leader to every node.
   A repeated call makes a node fetch the barrier, so a voter that hangs does not hold up its subscribers.
 - **A node is waited for once.** The leader goes on calling it, and passes over it when it has left a barrier unconfirmed for a lease.
-- **A long wait ends with a second barrier,** or the first one's confirmations would be a lease old.
+- **A wait of over an eighth of a lease ends with another barrier,** or the confirmations would be too old. That allowance doubles each time, so a slow cluster still gets its epochs.
+  At first there was only one repeat. An independent test of the fix held that up too, cut two replicas off 2 s before the epoch, and got 120 stale writes.
 - **A report that a node is gone is withdrawn if it lapses during the wait.** The node may have a new lease by then.
 
 With real processes, two cut-off replicas stored 383 writes in the 4.4 s after the next epoch had begun. They now store none.
 
 ## What remains
 
-- Replicas that are cut off after they have confirmed the barrier, and before they have the epoch, serve for a lease.
+- Replicas that are cut off after they have confirmed the barrier, and before they have the epoch, serve for a lease. That gap is milliseconds, or up to the allowance if other nodes are slow to confirm.
 - Nodes that are too few for a quorum are not waited for, since any single failure would then hold up the epoch that calls off a levelling with that node. They may store a write of the old epoch, which is never acknowledged.
 - A node that follows the log, but whose confirmations have not reached the leader for a lease, is passed over although it has a lease.
 - The entry that begins an era after `force-quorum` has no barrier, and neither has any epoch before format 3.
 
 **Closing the first gap makes one failure stall every guest.** Let the leader be paused in two runs, in the first just before the voters' acknowledgements of the epoch reach it, and in the second just after it has installed the epoch.
 All other processes get the same messages in both. In the second the epoch has begun, so no quorum may serve the old one. In the first it is not committed, so none may serve the new one. So in both, all I/O waits for an election.
-Nodes that stop as they confirm were built all the same, in the commit "Try stopping each node as it confirms a barrier", and taken out again.
+Nodes that stop as they confirm were built all the same, in 65c6c2a5, and taken out again.
 `a_leader_that_hangs_between_a_barrier_and_its_epoch_stalls_no_guest` failed with them.
 
 ## The first attempt

@@ -35,7 +35,7 @@ Nor can the forced side refuse: for all it knows, those three were destroyed.
 after a blackout that left a zone down. Seven tests failed, among them `a_cold_start_without_one_zone_needs_no_operator_from_six_nodes_up`. That is the very case for which the count of voters is even.
 It would send operators with only one lost zone to the command that these forks begin with, and the former host could still fork with any majority that was not reached.
 
-It was built a second time, in the commit "Try a survey that needs one more reply from an even number of voters", once a cost in availability had been accepted. It ended the fork again, and eleven tests of ordinary faults failed.
+It was built a second time, in 19f038cb, once a cost in availability had been accepted. It ended the fork again, and eleven tests of ordinary faults failed.
 They include the clean shutdown of two zones of 9 or 30 nodes, which [had just been cured](clean-shutdown-leaves-seven-voters.md) as a bug. The four voters would only ask for `force-quorum`, which begins the same second history. So it was undone again.
 
 ## Cost

@@ -7,6 +7,7 @@
 //! If those nodes are dead, that slot has stalled anyway. So no fault that leaves every slot a quorum holds an epoch up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use paddock_learner::liveness::{Attendance, heartbeat_interval};
 use paddock_membership::{Entry, Event, Format, Proposal, State};
@@ -21,7 +22,8 @@ pub(crate) struct EpochBarrier {
 
 struct Wait {
     since: Time,
-    is_repeat: bool,
+    /// A longer wait ends with another barrier.
+    allowance: Duration,
     /// `None` until the barrier is committed.
     missing: Option<BTreeSet<NodeId>>,
 }
@@ -66,14 +68,15 @@ impl EpochBarrier {
             if wait.missing.as_ref().is_none_or(|missing| include_a_quorum(&(missing - leaving), state)) {
                 return NextEntry::NoEpoch;
             }
-            // Nodes that confirmed early in a long wait may have been cut off since. Repeating without end would starve
-            // the epochs of a slow cluster.
-            if wait.is_repeat || now - wait.since < heartbeat_interval(state) {
+            // Nodes that confirmed early in a long wait may have been cut off since.
+            if now - wait.since < wait.allowance {
                 self.wait = None;
                 return NextEntry::MayBeginEpoch;
             }
         }
-        self.wait = Some(Wait { since: now, is_repeat: self.wait.is_some(), missing: None });
+        // A fixed allowance would starve the epochs of a slow cluster.
+        let allowance = self.wait.as_ref().map_or(heartbeat_interval(state), |last| last.allowance * 2);
+        self.wait = Some(Wait { since: now, allowance, missing: None });
         self.latest = Some(state.position().next());
         NextEntry::Barrier
     }

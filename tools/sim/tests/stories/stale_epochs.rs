@@ -65,6 +65,26 @@ fn replicas_that_are_cut_off_between_a_barrier_and_its_epoch_acknowledge_no_writ
     });
 }
 
+#[test]
+fn replicas_that_are_cut_off_while_a_second_barrier_waits_for_others_acknowledge_no_write() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(18));
+    cluster.create_disk_of("large", 1 << 40);
+    cluster.settle();
+    let mut others = cluster.nodes_but(&[cluster.voters(), cluster.replicas(block).to_vec()].concat());
+    others.sort_by_key(|&node| cluster.member(node).zone.clone());
+    let [first, second] = [0, 1].map(|nth| [others[nth], others[others.len() - 1 - nth]]);
+    let epoch = cluster.state().epoch();
+    cluster.intercept(Traffic::Events, &cluster.everyone(), &first);
+    cluster.ask_for_epoch();
+    cluster.run_for(cluster.lease() / 2);
+    cluster.intercept(Traffic::Events, &cluster.everyone(), &second);
+    cluster.run_for(cluster.lease() * 5 / 4);
+    assert_eq!(cluster.state().epoch(), epoch);
+
+    cut_off_a_quorum(&mut cluster, guest, block);
+    assert_no_write_once_the_epoch_ends(&mut cluster, guest, block, epoch);
+}
+
 /// Nodes that stopped serving as they confirm a barrier would fail this.
 #[test]
 fn a_leader_that_hangs_between_a_barrier_and_its_epoch_stalls_no_guest() {
