@@ -83,3 +83,7 @@ The third drive may then show a write that a read had gone without. These two ru
 C has only the newer data, which the second run must return. `an_orphan_write_that_a_read_went_without_does_not_show_after_an_accepted_loss` is the first run without that restart, and is expected to fail.
 A gateway that remembered all that it had read could give an error there. That was not tried.
 Nor was an error for all of C's blocks of a generation that ended uncleanly, which is right in both runs. The state keeps no such generations, and one can hold months of a guest's writes, all of which would fail.
+
+## Check of the proof
+
+An independent review (model-labelled, by reading) has checked the three proofs: they hold if no copy is left, or if the host that wrote or read the block has lost its memory. They do not cover a disk that its gateway closes, migrates or seals in good order, floors that a forced quorum voids, a given-up drive that returns with the write, or a reader's gateway that still runs.
