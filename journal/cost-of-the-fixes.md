@@ -42,4 +42,18 @@ db027d3a also asks twice where a store's file is, in each turn that commits. It 
 
 All five fixes together cost about 8% of the peak of small writes.
 
+## With recorded attachments, earlier checksums and logged floors
+
+c0adb98d records an attachment in a store before its first write, takes a write's checksum as it arrives, and logs lost blocks' floors. It ran in turn with 3bfb29a2 in the same way, with stores in memory.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| A lone write's median, µs | 214, 241, 226 | 196, 200, 224 |
+| A lone read's median, µs | 171, 212, 194 | 177, 194, 189 |
+| Peak of small writes, a second | 79,015, 73,701, 82,652 | 67,437, 76,725, 79,268 |
+| Peak of small reads, a second | 224,071, 225,996, 252,193 | 227,897, 229,540, 224,295 |
+| Writes of 1 MiB, a second | 1,046, 1,265, 1,157 | 1,187, 1,142, 1,141 |
+
+All ranges overlap. The median peak of small writes is 3% lower. These runs do not time an attachment's first write, or an epoch.
+
 [The benchmarks](../docs/benchmarks.md) were not run again, so their figures for writes are from before these fixes.
