@@ -30,5 +30,12 @@ The fix was read for siblings and races, and its tests were run again. Nothing w
 A review of the stated limits listed these. The node that admits a new one now tells it the address and zone of each member, and `join` takes the zone of one whose address is its own host's. It warns if the operator names another.
 The list follows the old answer, where an older program reads nothing. A machine's id would not do: cloned VMs share theirs, and every trial on one machine would have one zone.
 
-Status still goes by addresses alone, so it does not name such a host if its nodes joined earlier, or were given different zones. That needs a new report from the nodes, which was not built. Containers and VMs of one host have networks of their own, and are not recognised at all.
-`as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_its_own` shows the fix, and its last step is expected to fail.
+Status still went by addresses alone, so it did not name such a host if its nodes had joined earlier, were given different zones, or ran in containers.
+
+Each node now logs its kernel's boot id, and status also takes nodes with the same one for one host's. Cloned VMs draw different ids, and most containers show their host's. A node on a loopback address says nothing, since it belongs to a trial.
+We thought of having each node list the members whose addresses are its own host's. That misses containers, and must be redone at every join.
+
+It costs one small event at each start of a node, and needs format 3. A trial in containers now gets the warning, which is true.
+`as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_its_own` shows both fixes. Its last step was an expected failure until this one.
+
+VMs of one physical host cannot be told, nor containers that fake the id, as LXC and systemd-nspawn do. Their nodes see just what they would see on two hosts. Like a shared rack, that is for the operator to say with a zone.

@@ -375,9 +375,9 @@ impl ExceptionList<'_> {
         self.drives(Code::NodesFlapping, "rejoining again and again without catching up", |_, record| {
             record.is_flapping() && record.state != MemberState::Out
         });
-        let spanning = state.hosts_that_span_zones();
-        self.nodes(Code::HostSpansZones, "in different zones, but on one host", |_, member| {
-            member.state != MemberState::Out && member.host().is_some_and(|host| spanning.contains(host))
+        let spanning = state.nodes_of_hosts_that_span_zones();
+        self.nodes(Code::HostSpansZones, "in different zones, but on one host", |node, _| {
+            spanning.contains(&node)
         });
         self.drives(Code::Rebuilding, "rebuilding lost data", |drive, record| {
             record.state.is_present() && state.has_lost_data_on(drive)

@@ -7,14 +7,14 @@ use std::fmt;
 use std::marker::PhantomData;
 
 use imbl::{OrdMap, OrdSet};
-use paddock_types::{DiskId, GatewayId, Position};
+use paddock_types::{DiskId, GatewayId, NodeId, Position};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::logged_floors::LoggedFloors;
 use crate::lost_entries::LostEntries;
 use crate::owners::LostTokens;
-use crate::{Format, Limits, State};
+use crate::{Format, Limits, Session, State};
 
 /// Only events of [`Format::THIRD`] or later add to these, so they are empty in an earlier format.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -28,6 +28,8 @@ pub(crate) struct Additions {
     pub(crate) trust: OrdMap<GatewayId, OrdSet<String>>,
     pub(crate) lost_tokens: LostTokens,
     pub(crate) floors: OrdMap<DiskId, LoggedFloors>,
+    /// The boot of each node's host, and the process that has named it.
+    pub(crate) boot_ids: OrdMap<NodeId, (Session, String)>,
 }
 
 /// One field of [`Additions`], as it is encoded. A new kind goes last.
@@ -39,11 +41,13 @@ enum Table {
     Trust(OrdMap<GatewayId, OrdSet<String>>),
     LostTokens(LostTokens),
     Floors(OrdMap<DiskId, LoggedFloors>),
+    BootIds(OrdMap<NodeId, (Session, String)>),
 }
 
 impl Additions {
     fn tables(&self) -> Vec<Table> {
-        let Self { lost_entries, ceilings, project_snapshots, trust, lost_tokens, floors } = self.clone();
+        let Self { lost_entries, ceilings, project_snapshots, trust, lost_tokens, floors, boot_ids } =
+            self.clone();
         vec![
             Table::LostEntries(lost_entries),
             Table::Ceilings(ceilings),
@@ -51,6 +55,7 @@ impl Additions {
             Table::Trust(trust),
             Table::LostTokens(lost_tokens),
             Table::Floors(floors),
+            Table::BootIds(boot_ids),
         ]
     }
 
@@ -62,6 +67,7 @@ impl Additions {
             Table::ProjectSnapshots(table) => self.project_snapshots = table,
             Table::Trust(table) => self.trust = table,
             Table::LostTokens(table) => self.lost_tokens = table,
+            Table::BootIds(table) => self.boot_ids = table,
         }
         self
     }

@@ -114,7 +114,12 @@ fn as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_it
     until("all are up", || site.status().nodes.up == 3);
     let nodes: Vec<Node> = serde_json::from_str(&site.run("node list --json")).unwrap();
     assert_eq!(Vec::from_iter(nodes.iter().map(|node| &node.zone)), ["n1", "n1", "other"]);
-    paddock_known_issue::expect_failure("no warning", || {
-        assert!(site.status().exceptions.iter().any(|it| it.code == "HOST_SPANS_ZONES"), "no warning");
+    until("status names the host's nodes", || {
+        site.status()
+            .exceptions
+            .iter()
+            .any(|it| it.code == "HOST_SPANS_ZONES" && it.names == ["n1", "n2", "n3"])
     });
+    site.run("node zone n3 n1");
+    assert!(site.status().exceptions.iter().all(|it| it.code != "HOST_SPANS_ZONES"));
 }

@@ -1,7 +1,6 @@
 //! The `/self` routes. They concern only the node that answers, and so need no quorum, except to start a scrub.
 //! `outages.rs` says who may use them without one.
 
-use std::fs;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -84,11 +83,11 @@ async fn scrub_progress(Cluster { handle, .. }: &Cluster, start: bool) -> JsonRe
 /// Show which boot of its host this node runs in
 #[utoipa::path(get, path = "/self/boot", responses((status = OK, body = Boot)))]
 pub(super) async fn boot(State(cluster): State<Cluster>) -> JsonResult<Boot> {
-    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").map_err(|error| {
+    let boot_id = paddock_daemon::boot_id().map_err(|error| {
         Problem::new(Kind::Failed, "no_boot_id", "the node cannot read its host's boot id").because(error)
     })?;
     let session = format!("{:016x}", cluster.handle.attachment().session.0);
-    Ok(Json(Boot { session, boot_id: boot_id.trim().to_owned() }))
+    Ok(Json(Boot { session, boot_id }))
 }
 
 /// Show where this node serves the web page
