@@ -39,6 +39,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [`roll` and `wait` went on beside a gateway that was cut off from a zone](roll-relies-on-a-cut-off-gateway.md)
 - [The seeds excused more than the fault model does](seeds-excuse-too-much.md)
 - [A fill behind a silent link kept another drive from being filled](silent-link-holds-up-a-fill.md)
+- [Guests stalled for seconds in a wave, and after two drives had died](stalls-of-seconds.md)
 - [A migration's standby was revoked when it closed after losing a connection](standby-is-revoked-by-its-own-close.md)
 - [Two histories met, and nobody was told](two-histories-ignore-each-other.md)
 - [Two unrelated runs of fio wrote one disk](two-runs-of-fio-write-one-disk.md)

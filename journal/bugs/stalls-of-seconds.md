@@ -1,0 +1,45 @@
+# Guests stalled for seconds in a wave, and after two drives had died
+
+## How it showed
+
+An independent test saw three stalls on a mostly quiet machine: 12.2 s beside a host that limped during a wave's catch-up, 3.5 to 6.0 s after two drives had died 15 s apart, and once 11 s after a one-way cut had healed.
+
+The runs below are of 3bfb29a2, without link-time optimisation, on 12 cores that builds and other tests shared. Unless noted, they are of
+`paddock-bench maintenance --disks 24 --disk-size 48M --away 6s --drive-size 8G --nodes 5 --zones 5 --moments catch-up`. That is under a third of the first test's data.
+
+## The limping host: a backlog, and no wait
+
+The benchmark's *stall* runs from when a request was due, and a guest sends only 16 at a time. Its *answer* runs from when it was sent.
+
+| Operations a second | Further failure | Longest stall | Longest answer | Disks over a second behind |
+| --- | --- | --- | --- | --- |
+| 12,000 | kill, six trials | 9 to 21 ms | | 0 |
+| 20,000 | limp, six trials | 8 to 20 ms | | 0 |
+| 20,000 | kill, as builds began | 4.0 s; 1.6 s | 145 ms; 62 ms | 3; 1 |
+| 26,000 | none | 1.4 s | 30 ms | 1 |
+| 26,000 | limp, the worst three of six | 16.0 s; 11.8 s; 8.0 s | 103 ms; 95 ms; 72 ms | 2; 2; 1 |
+| 30,000 | none | 44.7 s | 236 ms | 13 |
+| 30,000 | limp | 35 ms; 3.5 s | 17 ms; 68 ms | 0; 1 |
+| 30,000, and no disk ever gives way | limp | 48 ms; 5.3 s | 22 ms; 50 ms | 0; 2 |
+
+The host is paused for 900 ms at a time, and no answer took a third of that. So no request waited for it. The busiest disk gets a fifth of the load, and fell behind steadily for as long as its 16 requests were answered too slowly for that rate.
+A wave with no further failure does the same. A catch-up adds work, and a limping host takes capacity away.
+
+Two guesses were wrong.
+
+- **A request waits for the limping host at some step of the handover.** In the simulator, where processors cost nothing, we tried each of four hosts at 15 moments. No request took 3 ms.
+- **A disk that has fallen behind is classed as bulk, and so stays behind.** The last row is of a build without that class and without throttling. These few runs cannot say whether the class makes a backlog worse.
+
+`no_request_waits_for_a_host_that_limps_during_a_wave_s_catch_up` keeps three of those scenes. Nothing was changed, so it has never failed.
+[The stalls of 23 s and 58 s](../wave-stalls.md#the-release-build-on-a-contended-host) fit this cause, but their longest answers were not kept.
+
+## Two drives: one replica was left
+
+The trial wipes two nodes of one slot, and starts neither until both are dead. Their common slots then have one copy, and must wait until a second is filled. With 1 GiB of disks that took 1.3 s, the nodes' start included. The first test had 4 GiB.
+
+`two_drives_that_die_in_turn_stall_only_their_common_slots_and_only_until_one_is_filled` shows that no other slot waits, and that those fills are not paced. No promise is broken.
+
+## The one-way cut: not seen again
+
+Among 30 nodes in five zones, we dropped all packets to or from one node 30 times, for 1 to 14 s. It was the leader, another voter and a plain node in turn. Twelve guests each made up to 100 requests a second.
+No request took over 44 ms, during a cut or after it, and `paddock wait` ended within 3 s of each healing. The first test's load is not known. Its machine was busy, so a backlog is likely, but that is not shown.
