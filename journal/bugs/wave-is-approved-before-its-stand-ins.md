@@ -22,3 +22,10 @@ to be harmless only in a wave that has stand-ins, and the answer counts the slot
 ## Test
 
 `a_wave_is_not_approved_before_its_stand_ins_are_ready`, which fails with the earlier program.
+
+## Attack
+
+An independent test found that the first version of this fix took over somebody else's reservation. A second operator ended the waiting roll's, and made one of their own. The roll's next renewal replaced it, and the roll went on to other zones.
+
+Renewals now name the position that the first request saw, so an end since then makes them `overtaken`. A request that is under way also checks that the reservation is still its own.
+The test above shows that refusal through the API. Only the attack's script shows it through `roll`. A reservation that runs out during the wait, and is then made by another, is still taken over.

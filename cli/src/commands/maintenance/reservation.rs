@@ -49,7 +49,7 @@ impl ReservationArgs {
 /// catches up, and one that has only just died is reported gone. Each try is checked in full, and the wait overrules
 /// no gateway.
 pub(crate) fn reserve(client: &Client, reservation: &MaintenanceReservation) -> Outcome<StandIns> {
-    repeat_while_unready(reservation, Instant::now(), MISSED_WRITES_WAIT, |it| client.begin_maintenance(it))
+    await_reservation(client, reservation, Instant::now(), MISSED_WRITES_WAIT, Client::begin_maintenance)
 }
 
 /// What one more failure would cost while the wave is down. `None` if the wave has no slots.
@@ -64,17 +64,35 @@ pub(super) fn describe(stand_ins: &StandIns) -> Option<String> {
     }
 }
 
-/// Waits for a replica that is behind until `limit` after `began`, and for stand-ins at least as long. It needs no pause,
-/// since a node waits before it refuses.
-pub(super) fn repeat_while_unready<T>(
+/// Every renewal is given as of the request that made the reservation. So it is refused once somebody has ended that,
+/// and does not take over the one that they have made since (command rule).
+pub(super) fn await_reservation(
+    client: &Client,
     reservation: &MaintenanceReservation,
     began: Instant,
     limit: Duration,
-    mut ask: impl FnMut(&MaintenanceReservation) -> Outcome<T>,
+    mut ask: impl FnMut(&Client, &MaintenanceReservation) -> Outcome<StandIns>,
+) -> Outcome<StandIns> {
+    let mut as_of_request = client.clone();
+    repeat_while_unready(reservation, began, limit, |request, is_reserved| {
+        if !is_reserved {
+            as_of_request = client.as_of_now()?;
+        }
+        ask(&as_of_request, request)
+    })
+}
+
+/// Waits for a replica that is behind until `limit` after `began`, and for stand-ins at least as long. It needs no pause,
+/// since a node waits before it refuses. `ask` is told whether an earlier request has reserved the nodes.
+fn repeat_while_unready<T>(
+    reservation: &MaintenanceReservation,
+    began: Instant,
+    limit: Duration,
+    mut ask: impl FnMut(&MaintenanceReservation, bool) -> Outcome<T>,
 ) -> Outcome<T> {
     let (mut request, mut is_reserved) = (reservation.clone(), false);
     loop {
-        let problem = match ask(&request) {
+        let problem = match ask(&request, is_reserved) {
             Ok(answer) => return Ok(answer),
             Err(problem) => problem,
         };
@@ -86,7 +104,11 @@ pub(super) fn repeat_while_unready<T>(
         } else if !is_behind || began.elapsed() >= limit {
             let end = format!("paddock maintenance end {}, which stay reserved", request.nodes.join(" "));
             let says_so = problem.next.as_ref().is_some_and(|next| next.contains(&end));
-            return Err(if is_reserved && !says_so { problem.next(end) } else { problem });
+            return Err(if is_reserved && !says_so && problem.code != "overtaken" {
+                problem.next(end)
+            } else {
+                problem
+            });
         }
     }
 }
@@ -100,7 +122,7 @@ mod tests {
     /// Whether a cluster approves that first gives these refusals.
     fn is_approved(limit: Duration, codes: &[&'static str]) -> bool {
         let mut refusals = codes.iter().map(|&code| Problem::new(Kind::Unsafe, code, "cannot stop n1"));
-        repeat_while_unready(&MaintenanceReservation::default(), Instant::now(), limit, |_| {
+        repeat_while_unready(&MaintenanceReservation::default(), Instant::now(), limit, |_, _| {
             refusals.next().map_or(Ok(()), Err)
         })
         .is_ok()
@@ -117,11 +139,13 @@ mod tests {
     #[test]
     fn stand_ins_are_waited_for_by_renewals_and_a_later_refusal_says_that_the_nodes_stay_reserved() {
         let wave = MaintenanceReservation { nodes: vec!["n1".into()], ..MaintenanceReservation::default() };
-        let outcome = repeat_while_unready::<()>(&wave, Instant::now(), Duration::ZERO, |request| {
-            let code =
-                if request.renew { "unsafe_to_stop" } else { MaintenanceReservation::STAND_INS_PENDING };
-            Err(Problem::new(Kind::Unsafe, code, "cannot stop n1"))
-        });
+        let outcome =
+            repeat_while_unready::<()>(&wave, Instant::now(), Duration::ZERO, |request, is_reserved| {
+                assert_eq!(request.renew, is_reserved);
+                let code =
+                    if request.renew { "unsafe_to_stop" } else { MaintenanceReservation::STAND_INS_PENDING };
+                Err(Problem::new(Kind::Unsafe, code, "cannot stop n1"))
+            });
         assert_eq!(outcome.unwrap_err().next.unwrap(), "paddock maintenance end n1, which stay reserved");
     }
 }

@@ -18,7 +18,7 @@ use paddock_admin_types::{Intent, Kind, MaintenanceReservation, Node, NodeState,
 use serde_json::json;
 
 use super::progress::{BootIds, Progress, unusable};
-use super::reservation::{ReservationArgs, describe, repeat_while_unready};
+use super::reservation::{ReservationArgs, await_reservation, describe};
 use crate::context::{Confirmation, Context, Outcome, progress_bar};
 use crate::format::{count, list, parse_time};
 
@@ -194,7 +194,7 @@ impl Roll {
         began: Instant,
         progress: &mut Progress,
     ) -> Outcome<StandIns> {
-        repeat_while_unready(reservation, began, self.timeout, |request| {
+        await_reservation(client, reservation, began, self.timeout, |client, request| {
             let waited_ms = began.elapsed().as_millis().try_into().unwrap_or(u64::MAX);
             let prepared =
                 client.prepare_reservation(MaintenanceReservation { waited_ms, ..request.clone() })?;

@@ -139,10 +139,16 @@ fn a_wave_is_not_approved_before_its_stand_ins_are_ready() {
     let wave =
         MaintenanceReservation { nodes: replicas[..1].to_vec(), lasts_seconds: 3600, ..Default::default() };
 
-    let refusal = rig.admin().begin_maintenance(&wave).unwrap_err();
+    let admin = rig.admin().as_of_now().unwrap();
+    let refusal = admin.begin_maintenance(&wave).unwrap_err();
     assert_eq!(refusal.code, MaintenanceReservation::STAND_INS_PENDING, "{refusal:?}");
 
     drop(partition);
-    let stand_ins = rig.admin().begin_maintenance(&MaintenanceReservation { renew: true, ..wave }).unwrap();
+    let renewal = MaintenanceReservation { renew: true, ..wave };
+    let stand_ins = admin.begin_maintenance(&renewal).unwrap();
     assert!(stand_ins.covered_slots > 0 && stand_ins.uncovered_slots == 0, "{stand_ins:?}");
+
+    rig.run(&format!("maintenance end {}", replicas[0]));
+    rig.settle();
+    assert_eq!(admin.begin_maintenance(&renewal).unwrap_err().code, "overtaken");
 }

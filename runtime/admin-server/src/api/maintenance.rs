@@ -249,7 +249,10 @@ fn check_still_reserved(
     request: &MaintenanceReservation,
 ) -> Result<(), Problem> {
     let has_ended = |&node: &NodeId| {
-        present.member(node).is_some_and(|it| it.state.is_present() && it.maintenance.is_none())
+        let own = reserved.member(node).and_then(|it| it.maintenance).map(|it| it.id);
+        present
+            .member(node)
+            .is_some_and(|it| it.state.is_present() && it.maintenance.is_none_or(|it| Some(it.id) != own))
     };
     if !request.force && present.position() >= reserved.position() && wave.iter().any(has_ended) {
         let nodes = request.nodes.join(" ");
