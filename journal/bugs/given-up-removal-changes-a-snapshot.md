@@ -51,6 +51,9 @@ Dropping such snapshots at `accept-loss` was rejected. Nothing says which snapsh
 It costs nothing until a quorum has been forced, and then one look at the disk's snapshots for each read.
 `a_snapshot_whose_removal_was_given_up_shows_no_later_data_once_the_loss_is_accepted` read the later data without it.
 
+An independent test found two ways past that. `disk recover` took the late version for the older data beneath, and now leaves the block: `a_recovery_does_not_take_such_later_data_for_older`.
+And a clone whose purge or flattening was given up may lie on no snapshot, so its base now ends with the origin's next layer: `a_clone_whose_purge_was_given_up_shows_no_later_data_of_its_origin`.
+
 ### What remains
 
 The bounds are in the snapshot's record, and in that of the layer above it. Removing the snapshot again, or coalescing that layer, erases them. A clone or a rolled-back disk then shows the later data.

@@ -33,14 +33,18 @@ fn gaps(view: &State, top: LayerId) -> Option<SmallVec<[Range<Generation>; 1]>> 
     if view.forced_at() == Epoch::default() {
         return None;
     }
-    let history = &view.disk_of_layer(top)?.history;
-    if !history.snapshots.iter().any(|it| it.has_lost_data) {
-        return None;
-    }
+    let disk = view.disk_of_layer(top).filter(|it| it.history.rewritten_at != Position::default())?;
+    let history = &disk.history;
+    // A clone's base may have no snapshot. It ends where its disk's next layer begins, if not before.
+    let layers = history.sealed.iter().chain([&disk.top]).filter_map(|&layer| view.layer(layer));
+    let end = layers.filter(|it| it.parent == Some(top)).map(|it| it.writable_since).min();
     // Both the chain and these go from the newest to the oldest.
     let mut snapshots = history.snapshots.iter().rev().filter(|it| it.has_lost_data);
     let above = iter::once(None).chain(view.chain(top).map(|layer| view.layer(layer)));
-    let mut gaps = SmallVec::new();
+    let mut gaps = SmallVec::from_iter(end.map(|end| end..Generation(u64::MAX)));
+    if snapshots.clone().next().is_none() {
+        return Some(gaps);
+    }
     for (layer, above) in iter::zip(view.chain(top), above) {
         let mut older = snapshots.clone();
         let Some(snapshot) = older.find(|it| it.layer == layer) else { continue };

@@ -140,6 +140,36 @@ fn a_snapshot_whose_removal_was_given_up_shows_no_later_data_once_the_loss_is_ac
     }
 }
 
+#[test]
+fn a_recovery_does_not_take_such_later_data_for_older() {
+    let (mut cluster, block) = overwritten_snapshot(true);
+    let clone = cluster.clone_disk(block, "first", "web-2");
+    assert_eq!(crate::recovering::recover(&mut cluster, clone).left, 1);
+    assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_clone_whose_purge_was_given_up_shows_no_later_data_of_its_origin() {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    let layer = take_snapshot(&mut cluster, block, "first");
+    let clone = cluster.clone_disk(block, "first", "web-2");
+    remove_snapshot(&mut cluster, block, "first");
+    finish_transfers(&mut cluster);
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    cluster.command(Command::purge(clone.disk, true));
+    cluster.wait_until(|cluster| cluster.disk(block).top == layer);
+    cluster.run_for(MOMENT);
+    cluster.write(guest, block, "tuesday");
+    cluster.run_for(MOMENT);
+    force_back_to(&mut cluster, stale, &[entries]);
+    cluster.accept_loss();
+    cluster.settle();
+
+    cluster.launch(cluster.gateway(2));
+    cluster.allow_errors(block);
+    assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
+}
+
 /// Nothing then records where the snapshot ended.
 #[test]
 fn a_disk_that_was_rolled_back_to_such_a_snapshot_shows_no_later_data_once_that_is_removed_again() {
