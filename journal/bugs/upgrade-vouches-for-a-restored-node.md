@@ -16,6 +16,7 @@ The command looks for two signs, and vouches only if it finds neither. The node 
 - Another voter accepts connections. A copy from the middle of the upgrade has no sign in its files, but a node can have voted only if others have run.
 
 An independent check of this file found that a voter whose host was silent counted as stopped. The first cure vouched for nothing then, and still succeeded. A test of that left three nodes without a quorum after an outage of two seconds. The command now fails, and can be repeated.
+A further test found that it then also failed for the silence of the very node that `--without` names, if that had died after the switch. That silence is now expected.
 
 ## Cost
 

@@ -298,7 +298,7 @@ impl Files {
                 self.install(&plan, 0, None)?;
             }
             if let Some(note) = plan.note(self.name(), &options.without)
-                && !self.may_have_voted(&plan)?
+                && !self.may_have_voted(&plan, options)?
             {
                 self.install(&plan, 0, Some(note))?;
             }
@@ -307,11 +307,12 @@ impl Files {
     }
 
     /// A copy from the middle of the upgrade shows no sign of its age. But a node votes only once others run.
-    fn may_have_voted(&self, plan: &Plan) -> Result<bool, Error> {
-        for address in plan.addresses() {
+    fn may_have_voted(&self, plan: &Plan, options: &Options) -> Result<bool, Error> {
+        for (name, address) in plan.addresses() {
             match address.parse().map(|it| TcpStream::connect_timeout(&it, CONNECT_TIMEOUT)) {
                 Ok(Ok(_)) => return Ok(true),
                 Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {}
+                _ if options.without.contains(name) => {}
                 _ => return Err(Error::SilentVoter(address.into())),
             }
         }

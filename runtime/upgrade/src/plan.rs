@@ -113,9 +113,11 @@ impl Plan {
     }
 
     /// Where the voters listen that go on by this plan.
-    pub(crate) fn addresses(&self) -> impl Iterator<Item = &str> {
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = (&str, &str)> {
         let voters = self.state.members().filter(|&(node, _)| self.state.is_voter(node));
-        voters.filter(|(_, it)| !self.without.contains(&it.name)).map(|(_, it)| it.address.as_str())
+        voters
+            .filter(|(_, it)| !self.without.contains(&it.name))
+            .map(|(_, it)| (it.name.as_str(), it.address.as_str()))
     }
 
     /// Without the `absent` nodes, too few voters may be left to prove to each other that their logs are current. By naming

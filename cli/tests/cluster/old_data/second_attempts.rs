@@ -119,14 +119,23 @@ fn a_node_that_is_restored_from_the_middle_of_the_upgrade_is_not_vouched_for() {
     assert_restored_n4_may_not_vote(dir);
 
     drop(running);
-    // A full queue of connections makes the address as silent as one behind a broken link.
-    let silent = std::net::TcpListener::bind(address).unwrap();
-    while TcpStream::connect_timeout(&address, std::time::Duration::from_secs(1)).is_ok() {}
+    let silent = silence(address);
     assert!(shell(dir, "! $PADDOCK upgrade n4/node.toml --without n2 2>&1").contains("does not answer"));
     assert_eq!(shell(dir, "find . -path '*-n4-*/*.voter'"), "");
 
     drop(silent);
     expect_failure("n4 may vote at once", || assert_restored_n4_may_not_vote(dir));
+
+    // The node that the operator names as dead need not answer.
+    let _silent = silence(address);
+    upgrade(dir, "n4", "--without n1,n2");
+}
+
+/// A full queue of connections makes the address as silent as one behind a broken link.
+fn silence(address: std::net::SocketAddr) -> std::net::TcpListener {
+    let listener = std::net::TcpListener::bind(address).unwrap();
+    while TcpStream::connect_timeout(&address, std::time::Duration::from_secs(1)).is_ok() {}
+    listener
 }
 
 fn assert_restored_n4_may_not_vote(dir: &Path) {
