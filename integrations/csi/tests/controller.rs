@@ -142,6 +142,10 @@ fn an_operator_s_snapshot_goes_with_its_volume_unless_kubernetes_has_adopted_it(
 
     assert!(!is_kept("plain", &|_, _| {}));
     assert!(is_kept("adopted", &|_, query| _ = site.snapshots(query)));
+    // The controller of release 0.2.0 takes a snapshot without changing the label.
+    assert!(
+        is_kept("older", &|_, _| _ = site.cluster.client().unwrap().snapshot("older", "snapshot-1").unwrap())
+    );
     let leaks = is_kept("mixed", &|volume, _| _ = site.snapshot(volume, "own").unwrap());
     expect_failure("it is kept", || assert!(!leaks, "it is kept"));
 }

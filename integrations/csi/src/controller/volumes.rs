@@ -96,8 +96,11 @@ impl Controller {
 
     /// The disk goes to the trash. Its snapshots stay if Kubernetes may know of any, since that deletes those separately.
     pub(crate) fn delete_volume(&self, Id { id }: &Id) -> Outcome {
-        let is_alone =
-            self.find(|client| client.disk(id))?.is_some_and(|it| it.labels.contains_key(NO_SNAPSHOTS));
+        // A controller of release 0.2.0 leaves the label, so the names that Kubernetes gives count too.
+        let is_alone = self.find(|client| client.disk(id))?.is_some_and(|disk| {
+            disk.labels.contains_key(NO_SNAPSHOTS)
+                && !disk.snapshots.iter().any(|it| it.name.starts_with("snapshot-"))
+        });
         let fate = if is_alone { SnapshotsFate::Remove } else { SnapshotsFate::Keep };
         let how = Removal { snapshots: Some(fate), ..Removal::default() };
         self.find(|client| client.remove_disk_with(id, how))?;
