@@ -760,6 +760,14 @@ fn a_history_that_was_given_up_stops_once_it_meets_its_missing_nodes_in_the_forc
     assert_eq!([0, 1, 2, 3].map(|host| cluster.runs(host)), [true, true, false, false]);
 }
 
+#[test]
+fn a_history_does_not_stop_for_a_node_that_it_comes_to_miss_only_after_meeting_it_in_a_forced_one() {
+    let mut cluster = let_two_histories_meet(Duration::ZERO);
+    cluster.cuts.extend([2, 3].into_iter().flat_map(|host| [(0, host), (host, 0)]));
+    cluster.run_for(LEASE * 4);
+    assert!(cluster.runs(2) && cluster.runs(3));
+}
+
 /// Neither has reported the other's nodes gone yet, so the forced one could be a mere copy of the cluster.
 #[test]
 fn two_histories_that_each_have_a_quorum_name_each_other_once_they_meet() {
