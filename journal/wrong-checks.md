@@ -60,3 +60,11 @@ The check finds acceptances by their slots' records, which go with the slot. It 
 Seed 92103152 (e6234d86) was the one failure in the first 6,000 fresh seeds with mixed aims. It drew `steady-load` and 18 nodes, and a read had not ended after 20 s.
 In that time the link carried 1,938 padded probes and echoes outwards, and 116 reads and writes. With a lease of 500 ms the probes come ten times as often as in a real cluster, and alone exceed that link.
 A run now draws that aim only with up to seven nodes. `--aim steady-load` is unchanged.
+An independent review notes that nothing as strict replaces that mix: the link or the lease should be scaled.
+
+## Two excuses that are wider than they need be
+
+The same review found both, and neither is mended.
+
+- Once any block is lost, the simulated operator lets every unreadable page be read again. Old copies and flattenings rightly wait for an unreadable copy of a lost block, which failed six of the first 3,000 seeds. Only those pages should heal.
+- After one skewed clock, any node may stop for lost time. Only one whose own clock or whose voters' clocks were skewed should.

@@ -11,11 +11,7 @@ The floor rule hid nine: their stories read at the gateway that wrote, which now
 ## Fix
 
 `cargo xtask ci` runs every mutant. Those nine also take the floors out, and their unchanged stories catch them again.
-
-## What remains
-
-Six are marked `survives`, and were not traced: `flattening_gives_up_corrupt_block`, `needless_drive_refuses`, `offered_entries_skip_the_fork_check`, `stale_move_notice_counts`, `transfer_skips_incoming_replica`, `voters_pass_no_newcomer_on`.
-Taking the floors out changed nothing for them. A flattening's new wait for old copies probably hides the two about flattenings.
+The other six [were hidden by second guards too](../long-checks.md#six-mutants-that-had-come-to-survive).
 
 ## Cost
 

@@ -82,3 +82,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [A long discard in a full cluster](long-discard-in-a-full-cluster.md)
 - [Moves after a node's second drive has gone](moves-after-a-second-drive.md)
 - [Tests that changed with the epoch barrier, and with the record of attachments](epoch-barrier.md)
+- [Blocked interrupts, and formatting](blocked-interrupts.md)

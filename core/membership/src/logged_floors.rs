@@ -97,4 +97,15 @@ mod tests {
         assert!(floors.len() <= Floor::MAX_IN_A_LAYER);
         assert!((0..2000).all(|nth| floors.iter().any(|it| it.covers(&floor(nth)))));
     }
+
+    #[test]
+    fn no_sound_block_comes_under_a_floor_however_many_others_are_lost() {
+        let mut floors = Vec::new();
+        for first in (0..600).step_by(2) {
+            add(&mut floors, Floor { blocks: first..first + 1, stamp: Stamp::default() });
+        }
+        paddock_known_issue::expect_failure("a sound block fails", || {
+            assert!(floors.iter().all(|it| it.blocks.end == it.blocks.start + 1), "a sound block fails");
+        });
+    }
 }
