@@ -15,3 +15,15 @@ All ran on one busy machine, with release builds without LTO.
 
 With losses of power, that scenario once waited for 90 s. Its record shows that the old drive had been noticed after all, and had lost its seats. The other two drives were unverified, and status offered `accept-loss --whole-copies`.
 That is [the wait by design](whole-copies.md). The check plays the operator only when it waits for the cluster, and here it first waited for its guest.
+
+## With the epoch barrier and logged floors
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| 6,000 fresh seeds from 92100000 | e6234d86 | One failed, [for the probes on its slow link](wrong-checks.md#a-slow-link-beside-many-nodes). |
+| 5,000 fresh seeds from 92200000 | c0adb98d | None failed. |
+| The outside check of the promises, ported to `readmit --force` | 303de550 | None of 212,840 reads was wrong. Of 40 runs, only that of many connections broke a promise, as is listed. No stale epoch was served. |
+| The same with losses of power | 303de550 | None of 160,254 reads was wrong, and ten of 11 runs held. |
+
+The eleventh was inconclusive: its request for a standby token was never answered. By the code, the refusal of a migration without `from` comes after three seconds, which is just when that check hangs up.
+Other seeds of the mixes with old drives and losses of power still end in `EIO` after `accept-loss`, when the gateway has died too. Without the port, most mixes wait for ever, since a plain `readmit` lets no program back in.

@@ -83,3 +83,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Moves after a node's second drive has gone](moves-after-a-second-drive.md)
 - [Tests that changed with the epoch barrier, and with the record of attachments](epoch-barrier.md)
 - [Blocked interrupts, and formatting](blocked-interrupts.md)
+- [A removal beside a program that fills the file system](removal-beside-a-filling-program.md)

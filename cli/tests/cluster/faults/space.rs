@@ -369,6 +369,7 @@ fn fill_beside(mount: &Mount, rig: &Rig, folders: &[PathBuf]) {
         write_until_full(&mut rig.client("doomed"), 32);
         rig.until_status("the nodes warn", warns);
         assert!(reserved_bytes() >= before, "the other program was given space");
+        until("its client's close is logged", || !rig.admin().disk("doomed").unwrap().in_use);
         rig.run("disk remove doomed --yes --purge");
         until("the disk's space is free", || rig.total(&nodes, USED_BYTES) == 3 * WRITES * 4096);
         check();
