@@ -24,6 +24,7 @@ That is [the wait by design](whole-copies.md). The check plays the operator only
 | 5,000 fresh seeds from 92200000 | c0adb98d | None failed. |
 | The outside check of the promises, ported to `readmit --force` | 303de550 | None of 212,840 reads was wrong. Of 40 runs, only that of many connections broke a promise, as is listed. No stale epoch was served. |
 | The same with losses of power | 303de550 | None of 160,254 reads was wrong, and ten of 11 runs held. |
+| Both again | 69890a3c | None of 312,235 reads was wrong. With losses of power, `mix_with_old_drives` gave `EIO` after `accept-loss`, and `unnoticed_old_drive` stalled. |
 
-The eleventh was inconclusive: its request for a standby token was never answered. By the code, the refusal of a migration without `from` comes after three seconds, which is just when that check hangs up.
+The eleventh run at 303de550 was inconclusive: its request for a standby token was never answered. By the code, the refusal of a migration without `from` comes after three seconds, which is just when that check hangs up.
 Other seeds of the mixes with old drives and losses of power still end in `EIO` after `accept-loss`, when the gateway has died too. Without the port, most mixes wait for ever, since a plain `readmit` lets no program back in.

@@ -16,7 +16,8 @@ A node with a quorum logs each process that it meets in another history. Status 
 At first no rule picked a side to stop. An independent check of the proofs objected that the operator has picked one by forcing it. So a process now stops once two nodes have shown it a later era with a quorum,
 if its own history has reported one of them gone. One node alone could have been misled by a revoked one. And without the second condition, a copy of the cluster that was forced for a rehearsal would stop the original.
 A test of that rule stopped a healthy original all the same: it had met the copy, and later one of its own nodes rebooted. Only an absence at the first meeting counts now
-(`a_history_does_not_stop_for_a_node_that_it_comes_to_miss_only_after_meeting_it_in_a_forced_one`). A process that starts, or first meets the copy, during such a reboot can still stop.
+(`a_history_does_not_stop_for_a_node_that_it_comes_to_miss_only_after_meeting_it_in_a_forced_one`). That did not cure the case on real processes: two nodes still stopped in three of three runs, for a cause that was not traced.
+3bfb29a2, which lacks the whole rule, stopped nodes in six of eight. The bug is open.
 
 A side also stops if its log is both shorter and of an earlier term: it cannot see the fork, yields to the other's term, and so loses its quorum.
 The first version of the test met that by chance, once other changes had shifted the lengths. The other side then names it.

@@ -6,3 +6,6 @@ The test drops its client, which awaits no answer to its close. It then asks onc
 That is the [open bug of commands just after a VM has ended](../bugs/commands-refused-after-a-vm-has-ended.md), which has an expected failure of its own. It had been listed only for vhost-user-blk and lost connections.
 
 The three tests of this scene now wait until the disk is free, as the known issue tells a script to. The removal is still not forced, and still comes while the file system is full.
+
+An independent review found the test as strict about space, but the wait also hides a new cost. A release now waits, for up to a lease, until [the gateway has looked for its latest writes](../floors.md).
+With 2,000 objects written before the nodes' restart, `disk remove` was refused for 150 to 200 ms in 12 of 12 runs, and in none of six at 3bfb29a2. With this test's eight objects it was not refused, so the cause of the one failure is unproved.
