@@ -1,14 +1,17 @@
 //! Checks that need no running cluster: format, lints, types and dependencies.
 
+use std::error::Error;
+
 use xshell::{Shell, cmd};
 
-use crate::tools;
+use crate::{test_names, tools};
 
-pub(crate) fn everything(shell: &Shell) -> xshell::Result<()> {
+pub(crate) fn everything(shell: &Shell) -> Result<(), Box<dyn Error>> {
     rust(shell)?;
     // Advisories change from day to day, and fetching them needs GitHub. `cargo deny check advisories` does that.
     cmd!(shell, "cargo deny --locked check --hide-inclusion-graph bans licenses sources").run()?;
-    python(shell)
+    python(shell)?;
+    test_names::check(shell)
 }
 
 fn rust(shell: &Shell) -> xshell::Result<()> {

@@ -4,6 +4,7 @@ mod fuzz;
 mod lint;
 mod platforms;
 mod test;
+mod test_names;
 mod tools;
 mod upgrade;
 
@@ -20,7 +21,7 @@ enum Task {
     Ci,
     /// Install the Debian packages and the tools that are missing
     Install,
-    /// Check formatting, lints, Python's types and the dependencies' licences
+    /// Check formatting, lints, Python's types, the dependencies' licences, and that no test has vanished
     Lint,
     /// Install what is missing, and run the tests
     Test(test::Test),
@@ -55,15 +56,17 @@ fn run(task: &Task) -> Result<(), Box<dyn Error>> {
             tools::install_missing(&shell)?;
             // A failed lint must not hide what the tests have to say.
             let linted = lint::everything(&shell);
-            test::Test::default()
-                .run(&shell)
-                .and_then(|()| cmd!(shell, "cargo sim-mutants").run())
-                .and(linted)
+            test::Test::default().run(&shell)?;
+            cmd!(shell, "cargo sim-mutants").run()?;
+            return linted;
         }
         Task::Install => tools::install_missing(&shell),
         Task::Deb => deb(&shell),
         Task::Fuzz(fuzz) => return fuzz.run(&shell),
-        Task::Lint => tools::install_missing(&shell).and_then(|()| lint::everything(&shell)),
+        Task::Lint => {
+            tools::install_missing(&shell)?;
+            return lint::everything(&shell);
+        }
         Task::Platforms(platforms) => return platforms.run(&shell),
         Task::Test(test) => tools::install_missing(&shell).and_then(|()| test.run(&shell)),
         Task::UpgradeFrom(upgrade) => return upgrade.run(&shell),
