@@ -33,7 +33,7 @@ pub struct InspectedBlock {
     pub beneath: Option<Version>,
     /// Where its data lies, or the data beneath.
     pub offset: Option<u64>,
-    /// False if the bytes there cannot be read, or do not match their tag.
+    /// Whether the bytes there match their tag. A page that cannot be read counts as zeroes, as in a running store.
     pub intact: bool,
 }
 
@@ -112,8 +112,9 @@ impl<D: Device> Inspection<D> {
         for (block, entry) in range.iter().zip(lookup.iter()) {
             let offset = entry.page.map(|page| page * PAGE);
             let data = offset.map(|offset| self.page_at(offset)).transpose()?;
-            let intact = data
-                .is_none_or(|data| data.is_some_and(|it| entry.stored.names(key, object.index, block, &it)));
+            let intact = data.is_none_or(|data| {
+                entry.stored.names(key, object.index, block, data.as_deref().unwrap_or(&[0; PAGE_BYTES]))
+            });
             let beneath = entry.mark.map(|_| entry.stored);
             blocks.push(InspectedBlock { block, version: entry.version(), beneath, offset, intact });
         }
