@@ -45,6 +45,9 @@ Every check applies whatever is drawn.
 | `upkeep` | 1 in 4 | The operator removes nodes as the admin API does, shortens the stay in the trash, recovers disks, and has whole copies accepted unasked. |
 | `whole-devices` | 1 in 10 | The stores lie on block devices, unless the run has `full-drives`. |
 | `mixed-aims` | 1 in 10 | The run has each of the aims below with a chance of one in four. |
+| `upgrade` | 1 in 8 | The cluster is founded in the format of release 0.2.0. Its hosts restart as new ones among the faults, and the format rises. All run today's code. |
+| `project` | 1 in 8 | A project creates up to four disks at once, and snapshots several groups. The operator revokes its credentials, puts the other loads' disks into it, and sets quotas at or just above its use. |
+| `named-losses` | 1 in 8 | An early `accept-loss` names some of the absent nodes. |
 
 ### Aims
 

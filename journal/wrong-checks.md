@@ -59,12 +59,19 @@ The check finds acceptances by their slots' records, which go with the slot. It 
 
 Seed 92103152 (e6234d86) was the one failure in the first 6,000 fresh seeds with mixed aims. It drew `steady-load` and 18 nodes, and a read had not ended after 20 s.
 In that time the link carried 1,938 padded probes and echoes outwards, and 116 reads and writes. With a lease of 500 ms the probes come ten times as often as in a real cluster, and alone exceed that link.
-A run now draws that aim only with up to seven nodes. `--aim steady-load` is unchanged.
-An independent review notes that nothing as strict replaces that mix: the link or the lease should be scaled.
+At first a run then drew that aim only with up to seven nodes, and an independent review noted that nothing as strict replaced the mix.
+It is back: with more nodes, its gateways probe at a real cluster's pace. `--aim steady-load` is unchanged.
 
-## Two excuses that are wider than they need be
+## Two excuses that were wider than they had to be
 
-The same review found both, and neither is mended.
+The same review found both.
 
-- Once any block is lost, the simulated operator lets every unreadable page be read again. Old copies and flattenings rightly wait for an unreadable copy of a lost block, which failed six of the first 3,000 seeds. Only those pages should heal.
-- After one skewed clock, any node may stop for lost time. Only one whose own clock or whose voters' clocks were skewed should.
+- Once any block was lost, the simulated operator let every unreadable page be read again. Old copies and flattenings rightly wait for an unreadable copy of a lost block, which had failed six of the first 3,000 seeds.
+  Now a page heals only if no running drive has a good copy of its version.
+- After one skewed clock, any node could stop for lost time. Now its own clock must have been slow, or those of two other nodes fast.
+
+## An unreadable page of zeroes
+
+With the narrower excuse, seed 2644 of `--aim second-losses` failed: a node did not list a block as damaged whose page could not be read, and no scrub repaired it.
+We first suspected a scrub that never got so far, and then a copy in memory. But the block was all zeroes. A store takes an unreadable page for zeroes and lets the tag judge those, so its answer was right.
+The inspection of a stopped store had another rule, and now has the same.

@@ -223,6 +223,11 @@ impl MemoryDevice {
         self.unreadable.insert(offset / PAGE);
     }
 
+    /// Undoes [`Self::fail_reads_of`].
+    pub fn restore_reads_of(&mut self, offset: u64) {
+        self.unreadable.remove(&(offset / PAGE));
+    }
+
     /// Makes every page that is written from now on unreadable, until [`Self::restore_reads`].
     pub fn spoil_writes(&mut self) {
         self.spoils_writes = true;

@@ -58,6 +58,12 @@ pub enum Feature {
     WholeDevices,
     /// The run draws [aims](crate::Aim) of its own, so that those meet each other.
     MixedAims,
+    /// The cluster is founded in the format of release 0.2.0, and its hosts are upgraded among the other faults.
+    Upgrade,
+    /// A project creates and snapshots many disks at once, under a quota, with credentials that are being revoked.
+    Project,
+    /// The operator gives nodes up by name in `accept-loss`.
+    NamedLosses,
 }
 
 impl Feature {
@@ -68,6 +74,7 @@ impl Feature {
             Self::HotBlock | Self::Limits | Self::SmallScheduler | Self::ManyDrives => 3,
             Self::SmallStores | Self::Waves | Self::Copies | Self::UnreadablePages | Self::Upkeep => 4,
             Self::Streams | Self::WholeDevices | Self::MixedAims => 10,
+            Self::Upgrade | Self::Project | Self::NamedLosses => 8,
             Self::LongFaultPhase => 100,
             Self::FullDrives | Self::LongRequests => 6,
         }

@@ -60,6 +60,9 @@ pub enum Work {
     /// Runs in which work was shown to go on over a link that is slower than its load.
     SlowLinkTrials,
     EpochsBesideSlowLinks,
+    FormatRises,
+    /// The private disks that a run ends with.
+    PrivateDisks,
     /// Runs in which the trial beside a paused node was made again: a second node left.
     TrialsRepeated,
     /// Runs in which the trial beside a hung replica was made again: the voters needed `force-quorum`, or that
@@ -185,6 +188,10 @@ pub enum Fault {
     /// The operator removes a node as the admin API does, shortens the stay in the trash, recovers a disk, or has whole
     /// copies accepted unasked.
     Upkeep,
+    /// Hosts restart with a program that understands the newest format.
+    Upgrade,
+    /// A project gives a command, or the operator changes its disks, quota or credential.
+    ProjectCommand,
 }
 
 impl Totals {

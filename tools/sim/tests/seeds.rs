@@ -130,6 +130,9 @@ fn every_promise_holds_through_every_kind_of_fault() {
     assert_eq!(totals.passed + lost_twice, SEEDS);
     assert!(lost_twice <= SEEDS / 50, "{:?} lost a write twice", totals.lost_twice_seeds);
     assert!(totals.work[&Work::UnnoticedRollbacks] > SEEDS / 8);
+    for work in [Work::FormatRises, Work::PrivateDisks] {
+        assert!(totals.work[&work] > SEEDS / 32, "too few {work:?}");
+    }
 
     // A simulator that has quietly stopped doing something would pass for ever.
     for fault in Fault::iter() {

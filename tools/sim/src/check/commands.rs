@@ -1,4 +1,5 @@
-//! Checks that a late command hits no guest that its caller did not know of (command rule).
+//! Checks that a late command hits no guest that its caller did not know of (command rule), and that its caller
+//! has not been revoked meanwhile.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +13,8 @@ use super::catalogue::CatalogueCheck;
 pub(super) struct CommandCheck {
     /// The latest state in which a guest had each disk.
     last_used: BTreeMap<DiskId, Position>,
+    /// The latest serial of each subject that an accepted command has revoked.
+    revoked: BTreeMap<String, u64>,
     /// This needs the same replay, entry by entry.
     catalogue: CatalogueCheck,
 }
@@ -31,10 +34,16 @@ impl CommandCheck {
                     continue;
                 }
                 accepted.push(super::plain(&proposal.event));
-                if let Some(Event::Command(command, from)) = accepted.last()
-                    && self.hits_unseen_guest(command, from.seen, &part_way(&before, &entry, index))
-                {
+                let Some(Event::Command(command, from)) = accepted.last() else { continue };
+                if self.hits_unseen_guest(command, from.seen, &part_way(&before, &entry, index)) {
                     return Err(Violation::LateCommand { command: format!("{command:?}") });
+                }
+                if from.caller.as_ref().is_some_and(|it| self.revoked.get(&it.subject) >= Some(&it.serial)) {
+                    return Err(Violation::RevokedCaller { command: format!("{command:?}") });
+                }
+                if let Command::Revoke { subject, through } = command {
+                    let latest = self.revoked.entry(subject.clone()).or_default();
+                    *latest = (*latest).max(*through);
                 }
             }
             self.catalogue.check(&before, &accepted, &state)?;

@@ -98,6 +98,8 @@ pub enum Violation {
     ForbiddenOwner { disk: DiskId },
     #[error("{command} took effect late, and hit a guest that its caller did not know of")]
     LateCommand { command: String },
+    #[error("{command} took effect after its caller had been revoked")]
+    RevokedCaller { command: String },
     #[error("{cause} (request {tag}, block {block} of {disk})")]
     Discontinuity { disk: String, block: u64, tag: u64, cause: Discontinuity },
     #[error("{host} {cause} (disk {disk})")]
@@ -115,7 +117,9 @@ pub enum Violation {
 /// The event with a strict command as a plain one. They differ only in what refuses them, so the checks name one kind.
 pub(crate) fn plain(event: &Event) -> Event {
     match event.clone() {
-        Event::StrictCommand(command, from) => Event::Command(command, from),
+        Event::StrictCommand(command, from) | Event::ProjectCreation(command, from) => {
+            Event::Command(command, from)
+        }
         event => event,
     }
 }

@@ -52,12 +52,14 @@ impl Aim {
     ) -> Vec<Self> {
         let is_drawn =
             |&aim: &Self| Some(aim) == asked || (features.has(Feature::MixedAims) && rng.one_in(4));
-        let mut aims = Vec::from_iter(Self::value_variants().iter().copied().filter(is_drawn));
+        let aims = Vec::from_iter(Self::value_variants().iter().copied().filter(is_drawn));
         for aim in &aims {
             aim.shape(setup, rng);
         }
-        // With a run's short lease, the probes of more nodes than this are enough to fill the slow link.
-        aims.retain(|&aim| aim != Self::SteadyLoad || Some(aim) == asked || setup.nodes <= 7);
+        // At the pace of a run's short lease, the probes of more nodes than this are enough to fill the slow link.
+        if aims.contains(&Self::SteadyLoad) && asked != Some(Self::SteadyLoad) && setup.nodes > 7 {
+            setup.tunings.gateway.probe_interval = Tunings::default().gateway.probe_interval;
+        }
         aims
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Command, Proposal, ProposalId, Provenance};
+use paddock_membership::{Caller, Command, Proposal, ProposalId, Provenance};
 use paddock_process::ToControl;
 
 use super::{Scheduled, World};
@@ -24,9 +24,19 @@ impl World {
 
     /// Proposes an operator's command through a node.
     pub(crate) fn command(&mut self, through: HostId, command: Command) {
+        self.order(through, None, command);
+    }
+
+    /// As [`Self::command_anywhere`], with a credential.
+    pub(crate) fn command_as(&mut self, caller: Caller, command: Command) {
+        if let Some(through) = self.any_serving_node() {
+            self.order(through, Some(caller), command);
+        }
+    }
+
+    fn order(&mut self, through: HostId, caller: Option<Caller>, command: Command) {
         trace!(self, Events, "the operator asks {} to {command:?}", self.host(through).name);
-        let from =
-            Provenance { seen: self.head().position(), era: Some(self.head().era()), caller: None, time: 0 };
+        let from = Provenance { seen: self.head().position(), era: Some(self.head().era()), caller, time: 0 };
         let event = self.head().event_for(command, from);
         if !self.delays_commands || !self.rng.one_in(LATE_ONE_IN) {
             return self.enqueue(through, Input::propose(event));

@@ -124,6 +124,22 @@ impl World {
         iter::once(drive).chain(others.iter().copied()).filter(corrupts).count()
     }
 
+    /// Lets the unreadable pages be read again whose data no running drive has a good copy of. They stay corrupt.
+    pub(crate) fn restore_reads_of_lost_blocks(&mut self) {
+        let running = self.drives().into_iter().filter(|&drive| self.thread_of(drive).is_some());
+        let stored = Vec::from_iter(running.filter_map(|drive| Some((drive, self.layered_blocks(drive)?))));
+        for (drive, blocks) in &stored {
+            for (id, bad) in blocks.iter().filter(|(_, block)| !block.intact) {
+                let mut copies = stored.iter().filter_map(|(_, blocks)| blocks.get(id));
+                if let Some(page) = bad.offset
+                    && !copies.any(|it| it.intact && it.version == bad.version && it.beneath.is_none())
+                {
+                    self.device_mut(*drive).restore_reads_of(page);
+                }
+            }
+        }
+    }
+
     /// Corrupts a byte, a sector or all of a page. If no store could tell the result from a torn write, the host
     /// loses power too, and so its last commit.
     fn corrupt_page(&mut self, drive: DriveId, page: u64) -> bool {

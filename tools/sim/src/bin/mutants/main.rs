@@ -51,9 +51,6 @@ struct Mutant {
     story: String,
     #[serde(default)]
     suite: Suite,
-    /// The story is known to miss it, which is a gap in the tests.
-    #[serde(default)]
-    survives: bool,
     /// A file under `core/`, the code to find, and what to put in its place.
     edits: Vec<[String; 3]>,
 }
@@ -113,18 +110,14 @@ fn main() -> Result<ExitCode> {
 
     println!("| Mutant | Breaks | What its story says | First seed to fail |\n| --- | --- | --- | --- |");
     let (alone, together): (Vec<&Mutant>, Vec<_>) = chosen.iter().partition(|it| apart.contains(&it.name));
-    let surprise = |it: &Mutant| Ok(usize::from(mutant_survives(&scratch, it, seeds)? != it.survives));
-    let mut surprises = together.into_par_iter().map(surprise).sum::<Result<usize>>()?;
+    let survivor = |it: &Mutant| Ok(usize::from(mutant_survives(&scratch, it, seeds)?));
+    let mut survivors = together.into_par_iter().map(survivor).sum::<Result<usize>>()?;
     for mutant in alone {
         copy_sources(&shell, &mutant.changes()?)?;
-        surprises += surprise(mutant)?;
+        survivors += survivor(mutant)?;
     }
-    let known = chosen.iter().filter(|it| it.survives).count();
-    eprintln!(
-        "of {} mutants, {known} are known to survive, and {surprises} ended otherwise than listed",
-        chosen.len()
-    );
-    Ok(if surprises == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    eprintln!("{survivors} of {} mutants survived", chosen.len());
+    Ok(if survivors == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// Runs the mutant's story and seeds on the copy, and prints its row.

@@ -9,6 +9,7 @@ use paddock_types::NodeId;
 use crate::check::Violation;
 use crate::host::{HostId, Input, ToControl, ToNodeControl};
 use crate::run::Run;
+use crate::run::project::PROJECT;
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
 use crate::world::World;
@@ -19,9 +20,7 @@ impl Run {
     pub(super) fn intervene(&mut self) -> Result<bool, Violation> {
         // An unreadable page may be a lost block's last good copy, so old copies and flattenings wait until it is read.
         if self.world.totals.has(Fault::UnreadablePage) && self.world.has_lost_blocks() {
-            for drive in self.world.drives() {
-                self.world.device_mut(drive).restore_reads();
-            }
+            self.world.restore_reads_of_lost_blocks();
         }
         self.scrub_rot();
         if let Some(snapshot_load) = &mut self.snapshot_load {
@@ -29,15 +28,16 @@ impl Run {
         }
         let Some(through) = self.take_quorum_status()? else { return Ok(false) };
         let world = &mut self.world;
+        let has_leader = world.quorum_status.as_ref().is_some_and(|it| it.leader.is_some());
         if needs_forced_quorum(world) && !self.has_forced_quorum {
             self.has_forced_quorum = true;
             world.totals.add_work(Work::StallsForForcedQuorum, 1);
             let seen = world.quorum_status.as_ref().map(|status| status.running.clone()).unwrap_or_default();
             world.enqueue(through, Input::NodeControl(ToNodeControl::ForceQuorum { seen }));
-        } else if world.head().settings().recovery.paused
-            && world.quorum_status.as_ref().is_some_and(|it| it.leader.is_some())
-        {
+        } else if world.head().settings().recovery.paused && has_leader {
             world.command(through, Command::PauseRecovery(false));
+        } else if world.head().quota(PROJECT).is_some() && has_leader {
+            world.command(through, Command::SetQuota { project: PROJECT.into(), bytes: None });
         } else if self.has_forced_quorum && world.head().drives_set_aside().next().is_some() {
             world.command(through, world.head().acceptance_of_lost_entries());
         } else if world.head().placement().zones() < 3 && is_complete(world) {
