@@ -94,6 +94,7 @@ These files still tell of an open case, whose test now passes.
 - [A crash and one bad page dropped commits that had been answered](bad-page-drops-answered-commits.md)
 - [Cinder's rebuild from a snapshot kept later data](cinder-rebuild-keeps-old-data.md)
 - [The Cinder driver believed a revoked node, and let read-only attachments write](cinder-trusts-too-much.md)
+- [A forced copy of a cluster stopped the original](forced-copy-stops-the-original.md)
 - [Two zones were shut down cleanly, and the one that returned needed `force-quorum`](clean-shutdown-leaves-seven-voters.md)
 - [A store in the data folder did not grow with its file system](data-folder-does-not-grow.md)
 - [`drive add` gave up a drive with the last copy](drive-add-gives-up-a-needed-drive.md)

@@ -94,7 +94,7 @@ impl State {
     pub(crate) fn has_had(&self, mark: HistoryMark) -> bool {
         let mut ends = self.eras.iter().map(|start| start.follows).chain([self.mark]);
         ends.any(|end| end.era_term == mark.era_term && (mark.position < end.position || mark == end))
-            && !self.additions.lost_entries.contradicts(mark)
+            && !self.has_other_term_at(mark.position, mark.term)
     }
 
     /// Whether the entry is of an era that this history has neither shared nor skipped. Stamps of that era could

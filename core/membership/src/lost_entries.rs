@@ -40,14 +40,14 @@ impl LostEntries {
             self.term_starts = self.term_starts.skip(self.term_starts.len().saturating_sub(MAX_TERMS));
         }
     }
-
-    /// Whether this history is known to have an entry of another term at the mark's position.
-    pub(crate) fn contradicts(&self, mark: HistoryMark) -> bool {
-        self.term_starts.get_prev(&mark.position).is_some_and(|(_, &term)| term != mark.term)
-    }
 }
 
 impl State {
+    /// Whether this history is known to have an entry of another term at the position.
+    pub fn has_other_term_at(&self, position: Position, term: u64) -> bool {
+        self.additions.lost_entries.term_starts.get_prev(&position).is_some_and(|(_, &it)| it != term)
+    }
+
     /// Whether the drive may rejoin with a store that relies on this entry.
     pub fn admits_store(&self, drive: DriveId, relies_on: HistoryMark) -> bool {
         let is_accepted = self.set_aside(drive, relies_on).is_some_and(|it| it.is_accepted);

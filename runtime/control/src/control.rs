@@ -7,7 +7,7 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use paddock_event_loop::EventLoop;
-use paddock_learner::{Message, QuorumStatus};
+use paddock_learner::{Message, QuorumStatus, Stranger};
 use paddock_membership::{Event, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Accepted, Lane, LinkEvent, Links};
 use paddock_process::{ControlEffect, ControlMachine, ControlRequest, ControlTask, Stop, ToControl};
@@ -124,9 +124,9 @@ impl<M: ControlMachine> ControlThread<M> {
     }
 
     fn handle_link_event(&mut self, now: Time, event: LinkEvent) {
-        let (from, serial, frame) = match event {
-            LinkEvent::Request { from, serial, frame, .. } => (from, serial, frame),
-            LinkEvent::Reply { from, serial, frame } => (Peer::Node(from), serial, frame),
+        let (from, serial, frame, accepted) = match event {
+            LinkEvent::Request { link, from, serial, frame } => (from, serial, frame, Some(link)),
+            LinkEvent::Reply { from, serial, frame } => (Peer::Node(from), serial, frame, None),
             LinkEvent::Lost { peer, .. } => return self.handle(now, ToControl::Disconnected(peer)),
             LinkEvent::DriveReply { .. } | LinkEvent::Down(_) => return,
         };
@@ -136,6 +136,15 @@ impl<M: ControlMachine> ControlThread<M> {
             }
             Ok(mut message) => {
                 message.link_serial = Some(serial.0);
+                if let Some(link) = accepted
+                    && let Some(Stranger { answer }) = self.task.screen(now, from, &message)
+                {
+                    self.links.disown(link);
+                    if let Some(answer) = answer {
+                        self.links.reply(link, |_| self.encoder.encode(answer));
+                    }
+                    return;
+                }
                 self.handle(now, ToControl::Message(from, message));
             }
             Err(error) => self.links.disconnect(from, &error),

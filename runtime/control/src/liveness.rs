@@ -87,9 +87,9 @@ impl<M: ControlMachine> LivenessThread<M> {
     fn handle_link_event(&mut self, event: LinkEvent) {
         // The task needs a time that was read after the frame was.
         let now = self.plane.clock.now();
-        let (from, frame) = match event {
-            LinkEvent::Request { from, frame, .. } => (from, frame),
-            LinkEvent::Reply { from, frame, .. } => (Peer::Node(from), frame),
+        let (from, frame, accepted) = match event {
+            LinkEvent::Request { link, from, frame, .. } => (from, frame, Some(link)),
+            LinkEvent::Reply { from, frame, .. } => (Peer::Node(from), frame, None),
             LinkEvent::Lost { peer, loss } => {
                 let loss = match loss {
                     Loss::Refused => LinkLoss::Refused,
@@ -101,7 +101,10 @@ impl<M: ControlMachine> LivenessThread<M> {
             LinkEvent::DriveReply { .. } | LinkEvent::Down(_) => return,
         };
         match LivenessMessage::decode(&frame) {
-            Ok(message) => self.task.handle(now, ToLiveness::Message(from, message)),
+            Ok(message) => match accepted {
+                Some(link) if self.task.machine().is_from_stranger(from, &message) => self.links.disown(link),
+                _ => self.task.handle(now, ToLiveness::Message(from, message)),
+            },
             Err(error) => self.links.disconnect(from, &error),
         }
     }

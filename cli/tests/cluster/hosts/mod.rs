@@ -3,6 +3,7 @@
 mod addresses;
 mod daemon;
 mod reboots;
+mod rehearsals;
 mod requests;
 mod revocation;
 mod rogue;

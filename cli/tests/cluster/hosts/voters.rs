@@ -16,7 +16,7 @@ use crate::api::Api;
 use crate::rig::{succeed, until};
 
 impl Site {
-    fn until_voters_wait(&self, count: usize) {
+    pub(super) fn until_voters_wait(&self, count: usize) {
         until("the voters wait", || {
             let output = self.command("status --json").output().unwrap();
             serde_json::from_slice::<Status>(&output.stdout).is_ok_and(|status| {

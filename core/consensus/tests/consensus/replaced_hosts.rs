@@ -755,26 +755,12 @@ fn let_two_histories_meet(apart: Duration) -> Cluster {
 }
 
 #[test]
-fn a_history_that_was_given_up_stops_once_it_meets_its_missing_nodes_in_the_forced_one() {
-    let cluster = let_two_histories_meet(LEASE * 2);
-    assert_eq!([0, 1, 2, 3].map(|host| cluster.runs(host)), [true, true, false, false]);
-}
-
-#[test]
-fn a_history_does_not_stop_for_a_node_that_it_comes_to_miss_only_after_meeting_it_in_a_forced_one() {
-    let mut cluster = let_two_histories_meet(Duration::ZERO);
-    cluster.cuts.extend([2, 3].into_iter().flat_map(|host| [(0, host), (host, 0)]));
-    cluster.run_for(LEASE * 4);
-    assert!(cluster.runs(2) && cluster.runs(3));
-}
-
-/// Neither has reported the other's nodes gone yet, so the forced one could be a mere copy of the cluster.
-#[test]
-fn two_histories_that_each_have_a_quorum_name_each_other_once_they_meet() {
-    let cluster = let_two_histories_meet(Duration::ZERO);
-    for (host, strangers) in [(0, [2, 3]), (2, [0, 1])] {
-        let named = cluster.forked_peers(host);
-        assert!(strangers.iter().any(|&it| named.contains(&cluster.process(it).peer)), "n{host}: {named:?}");
+fn a_history_that_was_given_up_stops_and_is_named_once_it_meets_its_nodes_in_the_forced_one() {
+    for apart in [Duration::ZERO, LEASE * 2] {
+        let cluster = let_two_histories_meet(apart);
+        assert_eq!([0, 1, 2, 3].map(|host| cluster.runs(host)), [true, true, false, false]);
+        let named = cluster.forked_peers(0);
+        assert!([2, 3].iter().any(|&it| named.contains(&Peer::Node(cluster.id(it)))), "{named:?}");
     }
 }
 

@@ -28,8 +28,11 @@ impl Links {
             Instant::now() + IDLE_CHECK_INTERVAL,
         );
         self.accepted_by_peer.insert((peer, id));
-        self.last_heard_on.insert(peer, id);
         let entry = self.entries.get_mut(&id).expect("it was just inserted");
+        // Without a frame, the owner has had no chance to disown the link.
+        if !self.last_heard_on.contains_key(&peer) || (matches!(peer, Peer::Node(_)) && !early.is_empty()) {
+            entry.heard(id, peer, &mut self.last_heard_on);
+        }
         entry.schedule_write(id, &mut self.to_write);
         let request = |frame| LinkEvent::Request { link: id, from: peer, serial, frame };
         match peer {

@@ -1,6 +1,6 @@
 //! One link's state in its thread's loop: its phase, its queued frames, and whether it is due to be read or written.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -22,6 +22,8 @@ pub(super) struct Entry {
     pub(super) outbox: Outbox,
     /// A gateway's frames that were read, and wait for its share of a turn.
     pub(super) waiting: VecDeque<Bytes>,
+    /// The link on which the peer had been heard last, before it was heard on this one.
+    pub(super) displaced: Option<LinkId>,
     pub(super) deadline: Instant,
     /// Zero if a frame has been sent or received since the last idle check.
     pub(super) idle_for: Duration,
@@ -59,6 +61,7 @@ impl Entry {
             phase,
             outbox: Outbox::default(),
             waiting: VecDeque::new(),
+            displaced: None,
             deadline,
             idle_for: Duration::ZERO,
             readable: false,
@@ -74,6 +77,14 @@ impl Entry {
             (Phase::Open { peer, .. }, _) => Some(*peer),
             (_, Side::Dialed(target)) => target.node().map(Peer::Node),
             (_, Side::Accepted) => None,
+        }
+    }
+
+    pub(super) fn heard(&mut self, id: LinkId, peer: Peer, last_heard_on: &mut BTreeMap<Peer, LinkId>) {
+        self.idle_for = Duration::ZERO;
+        let before = last_heard_on.insert(peer, id);
+        if before != Some(id) {
+            self.displaced = before;
         }
     }
 

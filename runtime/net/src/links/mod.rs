@@ -164,6 +164,19 @@ impl Links {
         entry.schedule_write(link, &mut self.to_write);
     }
 
+    /// The frame just received on this link is from another host of the peer's name. So frames for the peer go on the
+    /// link that they went on before, or on a new one.
+    pub fn disown(&mut self, link: LinkId) {
+        let Some(entry) = self.entries.get(&link) else { return };
+        let Some(peer) = entry.peer().filter(|peer| self.last_heard_on.get(peer) == Some(&link)) else {
+            return;
+        };
+        match entry.displaced.filter(|before| self.entries.contains_key(before)) {
+            Some(before) => self.last_heard_on.insert(peer, before),
+            None => self.last_heard_on.remove(&peer),
+        };
+    }
+
     /// How many peers have been heard on links that are still open.
     pub fn peer_count(&self) -> usize {
         self.last_heard_on.len()
@@ -280,8 +293,7 @@ impl Links {
         entry.schedule_read(id, &mut self.to_read);
         let Some((from, _)) = from else { return self.finish_handshake(id) };
         if self.events.len() > earlier {
-            entry.idle_for = Duration::ZERO;
-            self.last_heard_on.insert(from, id);
+            entry.heard(id, from, &mut self.last_heard_on);
         }
         Ok(())
     }

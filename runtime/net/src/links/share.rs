@@ -6,7 +6,6 @@
 //! long, and every other peer is served in each turn.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use paddock_types::{GatewayId, Peer};
 
@@ -69,8 +68,7 @@ impl Links {
             frame,
         }));
         if count > 0 {
-            entry.idle_for = Duration::ZERO;
-            self.last_heard_on.insert(from, id);
+            entry.heard(id, from, &mut self.last_heard_on);
         }
         entry.schedule_read(id, &mut self.to_read);
         outcome

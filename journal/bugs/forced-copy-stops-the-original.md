@@ -1,0 +1,33 @@
+# A forced copy of a cluster stopped the original
+
+## How it showed
+
+An independent test of the fixes restored three of five nodes at other addresses, and forced a quorum there, as a rehearsal does. Once the copy could reach the original, the two nodes that had not been copied stopped for "another history", and guests stalled.
+
+## Cause
+
+The copy has the original's credentials, and dials the nodes that it lacks at their true addresses. Those took whatever had the name `n3` for n3.
+
+- A voter's quorum does not count against its own leader. So a message from the leader's *copy* stopped it at once. A node that had just started, or was in an election, had no quorum either.
+- Messages for a peer go on the link on which it was last heard. So the copy got the votes and heartbeats that were meant for the original.
+- The copy's heartbeats brought its watermarks and its accusations, and its replies named positions for which a lease then waited.
+- A node with the shorter log cannot see a fork, and adopted the copy's term.
+
+## Fix
+
+Only a dial of a node's recorded address shows which host has its name. A peer that has dialed this node is a *stranger* if it shows another history, or a later era that cannot be checked yet.
+It is answered on its own link, its link carries nothing else, and it stops nobody. The node dials the recorded address instead, and the old rules judge that answer. Heartbeats name their sender's last entry, so that a stranger's are dropped too.
+
+The first guess was wrong. 16ce9737 blamed the rule that stops a history which was given up, and made that count only nodes that were missed at the first meeting. Its test had no links, so it passed, and the real case still failed.
+That condition is gone: the address tells a copy from a successor, so [a history that was given up](two-histories-ignore-each-other.md) now stops whether or not it has missed anybody.
+
+## Cost
+
+A heartbeat is up to 20 bytes longer, from format 3 on. Before that, a copy's heartbeats still count.
+A node of a history that was given up stops only once it reaches the other at a recorded address or a contact. Until then it has no lease, and serves nothing.
+
+A node that has had no quorum for two leases follows a forced cluster whose log continues its own. That is just what it must do after a true restore at new addresses, which it cannot tell from a rehearsal.
+
+## Test
+
+`a_forced_copy_neither_stops_nor_stalls_the_original_while_each_of_its_nodes_reboots`, on real processes.

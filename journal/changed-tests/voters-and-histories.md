@@ -1,0 +1,5 @@
+# Tests that changed with the rules for voters and other histories
+
+| Test | Change |
+| --- | --- |
+| `two_histories_that_each_have_a_quorum_name_each_other_once_they_meet`, `a_history_does_not_stop_for_a_node_that_it_comes_to_miss_only_after_meeting_it_in_a_forced_one` | Both pinned that a history which was given up goes on beside its successor. `a_history_that_was_given_up_stops_and_is_named_once_it_meets_its_nodes_in_the_forced_one` plays the same faults, and demands that it stops. That [a copy](../bugs/forced-copy-stops-the-original.md) stops nobody is now tested on real processes. |
