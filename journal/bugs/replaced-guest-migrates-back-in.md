@@ -35,27 +35,49 @@ A free disk needs no command. But QEMU's arguments say that it is to receive a g
 An independent test of this fix found three mistakes, which are mended. A token that was lost beside a standby was not noted. Before format 3, a readmission did not excuse a killed name.
 And a process from an earlier PID namespace of the same boot passed for a running one for ever.
 
+## The third fix: the loss stays with the disk
+
+That test also got onto a free disk after a rename, after the loss of a token, within one host, and by a save and a restore. A source that a migration with tokens had left behind got onto a busy one.
+The cause was the same each time. The gateway asked for a revocation under the disk's present name at another host, and a revocation does not cover tokens, or outlast a process, a name or a readmission.
+
+Now a hypervisor with `-incoming` gets a disk that a guest has lost only as a migration's standby, or after `readmit --force`.
+
+- The state notes the hosts of such losses by the disk's id, and gateways get them in their excerpts. Only a forced readmission removes one. The event `WatchLosses` turns that on, in place of `WatchTokens`.
+- The gateway reads the arguments of the process on its socket whatever key that shows, and no longer exempts its own host. `disk migrate` of a free disk announces nothing, since no rightful guest can be on its way.
+- A token that ends under its client is revoked like any other key, until its gateway has no connection of it. If only a later process of that gateway says so, the guest may merely be idle, and the loss is noted for good.
+- A process that has written any disk has its guest already. So a disk can be plugged into a VM that once arrived by migration, which the second fix had refused.
+- A token's client on vhost-user-blk counts as closed if it had stopped its device. Otherwise each removal of such a token would be a loss.
+
+| Other cure | Why not |
+| --- | --- |
+| Refuse every new key until the loser's host is readmitted. | A take-over exists so that the next VM can start. The operator would have to vouch for a host that is only cut off, and that word would then let the old VM in as before. |
+| Note every migration's source for good. | The restore of any VM that has ever migrated would need a command, with no fault at all. |
+| Keep a token revoked after its gateway's restart, until a readmission. | After a host's power cut, no driver could migrate a disk that had got a new token there. |
+
+These were only reasoned through.
+
 ## Cost
 
-A disk whose host has ever crashed under it needs `--from` for good. A saved VM is restored with `-incoming` too, and so waits for the readmission of such a host. So does a disk that is plugged into a VM which once arrived by migration. Each open by a hypervisor reads one more file in `/proc`.
+A disk whose host has ever crashed under it needs `--from` for good. The restore of a saved VM needs `readmit --force` once after each loss. So does a disk that is plugged into a migrated VM which has written nothing since its gateway started.
+Each open on a Unix socket reads up to three more files in `/proc`, and each write reads one more flag.
 
 ## What remains
 
 In each of these pairs, every process of Paddock gets the same messages, and the second run must be served.
 
-- The disk is free, and the destination shows a name or a token over TCP, or has arguments that Paddock does not know. It receives the old guest, or it starts a new one.
-- The disk is free, the old host's gateway is down, and the operator has readmitted it. Its VM runs on and migrates, or it has ended and a saved VM is restored.
-- A token is removed while its gateway is down, and the next VM starts on the same host. The old one is idle and is then migrated, or it has ended and the new one is.
-- The caller names a source that is not the one.
+- The disk is free, and the destination comes over TCP, through a proxy or through the kernel, or has arguments that Paddock does not know. It receives the old guest, or it starts a new one.
+- A token is removed while its client has no connection, the next VM starts on the same host, and `--from` names that host. The old one is idle and is then migrated, or it has ended and the new one is.
+- The caller names a source that is not the one, or migrates the old guest within the host that it has named as the destination. Or it migrates the rightful guest, as it has said.
+- An operator forces a readmission. Then the replaced guest is restored, or its successor is.
+- A migration's source ends, and later its destination ends. One of them was saved before that, and is restored.
 
-A gateway could tell some variants apart, such as a token's client on its own socket that still runs. The state has no place for that, and it was not built.
-That test also got onto a free disk after a rename, and after the loss of a token, since a gateway's excerpt has neither. Nor is a token noted that ends with its side of a migration. A migration within one host, and a save and a restore, also got onto a free disk. No cure was tried for these.
+Losses from before format 3 count only while their revocations do.
 
 ## Test
 
-*cluster* in `ownership.rs`, the tests from `a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run` to `a_renamed_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run`, and the last case of the Proxmox plugin's `vms.t`.
-`a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free` and `a_disk_is_not_migrated_from_a_host_with_a_guest_that_has_lost_its_token` are expected to fail.
+*cluster* `returning_guests.rs`, whose last three tests are expected to fail, like *sim* `a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free`.
+Also in `ownership.rs`, the tests from `a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run` to `a_renamed_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run`, and the last case of the Proxmox plugin's `vms.t`.
 
 ## Check of the proof
 
-An independent review (model-labelled, by reading) has checked the four pairs, and they hold over NBD. They do not cover the variants for which no cure was tried, nor a destination on vhost-user-blk, whose rings show that its guest has run before.
+An independent review (model-labelled, by reading) has checked the first three pairs as they stood before the third fix, and they hold over NBD. It noted that on vhost-user-blk, the rings would also show a hypervisor with unknown arguments that its guest has run before. That was not built.

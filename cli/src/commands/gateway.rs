@@ -45,7 +45,7 @@ pub(crate) enum Command {
         // Off by default, because a program that still works for its old guest would overwrite its successor's data. It
         // lets a program that has lost a disk open it again without a restart. Use it once that guest has ended. The
         // gain was not measured. See journal/bugs/readmission-lets-a-replaced-guest-in.md.
-        /// Also let in the programs that lost those disks; hypervisors and names still stay out
+        /// Also let in the programs that lost those disks, and restored VMs; old hypervisors and names stay out
         #[arg(long)]
         force: bool,
     },

@@ -33,6 +33,7 @@ mod package;
 mod projects;
 mod proxmox;
 mod pytest;
+mod returning_guests;
 mod rig;
 mod scratch;
 mod snapshot_batches;

@@ -891,28 +891,6 @@ fn a_replaced_guest_beside_its_successor_gets_in_neither_by_force_nor_by_a_migra
 }
 
 #[test]
-fn a_hypervisor_that_receives_a_guest_gets_no_free_disk_while_a_guest_that_has_lost_it_may_run() {
-    let rig = two_hosts(LONG_HOLD);
-    let replaced = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
-    rig.run("disk take-over vm --yes");
-    let start = |options: &str| {
-        let (input, mut monitor) = std::io::pipe().unwrap();
-        monitor.write_all(b"quit\n").unwrap();
-        let disk = format!("-drive if=none,format=raw,file={}", Uri::unix(rig.process("g2").socket, "vm"));
-        let line =
-            format!("qemu-system-x86_64 -M none -nodefaults -display none -monitor stdio {disk} {options}");
-        tool(&line).stdin(input).output().unwrap()
-    };
-    assert!(start("").status.success());
-
-    let said = String::from_utf8(start("-incoming defer").stderr).unwrap();
-    assert!(said.contains("may be one that has lost vm on g1"), "the destination was let in: {said}");
-
-    drop(replaced);
-    until("the destination starts", || start("-incoming defer").status.success());
-}
-
-#[test]
 fn a_standby_token_begins_no_migration_while_a_guest_that_has_lost_the_disk_may_run() {
     let rig = two_hosts(LONG_HOLD);
     let replaced = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
@@ -962,21 +940,8 @@ fn a_renamed_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run() {
     assert_awaits_replaced_guest(&rig.attempt("disk migrate new --to n1"));
 }
 
-/// The cluster sees the same if the old guest was stopped, as a platform does before it issues the next token.
-#[test]
-fn a_disk_is_not_migrated_from_a_host_with_a_guest_that_has_lost_its_token() {
-    let rig = two_hosts(LONG_HOLD);
-    let token = rig.issue("vm --host g1");
-    let _replaced = QemuIo::open(&rig, "g1", &token.export, SHORT_RECONNECT);
-    rig.withdraw(&token);
-    let _successor = rig.open_at("g1").unwrap();
-
-    let answer = rig.attempt("disk migrate vm --to g2 --from g1");
-    expect_failure("the migration has begun", || assert_awaits_replaced_guest(&answer));
-}
-
 #[track_caller]
-fn assert_awaits_replaced_guest(answer: &std::process::Output) {
+pub(crate) fn assert_awaits_replaced_guest(answer: &std::process::Output) {
     assert!(!answer.status.success(), "the migration has begun");
     let said = String::from_utf8_lossy(&answer.stderr);
     assert!(answer.status.code() == Some(6) && said.contains("may still run on g1"), "{said}");

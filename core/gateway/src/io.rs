@@ -97,7 +97,7 @@ impl Io {
         }
     }
 
-    pub(crate) fn writes(&self) -> bool {
+    pub fn writes(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::Zero { .. })
     }
 
@@ -235,9 +235,10 @@ pub enum OpenError {
     AnotherDisk { name: String },
     #[error(
         "this hypervisor receives a running guest, which may be one that has lost {name} on {host}; \
-         once that VM has been stopped, have an admin run `paddock gateway readmit {host} --disk {name}`"
+         if it is not, have an admin run `paddock gateway readmit {host} --disk {name}{}`",
+        if *.needs_force { " --force" } else { "" }
     )]
-    MayBeReplaced { name: String, host: String },
+    MayBeReplaced { name: String, host: String, needs_force: bool },
     #[error("this gateway has too many clients to open {name}; close some")]
     TooManyClients { name: String },
     #[error(

@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::logged_floors::LoggedFloors;
 use crate::lost_entries::LostEntries;
-use crate::owners::LostTokens;
+use crate::owners::LossesByDisk;
 use crate::{Format, Limits, Session, State};
 
 /// Only events of [`Format::THIRD`] or later add to these, so they are empty in an earlier format.
@@ -26,10 +26,12 @@ pub(crate) struct Additions {
     pub(crate) project_snapshots: OrdMap<DiskId, Vec<Position>>,
     /// The projects that trust each gateway with their private disks. No set is empty.
     pub(crate) trust: OrdMap<GatewayId, OrdSet<String>>,
-    pub(crate) lost_tokens: LostTokens,
+    pub(crate) lost_tokens: LossesByDisk,
     pub(crate) floors: OrdMap<DiskId, LoggedFloors>,
     /// The boot of each node's host, and the process that has named it.
     pub(crate) boot_ids: OrdMap<NodeId, (Session, String)>,
+    /// Unlike a revocation, this outlasts the guest's process, a renaming and a plain readmission.
+    pub(crate) lost_guests: LossesByDisk,
 }
 
 /// One field of [`Additions`], as it is encoded. A new kind goes last.
@@ -39,15 +41,24 @@ enum Table {
     Ceilings(OrdMap<DiskId, Limits>),
     ProjectSnapshots(OrdMap<DiskId, Vec<Position>>),
     Trust(OrdMap<GatewayId, OrdSet<String>>),
-    LostTokens(LostTokens),
+    LostTokens(LossesByDisk),
     Floors(OrdMap<DiskId, LoggedFloors>),
     BootIds(OrdMap<NodeId, (Session, String)>),
+    LostGuests(LossesByDisk),
 }
 
 impl Additions {
     fn tables(&self) -> Vec<Table> {
-        let Self { lost_entries, ceilings, project_snapshots, trust, lost_tokens, floors, boot_ids } =
-            self.clone();
+        let Self {
+            lost_entries,
+            ceilings,
+            project_snapshots,
+            trust,
+            lost_tokens,
+            lost_guests,
+            floors,
+            boot_ids,
+        } = self.clone();
         vec![
             Table::LostEntries(lost_entries),
             Table::Ceilings(ceilings),
@@ -56,6 +67,7 @@ impl Additions {
             Table::LostTokens(lost_tokens),
             Table::Floors(floors),
             Table::BootIds(boot_ids),
+            Table::LostGuests(lost_guests),
         ]
     }
 
@@ -66,6 +78,7 @@ impl Additions {
             Table::Ceilings(table) => self.ceilings = table,
             Table::ProjectSnapshots(table) => self.project_snapshots = table,
             Table::Trust(table) => self.trust = table,
+            Table::LostGuests(table) => self.lost_guests = table,
             Table::LostTokens(table) => self.lost_tokens = table,
             Table::BootIds(table) => self.boot_ids = table,
         }

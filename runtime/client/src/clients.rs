@@ -21,8 +21,8 @@ use crate::run_queue::RunQueue;
 use crate::stats::WorkerStats;
 use crate::traffic::DiskActivity;
 use crate::{
-    ClientContext, Disconnect, Ending, Environment, Export, Frontend, IoError, Key, OpenError, Outcome,
-    PendingClient, ReadBarrier, ReceiveStatus, Time, keys,
+    ClientContext, Disconnect, Ending, Environment, Export, Frontend, Guest, IoError, Key, OpenError,
+    Outcome, PendingClient, ReadBarrier, ReceiveStatus, Time, keys,
 };
 
 /// Well above the number of connections that any client opens, and far below the limit on open files.
@@ -164,15 +164,15 @@ impl Clients {
             tracing::warn!(disk = name, "hung up on a client: the disk has {MAX_CLIENTS_PER_DISK} already");
             return;
         }
+        let Ok(guest) = pending.peer().map(Guest::of) else { return };
         if self.stopping || pending.register(&self.resources.registry, Token(key)).is_err() {
             return;
         }
         self.arrivals += 1;
         let id = ClientId((self.arrivals << u32::BITS) | key as u64);
-        let past =
-            Past { is_incoming: keys::is_incoming(shown), admitted: self.notes.borrow().get(&name, shown) };
+        let past = Past { incoming: guest.incoming(), admitted: self.notes.borrow().get(&name, shown) };
         core.open(now, id, &name, shown, pending.base(), past);
-        let usage = ClientUsage::new(id, self.disks.add_client(name, key));
+        let usage = ClientUsage::new(id, self.disks.add_client(name, key), guest);
         self.clients.insert(Client {
             shown,
             past,

@@ -10,7 +10,7 @@ use slab::Slab;
 use crate::budget::{Budgets, ClientBudget, WorkerBudget};
 use crate::open_disks::OpenDisk;
 use crate::stats::{IoKind, WorkerStats};
-use crate::{Io, RequestCost, Time};
+use crate::{Guest, Io, RequestCost, Time};
 
 /// The worker, as one client's [`Frontend`](crate::Frontend) sees it during one call.
 pub struct ClientContext<'a> {
@@ -38,6 +38,7 @@ pub(crate) struct ClientUsage {
     /// The disk's key in [`OpenDisks`](crate::open_disks::OpenDisks).
     pub(crate) disk: usize,
     pub(crate) budget: ClientBudget,
+    guest: Arc<Guest>,
     in_flight: u32,
     /// The memory of that I/O alone.
     in_flight_bytes: usize,
@@ -74,8 +75,8 @@ impl WorkerResources {
 }
 
 impl ClientUsage {
-    pub(crate) fn new(id: ClientId, disk: usize) -> Self {
-        Self { id, disk, budget: ClientBudget::default(), in_flight: 0, in_flight_bytes: 0 }
+    pub(crate) fn new(id: ClientId, disk: usize, guest: Arc<Guest>) -> Self {
+        Self { id, disk, guest, budget: ClientBudget::default(), in_flight: 0, in_flight_bytes: 0 }
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -131,6 +132,9 @@ impl ClientContext<'_> {
         self.usage.in_flight += 1;
         self.usage.in_flight_bytes += memory_bytes;
         self.worker.poll_until = self.worker.poll_until.max(self.disk.rhythm.begin(self.now));
+        if io.writes() {
+            self.usage.guest.note_write();
+        }
         self.core.submit(self.now, client, ticket as u64, io);
     }
 

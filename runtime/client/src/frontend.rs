@@ -11,7 +11,7 @@ use mio::event::Event;
 use mio::{Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use crate::{ClientContext, Ending, Export, Generation, Io, IoError, OpenError, Outcome, Time};
+use crate::{ClientContext, Ending, Export, Generation, Io, IoError, OpenError, Outcome, Process, Time};
 
 /// Distinguishes a client's secondary token from its primary one.
 const SECONDARY_TOKEN_BIT: usize = 1 << 32;
@@ -27,6 +27,11 @@ pub trait PendingClient: Send {
 
     /// See [`Frontend::has_hung_up`].
     fn has_hung_up(&self) -> bool;
+
+    /// The process at the other end of the client's unix socket, whatever key it shows.
+    fn peer(&self) -> io::Result<Option<Process>> {
+        Ok(None)
+    }
 
     /// The snapshot since which the client wants to know the changes, if it has asked for a dirty bitmap.
     fn base(&self) -> Option<&str> {

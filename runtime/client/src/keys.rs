@@ -85,9 +85,8 @@ pub fn arguments_of(Process { pid, .. }: Process) -> io::Result<Vec<String>> {
     Ok(read(pid, "cmdline")?.iter().flat_map(|all| all.split('\0')).map(str::to_owned).collect())
 }
 
-/// Whether the client is a QEMU that was started to receive a running guest. True in case of doubt.
-pub(crate) fn is_incoming(key: Key) -> bool {
-    let Key::Vm(process) = key else { return false };
+/// Whether the process is a QEMU that was started to receive a running guest. True in case of doubt.
+pub(crate) fn is_incoming(process: Process) -> bool {
     !arguments_of(process).is_ok_and(|all| all.iter().all(|it| it != "-incoming" && it != "--incoming"))
 }
 

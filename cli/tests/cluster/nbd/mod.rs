@@ -10,6 +10,7 @@ pub(crate) mod qemu_io;
 pub(crate) mod raw;
 mod remote;
 mod restart;
+pub(crate) mod script;
 mod slow_requests;
 pub(crate) mod threads;
 mod tools;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use paddock_membership::{Era, ExportStatus, Key, View};
+use paddock_membership::{Era, ExportStatus, Format, Key, Process, View};
 use paddock_types::Generation;
 use serde::{Deserialize, Serialize};
 
@@ -11,8 +11,8 @@ use crate::OpenError;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Past {
-    /// The client is a hypervisor that was started to receive a running guest.
-    pub is_incoming: bool,
+    /// The client's process, if that is a hypervisor which has yet to receive a running guest.
+    pub incoming: Option<Process>,
     /// What its key was last let in to under this name.
     pub admitted: Option<Admitted>,
 }
@@ -45,8 +45,10 @@ impl Past {
         if self.admitted.is_some_and(is_another) {
             return Some(OpenError::AnotherDisk { name: name.to_owned() });
         }
-        let host = self.is_incoming.then(|| status.replaced_guest_for(key))??;
-        Some(OpenError::MayBeReplaced { name: name.to_owned(), host: view.host_name(host) })
+        let has_had_it = self.admitted.is_some() && key.process().is_some();
+        let host = status.replaced_guest_for(key, self.incoming.filter(|_| !has_had_it)?)?;
+        let needs_force = view.format() >= Format::THIRD;
+        Some(OpenError::MayBeReplaced { name: name.to_owned(), host: view.host_name(host), needs_force })
     }
 }
 

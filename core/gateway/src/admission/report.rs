@@ -123,6 +123,10 @@ impl Admissions {
     /// The revoked keys whose clients are certainly done.
     fn ended_revocations(&self, cx: &Context) -> impl Iterator<Item = Event> {
         let has_ended = |key: Key| {
+            // A token stays out without its revocation, which only says that it has a client.
+            if key.is_token() {
+                return self.connections_of(key).all(Connection::is_opening);
+            }
             let is_fenced = self.connections_of(key).any(|it| matches!(it.state, ConnectionState::Fenced));
             self.clients.get(&key).is_some_and(|it| it.fate == Fate::Ended || !(it.has_lost || is_fenced))
         };

@@ -25,7 +25,8 @@ impl Change<'_> {
             OwnerEvent::Report(ref report) => self.report_keys(report),
             OwnerEvent::RevokedEnded { ref export, host, key, since } => {
                 let mut revocations = self.state.owners.revocations(export).iter();
-                require(revocations.any(|it| (it.host, it.key, it.since) == (host, key, since)))?;
+                let ended = revocations.find(|it| (it.host, it.key, it.since) == (host, key, since)).cloned();
+                self.note_end_of_revoked(export, &ended.ok_or(Refusal::Stale)?);
                 self.state.owners.step_revoked(export, host, Step::End, Some(key));
                 Ok(())
             }
@@ -141,6 +142,7 @@ impl Change<'_> {
         };
         for displaced in ownership.attachments().filter(|it| is_in_the_way(it)) {
             self.bar_if_absent(id, displaced);
+            self.note_loser(id, displaced);
             // A host that is thought to be gone may be only cut off, and still serving that client.
             if displaced.host != host || displaced.state == KeyState::Connected {
                 self.fence_host(id, displaced.host);
@@ -183,6 +185,9 @@ impl Change<'_> {
 
     /// Takes the chosen keys of a disk through a step. A standby whose writer has gone by that is promoted.
     pub(super) fn step_keys(&mut self, id: DiskId, step: Step, which: impl Fn(&Attachment) -> bool) {
+        if step == Step::Revoke {
+            self.keep_used_tokens(id, &which);
+        }
         let ended = self.change_ownership(id, |ownership| step_each(ownership.records_mut(), step, which));
         let name = self.disk_mut(id).name.clone();
         for ended in ended {

@@ -71,11 +71,15 @@ impl Change<'_> {
             }
             _ => {}
         }
+        if matches!(step, Step::Forget | Step::ForgetProgram) {
+            self.forget_lost_guests(host, is_meant);
+        }
         Ok(())
     }
 
     fn lift_bars(&mut self, host: GatewayId, is_meant: impl Fn(&str) -> bool, step: Step) {
         for name in self.state.owners.names_lost_by(host).iter().filter(|name| is_meant(name)) {
+            self.note_revoked_guests(name, |it| it == host);
             self.state.owners.lift_bar(name, host);
             self.state.owners.step_revoked(name, host, step, None);
         }
@@ -172,16 +176,15 @@ impl Change<'_> {
         let ownership = self.disk_mut(id).ownership.clone();
         for loser in ownership.attachments().filter(|it| which(it)) {
             self.bar_if_absent(id, loser);
+            self.note_loser(id, loser);
         }
         if let Some(owner) = ownership.owner().filter(|owner| which(owner)) {
             // A host that is thought to be gone may be only cut off, and still writing.
             self.fence_host(id, owner.host);
             if owner.role == Role::Writer && owner.state != KeyState::Idle {
                 self.disk_mut(id).last_owner_change = OwnerChange::Taken;
-                if owner.key.is_token()
-                    && let Some(lost) = &mut self.state.additions.lost_tokens
-                {
-                    lost.entry(id).or_default().insert(owner.host);
+                if owner.key.is_token() {
+                    self.note_lost_token(id, owner.host);
                 }
             }
         }

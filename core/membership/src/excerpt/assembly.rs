@@ -89,6 +89,9 @@ impl State {
             }
             Part::Catalogue(names) => _ = coverage.catalogue.insert(names),
             Part::Floors(disk, floors) => _ = self.additions.floors.insert(disk, floors),
+            Part::LostGuests(disk, hosts) => {
+                _ = self.additions.lost_guests.get_or_insert_default().insert(disk, hosts)
+            }
             Part::RevokedKeys(keys) => keys.put_in(&mut self.owners),
             Part::Trust(host, projects) => _ = self.additions.trust.insert(host, projects),
         }
@@ -119,6 +122,7 @@ impl State {
             Part::Slots(slots) => _ = self.slots.release(&Vec::from_iter(slots.iter().map(|it| it.id))),
             Part::Catalogue(names) => _ = coverage.catalogue.remove(&names),
             Part::Floors(disk, _) => _ = self.additions.floors.remove(&disk),
+            Part::LostGuests(disk, _) => _ = self.additions.lost_guests.get_or_insert_default().remove(&disk),
             Part::RevokedKeys(keys) => keys.take_out(&mut self.owners),
             Part::Trust(host, _) => _ = self.additions.trust.remove(&host),
         }

@@ -83,6 +83,7 @@ fn check_name(both: [&State; 2], name: &str, host: GatewayId) {
 
 fn check_disk(both: [&State; 2], disk: &Disk, host: GatewayId) {
     same!(both, |it| Vec::from_iter(hosts_of(disk).map(|host| it.gateway(host))));
+    same!(both, |it| Vec::from_iter(it.lost_guests(disk.id).into_iter().flatten().map(|&at| it.gateway(at))));
     same!(both, |it| (it.is_trusted_with(host, disk), it.may_read_a_snapshot(host, disk)));
     for &layer in disk.history.sealed.iter().chain([&disk.top]) {
         same!(both, |it| (it.layer(layer), Vec::from_iter(it.aliases_of(layer))));

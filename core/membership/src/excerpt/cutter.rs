@@ -127,6 +127,11 @@ impl Cutter {
         }
         let with_new_floors = changed_keys(&earlier.additions.floors, &state.additions.floors);
         names.extend(with_new_floors.filter_map(|disk| Some(state.disk(disk)?.name.as_str())));
+        let [were_lost, are_lost] =
+            [&earlier, state].map(|it| it.additions.lost_guests.clone().unwrap_or_default());
+        names.extend(
+            changed_keys(&were_lost, &are_lost).filter_map(|disk| Some(state.disk(disk)?.name.as_str())),
+        );
         let layers = state.layers.changed_since(&earlier.layers);
         names.extend(layers.filter_map(|layer| Some(state.disk_of_layer(layer)?.name.as_str())));
         let (slots, drives) = state.slots.records_changed_since(&earlier.slots);
@@ -283,6 +288,12 @@ impl NameParts {
             && let Some(floors) = state.additions.floors.get(&disk.id)
         {
             named.push(encode_counting(&Part::Floors(disk.id, floors.clone()), work));
+        }
+        if let Some(disk) = state.disk_named(name)
+            && let Some(hosts) = state.lost_guests(disk.id)
+        {
+            mentioned.extend(hosts);
+            named.push(encode_counting(&Part::LostGuests(disk.id, hosts.clone()), work));
         }
         for keys in RevokedKeys::under(&state.owners, name) {
             mentioned.extend(keys.hosts());

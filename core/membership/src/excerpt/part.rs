@@ -71,6 +71,8 @@ pub(super) enum Part {
     Trust(GatewayId, OrdSet<String>),
     /// Only a disk that has some has this part.
     Floors(DiskId, LoggedFloors),
+    /// The hosts at which a guest has lost the disk, if there are any.
+    LostGuests(DiskId, OrdSet<GatewayId>),
 }
 
 /// A node's drives with these numbers, which look the same to a gateway.

@@ -121,11 +121,11 @@ impl Owners {
         changed_keys(&earlier.readers, &self.readers).map(|host| (host, exports(host))).collect()
     }
 
-    /// For each host, the exports that one of its processes has lost. The host's gateway reports the end of those.
+    /// For each host, the exports that one of its processes or tokens has lost. The host's gateway reports the end of those.
     pub(crate) fn revoked_processes(&self) -> BTreeMap<GatewayId, Vec<String>> {
         let mut by_host = BTreeMap::<_, Vec<_>>::new();
         for (export, all) in &self.revocations {
-            for revocation in all.iter().filter(|it| it.key.process().is_some()) {
+            for revocation in all.iter().filter(|it| it.key.has_visible_end()) {
                 by_host.entry(revocation.host).or_default().push(export.clone());
             }
         }

@@ -5,8 +5,8 @@
 use paddock_types::{DiskId, GatewayId, Position};
 
 use crate::{
-    Attachment, Disk, GatewayProcess, Hold, Key, KeyState, Revocation, Role, SnapshotId, State, Token,
-    Unfinished,
+    Attachment, Disk, GatewayProcess, Hold, Key, KeyState, Process, Revocation, Role, SnapshotId, State,
+    Token, Unfinished,
 };
 
 /// How one export stands for one host.
@@ -105,14 +105,12 @@ impl<'a> ExportStatus<'a> {
         own.map(|it| Obstacle::Revoked(it.host))
     }
 
-    /// Another host with a replaced guest, if a hypervisor with this new key would take the disk with no migration begun.
-    /// If that hypervisor is to receive a guest, it may be this one.
-    pub fn replaced_guest_for(&self, key: Key) -> Option<GatewayId> {
-        let is_unannounced = self.record(key).is_none()
-            && self.admission(key) == Ok(Role::Writer)
-            && !self.disk.ownership.is_destination(self.host);
-        let mut revoked = self.revocations().iter().filter(|it| self.state.awaits_readmission(self.name, it));
-        revoked.find(|it| is_unannounced && it.host != self.host).map(|it| it.host)
+    /// The host at which a guest has lost the disk, if that may be the guest which this hypervisor is to receive.
+    pub fn replaced_guest_for(&self, key: Key, hypervisor: Process) -> Option<GatewayId> {
+        let is_unannounced = self.snapshot.is_none()
+            && self.record(key).is_none_or(|it| it.state == KeyState::Idle)
+            && !matches!(self.admission(key), Ok(Role::Standby | Role::Reader));
+        self.state.guest_that_has_lost(self.disk, self.host, hypervisor).filter(|_| is_unannounced)
     }
 
     /// Whether the host's reports count, which they do if any of its keys could connect. Any other host could keep
@@ -278,7 +276,7 @@ impl State {
             }
         }
         for (export, revocations) in &self.owners.revocations {
-            for it in revocations.iter().filter(|it| it.host == host && it.key.process().is_some()) {
+            for it in revocations.iter().filter(|it| it.host == host && it.key.has_visible_end()) {
                 watched.push(WatchedKey { export: export.clone(), key: it.key, is_attached: false });
             }
         }

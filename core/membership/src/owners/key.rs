@@ -76,6 +76,11 @@ impl Key {
         }
     }
 
+    /// Whether its gateway says when a revoked client with this key is done.
+    pub(crate) fn has_visible_end(self) -> bool {
+        self.process().is_some() || self.is_token()
+    }
+
     /// Whether the client may open the disk again after losing a connection, and repeat its writes.
     pub fn may_reconnect(self) -> bool {
         !matches!(self, Self::Shared | Self::Copy(_) | Self::Jobs(_))

@@ -17,7 +17,7 @@
 //! | `transitions` | Every transition of a key, in one table. |
 //! | `ownership` | One disk's attachments, and its migration. |
 //! | `export` | Whether a key may open a disk or a snapshot now. |
-//! | `replaced` | Whether a disk may migrate. |
+//! | `replaced` | Whether a guest that has run before may get a disk with a new key. |
 //! | `event` | What a gateway may say about its clients. |
 //!
 //! [`Access`](crate::Access) is the operator's setting of which hosts may use a disk at all. The one process that
@@ -45,7 +45,7 @@ pub use self::export::{ExportStatus, Obstacle, WatchedKey};
 use self::index::Index;
 pub use self::key::{BadToken, Key, Process, Token};
 pub use self::ownership::{Attachment, BitmapBase, Hold, Migration, OwnerChange, Ownership, Role};
-pub(crate) use self::replaced::LostTokens;
+pub(crate) use self::replaced::LossesByDisk;
 pub use self::transitions::{KeyState, Step};
 use crate::{Session, SnapshotId};
 
@@ -214,14 +214,22 @@ impl Owners {
 
     /// Keeps what must outlast an attachment that has left its export with this state.
     pub(crate) fn note_end(&mut self, name: &str, ended: &Attachment, now: Position) {
-        let &Attachment { key, host, state, session, .. } = ended;
-        if let Key::Token(token) = key {
+        if let Key::Token(token) = ended.key {
             self.tokens.remove(&token);
-        } else if state == KeyState::Revoked {
-            let all = self.revocations.entry(name.to_owned()).or_default();
-            all.retain(|it| (it.host, it.key) != (host, key));
-            all.push(Revocation { key, host, state, since: now, session });
+        } else if ended.state == KeyState::Revoked {
+            self.revoke(name, ended, now);
         }
+    }
+
+    pub(crate) fn revoke(
+        &mut self,
+        name: &str,
+        &Attachment { key, host, session, .. }: &Attachment,
+        now: Position,
+    ) {
+        let all = self.revocations.entry(name.to_owned()).or_default();
+        all.retain(|it| (it.host, it.key) != (host, key));
+        all.push(Revocation { key, host, state: KeyState::Revoked, since: now, session });
     }
 
     /// Takes the chosen keys that the host has lost this name with through a step.

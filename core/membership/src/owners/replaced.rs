@@ -1,16 +1,18 @@
-//! Whether a migration may be that of a guest which has lost its disk.
+//! Keeps a guest that has lost its disk from coming back with a new key, by a migration or by a save and a restore.
 //!
-//! Such a guest would arrive with a new key, and with memory that does not match the disk. The cluster cannot see whose
-//! memory a destination receives. So there is one rule: **a disk migrates only if no client that has lost it may run on
-//! the host that the guest leaves.** Unless the caller names that host, it can be any but the destination.
+//! Its memory no longer matches the disk, and the cluster cannot see whose memory a hypervisor receives. So **once a guest
+//! has lost a disk, a hypervisor that receives one gets that disk only on an operator's word.** The word is either of two:
+//!
+//! - The host that the guest leaves. That host must have the disk, and no client that has lost it may run there.
+//! - A forced readmission, which says that the guests which have lost the disk at a host will never run again.
 
 use imbl::{OrdMap, OrdSet};
 use paddock_types::{DiskId, GatewayId};
 
-use crate::{Disk, Event, Format, KeyState, Revocation, State};
+use crate::{Disk, Event, Format, KeyState, Process, Revocation, State};
 
-/// The hosts at which a client has lost each disk with its token. `None` until [`Event::WatchTokens`].
-pub(crate) type LostTokens = Option<OrdMap<DiskId, OrdSet<GatewayId>>>;
+/// The hosts at which a client has lost each disk. `None` until an event has the state watch for that.
+pub(crate) type LossesByDisk = Option<OrdMap<DiskId, OrdSet<GatewayId>>>;
 
 impl State {
     /// The host of a client that stands in the way of this migration.
@@ -30,7 +32,28 @@ impl State {
         losers.any(|it| it.host == from && may_run(it)).then_some(from)
     }
 
-    pub(super) fn awaits_readmission(&self, name: &str, revocation: &Revocation) -> bool {
+    /// The host of a guest that this hypervisor at `host` may receive, although no migration has begun. The end of a
+    /// replaced guest's process says nothing, since the guest may have been saved.
+    pub(super) fn guest_that_has_lost(
+        &self,
+        disk: &Disk,
+        host: GatewayId,
+        hypervisor: Process,
+    ) -> Option<GatewayId> {
+        let has_rebooted = |it: &Revocation| {
+            let loser = it.key.process().filter(|&loser| loser != loser.shortened());
+            it.host == host && loser.is_some_and(|loser| loser.boot != hypervisor.boot)
+        };
+        let revoked = self.owners.revocations(&disk.name).iter();
+        let may_run = revoked.filter(|it| self.awaits_readmission(&disk.name, it) && !has_rebooted(it));
+        self.lost_guests(disk.id).into_iter().flatten().copied().chain(may_run.map(|it| it.host)).next()
+    }
+
+    pub(crate) fn lost_guests(&self, disk: DiskId) -> Option<&OrdSet<GatewayId>> {
+        self.additions.lost_guests.as_ref()?.get(&disk)
+    }
+
+    fn awaits_readmission(&self, name: &str, revocation: &Revocation) -> bool {
         // In earlier formats, a readmission leaves no trace but the lifted bar.
         revocation.state == KeyState::Revoked
             && (self.format() >= Format::THIRD || self.owners.is_barred(name, revocation.host))
@@ -49,7 +72,7 @@ impl State {
 
     /// An event that changes nothing for clients, for whoever needs a current view before a command.
     pub fn barrier(&self) -> Event {
-        let is_due = self.format() >= Format::THIRD && self.additions.lost_tokens.is_none();
-        if is_due { Event::WatchTokens } else { Event::Barrier }
+        let is_due = self.format() >= Format::THIRD && self.additions.lost_guests.is_none();
+        if is_due { Event::WatchLosses } else { Event::Barrier }
     }
 }

@@ -1,0 +1,196 @@
+//! A guest that has lost its disk does not come back to it in another process, by a migration or a restore.
+
+use std::io::Write;
+
+use paddock_admin_types::Disk;
+use paddock_known_issue::expect_failure;
+use paddock_load::{Client, Uri};
+
+use crate::nbd::qemu_io::QemuIo;
+use crate::nbd::script::Script;
+use crate::nbd::{listen, small_cluster, tool};
+use crate::ownership::assert_awaits_replaced_guest;
+use crate::rig::{Rig, WAIT_TIMEOUT, until};
+
+const INCOMING: &str = "-incoming defer";
+
+fn cluster() -> Rig {
+    let rig = small_cluster(2);
+    rig.run("disk create vm 4M");
+    rig
+}
+
+fn uri(rig: &Rig, gateway: &str, export: &str) -> String {
+    Uri::unix(rig.process(gateway).socket, export).to_string()
+}
+
+/// Returns what a QEMU with this disk says if it does not start.
+fn run_qemu(uri: &str, options: &str) -> Result<(), String> {
+    let (input, mut monitor) = std::io::pipe().unwrap();
+    writeln!(monitor, "quit").unwrap();
+    let line = format!(
+        "qemu-system-x86_64 -M none -nodefaults -display none -monitor stdio -drive if=none,format=raw,file={uri} {options}"
+    );
+    let output = tool(&line).stdin(input).output().unwrap();
+    if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+}
+
+#[track_caller]
+fn refusal_of_arrival(uri: &str) -> String {
+    let said = run_qemu(uri, INCOMING).expect_err("the destination was let in");
+    assert!(said.contains("may be one that has lost") && said.contains("on g1"), "{said}");
+    said
+}
+
+fn await_release(rig: &Rig) {
+    until("the disk is free", || !rig.json::<Disk>("disk info vm").in_use);
+}
+
+/// Returns the source that a migration from g1 to g2 has left behind, and the destination.
+fn migrate(rig: &Rig, export: &str) -> (QemuIo, QemuIo) {
+    let source = QemuIo::open(rig, "g1", export, 3);
+    rig.run("disk migrate vm --to g2");
+    let mut destination = QemuIo::open(rig, "g2", "vm", 3);
+    destination.run("write -q 0 4k");
+    (source, destination)
+}
+
+fn restart_g1(rig: &Rig) {
+    rig.kill(&["g1"]).unwrap();
+    rig.start(&["g1"]).unwrap();
+    rig.await_service().unwrap();
+}
+
+#[test]
+fn a_hypervisor_that_receives_a_guest_gets_a_disk_that_one_has_lost_only_on_the_operator_s_word() {
+    let rig = cluster();
+    run_qemu(&uri(&rig, "g2", "vm"), INCOMING).unwrap();
+    let replaced = QemuIo::open(&rig, "g1", "vm", 3);
+    rig.run("disk take-over vm --yes");
+    run_qemu(&uri(&rig, "g2", "vm"), "").unwrap();
+    refusal_of_arrival(&uri(&rig, "g2", "vm"));
+
+    // It may have been saved.
+    drop(replaced);
+    rig.run("gateway readmit g1");
+    rig.run("disk rename vm new");
+
+    refusal_of_arrival(&uri(&rig, "g1", "new"));
+    refusal_of_arrival(&uri(&rig, "g2", "new/name"));
+    rig.run("disk migrate new --to g2");
+    refusal_of_arrival(&uri(&rig, "g2", "new"));
+    let token = rig.issue("new --host g2 --standby");
+    let refusal = refusal_of_arrival(&token.uri);
+    rig.run(refusal.split('`').nth(1).and_then(|line| line.strip_prefix("paddock ")).expect(&refusal));
+    run_qemu(&token.uri, INCOMING).unwrap();
+}
+
+#[test]
+fn a_guest_that_has_lost_its_token_does_not_arrive_at_the_free_disk_but_one_that_has_closed_it_does() {
+    let rig = cluster();
+    let token = rig.issue("vm --host g1");
+    run_qemu(&token.uri, "").unwrap();
+    run_qemu(&token.uri, INCOMING).unwrap();
+    let _replaced = QemuIo::open(&rig, "g1", &token.export, 3);
+
+    rig.withdraw(&token);
+
+    refusal_of_arrival(&uri(&rig, "g2", "vm"));
+}
+
+#[test]
+fn a_source_that_was_left_behind_does_not_migrate_again_until_it_has_ended() {
+    let rig = cluster();
+    for has_token in [false, true] {
+        let export = if has_token { rig.issue("vm --host g1").export } else { "vm".into() };
+        let (source, destination) = migrate(&rig, &export);
+
+        assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
+        drop(destination);
+        await_release(&rig);
+        refusal_of_arrival(&uri(&rig, "g1", "vm"));
+
+        drop(source);
+        until("a saved guest is restored", || run_qemu(&uri(&rig, "g1", "vm"), INCOMING).is_ok());
+    }
+}
+
+#[test]
+fn a_source_with_a_token_that_was_left_behind_still_counts_after_its_gateway_s_restart() {
+    let rig = cluster();
+    let _guests = migrate(&rig, &rig.issue("vm --host g1").export);
+
+    restart_g1(&rig);
+
+    assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
+    rig.run("disk migrate vm --to n1 --from g2");
+}
+
+#[test]
+fn a_disk_that_a_guest_has_lost_is_plugged_into_one_that_has_arrived_and_written() {
+    let rig = cluster();
+    rig.run("disk create root 4M");
+    let _replaced = QemuIo::open(&rig, "g1", "vm", 3);
+    rig.run("disk take-over vm --yes");
+    let mut hypervisor = Script::start("", &["-incoming"]);
+    assert!(!hypervisor.opens(&rig, "g2", "vm"));
+
+    assert!(hypervisor.opens(&rig, "g2", "root"));
+    hypervisor.write();
+
+    assert!(hypervisor.opens(&rig, "g2", "vm"));
+}
+
+#[test]
+fn a_disk_is_not_migrated_from_a_host_with_a_guest_that_has_lost_its_token() {
+    let rig = cluster();
+    let token = rig.issue("vm --host g1");
+    let replaced = QemuIo::open(&rig, "g1", &token.export, 3);
+    rig.withdraw(&token);
+    let _successor = rig.client("vm");
+
+    assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to g2 --from g1"));
+
+    drop(replaced);
+    rig.run("disk migrate vm --to g2 --from g1");
+}
+
+/// The cluster sees the same if the old guest was stopped, as a platform does before it issues the next token.
+#[test]
+fn a_disk_is_not_migrated_from_a_host_with_a_guest_that_has_lost_its_token_and_its_connection() {
+    let rig = cluster();
+    let token = rig.issue("vm --host g1");
+    let _replaced = QemuIo::open(&rig, "g1", &token.export, 3);
+    restart_g1(&rig);
+    rig.withdraw(&token);
+    let _successor = rig.client("vm");
+
+    let answer = rig.attempt("disk migrate vm --to g2 --from g1");
+    expect_failure("the migration has begun", || assert_awaits_replaced_guest(&answer));
+}
+
+/// The gateway gets the same bytes from a hypervisor that starts a new guest.
+#[test]
+fn a_hypervisor_over_tcp_that_receives_a_guest_gets_no_disk_that_one_has_lost() {
+    let rig = cluster();
+    let address = listen(&rig);
+    let _replaced = QemuIo::open(&rig, "g2", "vm", 3);
+    rig.run("disk take-over vm --yes");
+
+    let arrival = run_qemu(&format!("nbd://{address}/vm/name"), INCOMING);
+
+    expect_failure("was let in", || assert!(arrival.is_err(), "the destination was let in"));
+}
+
+/// The gateway gets the same bytes from a program that has done with its old guest.
+#[test]
+fn a_replaced_guest_in_an_unlisted_program_stays_out_after_a_forced_readmission() {
+    let rig = cluster();
+    let _replaced = rig.client("vm");
+    rig.run("disk take-over vm --yes");
+
+    rig.run("gateway readmit g1 --force");
+
+    let reconnection = Client::open(&Uri::unix(rig.process("g1").socket, "vm"), WAIT_TIMEOUT);
+    expect_failure("was let in", || assert!(reconnection.is_err(), "the guest was let in"));
+}

@@ -1,0 +1,73 @@
+//! Notes the guests that have lost a disk, and could come back with a new key. `owners/replaced.rs` has the rules.
+//!
+//! Nothing here has an effect before [`Event::WatchLosses`](crate::Event::WatchLosses).
+
+use paddock_types::{DiskId, GatewayId};
+
+use super::Change;
+use crate::{Attachment, KeyState, Revocation, Role};
+
+impl Change<'_> {
+    /// Call it for an attachment that loses the disk against its client's will.
+    pub(super) fn note_loser(&mut self, id: DiskId, loser: &Attachment) {
+        if loser.role == Role::Writer && loser.state != KeyState::Idle && loser.key.may_reconnect() {
+            self.note_lost_guest(id, loser.host);
+        }
+    }
+
+    /// Call it before a renaming or a readmission makes the revoked keys of the chosen hosts count no more.
+    pub(super) fn note_revoked_guests(&mut self, name: &str, is_meant: impl Fn(GatewayId) -> bool) {
+        let Some(id) = self.state.disk_named(name).map(|disk| disk.id) else { return };
+        let revoked = self.state.owners.revocations(name).iter().filter(|it| it.state == KeyState::Revoked);
+        for host in Vec::from_iter(revoked.map(|it| it.host).filter(|&host| is_meant(host))) {
+            self.note_lost_guest(id, host);
+        }
+    }
+
+    /// Call it before the chosen keys are revoked. A token that has a client then stays on record like any other key.
+    pub(super) fn keep_used_tokens(&mut self, id: DiskId, which: impl Fn(&Attachment) -> bool) {
+        let Some(disk) = self.state.disks.share(id).filter(|_| self.state.additions.lost_guests.is_some())
+        else {
+            return;
+        };
+        let has_guest = |it: &&Attachment| it.role != Role::Reader && it.state != KeyState::Idle;
+        for token in
+            disk.ownership.attachments().filter(|it| it.key.is_token() && which(it)).filter(has_guest)
+        {
+            self.state.owners.revoke(&disk.name, token, self.state.position);
+        }
+    }
+
+    /// A later gateway process can say only that the token has no connection. Its guest may merely be idle.
+    pub(super) fn note_end_of_revoked(&mut self, name: &str, ended: &Revocation) {
+        let was_seen = self.state.gateway(ended.host).map(|it| it.session) == ended.session;
+        if let Some(id) =
+            self.state.disk_named(name).map(|it| it.id).filter(|_| ended.key.is_token() && !was_seen)
+        {
+            self.note_lost_token(id, ended.host);
+            self.note_lost_guest(id, ended.host);
+        }
+    }
+
+    pub(super) fn note_lost_token(&mut self, id: DiskId, host: GatewayId) {
+        if let Some(lost) = &mut self.state.additions.lost_tokens {
+            lost.entry(id).or_default().insert(host);
+        }
+    }
+
+    /// An operator says that no guest which has lost these disks at the host will run again.
+    pub(super) fn forget_lost_guests(&mut self, host: GatewayId, is_meant: impl Fn(&str) -> bool) {
+        let Some(all) = self.state.additions.lost_guests.take() else { return };
+        let rest = all.into_iter().map(|(id, hosts)| match self.state.disk(id) {
+            Some(disk) if is_meant(&disk.name) => (id, hosts.without(&host)),
+            _ => (id, hosts),
+        });
+        self.state.additions.lost_guests = Some(rest.filter(|(_, hosts)| !hosts.is_empty()).collect());
+    }
+
+    fn note_lost_guest(&mut self, id: DiskId, host: GatewayId) {
+        if let Some(lost) = &mut self.state.additions.lost_guests {
+            lost.entry(id).or_default().insert(host);
+        }
+    }
+}

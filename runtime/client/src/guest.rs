@@ -1,0 +1,39 @@
+//! What the connections of one process know in common of its guest. They may be on different workers and front ends.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+
+use crate::{Process, keys};
+
+static GUESTS: Mutex<BTreeMap<Process, Arc<Guest>>> = Mutex::new(BTreeMap::new());
+
+/// It lasts while the process has a connection.
+#[derive(Default)]
+pub struct Guest {
+    process: Option<Process>,
+    has_written: AtomicBool,
+}
+
+impl Guest {
+    /// A client whose process the gateway cannot see shares its guest with no other.
+    pub fn of(process: Option<Process>) -> Arc<Self> {
+        let mut all = GUESTS.lock().expect("nothing panics with this lock");
+        all.retain(|_, guest| Arc::strong_count(guest) > 1);
+        let new = || Arc::new(Self { process, ..Self::default() });
+        process.map_or_else(new, |it| Arc::clone(all.entry(it).or_insert_with(new)))
+    }
+
+    /// The process, if it may have yet to receive a running guest. QEMU keeps its arguments once that has arrived, so
+    /// only a write tells a disk that is plugged in later from one that the guest has had.
+    pub fn incoming(&self) -> Option<Process> {
+        self.process.filter(|&it| !self.has_written.load(Ordering::Relaxed) && keys::is_incoming(it))
+    }
+
+    pub(crate) fn note_write(&self) {
+        // A store for each write would have the workers contend for the cache line.
+        if !self.has_written.load(Ordering::Relaxed) {
+            self.has_written.store(true, Ordering::Relaxed);
+        }
+    }
+}
