@@ -23,3 +23,16 @@ A failed attempt leaves an object that no list names. A restore script that is k
 ## Tests
 
 `a_failed_night_that_is_repeated_days_later_damages_no_other_night`, `a_restore_that_fails_leaves_no_disk_of_an_earlier_night_and_can_be_repeated`
+
+## Repeats of nights that had left the cluster
+
+An independent test of the backups let eight nights fail, and then ran the job for each, oldest first. The first night had left the cluster, so the job took it anew, and `--keep` removed the second, and so on.
+All seven snapshots and backups then had the last day's data, and every command had succeeded.
+
+The job now takes no night of a disk that has a later one, and fails for that disk unless the night is stored. We first wanted `--keep` to go by the numbers in the names. But `hour-00` rightly follows `hour-23`, and only the guide knows that its numbers rise.
+Deciding once for the whole cluster was shorter, but one stray snapshot with a late date would have stopped every disk's backup. The cost is one command for each disk while any has a later night.
+
+The same test pruned by the guide's rule, a full backup with what follows it. A late night is a full backup in the middle of another chain, so that broke later nights, and the job went on adding diffs to them.
+The rule now goes by the lists, and the job builds on no list whose objects are missing.
+
+Tests: `a_repeat_of_a_night_that_has_left_the_cluster_fails_and_costs_no_other_night`, `a_later_night_of_one_disk_keeps_no_other_disk_from_its_backup` and `the_nightly_job_builds_on_no_backup_that_has_been_deleted`. Each failed before its fix.

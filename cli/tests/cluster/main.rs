@@ -10,6 +10,7 @@ mod bench;
 mod catalogue;
 mod cinder;
 mod cleanup;
+mod containers;
 mod copies;
 mod cpu_waits;
 mod dev;

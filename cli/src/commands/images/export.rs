@@ -135,7 +135,10 @@ impl Copier<'_> {
     /// [`check_still_open`] before relying on the rest.
     fn open_snapshot(&self, name: &SnapshotName, options: &ExportOptions) -> Outcome<(nbd::Client, Disk)> {
         let (source, disk) = (self.open_existing(name)?, self.admin.disk(&name.disk)?);
-        if !options.unreconciled && snapshot_of(&disk, &name.snapshot).is_some_and(|it| !it.reconciled) {
+        let snapshot = snapshot_of(&disk, &name.snapshot).ok_or_else(|| {
+            Problem::new(Kind::NotFound, "no_such_snapshot", format!("there is no snapshot {name}"))
+        })?;
+        if !options.unreconciled && !snapshot.reconciled {
             await_reconciliation(self.admin, name)?;
         }
         Ok((source, disk))

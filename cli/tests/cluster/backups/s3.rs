@@ -158,7 +158,7 @@ impl<'a> Jobs<'a> {
         install_scripts(rig);
         let rclone = format!("#!/bin/bash\n[[ $* != $BROKEN ]] && exec {PROGRAMS}/rclone \"$@\"");
         succeed(bash(rig, r#"echo "$1" > bin/rclone; chmod +x bin/rclone"#).arg(rclone));
-        let jobs = Self { guest: Guest::new(rig, 8 * MIB), images: Vec::new() };
+        let jobs = Self { guest: Guest::new(rig, 10 * MIB), images: Vec::new() };
         rig.run("disk create db 1M");
         for disk in ["vm", "db"] {
             fs::create_dir_all(rig.dir().join("backups").join(jobs.stored_as(disk))).unwrap();
@@ -198,7 +198,11 @@ impl<'a> Jobs<'a> {
     }
 
     fn assert_every_night_restores(&self) {
-        for (night, image) in (1..).zip(&self.images) {
+        self.assert_nights_restore_from(1);
+    }
+
+    fn assert_nights_restore_from(&self, first: usize) {
+        for (night, image) in (1..).zip(&self.images).skip(first - 1) {
             succeed(&mut self.shell(&self.restore(night)));
             assert!(contents(self.guest.rig, &format!("copy-{night}")) == *image, "night {night}");
         }
@@ -219,6 +223,68 @@ fn a_failed_night_that_is_repeated_days_later_damages_no_other_night() {
 
     jobs.assert_every_night_restores();
     succeed(&mut jobs.shell(&format!("restore night-2 {} db-2", jobs.stored_as("db"))));
+}
+
+#[test]
+fn a_repeat_of_a_night_that_has_left_the_cluster_fails_and_costs_no_other_night() {
+    let rig = small_cluster(1);
+    let mut jobs = Jobs::new(&rig);
+    let nights = [(); 8].map(|()| {
+        let night = jobs.day();
+        assert!(jobs.fails(&format!("BROKEN='lsf *' {night}")));
+        night
+    });
+
+    assert!(jobs.fails(&nights[0]), "later data passes for the first night");
+    for night in &nights[1..] {
+        succeed(&mut jobs.shell(night));
+    }
+
+    assert!(jobs.fails(&jobs.restore(1)));
+    jobs.assert_nights_restore_from(2);
+}
+
+#[test]
+fn a_later_night_of_one_disk_keeps_no_other_disk_from_its_backup() {
+    let rig = small_cluster(1);
+    let mut jobs = Jobs::new(&rig);
+    rig.run("disk snapshot db night-99");
+
+    let night = jobs.day();
+
+    assert!(jobs.fails(&night));
+    jobs.assert_every_night_restores();
+}
+
+#[test]
+fn the_nightly_job_builds_on_no_backup_that_has_been_deleted() {
+    let rig = small_cluster(1);
+    let mut jobs = Jobs::new(&rig);
+    jobs.day_and_night();
+    jobs.day_and_night();
+    succeed(&mut jobs.shell("rm backups/vm/*/night-1.*"));
+
+    jobs.day_and_night();
+
+    jobs.assert_nights_restore_from(3);
+}
+
+#[test]
+fn the_scripts_work_at_a_gateway_that_cannot_see_their_processes() {
+    let rig = small_cluster(1);
+    let mut jobs = Jobs::new(&rig);
+    for night in ["night-1", "night-2"] {
+        jobs.day();
+        rig.run(&format!("disk snapshot --all {night}"));
+    }
+    let _gateway = rig.restart_in_a_container("g1");
+    rig.run("disk remove witness --force --yes");
+
+    succeed(&mut jobs.shell("nightly night-1; nightly night-2"));
+    succeed(&mut jobs.shell(&format!("{}; paddock disk export copy-2 image", jobs.restore(2))));
+
+    assert!(fs::read(rig.dir().join("image")).unwrap() == jobs.images[1]);
+    assert!(jobs.fails("paddock disk export vm@night-1/reader - > backup"), "that backup lacks its snapshot");
 }
 
 #[test]

@@ -12,7 +12,6 @@ use std::net::Shutdown;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Duration;
 
 pub(crate) use self::bridge::bridge;
@@ -26,7 +25,7 @@ use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::raw::await_hang_up;
 use crate::nbd::threads::stream_on_second_thread;
 use crate::nbd::{reconfigure_gateway, small_cluster};
-use crate::rig::{Background, Rig, WAIT_TIMEOUT, keeps_writing, steady, until, without_descriptors};
+use crate::rig::{Rig, WAIT_TIMEOUT, keeps_writing, steady, until, without_descriptors};
 
 #[test]
 fn a_migrating_hypervisor_is_told_of_every_page_that_a_read_has_changed() {
@@ -181,19 +180,7 @@ fn a_gateway_that_sees_no_process_demands_a_token_with_which_a_vm_migrates_back(
     rig.offer_vhost("g1", "");
     rig.run("disk create vm 64M");
     let (socket, process) = (rig.vhost_socket("g1", "vm"), rig.process("g1"));
-    rig.kill(&["g1"]).unwrap();
-    // In a user namespace, the gateway may not listen on root's port for NVMe/TCP.
-    let config = process.command.last().unwrap();
-    std::fs::write(config, std::fs::read_to_string(config).unwrap().replace("\nnvme = ", "\n# nvme = "))
-        .unwrap();
-    let mut command = Command::new("unshare");
-    command.args(["--map-root-user", "--pid", "--kill-child"]).args(&process.command);
-    let _gateway =
-        Background::spawn(command.stderr(File::options().append(true).open(&process.log).unwrap()));
-    rig.run("disk create witness 4M");
-    until("the gateway serves", || {
-        Client::open(&Uri::unix(&process.socket, "witness/test"), WAIT_TIMEOUT).is_ok()
-    });
+    let _gateway = rig.restart_in_a_container("g1");
     let witness = rig.vhost_socket("g1", "witness");
     until("the gateway has its sockets", || UnixStream::connect(&witness).is_ok());
     await_hang_up(&mut UnixStream::connect(&socket).unwrap());
