@@ -153,6 +153,15 @@ impl Command {
             Self::Flatten { name, .. } => {
                 let _spinner = spinner("copying; this goes on if you stop waiting");
                 let disk = poll_while(client, client.flatten(&name)?, |disk| disk.flattening)?;
+                if let Some(base) = &disk.clone_of {
+                    return Err(Problem::new(
+                        Kind::Conflict,
+                        "withdrawn",
+                        format!("{name} still depends on {base}"),
+                    )
+                    .because("its flattening was cancelled, as by a removal of the disk")
+                    .next("run the command again"));
+                }
                 context.show(&disk, format!("{name} depends on no other disk"));
             }
             Self::Recover { name, confirmation } => {

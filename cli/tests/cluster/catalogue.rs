@@ -1,11 +1,13 @@
 //! What drivers and scripts need: labels, lists, renaming, clones of disks in use, removal and the trash.
 
+use std::process::Stdio;
 use std::thread;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use paddock_admin_types::{Disk, ListedSnapshot, NewDisk, SnapshotFilter, TrashedDisk};
 use paddock_dev::Options;
 use paddock_load::Client;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::rig::{Rig, USED_BYTES, WAIT_TIMEOUT, options, until};
 use crate::snapshots_and_clones::{contents, noise, refusal};
@@ -119,6 +121,26 @@ fn snapshots_that_outlive_their_disk_are_found_by_name_and_cloned() {
     rig.run("disk flatten copy");
     await_use(&rig, 16 * MIB);
     assert!(contents(&rig, "copy") == data);
+}
+
+#[test]
+fn a_flattening_that_a_removal_has_cancelled_does_not_pass_for_done() {
+    // The flattening cannot end, since its copy does not fit.
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 32 * MIB, ..options() });
+    rig.run("disk create base 20M");
+    rig.client("base").write(0, &vec![1; 20 << 20]).unwrap();
+    rig.run("disk snapshot base clean");
+    rig.run("disk clone base@clean vm");
+    let flatten = rig.command("disk flatten vm").stderr(Stdio::piped()).spawn().unwrap();
+    until("it is being flattened", || rig.admin().disk("vm").unwrap().flattening);
+
+    kill_process(Pid::from_child(&flatten), Signal::STOP).unwrap();
+    rig.run("disk remove vm --force --yes");
+    rig.run("trash restore vm");
+    kill_process(Pid::from_child(&flatten), Signal::CONT).unwrap();
+
+    let output = flatten.wait_with_output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("base@clean"));
 }
 
 #[test]
