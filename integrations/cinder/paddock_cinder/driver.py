@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any, ParamSpec, TypeVar
 
 from cinder import exception, interface
-from cinder.context import RequestContext
+from cinder.context import RequestContext, get_admin_context
 from cinder.image import image_utils
 from cinder.objects.snapshot import Snapshot
 from cinder.objects.volume import Volume
@@ -234,7 +234,10 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
 
 def _is_read_only(volume: Volume, connector: Json) -> bool:
     """Cinder also says `ro` if a volume's flag was set to False, although it tells Nova to write that volume."""
-    return connector.get("mode") == "ro" and volume.admin_metadata.get("readonly") != "False"
+    if connector.get("mode") != "ro":
+        return False
+    flag: str | None = Volume.get_by_id(get_admin_context(), volume.id).admin_metadata.get("readonly")
+    return flag != "False"
 
 
 def _new_disk(volume: Volume) -> Json:

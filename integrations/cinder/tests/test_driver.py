@@ -282,8 +282,19 @@ def test_a_read_only_attachment_cannot_write_and_is_for_one_host_at_a_time(backe
 def test_a_volume_whose_read_only_flag_was_cleared_can_be_written(backend, cluster):
     volume = backend.volume()
     volume.admin_metadata_update({"readonly": "False"}, False)
-    backend.attachment(volume, "g1", "ro")
+    volume.project_id = "shop"
+    volume.save()
+    # Nova attaches in the tenant's name, and Cinder shows the flag only to an admin.
+    as_tenant = objects.Volume.get_by_id(context.RequestContext("owner", "shop", is_admin=False), volume.id)
+    backend.attachment(as_tenant, "g1", "ro")
     assert works(cluster.uri(volume.name, "g1"), "write 0 4k")
+
+
+@pytest.mark.xfail(raises=exception.VolumeIsBusy, strict=True, reason="the token outlasts its attachment")
+def test_a_volume_is_deleted_after_an_attachment_whose_connector_was_never_stored(backend):
+    volume = backend.volume()
+    backend.attach(volume, "g1")
+    backend.driver.delete_volume(volume)
 
 
 def test_a_revoked_node_is_not_believed(backend, cluster):
