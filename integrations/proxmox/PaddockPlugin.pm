@@ -233,16 +233,19 @@ my sub has_standby ($scfg, $disk) {
 }
 
 # A VM that has not written a disk since it migrated is still its standby. If the source has died, nothing else ends that.
-my sub finish_migration ($scfg, $disk) {
-    return if !has_standby($scfg, $disk);
-    paddock_unless(qr/^in_use$/, $scfg, qw(disk migrate --finish), $disk);
+# Nor does anything else cancel a migration whose destination has died.
+my sub end_old_migration ($scfg, $disk) {
+    return paddock_unless(qr/^in_use$/, $scfg, qw(disk migrate --finish), $disk) if has_standby($scfg, $disk);
+    my $destination = paddock($scfg, qw(disk info), $disk)->{migrating_to} // return;
+    return if any { $_ eq $destination } PVE::INotify::nodename(), $ENV{PVE_MIGRATED_FROM} // ();
+    paddock($scfg, qw(disk migrate --cancel), $disk);
 }
 
 sub volume_resize ($class, $scfg, $storeid, $volname, $bytes, $is_running = 0, $snapshot = undef, @) {
     die "a snapshot cannot be resized\n" if $snapshot;
     die "a template cannot be resized, since its clones start from its snapshot\n" if $volname =~ /^base-/;
     my $disk = disk($storeid, $volname);
-    finish_migration($scfg, $disk);
+    end_old_migration($scfg, $disk);
     paddock($scfg, qw(disk grow), $disk, $bytes);
     if (-b "$MAPPED/$disk") {
         await_size("$MAPPED/$disk", $bytes);
@@ -319,9 +322,14 @@ my sub paddock_from_source ($scfg, $disk, @command) {
 sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my ($disk, $host) = (export_of($storeid, $volname, $snapshot), PVE::INotify::nodename());
     trust_for($scfg, disk($storeid, $volname));
-    return 1 if $disk =~ /@/ || -b "$MAPPED/$disk";
+    return 1 if $disk =~ /@/;
+    if (-b "$MAPPED/$disk") {
+        return 1 if any { $_->{host} eq $host && $_->{token} } paddock($scfg, qw(attachment list), $disk)->@*;
+        # The kernel keeps a device whose token has ended.
+        $class->unmap_volume($storeid, $scfg, $volname);
+    }
+    end_old_migration($scfg, $disk);
     return $class->map_volume($storeid, $scfg, $volname) if is_always_mapped($disk);
-    finish_migration($scfg, $disk);
     my $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@* or return 1;
     if ($writer->{host} ne $host) {
         return 1 if !$writer->{token} && !may_run_on($scfg, $disk, $writer->{host});

@@ -43,4 +43,12 @@ subtest 'a mapped volume follows its VM from another host, and is freed after a 
     succeeds("! paddock attachment list | grep $state");
 };
 
+subtest 'a volume that was left mapped works again after its VM has run on another host' => sub {
+    my $volume = $plugin->alloc_image('pool', $scfg, 102, 'raw', 'vm-102-cloudinit', 4096);
+    $plugin->activate_volume('pool', $scfg, $volume);
+    succeeds("paddock disk take-over pool.$volume --yes");
+    $plugin->activate_volume('pool', $scfg, $volume);
+    succeeds('echo data | dd conv=fsync,nocreat of=' . $plugin->path($scfg, $volume, 'pool'));
+};
+
 done_testing;

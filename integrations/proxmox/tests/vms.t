@@ -110,6 +110,26 @@ subtest "a new disk does not get the name of one that its VM has just given up" 
     is($plugin->alloc_image('pool', $scfg, 104, 'raw', undef, 4), 'vm-104-disk-1');
 };
 
+subtest "a migration whose destination has died keeps the disk neither from growing nor from another host" => sub {
+    my $paddock = "paddock --config $folder/admin.toml";
+    my $state = $plugin->alloc_image('pool', $scfg, 105, 'raw', undef, 8192);
+    system("$paddock attachment create pool.$state --host g1 >/dev/null");
+    my $strand = sub { is(system("$paddock attachment create pool.$state --host n1 --standby >/dev/null"), 0) };
+    $strand->();
+    is(refusal(sub { $plugin->volume_resize($scfg, 'pool', $state, 16 << 20) }), 'none');
+    $strand->();
+    on('g2');
+    {
+        # Its VM may also have moved there, and not have written yet.
+        local $ENV{PVE_MIGRATED_FROM} = 'n1';
+        refusal(sub { $plugin->activate_volume('pool', $scfg, $state) });
+        like(`$paddock attachment list pool.$state`, qr/n1 +standby/);
+    }
+    is(refusal(sub { $plugin->activate_volume('pool', $scfg, $state) }), 'none');
+    unlike(`$paddock attachment list pool.$state`, qr/n1 +standby/);
+    on('g1');
+};
+
 subtest 'a VM that is restarted on another host alone has a disk that it only reads, and can grow it' => sub {
     my $paddock = "paddock --config $folder/admin.toml";
     my $archive = $plugin->alloc_image('pool', $scfg, 103, 'raw', undef, 8192);
