@@ -75,3 +75,8 @@ The same review found both.
 With the narrower excuse, seed 2644 of `--aim second-losses` failed: a node did not list a block as damaged whose page could not be read, and no scrub repaired it.
 We first suspected a scrub that never got so far, and then a copy in memory. But the block was all zeroes. A store takes an unreadable page for zeroes and lets the tag judge those, so its answer was right.
 The inspection of a stopped store had another rule, and now has the same.
+
+## An operator who forced one old log
+
+In seed 352 of `--aim busy-operator`, at f308db97, a voter returned with an old log and was cut off from both others. The simulated operator forced it alone, and a committed entry was lost.
+The real command refuses while half the voters are silent. The simulated operator still forces such minorities, but no longer while a log is lost.
