@@ -6,6 +6,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open
 
+- [A Cinder attachment that fails half-way leaves its token](failed-cinder-attachment-leaves-its-token.md)
 - [A request that is repeated long afterwards can take effect twice (open)](forgotten-request-takes-effect-twice.md)
 - [A node that is killed cannot restart while one of its devices hangs](killed-node-waits-for-a-hung-device.md)
 - [A store does not start if two pages at its log's end cannot be read](unreadable-end-of-the-log-stops-a-store.md)
@@ -91,6 +92,10 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [The Proxmox plugin trusted a dead device, and waited for a dead standby](proxmox-trusts-what-is-left-over.md)
+- [A tenant's writable Cinder volume got a read-only token](tenant-s-writable-volume-is-read-only.md)
+- [`disk flatten` succeeded although a removal had cancelled it](cancelled-flattening-passes-for-done.md)
+- [No snapshot could be exported through a gateway in a container](backups-fail-in-a-container.md)
 - [A crash and one bad page dropped commits that had been answered](bad-page-drops-answered-commits.md)
 - [Cinder's rebuild from a snapshot kept later data](cinder-rebuild-keeps-old-data.md)
 - [The Cinder driver believed a revoked node, and let read-only attachments write](cinder-trusts-too-much.md)

@@ -39,3 +39,4 @@ It costs one small event at each start of a node, and needs format 3. A trial in
 `as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_its_own` shows both fixes. Its last step was an expected failure until this one.
 
 VMs of one physical host cannot be told, nor containers that fake the id, as LXC and systemd-nspawn do. Their nodes see just what they would see on two hosts. Like a shared rack, that is for the operator to say with a zone.
+`as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_of_their_own` is the expected failure.

@@ -49,6 +49,7 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Tests that changed with the page store](page-store.md)
 - [Tests that changed with the probes of links](probes.md)
 - [Proxies and tokens](proxies-and-tokens.md)
+- [Platform tests that were wrong](platform-tests.md)
 - [Tests whose names are gone](renamed-tests.md)
 - [Readers and migrations](readers-and-migrations.md)
 - [Reconciliation](reconciliation.md)

@@ -120,10 +120,13 @@ fn defined_names() -> BTreeSet<String> {
     while let Some(path) = paths.pop() {
         if path.is_dir() {
             paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
-        } else if path.extension().is_some_and(|it| it == "rs") {
+        } else if let Some(language) = path.extension().filter(|&it| it == "rs" || it == "py") {
+            let keyword = if language == "rs" { "fn " } else { "def " };
             let code = fs::read_to_string(path).unwrap();
             names.extend(
-                code.split("fn ").skip(1).filter_map(|rest| Some(rest.split_once(['(', '<'])?.0.to_owned())),
+                code.split(keyword)
+                    .skip(1)
+                    .filter_map(|rest| Some(rest.split_once(['(', '<'])?.0.to_owned())),
             );
         }
     }

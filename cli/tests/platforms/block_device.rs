@@ -104,7 +104,7 @@ fn a_project_s_unmapping_does_not_wait_for_a_stalled_device_from_outside_the_pro
     rig.run("disk create own 1M --label project=shop");
     rig.run("disk limit data --bytes 4K");
     host.run(&format!("systemd-run dd if={device} of=/dev/null bs=8M iflag=direct"));
-    host.until(&format!("{FIND_PATH}; grep [2-9] $path/inflight"));
+    host.until(&format!("{FIND_PATH}; grep -E '[2-9]|[0-9][0-9]' $path/inflight"));
 
     host.run(
         "systemd-run --unit unmap --remain-after-exit paddock --config /root/shop/admin.toml disk unmap own",

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::process::Command;
 
 use paddock_admin_types::Node;
+use paddock_known_issue::expect_failure;
 
 use super::{Site, free_address, join_gateway, node_arguments};
 use crate::rig::{PADDOCK, succeed, until};
@@ -93,13 +94,7 @@ fn a_node_that_joins_with_a_mistyped_zone_is_told_that_it_is_new() {
 
 #[test]
 fn as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_its_own() {
-    #[expect(unsafe_code, reason = "a thread may also unshare its descriptors with this call")]
-    // SAFETY: the table of descriptors stays shared.
-    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNET) }
-        .expect("this test needs root");
-    let script = "ip link set lo up; for host in 1 2 3; do ip address add 10.0.0.$host/32 dev lo; done";
-    succeed(Command::new("sh").args(["-ec", script]));
-    let address = |host| SocketAddr::from(([10, 0, 0, host], 7400));
+    enter_a_network_of_three_addresses();
     let mut site = Site::founded_at(address(1), |_| ());
     site.start("node", "n1");
     let token = site.run("token create");
@@ -122,4 +117,36 @@ fn as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_it
     });
     site.run("node zone n3 n1");
     assert!(site.status().exceptions.iter().all(|it| it.code != "HOST_SPANS_ZONES"));
+}
+
+#[test]
+fn as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_of_their_own() {
+    enter_a_network_of_three_addresses();
+    let mut site = Site::founded_at(address(1), |_| ());
+    site.launch_in_boot("n1", "n1");
+    let token = site.run("token create");
+    for (name, host) in [("n2", 2), ("n3", 3)] {
+        site.run_with(&token, &format!("join node --zone {name} {}", node_arguments(name, address(host))));
+        site.launch_in_boot(name, name);
+    }
+    until("all are up", || site.status().nodes.up == 3);
+    site.run("wait --timeout 120s");
+
+    expect_failure("one host has every copy unnoticed", || {
+        let is_named = site.status().exceptions.iter().any(|it| it.code == "HOST_SPANS_ZONES");
+        assert!(is_named, "one host has every copy unnoticed");
+    });
+}
+
+fn enter_a_network_of_three_addresses() {
+    #[expect(unsafe_code, reason = "a thread may also unshare its descriptors with this call")]
+    // SAFETY: the table of descriptors stays shared.
+    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNET) }
+        .expect("this test needs root");
+    let script = "ip link set lo up; for host in 1 2 3; do ip address add 10.0.0.$host/32 dev lo; done";
+    succeed(Command::new("sh").args(["-ec", script]));
+}
+
+fn address(host: u8) -> SocketAddr {
+    SocketAddr::from(([10, 0, 0, host], 7400))
 }

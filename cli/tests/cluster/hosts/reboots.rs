@@ -13,8 +13,13 @@ impl Site {
         self.start_in_boot(name, boot_id);
     }
 
-    /// Starts the node in a mount namespace in which the kernel seems to have this boot id.
     fn start_in_boot(&mut self, name: &str, boot_id: &str) {
+        self.launch_in_boot(name, boot_id);
+        self.run("wait --timeout 120s");
+    }
+
+    /// Starts the node in a mount namespace in which the kernel seems to have this boot id.
+    pub(super) fn launch_in_boot(&mut self, name: &str, boot_id: &str) {
         fs::write(self.path(&format!("{name}/boot_id")), boot_id).unwrap();
         let script = format!(
             "mount --bind {name}/boot_id /proc/sys/kernel/random/boot_id && exec \"$0\" node run {name}/node.toml"
@@ -22,7 +27,6 @@ impl Site {
         let mut command = Command::new("unshare");
         command.args(["--mount", "sh", "-c", &script, PADDOCK]).current_dir(self.path(""));
         self.start_with(name, command);
-        self.run("wait --timeout 120s");
     }
 
     /// A roll whose command only notes the request, like `systemctl reboot --no-block`.

@@ -1,0 +1,3 @@
+# Platform tests that were wrong
+
+- `a_project_s_unmapping_does_not_wait_for_a_stalled_device_from_outside_the_project` waits until two or more requests are in flight. Its pattern missed ten, so it once waited until its timeout. It now takes any such number.
