@@ -1,4 +1,4 @@
-# A deleted Kubernetes volume kept its nightly snapshots for good
+# A deleted Kubernetes volume keeps its nightly snapshots for good (open)
 
 ## How it showed
 
@@ -8,16 +8,18 @@ An independent test of the drivers ran the guide's nightly job, and deleted a cl
 
 The driver kept every snapshot of a deleted volume, and `--keep` visits no removed disk.
 
-## Fix
+## A fix that lost data
 
-A new volume has a label until Kubernetes first takes a snapshot of it, or asks for one by its id, as it does to adopt it. While it has that label, its snapshots go to the trash with it.
-A test of this fix lost a snapshot that the controller of 0.2.0 had taken during a rolling upgrade, since that leaves the label. A snapshot with the name that Kubernetes gives now keeps them all too.
+In 68d97a61, a new volume had a label until Kubernetes first took a snapshot of it, or asked for one by its id, as it does to adopt it. While it had that label, its snapshots went to the trash with it.
+An independent test of that fix lost a snapshot that the controller of 0.2.0 had taken during a rolling upgrade, since that leaves the label. We then spared the names that Kubernetes gives, but a snapshot that the old controller had only adopted was still lost.
 
-## What remains
+The label is gone again, and the driver deletes no snapshot unless Kubernetes asks for that. Lost data is worse than kept space.
 
-Other volumes keep all their snapshots. Going by the name `snapshot-` would destroy those that Kubernetes had adopted before the upgrade, of which the driver has no trace. A label for each snapshot was not tried.
-A snapshot of a new volume that only a controller of 0.2.0 has adopted still goes with the volume.
+## Why it stays open
+
+Take two runs in which an operator snapshots a volume and Kubernetes deletes that. In one, Kubernetes has adopted the snapshot through an earlier controller, which only read. The cluster's state and the calls to this controller are the same in both.
+The snapshot must stay in that run, so it stays in the other. Only Kubernetes's own objects differ, and the driver has no access to those.
 
 ## Test
 
-`an_operator_s_snapshot_goes_with_its_volume_unless_kubernetes_has_adopted_it`, which has an expected failure for what remains.
+`a_snapshot_that_the_driver_has_never_heard_of_outlives_its_volume` fails with the label. `a_snapshot_that_kubernetes_has_not_adopted_goes_with_its_volume` is expected to fail.

@@ -128,26 +128,26 @@ fn a_node_is_told_that_a_volume_is_unwritten_only_if_nothing_can_have_written_it
     assert!(!admin.disk("clone").unwrap().unwritten && !is_unwritten(&clone));
 }
 
+/// Kubernetes may have adopted it through an earlier controller, which left no trace of that.
 #[test]
-fn an_operator_s_snapshot_goes_with_its_volume_unless_kubernetes_has_adopted_it() {
-    let site = Site::new();
-    let is_kept = |name: &str, before_deletion: &dyn Fn(&Volume, SnapshotQuery)| {
-        let volume = site.csi.create(new_volume(name, 8)).unwrap();
-        site.cluster.client().unwrap().snapshot(name, "night-1").unwrap();
-        let query = SnapshotQuery { snapshot: format!("{}@night-1", volume.id), ..SnapshotQuery::default() };
-        before_deletion(&volume, query.clone());
-        site.delete(&volume).unwrap();
-        !site.snapshots(query).concat().is_empty()
-    };
+fn a_snapshot_that_the_driver_has_never_heard_of_outlives_its_volume() {
+    let (site, night) = delete_a_volume_with_an_operator_s_snapshot();
+    assert_eq!(site.snapshots(night).concat().len(), 1);
+}
 
-    assert!(!is_kept("plain", &|_, _| {}));
-    assert!(is_kept("adopted", &|_, query| _ = site.snapshots(query)));
-    // The controller of release 0.2.0 takes a snapshot without changing the label.
-    assert!(
-        is_kept("older", &|_, _| _ = site.cluster.client().unwrap().snapshot("older", "snapshot-1").unwrap())
-    );
-    let leaks = is_kept("mixed", &|volume, _| _ = site.snapshot(volume, "own").unwrap());
-    expect_failure("it is kept", || assert!(!leaks, "it is kept"));
+#[test]
+fn a_snapshot_that_kubernetes_has_not_adopted_goes_with_its_volume() {
+    let (site, night) = delete_a_volume_with_an_operator_s_snapshot();
+    let is_gone = site.snapshots(night).concat().is_empty();
+    expect_failure("it is kept", || assert!(is_gone, "it is kept"));
+}
+
+fn delete_a_volume_with_an_operator_s_snapshot() -> (Site, SnapshotQuery) {
+    let site = Site::new();
+    let volume = site.csi.create(new_volume("data", 8)).unwrap();
+    site.cluster.client().unwrap().snapshot("data", "night-1").unwrap();
+    site.delete(&volume).unwrap();
+    (site, SnapshotQuery { snapshot: format!("{}@night-1", volume.id), ..SnapshotQuery::default() })
 }
 
 #[test]

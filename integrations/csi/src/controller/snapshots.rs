@@ -1,6 +1,6 @@
 //! Snapshots. One's id is `NAME:ID@SNAPSHOT`, which still finds it once its volume is deleted.
 
-use paddock_admin_types::{LabelChange, ListedSnapshot, SnapshotFilter};
+use paddock_admin_types::{ListedSnapshot, SnapshotFilter};
 use tonic::Status;
 
 use super::{Controller, await_seal, plain_name};
@@ -8,14 +8,10 @@ use crate::proto::snapshot::Time;
 use crate::proto::{Empty, Id, NewSnapshot, Snapshot, SnapshotEntry, SnapshotPage, SnapshotQuery};
 use crate::services::{Outcome, required};
 
-/// The label of a volume of which Kubernetes has never taken or adopted a snapshot.
-pub(super) const NO_SNAPSHOTS: &str = "csi-no-snapshots";
-
 impl Controller {
     /// Answers only once the snapshot is taken, because the caller then lets the application write again.
     pub(crate) fn create_snapshot(&self, wanted: &NewSnapshot) -> Outcome<SnapshotEntry> {
         let (name, volume) = (plain_name(&wanted.name), required(&wanted.volume, "source volume id")?);
-        self.note_snapshot_of(volume)?;
         await_seal(&name, || {
             let mut namesakes =
                 self.snapshots(&SnapshotFilter { name: Some(name.clone()), ..SnapshotFilter::default() })?;
@@ -61,12 +57,7 @@ impl Controller {
         } else {
             let is_of_disk =
                 |it: &ListedSnapshot| disk.is_none_or(|disk| it.exact_disk == disk || it.disk == disk);
-            let found = self.find_snapshot(&query.snapshot)?.filter(is_of_disk);
-            // This call is all that the driver sees of the adoption of an existing snapshot.
-            if let Some(adopted) = &found {
-                self.note_snapshot_of(&adopted.exact_disk)?;
-            }
-            Vec::from_iter(found)
+            Vec::from_iter(self.find_snapshot(&query.snapshot)?.filter(is_of_disk))
         };
         let mut next = String::new();
         if limit > 0 && found.len() > limit {
@@ -74,15 +65,6 @@ impl Controller {
             next = format!("{}@{}", found[limit - 1].disk, found[limit - 1].snapshot.name);
         }
         Ok(SnapshotPage { entries: found.iter().map(describe).collect(), next })
-    }
-
-    fn note_snapshot_of(&self, volume: &str) -> Outcome<()> {
-        if self.find(|client| client.disk(volume))?.is_some_and(|it| it.labels.contains_key(NO_SNAPSHOTS)) {
-            self.ask(|client| {
-                client.label_disk(volume, &LabelChange { remove: vec![NO_SNAPSHOTS.into()], set: [].into() })
-            })?;
-        }
-        Ok(())
     }
 
     pub(super) fn find_snapshot(&self, id: &str) -> Outcome<Option<ListedSnapshot>> {

@@ -7,7 +7,6 @@ use paddock_admin_types::{Disk, NewClone, NewDisk, Removal, SnapshotsFate};
 use tonic::Status;
 
 use super::class::Class;
-use super::snapshots::NO_SNAPSHOTS;
 use super::{Controller, await_seal, plain_name};
 use crate::proto::verdict::Confirmed;
 use crate::proto::{
@@ -33,7 +32,6 @@ impl Controller {
         class
             .labels
             .extend(source.snapshot.iter().chain(&source.volume).map(|it| (SOURCE.into(), it.id.clone())));
-        class.labels.insert(NO_SNAPSHOTS.into(), "true".into());
         let disk = match self.find(|client| client.disk(&name))? {
             Some(earlier) => earlier,
             None => self.create_disk(name, &sizes, &source, class.labels.clone())?,
@@ -94,15 +92,9 @@ impl Controller {
         self.ask(|client| client.create_clone(&disk, snapshot.as_deref(), &clone))
     }
 
-    /// The disk goes to the trash. Its snapshots stay if Kubernetes may know of any, since that deletes those separately.
+    /// The disk goes to the trash. All its snapshots stay, since Kubernetes can adopt one without telling the driver.
     pub(crate) fn delete_volume(&self, Id { id }: &Id) -> Outcome {
-        // A controller of release 0.2.0 leaves the label, so the names that Kubernetes gives count too.
-        let is_alone = self.find(|client| client.disk(id))?.is_some_and(|disk| {
-            disk.labels.contains_key(NO_SNAPSHOTS)
-                && !disk.snapshots.iter().any(|it| it.name.starts_with("snapshot-"))
-        });
-        let fate = if is_alone { SnapshotsFate::Remove } else { SnapshotsFate::Keep };
-        let how = Removal { snapshots: Some(fate), ..Removal::default() };
+        let how = Removal { snapshots: Some(SnapshotsFate::Keep), ..Removal::default() };
         self.find(|client| client.remove_disk_with(id, how))?;
         Ok(Empty {})
     }
