@@ -34,6 +34,27 @@ fn a_late_page_of_a_resync_cannot_bring_back_what_a_former_replica_had() {
     assert_eq!(cluster.read_from(&moving.remaining_replicas, new, block), "monday");
 }
 
+/// It may have missed the revocation of its source, which could then give it any blocks.
+#[test]
+fn a_replica_takes_no_blocks_from_another_while_it_has_no_lease() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [first, second, behind] = cluster.replicas(block);
+    let resyncs = cluster.intercept(Traffic::Resyncs, &[behind], &[first, second]);
+    cluster.write_to(&[first, second], guest, block, "tuesday");
+    // Nothing is ordered, so no new epoch voids the answers.
+    let events = cluster.intercept_all(Traffic::Events);
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &cluster.everyone(), &[behind]);
+    cluster.run_for(cluster.lease() * 2);
+
+    cluster.lose(resyncs);
+    cluster.run_for(minutes(1));
+    assert_eq!(cluster.copy_on(behind, block), Some("monday"));
+
+    cluster.lose(heartbeats);
+    cluster.lose(events);
+    cluster.wait_for_copy(behind, block, "tuesday");
+}
+
 #[test]
 fn a_resync_stores_no_stamp_of_a_generation_that_the_replica_does_not_know() {
     let eager = seven_nodes().tune(|tuning| {
