@@ -58,8 +58,13 @@ impl State {
     /// Whether a quorum of some slot may still serve requests that the entry at `position` has fenced. One node
     /// is no quorum, and a node that has been reported gone has lost its lease (lease rule).
     pub fn may_ignore_fence(&self, position: Position, reports: &Reports) -> bool {
+        self.nodes_serving_without(position, reports) > 1
+    }
+
+    /// How many nodes may still serve requests as if the entry at `position` had not been made.
+    pub fn nodes_serving_without(&self, position: Position, reports: &Reports) -> usize {
         let has_installed = |node| self.installed_by(node, reports).0 >= position;
-        self.members().filter(|&(node, member)| member.may_have_lease() && !has_installed(node)).count() > 1
+        self.members().filter(|&(node, member)| member.may_have_lease() && !has_installed(node)).count()
     }
 
     /// The latest epoch under which no node can serve any more, since each has left it or lost its lease.

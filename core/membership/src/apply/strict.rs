@@ -102,6 +102,14 @@ impl State {
         self.check_host_has_credential(host, |_, gateway| !gateway.live)
     }
 
+    /// Whether the host still counts as running, although every credential of it that the log knows is revoked.
+    pub fn runs_without_known_credential(&self, host: GatewayId) -> bool {
+        matches!(
+            self.check_host_has_credential(host, |_, gateway| gateway.live),
+            Err(Refusal::HostRevoked { .. })
+        )
+    }
+
     /// Refuses a host that `is_suspect`, if every credential of it that the log knows is revoked.
     fn check_host_has_credential(
         &self,

@@ -82,9 +82,13 @@ pub(super) async fn take_over(
 
 async fn set_access(cluster: &Cluster, key: IdempotencyKey, name: &str, access: Access) -> JsonResult<Disk> {
     await_gateway(cluster, |view| awaits_a_gateway(view, name, access)).await;
-    let committed =
-        cluster.command(key, |view| Ok(Command::SetAccess { disk: find_disk(view, name)?.id, access }));
-    changed_disk(&committed.await?)
+    let committed = cluster
+        .command(key, |view| Ok(Command::SetAccess { disk: find_disk(view, name)?.id, access }))
+        .await?;
+    if access.is_restricted() {
+        cluster.await_closure(&committed).await?;
+    }
+    changed_disk(&committed)
 }
 
 /// Waits briefly while the state `is_behind` what a gateway may be about to log. The command then gives any refusal.

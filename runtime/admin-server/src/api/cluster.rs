@@ -30,11 +30,11 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a request for the last known state waits for this node to fetch the entries that the leader has.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node that is cut off is reported gone after about one lease, and a new leader may be needed first.
-const FENCE_TIMEOUT_LEASES: u32 = 4;
+pub(super) const FENCE_TIMEOUT_LEASES: u32 = 4;
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Caps the wait for heartbeats in a cluster with a long lease, so that the answer arrives before the client
 /// times out.
-const MAX_HEARTBEAT_WAIT: Duration = Duration::from_secs(14);
+pub(super) const MAX_HEARTBEAT_WAIT: Duration = Duration::from_secs(14);
 /// Bounds what a refusal adds to the state: each of its texts is cut to this length.
 const MAX_LOGGED_TEXT_BYTES: usize = 512;
 
@@ -196,10 +196,27 @@ impl Cluster {
     /// Waits until no quorum of replicas can serve a host that is fenced in this view. Replicas that are cut off
     /// together with that host would otherwise go on doing so until their leases end.
     pub(super) async fn await_fence(&self, committed: &View) -> Result<(), ApiError> {
+        self.await_nodes(committed, |view, reports| !view.may_ignore_fence(committed.position(), reports))
+            .await
+    }
+
+    /// Waits until no replica at all serves a host that may not read a disk in this view. A hostile one needs no quorum.
+    pub(super) async fn await_closure(&self, committed: &View) -> Result<(), ApiError> {
+        self.await_nodes(committed, |view, reports| {
+            view.nodes_serving_without(committed.position(), reports) == 0
+        })
+        .await
+    }
+
+    async fn await_nodes(
+        &self,
+        committed: &View,
+        have_heard: impl Fn(&View, &Reports) -> bool,
+    ) -> Result<(), ApiError> {
         let wait = async {
             loop {
                 let ClusterReport { view, reports, .. } = self.report(Freshness { last_known: true }).await?;
-                if !view.may_ignore_fence(committed.position(), &reports) {
+                if have_heard(&view, &reports) {
                     return Ok(());
                 }
                 sleep(FENCE_POLL_INTERVAL).await;

@@ -12,10 +12,12 @@ use paddock_daemon::unix_time;
 use paddock_membership::{Command, JoinToken, View};
 use paddock_types::{GatewayId, NodeId, Position};
 use serde::Deserialize;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
-use super::cluster::{Cluster, Freshness, IdempotencyKey, IdempotencyKeyHeader};
+use super::cluster::{
+    Cluster, FENCE_TIMEOUT_LEASES, Freshness, IdempotencyKey, IdempotencyKeyHeader, MAX_HEARTBEAT_WAIT,
+};
 use super::{ApiError, JsonResult};
 
 /// Later tokens get serials above every revocation's, and those must still fit a JSON number.
@@ -186,12 +188,33 @@ pub(super) async fn revoke(
     };
     let committed = cluster.command(key.with(&request), revoke).await?;
     let through = committed.revoked().find(|&(subject, _)| subject == role.subject(name));
-    let unaware_nodes = match role {
-        Role::Node => await_nodes(&cluster, committed.last_revocation(), name).await?,
-        Role::Gateway | Role::Admin => Vec::new(),
+    let unaware_nodes = async {
+        match role {
+            Role::Node => await_nodes(&cluster, committed.last_revocation(), name).await,
+            Role::Gateway | Role::Admin => Ok(Vec::new()),
+        }
     };
+    let departure = async {
+        if role != Role::Admin && request.through.is_some() {
+            await_departure(&cluster, GatewayId::of(name)).await;
+        }
+    };
+    let unaware_nodes = tokio::join!(unaware_nodes, departure).0?;
     let through = through.map(|(_, through)| through);
     Ok(Json(Revoked { role: request.role, name: request.name, through, unaware_nodes }))
+}
+
+/// Waits until a host whose known credentials are all revoked is reported gone, since it gets disks' tokens until then.
+/// One that outlasts the wait has a later credential, which the log has not seen.
+async fn await_departure(cluster: &Cluster, host: GatewayId) {
+    let mut view = cluster.handle.view();
+    let limit = MAX_HEARTBEAT_WAIT.min(view.settings().lease * FENCE_TIMEOUT_LEASES);
+    let departure = async {
+        while view.runs_without_known_credential(host) {
+            view = cluster.view_after(&view).await;
+        }
+    };
+    _ = timeout(limit, departure).await;
 }
 
 /// Waits up to a lease for the running nodes to install the log up to `position`. Names all that have not, but `revoked`.

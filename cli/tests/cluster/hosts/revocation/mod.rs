@@ -1,6 +1,8 @@
 //! A credential that was revoked, or a token that was withdrawn, is dead: whatever was begun with it, and whichever
 //! node is asked.
 
+mod missed;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};

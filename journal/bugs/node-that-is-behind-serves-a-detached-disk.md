@@ -1,0 +1,22 @@
+# A node that had missed a detachment let any gateway read the disk
+
+## How it showed
+
+It was a stated limit, which a review of the known bugs reopened. With real processes, `disk attach` returned while a paused node still had its lease and the old state.
+
+## Cause
+
+`disk attach` and `detach` returned once they were committed. A take-over waits until no quorum serves the old host, but a hostile gateway reads from a single replica.
+
+## Fix
+
+Both commands wait until every node has applied them or has been reported gone, which ends its lease. After four leases they fail as `unconfirmed`.
+A take-over still waits only for a quorum, so that a dead host's disks can move at once. Its promise is about writes.
+
+## Cost
+
+Each command waits for a heartbeat of every node. One `disk detach` took 35 ms on six idle nodes. It waits for about a lease if a node has just fallen silent.
+
+## Test
+
+*cluster* `a_disk_is_attached_or_detached_only_once_a_node_that_missed_that_has_lost_its_lease` fails without the fix.
