@@ -31,8 +31,7 @@ late one could hit a guest on another host, which the operator never meant.
 
 `a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted_by_force`, `a_readmission_calls_off_a_forced_eviction_that_is_still_on_its_way`
 
-The two runs above are `a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted`, which is expected to fail, and
-`a_late_eviction_spares_a_guest_that_was_started_in_place_of_the_one_that_its_caller_saw`. One function makes the log of both.
+The two runs above have one test, `a_late_eviction_or_take_over_spares_a_guest_that_its_caller_did_not_see_and_names_force`. The refusal breaks no promise: the manual says that a plain eviction spares a client that has just opened the disk.
 
 ## Attack
 

@@ -19,6 +19,7 @@ The same refusal told an admin without the credential to start the silent voters
 ## What remains
 
 A node that has missed the revocations of both the admin and the node's key obeys whoever has kept both keys. It cannot tell that from the outage for which the command exists.
+`a_node_that_has_missed_the_revocations_of_an_admin_and_a_node_does_not_obey_a_thief_of_both` is expected to fail.
 
 ## Cost
 

@@ -15,7 +15,8 @@ and so does a plain `roll` once the gateway is revoked and evicted.
 
 ## Cost
 
-A hostile gateway with a disk makes a `roll` without `--force` fail.
+A hostile gateway with a disk makes a `roll` without `--force` fail. That breaks the promise that no gateway holds up a roll for ever, and `a_gateway_that_never_accounts_for_its_writes_does_not_hold_up_a_roll_for_ever` is expected to fail.
+The two runs below show that no rule keeps both promises. We chose the refusal, which harms no guest.
 
 ## What remains
 

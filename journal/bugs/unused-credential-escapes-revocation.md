@@ -37,6 +37,9 @@ To refuse it altogether would leave the last running node of an outage unable to
 A second attack closed that. A node that answers alone now supplies no basis, which a subject that was never revoked does not need. If it says that the subject was revoked, the command refuses, and with `--force` believes it up to the clock as before
 (`a_node_that_answers_alone_gives_a_credential_no_basis_unless_the_operator_says_so`). Only the operator can tell that node from the last honest one of an outage, or a fast clock from a right one. The cost is that flag.
 
+Removing the flag was weighed again. Take an outage that leaves one honest node, and a lost voter whose name was once revoked. The runbook must then issue a credential for that name, on that node's word, or the cluster never has a quorum again.
+A revoked node can send the same bytes, and the issuing host has no other source. So the flag stays, and `a_credential_that_a_liar_gave_its_basis_under_a_fast_clock_is_revoked` is expected to fail.
+
 By reading: every link, command, renewal and request of the web page checks the basis. A token's maker is checked by its serial alone, which is enough, since the log records that before it makes the token.
 
 That test was then seen to fail with a lone node believed again: the credential had the clock's time as its basis. Reading the fix showed nothing more.

@@ -148,6 +148,7 @@ fn longest_ordinary(state: &State) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use paddock_known_issue::expect_failure;
     use paddock_membership::{Rebalance, Settings};
     use paddock_types::{DiskId, Generation};
 
@@ -180,6 +181,15 @@ mod tests {
         gaps.for_gateways = Duration::MAX;
         gaps.expire(now + 2 * state.settings().grace, &state);
         assert_eq!(gaps.before(&moves, &state), ordinary);
+    }
+
+    #[test]
+    fn a_gateway_that_lies_about_its_round_trips_does_not_slow_recovery() {
+        let (state, moves) = (State::genesis(Settings::default()), Event::Rebalance(Rebalance::default()));
+        let [honest, lying] = [Duration::ZERO, Duration::MAX]
+            .map(|for_gateways| EpochGaps { for_gateways, ..EpochGaps::default() }.before(&moves, &state));
+
+        expect_failure("it is slower", || assert!(lying <= honest, "it is slower"));
     }
 
     #[test]

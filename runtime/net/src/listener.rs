@@ -301,6 +301,8 @@ async fn read_some(stream: &mut TcpStream) -> Result<Vec<u8>, LinkError> {
 
 #[cfg(test)]
 mod tests {
+    use paddock_known_issue::expect_failure;
+
     use super::*;
 
     #[tokio::test]
@@ -316,5 +318,20 @@ mod tests {
         assert_eq!(handshakes.0.len(), MAX_HANDSHAKES);
         assert!(first_of_flood.await.unwrap_err().is_cancelled());
         assert!(!honest.is_finished());
+    }
+
+    #[tokio::test]
+    async fn a_flood_from_many_addresses_pushes_out_no_honest_handshake() {
+        let mut handshakes = Handshakes::default();
+        let stalled = || tokio::spawn(std::future::pending::<()>()).abort_handle();
+        let honest = IpAddr::from([10, 0, 0, 1]);
+        handshakes.add(honest, stalled());
+
+        for [high, low] in (0_u16..).take(MAX_HANDSHAKES).map(u16::to_be_bytes) {
+            handshakes.add([10, 1, high, low].into(), stalled());
+        }
+
+        let is_kept = handshakes.0.iter().any(|&(from, _)| from == honest);
+        expect_failure("it is pushed out", || assert!(is_kept, "it is pushed out"));
     }
 }

@@ -1,0 +1,46 @@
+//! What a gateway that is broken into can hold up, by saying what a slow, cut-off or old one would say.
+
+mod cluster;
+
+use std::time::Duration;
+
+use cluster::*;
+use paddock_health::reason_not_to_stop;
+use paddock_known_issue::expect_failure;
+use paddock_membership::*;
+use paddock_types::Peer;
+
+#[test]
+fn a_gateway_that_never_accounts_for_its_writes_does_not_hold_up_a_roll_for_ever() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let process = cluster.hello("g1", 1);
+    cluster.open(process).unwrap();
+    let report = &mut cluster.reports.entry(Peer::Gateway(process.gateway)).or_default().report.gateway;
+    (report.lag, report.hints_owed) = (Duration::MAX, 1);
+    for node in ["n1", "n2", "n3"] {
+        cluster.store(node).compared_within = Some(seconds(1));
+    }
+
+    let waited = cluster.state.settings().grace * 100;
+    let refusal = reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(1), waited);
+
+    expect_failure("it is held up", || assert!(refusal.is_none(), "it is held up"));
+}
+
+#[test]
+fn a_gateway_that_claims_an_old_program_does_not_hold_the_format_back_for_ever() {
+    let [honest, lying] = [Format::NEWEST, Format::FIRST].map(|claimed| {
+        let mut cluster =
+            Cluster::founded_with(Settings { format: Format::FIRST, ..Settings::default() }, 3, 3);
+        let gateway = Peer::Gateway(cluster.hello("g1", 1).gateway);
+        let nodes = ["n1", "n2", "n3"].map(|name| (Peer::Node(id(name)), Format::NEWEST));
+        for (peer, format) in nodes.into_iter().chain([(gateway, claimed)]) {
+            cluster.reports.entry(peer).or_default().report.format = format;
+        }
+        cluster.run_for(cluster.state.settings().grace * 2);
+        cluster.state.format()
+    });
+
+    assert_eq!(honest, Format::NEWEST);
+    expect_failure("it is held back", || assert!(lying == honest, "it is held back"));
+}
