@@ -61,11 +61,10 @@ as through a tunnel, must leave `remember` out of `admin.toml`.
 - **A token without a name admits further hosts** until it expires or is withdrawn. Each gateway that it admits has the bounds above to itself, and stays in
   `paddock gateway list`. If a name is taken that you did not expect to be, revoke it before you use `--name` for it. A newer node token also admits a host under
   the name of a node that has enrolled but never run.
-- **A node that is behind does not know of a revocation** or a detachment, such as one that is cut off or has an empty drive. So without a quorum, a node answers only an admin who can also read a node's credential, and tells others only which voters are silent.
+- **A node that is behind does not know of a revocation,** such as one that is cut off or has an empty drive. So without a quorum, a node answers only an admin who can also read a node's credential, and tells others only which voters are silent.
   `force-quorum` always needs that credential. Commands look for `node.pem` beside `admin.toml`, or for the file that `node_credential` names there.
   A node that is behind also takes entries and blocks from a revoked node, as a gateway that is cut off takes entries. No process that has applied the revocation gets false events from it, and it stops as having
-  [another history](../docs/runbooks.md#two-histories) if its own lacks the revocation. But it can pass on false blocks, and give a false state to any standalone gateway, and to a node that starts or is far behind.
-  As a voter it can also undo the first events after the revocation, if the leader dies just as it commits those.
+  [another history](../docs/runbooks.md#two-histories) if its own lacks the revocation. Its state is compared too, by a digest that it makes at the revocation. But it can pass on false blocks.
   So a stolen node credential is harmless only once every process has heard of its revocation. `credential revoke` waits for the running nodes, and names those that have not heard.
   To tell a node that is away, stop it, copy another node's `revoked-` file to the same place on its host, and start it. If the thief may have reached it already, wipe it instead.
 - **An admin or a gateway that has never heard of a node's revocation can believe that node**, if it does not know three voters and no other node answers within a second. A program that embeds Paddock keeps no list, and goes by the number of its contacts.

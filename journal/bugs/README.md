@@ -7,6 +7,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 ## Open
 
 - [A Cinder attachment that fails half-way leaves its token](failed-cinder-attachment-leaves-its-token.md)
+- [A deleted Kubernetes volume keeps its nightly snapshots for good (open)](deleted-volume-keeps-its-nights.md)
 - [A request that is repeated long afterwards can take effect twice (open)](forgotten-request-takes-effect-twice.md)
 - [A node that is killed cannot restart while one of its devices hangs](killed-node-waits-for-a-hung-device.md)
 - [A store does not start if two pages at its log's end cannot be read](unreadable-end-of-the-log-stops-a-store.md)
@@ -17,7 +18,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open in part
 
-- [A deleted Kubernetes volume kept its nightly snapshots for good](deleted-volume-keeps-its-nights.md)
 - [One hypervisor could hang the gateway of all its host's guests](hypervisor-hangs-its-gateway.md)
 - [Cinder left a host its token when it had two attachments](cinder-leaves-a-shared-token.md)
 - [`accept-loss` cut guests off although nothing was lost](accept-loss-cuts-off-with-nothing-lost.md)
@@ -150,6 +150,7 @@ These files still tell of an open case, whose test now passes.
 - [A waiting write reserved its space once for each id of its layer](reservation-counts-once-for-each-id.md)
 - [Seeds passed although a snapshot vanished, or could not be opened](seeds-miss-a-vanished-snapshot.md)
 - [A drive that had been swapped was not found once its path changed](swapped-drive-is-not-found.md)
+- [A node that had missed a detachment let any gateway read the disk](node-that-is-behind-serves-a-detached-disk.md)
 - [A token could be made for a revoked gateway](token-for-a-revoked-gateway.md)
 - [The trash was purged before its time, with no warning](trash-is-purged-early.md)
 - [Acknowledged writes vanished after a disk was renamed during a background job](two-workers-serve-a-renamed-disk.md)

@@ -27,9 +27,9 @@ Another test found two faults in that. A late repeat of the request got the reme
 And one disk whose oldest night was being read cost every disk its night. Such a disk is now refused by itself.
 The tests are `a_late_repeat_of_a_night_makes_no_room_in_the_quota_again` and `a_reader_of_an_old_night_costs_only_its_own_disk_the_new_one_in_a_full_quota`.
 
-The same review shed a ceiling by cloning the disk, removing it, and giving the clone its name. A clone that the project makes now gets its origin's ceiling, through the event `ProjectCreation`.
-That narrows the promise that a clone inherits no limits, which still holds for an operator's clones and for a project's own limits. Refusing the clone would have kept it whole, and failed Kubernetes's and Cinder's clones of such disks.
-A project's blank disk has no limits, since no operator has set any for it.
+The same review shed a ceiling by cloning the disk, removing it, and giving the clone its name. We gave a project's clone its origin's ceiling, through the event `ProjectCreation`, and that was a mistake.
+It broke the promise that a clone inherits no limits, as a review of the promises found. It also guarded nothing, since the project can copy its data to a blank disk. A ceiling binds one disk.
+`PrivateCreation` has replaced that event, which stays so that stored logs replay.
 
 ## Cost
 
@@ -38,4 +38,4 @@ Limits and snapshots from before format 3 have no known author: such a limit is 
 
 ## Test
 
-*cluster* `a_project_can_lower_the_limits_that_an_operator_set_and_cannot_lift_them`, `a_project_does_not_shed_an_operator_s_limits_by_cloning_the_disk` and `no_way_of_adding_bytes_passes_a_quota`; *membership* `a_project_s_snapshots_and_trash_count_against_its_quota_until_they_are_gone`.
+*cluster* `a_project_can_lower_the_limits_that_an_operator_set_and_cannot_lift_them`, `a_project_s_clone_is_private_and_inherits_no_limits` and `no_way_of_adding_bytes_passes_a_quota`; *membership* `a_project_s_snapshots_and_trash_count_against_its_quota_until_they_are_gone`.

@@ -11,7 +11,7 @@ A new disk had `Access::Anyone`. A token kept other clients from opening it, but
 
 ## Fix
 
-A project's credential makes disks by the new event `ProjectCreation`, which gives them `Access::Private`. The replicas answer only a gateway that has a key on record for such a disk, is its migration's destination, or is trusted by the project.
+A project's credential makes disks by the new event `PrivateCreation`, which gives them `Access::Private`. The replicas answer only a gateway that has a key on record for such a disk, is its migration's destination, or is trusted by the project.
 Only those last two can put a key on record themselves. A snapshot's token shows its host that snapshot and the layers beneath it. Removing a host's last token fences it.
 
 | Other cure | Why not |

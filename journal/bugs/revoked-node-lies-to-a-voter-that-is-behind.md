@@ -40,31 +40,41 @@ A witness that a third node accuses does not count, or the liar could accuse all
 - Any second node's word would not do: a zone that is cut off with the liar has several nodes that know nothing.
 - The first version also doubted a process that had just started with no state. `a_gateway_starts_and_looks_a_disk_up_while_any_one_node_runs` failed. Such a process has just asked, so it now doubts only once it has had a lease.
 
+Two ways round those rules were then staged, and a third was found by reading. All are closed:
+
+- **False entries or a false snapshot, followed by the true revocation.** The voter's records were true and its state was not, and it gave that to gateways. The leader now adds `DigestState` to an entry that may revoke a node.
+  Each node then digests its whole state at that entry's end, and the digest becomes part of the record that messages compare. No snapshot takes a process past its sender's revocation, so the liar cannot dictate it.
+  A gateway with no state has nothing to compare. If its first excerpt has revoked a node and has three voters, it waits until a second node shows the same digest.
+- **An empty entry of a high term after the revocation,** which won an election if the leader died just as it committed the next events. We had argued that no election can tell, and that the voter cannot refuse the entry, since an honest leader may need it to commit its own revocation.
+  The second half was wrong: another voter can commit that. A voter now takes a later term's entries only up to the revocation of their sender, and then ignores it as a leader or candidate. If the rest are no majority, the revocation would have ended the quorum anyway.
+- **False blocks without end.** A replica without a lease refused requests, but still took the answers to its own resyncs. It now treats those as refusals.
+
+| Other cure | Why not |
+| --- | --- |
+| A running digest of the entries. | A false snapshot can copy it. |
+| The leader puts its digest into the event, and a node stops if its own differs. | One leader with damaged memory would stop every node, again at each start. |
+| Digest the state where the event stands in its entry. | The liar can add an event after it. The tests have that lie. |
+| A second node confirms every entry. | That is a round trip for every epoch at every process, and three voters could not go on with two. |
+
+The digest leaves out the words of refusals and of the epoch's cause, and empty tables, so that a later program replays a log to the same one. `the_digest_of_a_stored_state_never_changes` guards that.
+
 ## What remains
 
 A revoked node can still give false entries, a false snapshot or false blocks to a process that is cut off or paused, while its lease lasts. With three voters, a revoked voter can do so to a node that reaches no other.
-A process that was misled so, or before the revocation, can pass that on.
 
-No rule can keep that node from believing it. Take a second run in which nobody is revoked, and the sender is honest, and the only node in reach. The receiver has the same drive, and gets the same bytes. It must install them there: with three voters, the two may be
-the whole quorum (`a_voter_that_is_behind_cannot_tell_a_revoked_node_from_the_only_one_that_it_can_reach`). The same two runs show that it must pass them on to another node that has missed the revocation.
+No rule can keep that process from believing it. Take a second run in which nobody is revoked, and the sender is honest, and the only node in reach. The receiver has the same drive, and gets the same bytes. It must install them there: with three voters, the two may be
+the whole quorum (`a_voter_that_is_behind_cannot_tell_a_revoked_node_from_the_only_one_that_it_can_reach`). With more voters, any confirmation is older than the message that it admits, and the revocation can fall between the two. The lease is that span.
 
-The fix above was then attacked, and two ways round it were staged. Neither gives a false event to a process that has applied the revocation.
-
-1. **False entries or a false snapshot from before the revocation,** followed by the true revocation. The voter's records are then true, and its state is not. It runs on, and gives that state to a process that starts or is far behind.
-   If that voter is the only node in reach, no rule helps: in a second run the false entries are the true ones, and both processes get the same bytes. If others are in reach, the receiver could have the snapshot confirmed by a second node.
-   That was not built. Nodes keep no earlier states, so it needs a digest of the whole state at a position that two of them agree on beforehand. A digest of the entries would not do, since a false snapshot can copy it.
-2. **An empty entry of a high term after the revocation,** if the leader dies just as it commits the first events after that. No voter then knows that those are committed, so the misled one is elected, and they are lost.
-   The voter cannot refuse the empty entry, since an honest leader may need it to commit its own revocation. And with seven voters no rule can choose. A has led, and committed L's revocation. C and D have A's next entry, and B and E
-   have L's empty one. Those four are left, and must go on. In one run F had A's entry, which was committed, and L lied. In the other L had not heard of any commit, was elected by B, E and F, and committed the empty entry with them.
-   The four have the same drives in both runs, and each run needs the other entry. With other numbers of voters an election that compared all their logs might tell. That was not built.
-
-Nothing keeps a node from passing on false blocks, which have no signature. And a misled node that believes in a quorum stops those that have none when it meets them, as any [other history](../../docs/runbooks.md#two-histories) does.
+Such a process can pass false entries to another that lacks the revocation, or to a node that starts empty. Each of them stops when it meets a node with a quorum, at the latest once it has applied the revocation.
+False blocks have no signature, so they spread like those that the node wrote before it was revoked. And a misled node that believes in a quorum stops those that have none when it meets them, as any [other history](../../docs/runbooks.md#two-histories) does.
 Frames that were read already are checked by their serial alone, so a credential that is revoked only [by its basis](unused-credential-escapes-revocation.md) can get a few more through. These three were found by reading.
-
 
 The operator has two ways out. A node that is given another's `revoked-` file before it starts refuses the credential even when it is alone. And one that may have been lied to can be wiped before it is let back.
 
 ## Cost
+
+An entry that revokes a node has each node encode and hash its state on the control thread, and again if it replays that entry. That was not timed in a large cluster. A node whose state differs for any other reason stops then too.
+A node without a lease fetches no blocks. A voter that is elected just before its own revocation is committed costs one more election.
 
 A process that returns takes one more round trip, or 0.2 s if no second node has a lease and a voter is silent. A gateway without a lease gets no excerpt from a node that is alone.
 While the liar talks to a node that reaches only one other, each of the two accuses the other, and that node waits. Two messages need format 3.
@@ -88,8 +98,10 @@ That false events are not passed on: `a_node_that_knows_of_a_revocation_gets_no_
 
 The second word: `a_voter_whose_lease_has_ended_believes_no_revoked_node_that_it_hears_alone` and `a_gateway_whose_lease_has_ended_takes_no_excerpt_that_no_second_node_confirms`.
 
-What remains is in `a_voter_that_is_behind_installs_no_entry_that_a_revoked_node_calls_committed`, `a_gateway_that_starts_gets_no_false_state_from_a_voter_that_was_misled_before_the_revocation` and
-`an_empty_entry_of_a_revoked_node_does_not_replace_one_whose_leader_died_as_it_was_committed`, which are expected to fail.
+The digest: `a_voter_that_was_misled_before_the_revocation_is_stopped`, and the two tests of gateways beside it. The empty entry: `an_empty_entry_of_a_revoked_node_does_not_replace_one_whose_leader_died_as_it_was_committed`.
+The blocks: `a_replica_takes_no_blocks_from_another_while_it_has_no_lease`. All five were seen to fail without their fixes. No lying node was staged with real processes, since that takes a patched program.
+
+What remains is in `a_voter_that_is_behind_installs_an_entry_that_a_revoked_node_calls_committed` and `one_of_three_voters_whose_lease_has_ended_does_not_believe_another_that_is_revoked`, which are expected to fail.
 
 ## Attack
 

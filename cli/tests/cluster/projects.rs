@@ -8,6 +8,7 @@ use paddock_admin_types::{
     AuditEntry, Disk, IssuedAttachment, ListedCredential, ListedToken, Project, Status, Token,
 };
 use paddock_dev::Options;
+use paddock_known_issue::expect_failure;
 use paddock_load::Client;
 use serde::de::DeserializeOwned;
 
@@ -267,19 +268,20 @@ fn a_nightly_job_makes_room_in_a_full_quota_but_removes_nothing_in_vain() {
 }
 
 #[test]
-fn a_project_does_not_shed_an_operator_s_limits_by_cloning_the_disk() {
+fn a_project_s_clone_is_private_and_inherits_no_limits() {
     let rig = small();
     rig.run("disk create web 16M --label project=shop");
     rig.run("disk limit web --operations 100");
 
     let shop = Limited::join(&rig, "shop-script", "--project shop");
-    for line in ["clone web first", "snapshot first now", "clone first@now copy", "limit copy --none"] {
+    for line in ["clone web first", "snapshot first now", "clone first@now copy"] {
         shop.run(&format!("disk {line}"));
     }
     rig.run("disk clone web of-the-operator");
 
     let limit = |name| rig.admin().disk(name).unwrap().limits.operations_per_second;
-    assert_eq!([limit("first"), limit("copy"), limit("of-the-operator")], [limit("web"), limit("web"), None]);
+    assert_eq!([limit("first"), limit("copy"), limit("of-the-operator")], [None; 3]);
+    assert!(rig.admin().disk("first").unwrap().private);
 }
 
 #[test]
@@ -327,6 +329,40 @@ fn an_absent_gateway_whose_last_credential_was_revoked_by_its_serial_gets_no_tok
     rig.run(&format!("credential revoke gateway g1 --through {} --force --yes", later.serial));
 
     assert_refused(rig.command("attachment create web --host g1"), "host_revoked");
+}
+
+#[test]
+fn a_running_gateway_whose_last_credential_was_revoked_by_its_serial_gets_no_token() {
+    let rig = small();
+    rig.run("disk create web 16M");
+    let later: Token = rig.json("token create --role gateway --name hv-1");
+    rig.run(&format!("credential revoke gateway g1 --through {} --force --yes", later.serial));
+
+    assert_refused(rig.command("attachment create web --host g1"), "host_revoked");
+}
+
+#[test]
+fn a_project_does_not_learn_the_name_of_another_s_disk() {
+    let rig = small();
+    rig.run("disk create merger 16M --label project=bank");
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+
+    let is_free = shop.command("disk create merger 16M").output().unwrap().status.success();
+
+    expect_failure("the name shows", || assert!(is_free, "the name shows"));
+}
+
+#[test]
+fn a_client_of_a_gateway_that_two_projects_trust_opens_the_disks_of_only_one() {
+    let rig = small();
+    let clients = ["shop", "bank"].map(|project| {
+        let admin = Limited::join(&rig, project, &format!("--project {project}"));
+        admin.run("project trust g1");
+        admin.run(&format!("disk create {project} 16M"));
+        Client::open(&rig.uri(project), rig::WAIT_TIMEOUT)
+    });
+
+    expect_failure("it has both", || assert!(clients.iter().any(Result::is_err), "it has both"));
 }
 
 #[test]

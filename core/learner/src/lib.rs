@@ -34,6 +34,7 @@ mod config;
 mod drives;
 mod excerpt;
 mod fetcher;
+mod first_state;
 mod fork;
 mod gateway;
 mod learner;

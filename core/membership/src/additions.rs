@@ -3,8 +3,9 @@
 //! Encodings are positional, so the fields of format 2 never change. From [`Format::THIRD`] on, a list of tables
 //! follows them. Each table begins with its kind, so a state that was stored without some kind still opens.
 
-use std::fmt;
 use std::marker::PhantomData;
+use std::sync::Arc;
+use std::{fmt, mem};
 
 use imbl::{OrdMap, OrdSet};
 use paddock_types::{DiskId, GatewayId, NodeId, Position};
@@ -13,6 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::logged_floors::LoggedFloors;
 use crate::lost_entries::LostEntries;
+use crate::node_revocations::StateDigests;
 use crate::owners::LossesByDisk;
 use crate::{Format, Limits, Session, State};
 
@@ -32,10 +34,11 @@ pub(crate) struct Additions {
     pub(crate) boot_ids: OrdMap<NodeId, (Session, String)>,
     /// Unlike a revocation, this outlasts the guest's process, a renaming and a plain readmission.
     pub(crate) lost_guests: LossesByDisk,
+    pub(crate) state_digests: StateDigests,
 }
 
 /// One field of [`Additions`], as it is encoded. A new kind goes last.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 enum Table {
     LostEntries(LostEntries),
     Ceilings(OrdMap<DiskId, Limits>),
@@ -45,6 +48,7 @@ enum Table {
     Floors(OrdMap<DiskId, LoggedFloors>),
     BootIds(OrdMap<NodeId, (Session, String)>),
     LostGuests(LossesByDisk),
+    StateDigests(StateDigests),
 }
 
 impl Additions {
@@ -58,6 +62,7 @@ impl Additions {
             lost_guests,
             floors,
             boot_ids,
+            state_digests,
         } = self.clone();
         vec![
             Table::LostEntries(lost_entries),
@@ -68,6 +73,7 @@ impl Additions {
             Table::Floors(floors),
             Table::BootIds(boot_ids),
             Table::LostGuests(lost_guests),
+            Table::StateDigests(state_digests),
         ]
     }
 
@@ -81,6 +87,7 @@ impl Additions {
             Table::LostGuests(table) => self.lost_guests = table,
             Table::LostTokens(table) => self.lost_tokens = table,
             Table::BootIds(table) => self.boot_ids = table,
+            Table::StateDigests(table) => self.state_digests = table,
         }
         self
     }
@@ -96,6 +103,20 @@ struct BaseOf<'a>(#[serde(with = "State")] &'a State);
 /// A state and another value. The value is encoded after the fields of format 2, where a program of that format expects it.
 #[derive(Debug)]
 pub struct StateWith<S, T>(pub S, pub T);
+
+impl State {
+    /// Bytes that are the same for one history in every program. So they lack the empty tables, which an earlier
+    /// program may not know, and the words of the epoch's cause and of refusals, which a later one may change.
+    pub(crate) fn stable_encoding(&self) -> Vec<u8> {
+        let (mut tables, empty) = (self.additions.tables(), Additions::default().tables());
+        tables.retain(|table| !empty.contains(table));
+        let mut state = self.clone();
+        Arc::make_mut(&mut state.record).cause.clear();
+        let outcomes = mem::take(&mut state.outcomes);
+        postcard::to_stdvec(&(BaseOf(&state), outcomes.without_reasons(), tables))
+            .expect("writing to memory cannot fail")
+    }
+}
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

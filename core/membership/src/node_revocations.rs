@@ -3,6 +3,9 @@
 //! A revoked node can write any entry, with a true entry's id, and give it to a process that has missed the
 //! revocation. But it cannot make that process record the revocation and listen on. So two processes compare these
 //! records before one takes entries from the other.
+//!
+//! The liar could also give false entries or a false snapshot first, and then its true revocation. So each node adds a
+//! digest of its own whole state to the record, which no message can dictate.
 
 use std::collections::BTreeMap;
 
@@ -11,13 +14,16 @@ use paddock_types::{NodeId, Position};
 use ring::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Entry, Event, State};
+use crate::{Command, Entry, Event, Format, Proposal, State};
 
 pub(crate) const NODE_PREFIX: &str = "node/";
 
 /// Stands for all revocations of nodes up to some position. The default stands for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RevocationDigest(Option<[u8; 16]>);
+
+/// The digest of the whole state just after each entry that has revoked a node, and has an [`Event::DigestState`].
+pub(crate) type StateDigests = OrdMap<Position, [u8; 16]>;
 
 /// Only the revocations are encoded. A forged snapshot could otherwise have the true digest, and spare its forger.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,15 +54,21 @@ impl NodeRevocations {
 
     fn push(&mut self, revocation: NodeRevocation) {
         let NodeRevocation { position, node, through } = revocation;
-        let mut hash = Context::new(&SHA256);
-        hash.update(&self.history.back().and_then(|(_, digest)| digest.0).unwrap_or_default());
-        for number in [position.0, node.0.into(), through] {
-            hash.update(&number.to_le_bytes());
-        }
-        self.history.push_back((revocation, RevocationDigest(hash.finish().as_ref().first_chunk().copied())));
+        let earlier = self.history.back().and_then(|(_, digest)| digest.0).unwrap_or_default();
+        let numbers = [position.0, node.0.into(), through].map(u64::to_le_bytes);
+        let digest = digest_of(&[&earlier, numbers.as_flattened()]);
+        self.history.push_back((revocation, RevocationDigest(Some(digest))));
         let highest = self.through.entry(node).or_default();
         *highest = through.max(*highest);
     }
+}
+
+fn digest_of(parts: &[&[u8]]) -> [u8; 16] {
+    let mut hash = Context::new(&SHA256);
+    for part in parts {
+        hash.update(part);
+    }
+    *hash.finish().as_ref().first_chunk().expect("16 of 32 bytes")
 }
 
 impl From<Vec<NodeRevocation>> for NodeRevocations {
@@ -76,10 +88,28 @@ impl From<NodeRevocations> for Vec<NodeRevocation> {
 }
 
 impl State {
-    /// The nodes' revocations up to and including `position`.
+    /// The nodes' revocations up to and including `position`, and the states to which they led.
     pub fn revocations_at(&self, position: Position) -> RevocationDigest {
         let mut history = self.credentials.node_revocations().history.iter();
-        history.rfind(|(it, _)| it.position <= position).map(|&(_, digest)| digest).unwrap_or_default()
+        let records = history.rfind(|(it, _)| it.position <= position).and_then(|(_, digest)| digest.0);
+        RevocationDigest(match self.additions.state_digests.get_prev(&position) {
+            Some((_, state)) => Some(digest_of(&[&records.unwrap_or_default(), state])),
+            None => records,
+        })
+    }
+
+    /// Whether the leader must add an [`Event::DigestState`] to the next entry, which has these proposals.
+    pub fn needs_digest_after(&self, proposals: &[Proposal]) -> bool {
+        self.format() >= Format::THIRD && proposals.iter().any(self.revocation_test())
+    }
+
+    /// Ends an entry that has an [`Event::DigestState`].
+    pub(crate) fn record_digest(&mut self) {
+        let last = self.credentials.node_revocations().history.back();
+        if last.is_some_and(|(it, _)| it.position == self.position) {
+            let digest = digest_of(&[&self.stable_encoding()]);
+            self.additions.state_digests.insert(self.position, digest);
+        }
     }
 
     /// Each with the serial through which its credentials were revoked.
@@ -110,22 +140,27 @@ impl State {
         &self,
         entries: impl IntoIterator<Item = &'a Entry>,
     ) -> Option<Position> {
+        let mut may_revoke = self.revocation_test();
+        let later = entries.into_iter().filter(|entry| entry.position > self.position);
+        let revoking = later.filter(|entry| entry.proposals.iter().any(&mut may_revoke));
+        revoking.map(|entry| entry.position).min()
+    }
+
+    /// Tells of each proposal whether it may revoke a node, if it follows any of those that were tested before.
+    fn revocation_test(&self) -> impl FnMut(&Proposal) -> bool {
         let mut newcomers = BTreeMap::new();
         // A node that shows another credential revokes its former hosts.
-        let mut has_changed = |node, serial| {
+        let mut has_changed = move |node, serial| {
             let known = self.member(node).map(|member| member.serial);
             serial != known.unwrap_or_else(|| *newcomers.entry(node).or_insert(serial))
         };
-        let mut may_revoke = |event: &Event| match event {
+        move |proposal| match &proposal.event {
             Event::Command(Command::Revoke { subject, .. } | Command::RevokeAll { subject, .. }, _) => {
                 subject.starts_with(NODE_PREFIX)
             }
             &Event::Supersede { node, serial } => has_changed(node, serial),
             Event::Arrive(arrival) => has_changed(NodeId::of(&arrival.name), arrival.serial),
             _ => false,
-        };
-        let later = entries.into_iter().filter(|entry| entry.position > self.position);
-        let revoking = later.filter(|entry| entry.proposals.iter().any(|it| may_revoke(&it.event)));
-        revoking.map(|entry| entry.position).min()
+        }
     }
 }

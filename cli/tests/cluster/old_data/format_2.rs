@@ -2,6 +2,7 @@
 
 use std::{fs, iter};
 
+use paddock_membership::{Command, Entry, Event, Format, Proposal, ProposalId};
 use serde_json::Value;
 
 use super::{assert_unchanged, checksum, reserve_addresses, shell, unpack};
@@ -50,6 +51,29 @@ fn all_that_was_stored_in_format_2_opens_whole() {
     }
     rig.run("scrub");
     assert_eq!(rig.total(&rig.nodes(), REPAIRED_BYTES), 0);
+
+    // A node whose state differed from the others' would now stop.
+    rig.run("credential revoke node former --force --yes");
+    rig.settle();
+}
+
+/// A node that replayed its log to another digest would stop, as having another history.
+#[test]
+fn the_digest_of_a_stored_state_never_changes() {
+    let log = fs::read(unpack("format-2").path().join("n1/data/events")).unwrap();
+    let mut state = paddock_consensus::recorded_view(&log).unwrap().unwrap().state().clone();
+    let revocation =
+        Event::command(Command::Revoke { subject: "node/n4".into(), through: 1 }, state.position());
+    let events = (1..).zip([Event::RaiseFormat(Format::THIRD), revocation, Event::DigestState]);
+    let proposals = events.map(|(id, event)| Proposal { id: ProposalId(id), event }).collect();
+
+    let applied = state.apply(&Entry { position: state.position().next(), term: 1, proposals });
+
+    assert!(applied.outcomes.iter().all(|(_, outcome)| outcome.is_ok()));
+    assert_eq!(
+        format!("{:x?}", state.revocations_at(state.position())),
+        "RevocationDigest(Some([bf, ca, 54, 6e, a9, 79, 20, ec, 4a, 64, a0, 60, 1d, ae, 2a, e6]))"
+    );
 }
 
 /// A later release may show more fields.

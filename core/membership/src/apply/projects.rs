@@ -17,22 +17,37 @@ impl Change<'_> {
         self.state.check_quotas(&before.0, command).inspect_err(|_| (*self.state, self.causes) = before)
     }
 
-    /// Applies an [`Event::ProjectCreation`](crate::Event::ProjectCreation).
-    pub(super) fn create_for_project(&mut self, command: &Command, from: &Provenance) -> Outcome {
-        let ceiling = command.disk().and_then(|origin| self.state.additions.ceilings.get(&origin).copied());
+    /// Applies an [`Event::PrivateCreation`](crate::Event::PrivateCreation).
+    pub(super) fn create_private(&mut self, command: &Command, from: &Provenance) -> Outcome {
         self.strict_command(command, from)?;
-        for name in command.names_of_new_disks() {
-            let Some(id) = self.state.disk_named(name).map(|disk| disk.id) else { continue };
+        for id in self.disks_made_by(command) {
             let disk = self.disk_mut(id);
             if disk.access == Access::Anyone {
                 disk.access = Access::Private;
             }
-            if let Some(limits) = ceiling {
-                disk.limits.set(limits);
+        }
+        Ok(())
+    }
+
+    /// Applies an [`Event::ProjectCreation`](crate::Event::ProjectCreation).
+    pub(super) fn create_with_ceiling(&mut self, command: &Command, from: &Provenance) -> Outcome {
+        let ceiling = command.disk().and_then(|origin| self.state.additions.ceilings.get(&origin).copied());
+        self.create_private(command, from)?;
+        if let Some(limits) = ceiling {
+            for id in self.disks_made_by(command) {
+                self.disk_mut(id).limits.set(limits);
                 self.set_ceiling(id, limits);
             }
         }
         Ok(())
+    }
+
+    fn disks_made_by(&self, command: &Command) -> Vec<DiskId> {
+        command
+            .names_of_new_disks()
+            .into_iter()
+            .filter_map(|name| Some(self.state.disk_named(name)?.id))
+            .collect()
     }
 
     pub(super) fn set_trust(&mut self, project: &str, host: GatewayId, is_trusted: bool) -> Outcome {

@@ -54,7 +54,7 @@ impl State {
         if !is_about_disks || self.format() < Format::THIRD {
             Event::Command(command, from)
         } else if is_of_project && !command.names_of_new_disks().is_empty() {
-            Event::ProjectCreation(command, from)
+            Event::PrivateCreation(command, from)
         } else {
             Event::StrictCommand(command, from)
         }

@@ -55,6 +55,7 @@ impl State {
                 coverage.running_processes = running_processes;
             }
             Part::Revocations(credentials) => self.credentials = credentials,
+            Part::StateDigests(digests) => self.additions.state_digests = digests,
             Part::Host { keys, gateways, subjects } => {
                 keys.put_in(&mut self.owners);
                 self.gateways = gateways;
@@ -124,6 +125,7 @@ impl State {
             Part::Floors(disk, _) => _ = self.additions.floors.remove(&disk),
             Part::LostGuests(disk, _) => _ = self.additions.lost_guests.get_or_insert_default().remove(&disk),
             Part::RevokedKeys(keys) => keys.take_out(&mut self.owners),
+            Part::StateDigests(_) => self.additions.state_digests.clear(),
             Part::Trust(host, _) => _ = self.additions.trust.remove(&host),
         }
     }

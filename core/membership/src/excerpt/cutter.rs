@@ -27,7 +27,7 @@ pub struct Cutter {
     state: State,
     running_processes: usize,
     members: Parts,
-    revocations: (PartId, Bytes),
+    revocations: Parts,
     /// The parts that every excerpt has.
     common: Parts,
     /// These two are made when they are first needed.
@@ -175,8 +175,8 @@ impl Cutter {
 
     fn gather_common(&mut self) {
         self.common.clone_from(&self.members);
-        self.common
-            .extend([Part::cluster(&self.state, self.running_processes).encode(), self.revocations.clone()]);
+        self.common.extend([Part::cluster(&self.state, self.running_processes).encode()]);
+        self.common.extend(self.revocations.clone());
     }
 }
 
@@ -313,6 +313,9 @@ fn encode(parts: &[Part]) -> Parts {
     parts.iter().map(Part::encode).collect()
 }
 
-fn revocations_in(state: &State) -> (PartId, Bytes) {
-    Part::Revocations(state.credentials.revocations()).encode()
+fn revocations_in(state: &State) -> Parts {
+    let digests = Some(state.additions.state_digests.clone()).filter(|it| !it.is_empty());
+    let mut parts = vec![Part::Revocations(state.credentials.revocations())];
+    parts.extend(digests.map(Part::StateDigests));
+    encode(&parts)
 }

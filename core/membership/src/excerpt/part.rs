@@ -15,6 +15,7 @@ use super::Subject;
 use crate::credentials::Credentials;
 use crate::era::EraStart;
 use crate::logged_floors::LoggedFloors;
+use crate::node_revocations::StateDigests;
 use crate::owners::{HostKeys, NameKeys, RevokedKeys};
 use crate::tables::{LayerRecord, SlotRecord};
 use crate::{Access, Disk, Drive, DriveInfo, EpochRecord, GatewayMember, Member, Settings, State};
@@ -73,6 +74,8 @@ pub(super) enum Part {
     Floors(DiskId, LoggedFloors),
     /// The hosts at which a guest has lost the disk, if there are any.
     LostGuests(DiskId, OrdSet<GatewayId>),
+    /// Only a state that has some has this part.
+    StateDigests(StateDigests),
 }
 
 /// A node's drives with these numbers, which look the same to a gateway.

@@ -66,6 +66,15 @@ impl Outcomes {
         records.take_while(move |record| record.position > position)
     }
 
+    /// All of this, except why commands were refused.
+    pub(crate) fn without_reasons(&self) -> impl Serialize {
+        let records = self.oldest_first.iter().map(|id| {
+            let Record { position, time, outcome, command, product } = &*self.by_id[id];
+            (id, position, time, outcome.is_ok(), command, product)
+        });
+        (Vec::from_iter(records), self.complete_after)
+    }
+
     pub(crate) fn remember(&mut self, id: ProposalId, record: Record) {
         let young_since = record.time.saturating_sub(YOUNG_SECONDS);
         let is_old = |record: &Record| record.time <= young_since;
