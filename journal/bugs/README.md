@@ -92,6 +92,7 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [No diff could be exported of a disk whose first block was lost](lost-first-block-stops-every-diff.md)
 - [The Proxmox plugin trusted a dead device, and waited for a dead standby](proxmox-trusts-what-is-left-over.md)
 - [A tenant's writable Cinder volume got a read-only token](tenant-s-writable-volume-is-read-only.md)
 - [`disk flatten` succeeded although a removal had cancelled it](cancelled-flattening-passes-for-done.md)

@@ -270,6 +270,21 @@ fn the_nightly_job_builds_on_no_backup_that_has_been_deleted() {
 }
 
 #[test]
+fn a_diff_is_stored_although_the_disk_s_first_block_has_no_good_copy() {
+    let rig = small_cluster(1);
+    let mut jobs = Jobs::new(&rig);
+    jobs.day_and_night();
+    rig.settle();
+    for replica in rig.replicas("vm", 0).iter() {
+        rig.damage(replica, &[&jobs.guest.image[..4096]]);
+    }
+
+    jobs.day_and_night();
+
+    jobs.assert_every_night_restores();
+}
+
+#[test]
 fn the_scripts_work_at_a_gateway_that_cannot_see_their_processes() {
     let rig = small_cluster(1);
     let mut jobs = Jobs::new(&rig);

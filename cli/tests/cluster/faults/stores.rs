@@ -485,7 +485,7 @@ impl Rig {
     }
 
     /// Flips a byte wherever the node keeps one of these blocks. It is stopped meanwhile, so no cache hides it.
-    fn damage(&self, node: &str, blocks: &[&[u8]]) {
+    pub(crate) fn damage(&self, node: &str, blocks: &[&[u8]]) {
         self.stop(&[node]).unwrap();
         self.flip(node, blocks);
         self.start(&[node]).unwrap();
