@@ -13,6 +13,6 @@ pub(crate) fn cinder_tests(rig: &Rig, file: &str) -> Command {
     pytest.args(["-p", "no:cacheprovider", "--disable-warnings", "--tb=short", "--basetemp"]);
     pytest.arg(rig.dir().join("pytest")).arg(package.join("tests").join(file));
     pytest.env("PYTHONPATH", package).env("PADDOCK", PADDOCK).env("PADDOCK_DEV", rig.dir());
-    pytest.env("RABBITMQ", root.join("target/rabbitmq"));
+    pytest.env("RABBITMQ", root.join("target/rabbitmq")).env("MYSQL", root.join("target/mysql"));
     pytest
 }

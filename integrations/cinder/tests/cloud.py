@@ -1,4 +1,4 @@
-"""A small OpenStack on this machine's loopback address: RabbitMQ, Keystone, Glance and Cinder, each with SQLite."""
+"""A small OpenStack on this machine's loopback address: MySQL, RabbitMQ, Keystone, Glance and Cinder."""
 
 import configparser
 import os
@@ -38,7 +38,7 @@ class Cloud(ExitStack):
         super().__init__()
         self.folder, self.processes = folder, {}
         with ExitStack() as sockets:
-            names = ("epmd", "erlang", "rabbitmq", "keystone", "glance", "cinder")
+            names = ("mysql", "epmd", "erlang", "rabbitmq", "keystone", "glance", "cinder")
             servers = {name: sockets.enter_context(socket.create_server(("127.0.0.1", 0))) for name in names}
             self.ports = {name: server.getsockname()[1] for name, server in servers.items()}
         self.urls = {name: f"http://127.0.0.1:{port}" for name, port in self.ports.items()}
@@ -48,6 +48,7 @@ class Cloud(ExitStack):
 
     def start(self, backend):
         self.start_rabbitmq()
+        self.start_mysql()
         self.start_keystone()
         self.start_glance()
         self.start_cinder(backend)
@@ -73,6 +74,17 @@ class Cloud(ExitStack):
         self.launch("epmd", [prefix / "bin/epmd"], variables)
         self.await_port("epmd")
         self.launch("rabbitmq", [prefix / "lib/rabbitmq/sbin/rabbitmq-server"], variables)
+
+    def start_mysql(self):
+        """SQLite would fail some of Tempest's concurrent requests."""
+        server = [Path(os.environ["MYSQL"]) / "bin/mysqld", "--no-defaults", f"--datadir={self.folder}/mysql"]
+        server += ["--user=root", "--skip-log-bin", "--mysqlx=OFF", "--performance-schema=OFF", "--socket=socket"]
+        subprocess.run([*server, "--initialize-insecure"], check=True)
+        script = self.folder / "databases.sql"
+        script.write_text("".join(f"CREATE DATABASE `{name}`;\n" for name in ("keystone", "glance-api", "cinder")))
+        address = ["--bind-address=127.0.0.1", f"--port={self.ports['mysql']}"]
+        self.launch("mysql", [*server, *address, f"--init-file={script}", "--character-set-server=utf8mb3"], {})
+        self.await_port("mysql")
 
     def start_keystone(self):
         keys = {"key_repository": self.folder / "keys"}
@@ -146,7 +158,7 @@ class Cloud(ExitStack):
     def configure_service(self, name, **sections):
         # The admin plays Nova too, and only a service may end the attachment of an instance.
         tokens = {"auth_type": "password", "interface": "public", "service_token_roles": "admin", **self.login}
-        database = {"connection": f"sqlite:///{self.folder / name}.db?timeout=60"}
+        database = {"connection": f"mysql+pymysql://root@127.0.0.1:{self.ports['mysql']}/{name}"}
         locks = {"lock_path": self.folder}
         self.configure(name, database=database, oslo_concurrency=locks, keystone_authtoken=tokens, **sections)
 

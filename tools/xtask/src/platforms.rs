@@ -15,8 +15,14 @@ const KUBERNETES: [&str; 5] =
     ["kubernetes-server=1.34", "kubernetes-node=1.34", "kubernetes-client=1.34", "etcd", "kubernetes-helm"];
 
 /// What Cinder needs beside it, and the tests of Tempest's.
-const OPENSTACK: [&str; 5] =
-    ["keystone==30.0.0", "glance==33.0.0", "gunicorn", "tempest==47.0.0", "cinder-tempest-plugin==1.23.0"];
+const OPENSTACK: [&str; 6] = [
+    "keystone==30.0.0",
+    "glance==33.0.0",
+    "gunicorn",
+    "pymysql",
+    "tempest==47.0.0",
+    "cinder-tempest-plugin==1.23.0",
+];
 
 #[derive(clap::Args)]
 pub(crate) struct Platforms {
@@ -32,11 +38,11 @@ impl Platforms {
         }
         tools::install_missing(shell)?;
         tools::install_openstack(shell, &OPENSTACK)?;
-        tools::install_from_conda_forge(
-            shell,
-            &shell.current_dir().join("target/rabbitmq"),
-            &["rabbitmq-server=4.2"],
-        )?;
+        for (folder, server) in
+            [("target/rabbitmq", "rabbitmq-server=4.2"), ("target/mysql", "mysql-server=9.6")]
+        {
+            tools::install_from_conda_forge(shell, &shell.current_dir().join(folder), &[server])?;
+        }
         tools::install_packages(shell, PROGRAMS)?;
         let home = std::env::home_dir().ok_or("there is no home folder")?;
         tools::install_from_conda_forge(shell, &home.join(".cache/paddock/kubernetes"), &KUBERNETES)?;
