@@ -234,10 +234,11 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
 
 def _is_read_only(volume: Volume, connector: Json) -> bool:
     """Cinder also says `ro` if a volume's flag was set to False, although it tells Nova to write that volume."""
-    if connector.get("mode") != "ro":
-        return False
-    flag: str | None = Volume.get_by_id(get_admin_context(), volume.id).admin_metadata.get("readonly")
-    return flag != "False"
+    # Only an admin sees the flag. It does not bind Cinder's own copies, which have no attachment.
+    volume = Volume.get_by_id(get_admin_context(), volume.id)
+    if (flag := volume.admin_metadata.get("readonly")) and len(volume.volume_attachment):
+        return bool(flag == "True")
+    return connector.get("mode") == "ro"
 
 
 def _new_disk(volume: Volume) -> Json:

@@ -279,6 +279,13 @@ def test_a_read_only_attachment_cannot_write_and_is_for_one_host_at_a_time(backe
         backend.end(record)
 
 
+def test_a_read_only_volume_cannot_be_written_if_one_call_creates_and_connects_its_attachment(backend, cluster):
+    volume = backend.volume()
+    volume.admin_metadata_update({"readonly": "True"}, False)
+    backend.attachment(volume, "g1")
+    assert not works(cluster.uri(volume.name, "g1"), "write 0 4k")
+
+
 def test_a_volume_whose_read_only_flag_was_cleared_can_be_written(backend, cluster):
     volume = backend.volume()
     volume.admin_metadata_update({"readonly": "False"}, False)
