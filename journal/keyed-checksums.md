@@ -31,7 +31,7 @@ only one of the two sums, and once. So the difference of the sums is uniform, an
 tell a gateway only whether two states of one object have the same digest. They say nothing about a sum with any other object, so each attempt on a slot, or at looking empty, has that same chance.
 
 What is left is the birthday bound. After about 2^32 durable writes to one object, each followed by a query, a gateway can expect to have seen two states of it with one digest. That lets it make the replicas of
-its own disk differ unnoticed, which it can do anyway by sending them different data under one stamp. Reconciliation compares the data, and uses no digests.
+its own disk differ unnoticed, which it can do anyway by sending them different data under one stamp. Reconciliation then compared the data. It now [goes by digests too](powers-of-credentials.md#open).
 
 **How nodes get the key.** Gateways follow the event log, so the key cannot be there. The authority derives it from its signing key, as it does the key of tokens, and puts it into every node's credential.
 A node that is wiped, replaced or enrolled years later gets the same one, with no state to keep. Like the authority it cannot be changed, so a revoked node still knows it.

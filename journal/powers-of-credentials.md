@@ -30,5 +30,5 @@ Each has an expected failure, which [the known issues](../docs/known-issues.md#s
 | A disk that is not private and was never attached is open to every gateway. | A VM must start on any host by its disk's name alone. A hostile gateway asks just as that host's would. Closing such disks would refuse every stopped VM after an upgrade. |
 | A project learns that a name is taken. A gateway's socket ignores projects. | An NBD client names its disk and no project, so names would need a new form, and clients a credential. Tokens on a gateway that is not trusted give the second. |
 | Strangers with many addresses push out handshakes. | Until its handshake ends, an honest client at a new address looks like any of them. Sparing the members' addresses would help neither gateways nor admins. |
-| A revoked node keeps the key of the digests. | Every block's tag and every digest would have to be rewritten under a new key. |
+| A revoked node keeps the key of the digests. | The key is derived from the authority, so this takes a change of the authority, and a rewrite of every block's tag and every digest. A reconciliation that ignored digests after a revocation would not do: a store does not list an object whose digest is that of an empty one. |
 | `credential issue --force` believes one revoked node. | The option exists for when no second node answers, and that host has only its own clock to check the answer by. |

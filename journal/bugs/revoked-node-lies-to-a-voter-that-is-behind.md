@@ -73,7 +73,7 @@ The operator has two ways out. A node that is given another's `revoked-` file be
 
 ## Cost
 
-An entry that revokes a node has each node encode and hash its state on the control thread, and again if it replays that entry. That was not timed in a large cluster. A node whose state differs for any other reason stops then too.
+An entry that revokes a node has each node encode and hash its state on the control thread, and again if it replays that entry. The entry's epoch waits for that. We did not time it, but encoding alone took [0.1 s with 40,000 disks](../group-layer.md), and [1.2 s for a state of 109 MiB](../night.md). A node whose state differs for any other reason stops then too.
 A node without a lease fetches no blocks. A voter that is elected just before its own revocation is committed costs one more election.
 
 A process that returns takes one more round trip, or 0.2 s if no second node has a lease and a voter is silent. A gateway without a lease gets no excerpt from a node that is alone.
