@@ -219,7 +219,7 @@ fn a_node_that_knows_of_a_revocation_gets_no_false_entries_by_way_of_one_that_di
 
 #[test]
 fn a_revoked_node_is_not_heard_beyond_its_revocation_in_any_kind_of_message() {
-    let lies: [fn(&mut Scene); 6] = [
+    let lies: [fn(&mut Scene); 7] = [
         |scene| scene.lie(entries(scene.truth_and_a_lie())),
         |scene| scene.append(scene.truth_and_a_lie()),
         // All these frames were read before the link was closed.
@@ -242,6 +242,12 @@ fn a_revoked_node_is_not_heard_beyond_its_revocation_in_any_kind_of_message() {
             }
         },
         |scene| scene.give_snapshot(&scene.truth_and_a_lie()),
+        // It poses as the leader of the revocation's own term.
+        |scene| {
+            let mut message = scene.append_of(scene.truth_and_a_lie());
+            message.term -= 1;
+            scene.lie(Statement::Raft { message, boot: scene.boot, newcomers: Newcomers::new() });
+        },
     ];
     for (number, lie) in lies.into_iter().enumerate() {
         let mut scene = Scene::ready_for_forgery();
