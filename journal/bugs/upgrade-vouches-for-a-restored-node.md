@@ -10,23 +10,26 @@ The option was taken for the operator's word on this node's log, whatever else c
 
 ## Fix
 
-The command looks for two signs, and vouches only if it finds neither. The node then catches up before it votes, as any with an old drive does.
+The option now vouches only for the nodes that it names: they have no later entries. The note lists them, and no longer lets its node vote. The voter makes a survey, for which all voters that were not named will do,
+as long as no log has an entry from after the upgrade. Otherwise it needs the usual replies, as any voter with an old drive does.
 
-- Another node has switched, and this one has no record of having prepared. Nobody switches before all have prepared, so the copy is from before that. A file in the data folder keeps this for repeats of the command.
-- Another voter accepts connections. A copy from the middle of the upgrade has no sign in its files, but a node can have voted only if others have run.
+A node that has no record of having prepared, although another has switched, is a copy from before the upgrade. It gets no note at all.
 
-An independent check of this file found that a voter whose host was silent counted as stopped. The first cure vouched for nothing then, and still succeeded. A test of that left three nodes without a quorum after an outage of two seconds. The command now fails, and can be repeated.
-A further test found that it then also failed for the silence of the very node that `--without` names, if that had died after the switch. That silence is now expected.
+## What was tried before
+
+The command dialed the other voters, and vouched only if none ran. That missed every voter that had run and was stopped, although its drive could tell.
+It also needed three corrections: a silent host counted as stopped, then made the command succeed without vouching, and then made it fail for the very node that was named. The dials are gone.
 
 ## Cost
 
-A host that reboots before its first start, while another voter runs already, is no longer vouched for. If the cluster needs its vote, that takes `force-quorum`. The command waits up to two seconds for each voter that does not answer.
+The first start after such an upgrade can need every voter that was not named.
 
 ## What remains
 
-The copy is from after the node had prepared, and every other voter is stopped. The node's files are then those of a host that has rebooted before its first start, which must be vouched for, and no process runs that could tell the two apart.
-An older copy that is prepared again before it gets the others' summaries comes to the same.
+The restored node and a named one have committed entries, and no other voter has got any entry since the upgrade. For that, those two must have done without the others.
+The operator has then named the only node with a current log. The remaining drives are just what they would be if that node had died before its first start, which is the case that the option exists for.
+That is [the proof for a forced quorum](two-old-voters-undo-events.md#what-remains), and the same known issue.
 
 ## Tests
 
-`a_node_that_is_restored_from_before_the_upgrade_is_not_vouched_for`, and `a_node_that_is_restored_from_the_middle_of_the_upgrade_is_not_vouched_for`, whose last step is expected to fail.
+`a_node_that_is_restored_from_before_the_upgrade_is_not_vouched_for`, `a_node_that_is_restored_from_the_middle_of_the_upgrade_is_not_vouched_for` and `an_upgrade_s_note_counts_only_while_no_voter_has_a_later_entry`.

@@ -136,7 +136,7 @@ impl StoppedLog {
     }
 
     /// Replaces the log atomically. First it removes the node's notes and its records of heartbeats, which speak of
-    /// the former log. With a `note`, the node may vote at once (voter-recovery rule).
+    /// the former log. The `note` takes their place (voter-recovery rule).
     pub fn replace(
         &mut self,
         (node, credential): (&NodeConfig, &Credential),

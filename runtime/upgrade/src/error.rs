@@ -30,12 +30,6 @@ pub enum Error {
     #[error("the cluster has no node named {0}")]
     UnknownNode(String),
     #[error(
-        "this node has switched, but nothing vouches for its event log: the voter's host at {0} does not answer\n  \
-         next:  bring that host back, and repeat this command before you start any node\n  \
-         or:    if it has died, start the nodes, which may then need `paddock force-quorum`"
-    )]
-    SilentVoter(String),
-    #[error(
         "the summary of {0} does not fit the others\n  \
          next:  repeat the upgrade on {0}, and copy its new summary to every node\n  \
          or:    if its data has gone back in time, add `--without {0}`"

@@ -5,10 +5,8 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::net::TcpStream;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use paddock_consensus::{LogError, Note};
 use paddock_credentials::Credential;
@@ -25,8 +23,6 @@ use crate::staging::{Staged, head_checksums};
 use crate::state::drive_of;
 use crate::store::{Space, Survey};
 use crate::{Error, Options, Plan, Summary, old, plan, record};
-
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A stopped node with old data that has passed the checks. It cannot start for as long as this exists.
 pub struct Node {
@@ -298,25 +294,12 @@ impl Files {
                 self.install(&plan, 0, None)?;
             }
             if let Some(note) = plan.note(self.name(), &options.without)
-                && !self.may_have_voted(&plan, options)?
+                && !self.restored_path().exists()
             {
                 self.install(&plan, 0, Some(note))?;
             }
         }
         Ok(())
-    }
-
-    /// A copy from the middle of the upgrade shows no sign of its age. But a node votes only once others run.
-    fn may_have_voted(&self, plan: &Plan, options: &Options) -> Result<bool, Error> {
-        for (name, address) in plan.addresses() {
-            match address.parse().map(|it| TcpStream::connect_timeout(&it, CONNECT_TIMEOUT)) {
-                Ok(Ok(_)) => return Ok(true),
-                Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {}
-                _ if options.without.contains(name) => {}
-                _ => return Err(Error::SilentVoter(address.into())),
-            }
-        }
-        Ok(self.restored_path().exists())
     }
 
     fn tidy(&self) -> io::Result<()> {

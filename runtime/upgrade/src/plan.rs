@@ -112,21 +112,21 @@ impl Plan {
         paddock_consensus::imported(self.state.clone(), self.term, self.boot.max(own_boot))
     }
 
-    /// Where the voters listen that go on by this plan.
-    pub(crate) fn addresses(&self) -> impl Iterator<Item = (&str, &str)> {
-        let voters = self.state.members().filter(|&(node, _)| self.state.is_voter(node));
-        voters
-            .filter(|(_, it)| !self.without.contains(&it.name))
-            .map(|(_, it)| (it.name.as_str(), it.address.as_str()))
-    }
-
     /// Without the `absent` nodes, too few voters may be left to prove to each other that their logs are current. By naming
-    /// them the operator vouches for this node's log. The plan alone does not: the node may have been restored since it voted.
+    /// them the operator vouches that they have no later entries. The plan alone does not: they may have followed since.
     pub(crate) fn note(&self, node: &str, absent: &BTreeSet<String>) -> Option<Note> {
-        let is_vouched_for = !absent.is_empty() && !absent.contains(node) && !self.without.contains(node);
+        let goes_on = !absent.is_empty() && !absent.contains(node) && !self.without.contains(node);
+        let absent = BTreeSet::from_iter(
+            absent.union(&self.without).map(|it| NodeId::of(it)).filter(|&it| self.state.is_voter(it)),
+        );
         let last = LogId { term: self.term, position: self.state.position() };
         let watermark = LogWatermark { term: self.term, last };
-        is_vouched_for.then(|| Note { watermark, boot: self.boot, newcomers: Default::default() })
+        (goes_on && !absent.is_empty()).then(|| Note {
+            watermark,
+            boot: self.boot,
+            newcomers: Default::default(),
+            absent,
+        })
     }
 }
 

@@ -2,12 +2,8 @@
 
 use std::fs::{self, File};
 use std::iter;
-use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
-
-use paddock_daemon::Config;
-use paddock_known_issue::expect_failure;
 
 use super::{assert_unchanged, reserve_addresses, shell, unpack};
 use crate::rig::{self, Background, Rig};
@@ -102,40 +98,29 @@ fn a_node_that_is_restored_from_before_the_upgrade_is_not_vouched_for() {
     assert_restored_n4_may_not_vote(dir);
 }
 
+/// Only n1 and n3 have the last disk. n3 dies, and n1 is restored while nothing runs.
 #[test]
 fn a_node_that_is_restored_from_the_middle_of_the_upgrade_is_not_vouched_for() {
-    let _turn = reserve_addresses("varied");
-    let scratch = unpack("varied");
-    let dir = scratch.path();
-    prepare_and_copy(dir, "n1 n3 n4", "--without n2");
-    shell(dir, "cp -r n4/data copy");
-    upgrade(dir, "n1 n3 n4", "--without n2");
-    let (mut command, events) = (Command::new(rig::PADDOCK), shell(dir, "cksum n1/data/events"));
-    let running = Background::spawn(command.args(["node", "run", "n1/node.toml"]).current_dir(dir));
-    let address = Config::load(&dir.join("n1/node.toml")).unwrap().node.unwrap().address;
-    rig::until("n1 runs", || {
-        shell(dir, "cksum n1/data/events") != events && TcpStream::connect(address).is_ok()
-    });
-    assert_restored_n4_may_not_vote(dir);
+    let _turn = reserve_addresses("stuck");
+    let scratch = unpack("stuck");
+    let dir = &scratch.path().to_owned();
+    prepare_and_copy(dir, "n1 n2 n3", "");
+    shell(dir, "cp -r n1/data copy");
+    upgrade(dir, "n1 n2 n3", "");
+    shell(dir, r#"sed -i 's/^capacity = .*/capacity = "1G"/' n?/node.toml"#);
+    let rig = Rig::inside(scratch, &rig::options());
+    rig.run("disk create first 4M");
+    rig.stop(&["g1", "n2"]).unwrap();
+    rig.run("disk create last 4M");
+    rig.kill(&["n1", "n3"]).unwrap();
 
-    drop(running);
-    let silent = silence(address);
-    assert!(shell(dir, "! $PADDOCK upgrade n4/node.toml --without n2 2>&1").contains("does not answer"));
-    assert_eq!(shell(dir, "find . -path '*-n4-*/*.voter'"), "");
+    shell(dir, "rm -r n1/data && mv copy n1/data && cp -r n2/data/summaries n1/data");
+    assert!(upgrade(dir, "n1", "--without n3").contains("upgraded n1"));
+    rig.start(&["n1", "n2"]).unwrap();
+    assert!(!rig.attempt("disk create early 4M").status.success(), "n1 has voted");
 
-    drop(silent);
-    expect_failure("n4 may vote at once", || assert_restored_n4_may_not_vote(dir));
-
-    // The node that the operator names as dead need not answer.
-    let _silent = silence(address);
-    upgrade(dir, "n4", "--without n1,n2");
-}
-
-/// A full queue of connections makes the address as silent as one behind a broken link.
-fn silence(address: std::net::SocketAddr) -> std::net::TcpListener {
-    let listener = std::net::TcpListener::bind(address).unwrap();
-    while TcpStream::connect_timeout(&address, std::time::Duration::from_secs(1)).is_ok() {}
-    listener
+    rig.start(&["n3"]).unwrap();
+    rig.run("disk info last");
 }
 
 fn assert_restored_n4_may_not_vote(dir: &Path) {

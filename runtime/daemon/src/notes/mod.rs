@@ -39,6 +39,8 @@ const HEARD: &str = "nodes.heard";
 const CLOCK: &str = "clock.lead";
 /// Far more than there are voters.
 const MAX_NEWCOMERS: usize = 32;
+/// Follows the id of an absent node, in a place that no newcomer takes.
+const ABSENT: u64 = 1;
 const VOTER_WORDS: usize = 9 + 4 * MAX_NEWCOMERS;
 const NO_NOTES: &str = "this node keeps no notes in memory, so a crash will count as a loss of power";
 
@@ -158,28 +160,33 @@ impl VoterNote {
         let newcomer = |&[node, serial, high, low]: &[u64; 4]| {
             Some((NodeId(node.try_into().ok()?), VoterBoot { serial, number: join(high, low) }))
         };
-        let newcomers = rest.as_chunks().0.iter().take(count.try_into().ok()?).map(newcomer);
+        let (newcomers, others) = rest.as_chunks().0.split_at_checked(count.try_into().ok()?)?;
+        let absent = others.iter().filter(|words| words[1] == ABSENT).map(|words| Some(newcomer(words)?.0));
         let note = consensus::Note {
             watermark,
             boot: join(high, low),
-            newcomers: newcomers.collect::<Option<_>>()?,
+            newcomers: newcomers.iter().map(newcomer).collect::<Option<_>>()?,
+            absent: absent.collect::<Option<_>>()?,
         };
         ([cluster, node, serial] == self.owner).then_some(note)
     }
 
     /// `None` empties the note, and so does one that is too long. After an error the process must end.
     pub(crate) fn write(&mut self, note: Option<consensus::Note>) -> io::Result<()> {
-        let Some(consensus::Note { watermark: LogWatermark { term, last }, boot, newcomers }) =
-            note.filter(|note| note.newcomers.len() <= MAX_NEWCOMERS)
+        let Some(consensus::Note { watermark: LogWatermark { term, last }, boot, newcomers, absent }) =
+            note.filter(|note| note.newcomers.len() + note.absent.len() <= MAX_NEWCOMERS)
         else {
             return self.note.empty();
         };
         let ([cluster, node, serial], [high, low], count) = (self.owner, split(boot), newcomers.len() as u64);
         let head = [cluster, node, serial, term, last.term, last.position.0, high, low, count];
-        let mut words = head.into_iter().chain(newcomers.into_iter().flat_map(|(node, boot)| {
-            let [high, low] = split(boot.number);
-            [node.0.into(), boot.serial, high, low]
-        }));
+        let mut words = head
+            .into_iter()
+            .chain(newcomers.into_iter().flat_map(|(node, boot)| {
+                let [high, low] = split(boot.number);
+                [node.0.into(), boot.serial, high, low]
+            }))
+            .chain(absent.into_iter().flat_map(|node| [node.0.into(), ABSENT, 0, 0]));
         self.note.write::<VOTER_WORDS>(std::array::from_fn(|_| words.next().unwrap_or_default()))
     }
 }

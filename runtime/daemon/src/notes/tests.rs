@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::sync::atomic::AtomicI64;
@@ -13,6 +13,7 @@ const LOG: consensus::Note = consensus::Note {
     watermark: LogWatermark { term: 7, last: LogId { term: 6, position: Position(40) } },
     boot: (5 << 64) + 8,
     newcomers: BTreeMap::new(),
+    absent: BTreeSet::new(),
 };
 const COMMITS: Watermark = Watermark { boot: Epoch(3), commits: 12, store: StoreId(9) };
 const NOBODY: u32 = 65534;
