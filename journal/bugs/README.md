@@ -24,7 +24,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A corrupt log needed `force-quorum` if the blackout came just after an event](corrupt-log-just-after-an-event.md)
 - [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
 - [A bit that flipped between two checks reached the guest](flipped-bit-reaches-the-guest.md)
-- [The hold on the format lapses with its one node](hold-on-the-format-lapses.md)
 - [A killed import can leave an empty disk, and a killed diff a larger one](killed-copy-leaves-traces.md)
 - [A read waited for ever for space, beside a lost seat that was never levelled again](lost-seat-is-never-levelled-again.md)
 - [Fifteen mutants survived](mutants-survive.md)
@@ -100,6 +99,7 @@ These files still tell of an open case, whose test now passes.
 - [A crash and one bad page dropped commits that had been answered](bad-page-drops-answered-commits.md)
 - [Cinder's rebuild from a snapshot kept later data](cinder-rebuild-keeps-old-data.md)
 - [The Cinder driver believed a revoked node, and let read-only attachments write](cinder-trusts-too-much.md)
+- [The hold on the format lapses with its one node](hold-on-the-format-lapses.md)
 - [A forced copy of a cluster stopped the original](forced-copy-stops-the-original.md)
 - [Two zones were shut down cleanly, and the one that returned needed `force-quorum`](clean-shutdown-leaves-seven-voters.md)
 - [A store in the data folder did not grow with its file system](data-folder-does-not-grow.md)

@@ -10,8 +10,14 @@ The hold lives only in that process's reports, and a node that is out and has no
 
 ## Fix
 
-The guide and the changelog now say to set it on every node.
+The format waits for every node that has not been removed. `UPGRADING` names it. So a node of 0.2.0 also [no longer returns to a later format](old-node-returns-after-the-rise.md).
 
-## What remains
+At first only the guide changed, and said to set the hold on every node. An event could record the hold, but 0.2.0 could not decode it.
 
-The product is unchanged. An event could record the hold, but 0.2.0 could not decode it. Awaiting every node that is out would let one dead host hold up each upgrade. Neither was tried, and no test shows the case.
+## Cost
+
+A dead node holds up the format's rise until `paddock node remove`. A standalone gateway that is stopped is no member, and holds nothing back.
+
+## Test
+
+`the_format_waits_for_a_node_that_is_out_until_it_is_removed`.

@@ -12,5 +12,6 @@ One could instead report no fork of a peer with an older format. But only voters
 
 ## What remains
 
+The format now [waits for such a node](hold-on-the-format-lapses.md). So the old program meets a later format only if it joins anew, or is put back together with an earlier data folder.
 A test of this fix found that 0.2.0 cannot decode a snapshot at all once a disk has a kind of access or key that only format 3 has. It then stays out, silently, until its program is replaced, and loses nothing.
 A snapshot without disks would reach it, but it would install that before it stops, and might delete its blocks. So that was not built.
