@@ -1,6 +1,7 @@
 //! What becomes of the voters when hosts are restored or lost for good (voter-recovery rule).
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -39,7 +40,7 @@ fn a_founder_whose_folder_is_put_back_to_its_first_day_begins_no_second_history(
     }
 
     fs::remove_file(site.path("n1/data/store")).unwrap();
-    fs::write(site.path("n1/data/events"), first_day).unwrap();
+    restore_log(&site.path("n1/data/events"), &first_day);
     site.start("node", "n1");
     site.until_voters_wait(1);
 
@@ -118,6 +119,33 @@ fn a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says() 
     assert_eq!(site.client("n2", "vm").read(0, 6).unwrap(), b"monday");
 }
 
+/// The seal of a later write would show that the log is old.
+fn restore_log(log: &Path, backup: &[u8]) {
+    fs::write(log, backup).unwrap();
+    fs::remove_file(log.with_extension("new")).unwrap();
+}
+
+#[test]
+fn damage_to_the_last_writes_of_two_event_logs_does_not_undo_them() {
+    let mut site = Site::with_nodes(3);
+    site.stop("n3");
+    site.run("disk create committed 4M");
+    for node in ["n1", "n2", "n3"] {
+        site.power_off(node);
+    }
+    for log in ["n1/data/events", "n2/data/events"].map(|it| site.path(it)) {
+        let mut bytes = fs::read(&log).unwrap();
+        let name = bytes.windows(9).position(|it| it == b"committed").unwrap();
+        bytes.truncate(name);
+        fs::write(log, bytes).unwrap();
+    }
+    for node in ["n1", "n2", "n3"] {
+        site.start("node", node);
+    }
+
+    until("the loss is known", || site.refusal("", "force-quorum").contains("This is not safe"));
+}
+
 /// As when all system drives are restored from one night's backup.
 fn with_drives_set_aside(nodes: &[&str]) -> Site {
     let mut site = Site::with_nodes(nodes.len());
@@ -132,7 +160,7 @@ fn with_drives_set_aside(nodes: &[&str]) -> Site {
         site.power_off(node);
     }
     for (log, backup) in logs.iter().zip(backups) {
-        fs::write(log, backup).unwrap();
+        restore_log(log, &backup);
     }
     for node in nodes {
         site.start("node", node);
@@ -201,7 +229,7 @@ fn a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has
         site.power_off(node);
     }
     for (log, backup) in logs.iter().zip(backups) {
-        fs::write(log, backup).unwrap();
+        restore_log(log, &backup);
     }
     for node in NODES {
         site.start("node", node);
