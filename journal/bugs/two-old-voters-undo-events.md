@@ -13,7 +13,7 @@ The design stated the limit, and it was staged for the README's known issues.
 
 A review of the stated limits found that the proof below covers only runs in which nothing else remembers the event. The likely case is another: system drives are restored from a backup, and the stores and the other nodes are current.
 
-- **A restarted voter asks the other voters and eight more nodes for the newest entry that their logs and stores know to be committed.** It fetches what a log has. If only a store remembers the entry, it ignores its survey and waits,
+- **A restarted voter asks every node for the newest entry that their logs and stores know to be committed.** It fetches what a log has. If only a store remembers the entry, it ignores its survey and waits,
   and `force-quorum` says that it is not safe. With one old drive a survey finds every committed entry, so no run that went on before needs an operator now.
 - **A store that comes too late for that [is set aside](vanished-disk-leaves-no-sign.md),** and the leader begins an era, so that no lost generation or id is used again.
 - **The state records where each of the last 256 terms began, and a survey skips a random number of terms.** Within one era a store's mark was judged by its position alone, so it passed as soon as the new log had grown past it.
@@ -36,24 +36,31 @@ To wait in both would make every blackout need an operator, who would know no mo
 
 The same holds for a `force-quorum` through one old drive. The voters that run have just what they would have if the silent one had committed nothing more, and the command exists to go on then.
 
-An independent check of this proof found three cases that it does not cover. None has been attempted.
+An independent check of this proof found three cases that it did not cover, and each has been cured.
 
-- **A node that remembers the entry answers after 0.5 s, or is not among those asked.** Hosts boot minutes apart, so no short wait covers that, and a wait for all makes one dead node need `force-quorum`.
-  The loss is loud then: that node stops for another history, and a store that has acted on the entry is set aside.
-- **Damage to the last write of two logs** passes for tearing. A second write before each acknowledgement would tell the two apart, and double the time of every commit.
-- **The writes that followed entries which `force-quorum` gave up** are on the drives that are set aside. No command exports them, and the `accept-loss` that lets those drives serve again deletes them.
+- **A node that remembered the entry answered after 0.5 s, or was not among the eight that were asked.** All are asked now, and get a lease. One that is silent for longer is off as far as any process can tell, so the proof covers it.
+  To wait for good would make one dead node need `force-quorum` after each blackout. A node that the old logs call out still gets only 0.5 s.
+- **Damage to the last write of two logs** passed for tearing. A voter now follows each write with a *seal*, which repeats its claim, before it acknowledges anything. A file that is short of its seal owes entries, as any damaged one does.
+  A seal right behind the frame was not built, since one bad sector would take both, and padding each write to a page would compact the log every few hundred entries. So it lies in the spare file, which is idle between snapshots.
+  A drive that loses both is an old drive.
+- **The writes that followed entries which `force-quorum` gave up** lay on drives that were set aside, where nothing could read them. `paddock inspect --export-lost` now writes each lost layer to a sparse file, also from copies of the drives.
+  So `accept-loss` need wait only for those copies. A store knows no names or parents, so the operator must tell which disk a file was. Writes after a lost growth are in a known layer, and are not exported.
+
+Seed 352 of `busy-operator` at f308db97 is this loss too. A voter came back one entry short, and was forced while it was cut off from both others. The command refuses that, and the simulator's operator did not.
 
 ## Cost
 
-A cold start waits 0.5 s for nodes that do not answer, and up to half a lease for a store that is being opened. Two messages and a table of the state need format 3.
+A voter that has lost power, and finds no leader, waits a lease for nodes that do not answer. Each of a voter's writes takes two syncs. Two messages and a table of the state need format 3.
 
 ## Test
 
 `old_voters_undo_nothing_that_a_node_remembers_which_starts_just_after_them`, `old_voters_wait_for_the_operator_if_a_store_remembers_an_entry_that_they_lack`,
-`a_store_that_comes_late_with_an_entry_that_old_voters_undid_is_set_aside_and_ends_the_era`, and with real processes `old_event_logs_beside_current_stores_lose_no_disk_without_the_operator`.
+`old_voters_wait_for_the_one_store_among_many_that_remembers_more_although_it_starts_seconds_after_them`, `no_damage_to_the_end_of_a_sealed_file_lowers_its_claim`,
+`a_store_that_comes_late_with_an_entry_that_old_voters_undid_is_set_aside_and_ends_the_era`, and with real processes `old_event_logs_beside_current_stores_lose_no_disk_without_the_operator`,
+`damage_to_the_last_writes_of_two_event_logs_does_not_undo_them` and `a_disk_that_a_forced_quorum_gave_up_can_be_brought_back_from_the_drives_that_are_set_aside`.
 
 `two_voters_with_old_drives_at_once_can_lose_a_disk` is expected to fail. `old_drives_leave_the_voters_just_what_an_earlier_blackout_does` plays both runs of the proof, and finds the same files.
 
 ## Check of the proof
 
-An independent review (model-labelled, by reading) has checked the proof, and it holds if every process and drive that remembers the entry stays off, also for `force-quorum`. It does not cover the three cases that are listed above.
+An independent review (model-labelled, by reading) has checked the proof, and it holds if every process and drive that remembers the entry stays off, also for `force-quorum`. It did not cover the three cases that are listed above, and has not seen their cures.

@@ -21,7 +21,7 @@ So the acceptance now needs `lost_changes=true` in its query, which no earlier c
 
 ## What remains
 
-The entries are lost, as [the proof for two old voters](two-old-voters-undo-events.md#what-remains) shows. No command exports a disk from drives without a log that knows it.
+The entries are lost, as [the proof for two old voters](two-old-voters-undo-events.md#what-remains) shows. `paddock inspect --export-lost` reads the disk's blocks from those drives.
 
 ## Cost
 

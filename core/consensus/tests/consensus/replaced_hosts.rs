@@ -10,7 +10,7 @@ use paddock_types::{GatewayId, Peer};
 
 use crate::cluster::{Cluster, creation};
 use crate::process::{Address, Effect, Lane};
-use crate::{LEASE, millis, seconds};
+use crate::{LEASE, RECALL, millis, seconds};
 
 #[test]
 fn a_process_stops_once_a_copy_of_its_host_has_rejoined() {
@@ -474,7 +474,7 @@ fn a_voter_that_forgot_a_forced_replacement_with_its_drive_does_not_help_to_elec
     cluster.hosts[2].file = old_file;
     cluster.cuts.extend([(0, 3), (3, 0), (1, 3), (3, 1)]);
     cluster.start([2, 3]);
-    cluster.wait(seconds(1), "it has recovered", |cluster| cluster.hosts[2].note.is_some());
+    cluster.wait(RECALL + seconds(1), "it has recovered", |cluster| cluster.hosts[2].note.is_some());
     cluster.kill([2, 3]);
     cluster.cuts.clear();
     cluster.create_disk(0, "committed");
@@ -540,6 +540,7 @@ fn an_old_drive_and_a_replaced_host_cannot_tell_that_from_the_loss_of_a_zone_tha
             let [one, other] = [&forced, &unforced].map(|cluster| &cluster.hosts[voter]);
             assert!((&one.file, &one.note) == (&other.file, &other.note), "voter {voter} can tell");
         }
+        unforced.run_for(RECALL);
         unforced.create_disk(2, "resumed");
     }
 }

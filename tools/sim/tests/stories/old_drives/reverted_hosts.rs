@@ -403,7 +403,10 @@ fn a_reverted_node_stops_although_the_voters_restart_before_they_have_logged_wha
 fn assert_stops_after_the_voters_restart(meanwhile: fn(&mut Cluster, HostId), restart: Restart) {
     let (mut cluster, _, reverted, [heartbeats, _]) = restart_the_voters_after_a_revert(meanwhile, restart);
     cluster.lose(heartbeats);
-    let has_stopped = cluster.comes_within(cluster.lease(), |cluster| cluster.control(reverted).is_none());
+    // Without their notes, the voters first wait a lease for what the node remembers.
+    let leases = 1 + u32::from(matches!(restart, Restart::PowerLoss));
+    let has_stopped =
+        cluster.comes_within(cluster.lease() * leases, |cluster| cluster.control(reverted).is_none());
     assert!(has_stopped, "the node has missed its revert");
 }
 
