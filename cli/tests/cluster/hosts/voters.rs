@@ -193,6 +193,29 @@ fn drives_that_are_set_aside_are_not_given_up_while_their_nodes_are_stopped_to_b
 }
 
 #[test]
+fn a_disk_that_a_forced_quorum_gave_up_can_be_brought_back_from_the_drives_that_are_set_aside() {
+    const NODES: [&str; 3] = ["n1", "n2", "n3"];
+    let mut site = with_drives_set_aside(&NODES);
+    for node in NODES {
+        site.stop(node);
+    }
+    let exported = site.run("inspect n1/data n2/data n3/data --export-lost lost --json");
+    let [layer]: [serde_json::Value; 1] = serde_json::from_str(&exported).unwrap();
+    assert!(site.refusal("", "inspect n1/data --export-lost lost").contains("exists"));
+    for node in NODES {
+        site.start("node", node);
+    }
+    until("all losses are accepted", || {
+        site.feed("", "accept-loss --yes");
+        site.feed("", "wait --timeout 1s").status.success()
+    });
+
+    let (file, socket) = (layer["file"].as_str().unwrap(), site.path("n1/nbd.sock"));
+    site.run(&format!("disk import {file} saved --raw --socket {}", socket.display()));
+    assert_eq!(site.client("n2", "saved").read(0, 7).unwrap(), b"tuesday");
+}
+
+#[test]
 fn old_event_logs_beside_current_stores_lose_no_disk_without_the_operator() {
     let site = with_drives_set_aside(&["n1", "n2", "n3"]);
     assert!(site.refusal("", "accept-loss").contains("Disks and snapshots may have vanished"));

@@ -1,6 +1,8 @@
 //! `paddock inspect`: reads the stores of stopped nodes as those nodes would find them at their next start.
 //!
-//! It needs no running cluster, and writes nothing.
+//! It needs no running cluster, and changes nothing of theirs.
+
+mod lost_layers;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -38,6 +40,9 @@ pub(crate) struct Args {
     /// The node's drives, if its stores are not in its data folder
     #[arg(long = "device", value_name = "PATH")]
     devices: Vec<PathBuf>,
+    /// Copy what the cluster has lost, and drives that are set aside still have, into this new folder
+    #[arg(long, value_name = "FOLDER", conflicts_with = "disk")]
+    export_lost: Option<PathBuf>,
 }
 
 struct StoppedNode {
@@ -98,6 +103,9 @@ impl Args {
     }
 
     fn show(&self, context: &Context, mut nodes: Vec<StoppedNode>) -> Outcome {
+        if let Some(folder) = &self.export_lost {
+            return lost_layers::export(context, &mut nodes, folder);
+        }
         let Some(disk) = &self.disk else {
             let summaries: Vec<Summary> = nodes.iter().map(StoppedNode::summary).collect();
             let header = ["DRIVE", "STORE", "REJOIN EPOCH", "COMMITS", "SLOTS", "OBJECTS", "DATA"];

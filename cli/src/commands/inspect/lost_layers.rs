@@ -1,0 +1,106 @@
+//! Exports the layers that stores have and the event log does not know, as after a `force-quorum` that gave a disk up.
+//!
+//! A store knows no names, sizes or parents. So each layer becomes a sparse file that is named after its id.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+
+use paddock_admin_types::{Kind, Problem};
+use paddock_page_store::InspectedBlock;
+use paddock_types::{BLOCK_BYTES, BlockRange, Content, LayerId, OBJECT_BYTES, ObjectId};
+use serde::Serialize;
+
+use super::StoppedNode;
+use crate::context::{Context, Outcome, failed};
+use crate::format::{size, table};
+
+#[derive(Serialize)]
+struct Exported {
+    file: PathBuf,
+    written_bytes: u64,
+    /// These have no good copy of their newest version, or a store cannot read their stamps.
+    damaged_blocks: u64,
+}
+
+pub(super) fn export(context: &Context, nodes: &mut [StoppedNode], folder: &Path) -> Outcome {
+    let views = nodes.iter().filter_map(|node| node.view.as_ref());
+    let newest = views.max_by_key(|view| view.latest_generation());
+    let mut layers = BTreeMap::<LayerId, BTreeSet<ObjectId>>::new();
+    for (object, _) in nodes.iter().flat_map(|node| node.store.objects()) {
+        if newest.is_none_or(|view| view.resolve_layer(object.layer).is_none()) {
+            layers.entry(object.layer).or_default().insert(object);
+        }
+    }
+
+    let cannot_export = |path: &Path, error| failed("cannot_export")(format!("{}: {error}", path.display()));
+    let made = DirBuilder::new().mode(0o700).create(folder).and_then(|()| paddock_durable::sync_name(folder));
+    made.map_err(|error| cannot_export(folder, error))?;
+    let mut all = Vec::new();
+    for (layer, objects) in layers {
+        let path = folder.join(format!("layer-{}.raw", layer.0));
+        all.push(export_layer(nodes, &objects, &path).map_err(|error| cannot_export(&path, error))?);
+    }
+    let row = |it: &Exported| {
+        [it.file.display().to_string(), size(it.written_bytes), it.damaged_blocks.to_string()]
+    };
+    context.show(&all, table(["FILE", "WRITTEN", "DAMAGED BLOCKS"], all.iter().map(row)));
+    if all.iter().any(|it| it.damaged_blocks > 0) {
+        let problem = Problem::new(Kind::Failed, "damaged", "some blocks are damaged, and are left out");
+        return Err(problem.next("export again from other drives"));
+    }
+    Ok(())
+}
+
+fn export_layer(
+    nodes: &mut [StoppedNode],
+    objects: &BTreeSet<ObjectId>,
+    path: &Path,
+) -> io::Result<Exported> {
+    let file = File::create_new(path)?;
+    let mut exported = Exported { file: path.to_owned(), written_bytes: 0, damaged_blocks: 0 };
+    file.set_len(objects.iter().map(|it| it.index.offset() + OBJECT_BYTES).max().unwrap_or(0))?;
+    for &object in objects {
+        let Some(copies) = newest_copies(nodes, object)? else {
+            exported.damaged_blocks += OBJECT_BYTES / BLOCK_BYTES as u64;
+            continue;
+        };
+        for (node, InspectedBlock { block, version, offset, intact, .. }) in copies {
+            let bytes = match (version.content, offset) {
+                (Content::Unwritten, _) => continue,
+                (Content::Zero, _) => Some(vec![0; BLOCK_BYTES].into()),
+                (Content::Data, Some(offset)) if intact => nodes[node].store.page_at(offset)?,
+                (Content::Data | Content::Damaged, _) => None,
+            };
+            if let Some(bytes) = bytes {
+                file.write_all_at(&bytes, object.index.offset() + u64::from(block) * BLOCK_BYTES as u64)?;
+                exported.written_bytes += BLOCK_BYTES as u64;
+            } else {
+                exported.damaged_blocks += 1;
+            }
+        }
+    }
+    file.sync_all()?;
+    paddock_durable::sync_name(path)?;
+    Ok(exported)
+}
+
+/// The best copy of each block, with the index of its node. `None` if some store cannot tell what it has.
+fn newest_copies(
+    nodes: &mut [StoppedNode],
+    object: ObjectId,
+) -> io::Result<Option<Vec<(usize, InspectedBlock)>>> {
+    let mut newest = BTreeMap::new();
+    for (index, node) in nodes.iter_mut().enumerate() {
+        let Some(copies) = node.store.blocks(object, BlockRange::OBJECT)? else { return Ok(None) };
+        for copy in copies {
+            let best = newest.entry(copy.block).or_insert((index, copy));
+            if (copy.version, copy.intact) > (best.1.version, best.1.intact) {
+                *best = (index, copy);
+            }
+        }
+    }
+    Ok(Some(newest.into_values().collect()))
+}
