@@ -11,6 +11,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A request that is repeated long afterwards can take effect twice (open)](forgotten-request-takes-effect-twice.md)
 - [A node that is killed cannot restart while one of its devices hangs](killed-node-waits-for-a-hung-device.md)
 - [A store does not start if two pages at its log's end cannot be read](unreadable-end-of-the-log-stops-a-store.md)
+- [Under six nodes, ordinary faults can need `force-quorum` (open)](small-clusters-wait-for-force-quorum.md)
 - [An empty store does not warn of a full file system](empty-store-gives-no-warning.md)
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
 - [In a full cluster, the first overwrite of a block that a snapshot holds gets ENOSPC (open)](overwrite-of-a-snapshot-s-block-needs-space.md)

@@ -765,6 +765,30 @@ fn a_history_that_was_given_up_stops_and_is_named_once_it_meets_its_nodes_in_the
     }
 }
 
+#[test]
+fn one_of_two_forced_histories_stops_once_they_meet() {
+    let mut cluster = Cluster::of(5, 5);
+    cluster.run_for(seconds(1));
+    cluster.power_off(cluster.all());
+    let copy = cluster.add_copy(4);
+    cluster.may_fork = true;
+    cluster.cut_off(&[0, 1, copy]);
+    cluster.start(cluster.all());
+    cluster.run_for(seconds(3));
+    for host in [0, 2] {
+        cluster.force_quorum(host);
+        cluster.create_disk(host, "either");
+    }
+    // With the shorter log, the side with the earlier term would yield to the later.
+    let earlier =
+        [0, 2].into_iter().min_by_key(|&host| cluster.process(host).control.view().unwrap().mark().term);
+    (0..30).for_each(|disk| cluster.create_disk(earlier.unwrap(), &format!("more-{disk}")));
+
+    cluster.cuts.retain(|&(from, to)| from >= 4 || to >= 4);
+    cluster.run_for(LEASE * 2);
+    expect_failure("both go on", || assert!(!cluster.runs(0) || !cluster.runs(2), "both go on"));
+}
+
 /// The copy is current, and looks like a reboot. So the command counts two whole logs of three.
 #[test]
 fn a_voter_that_a_forced_copy_never_reached_can_elect_the_original() {
