@@ -41,3 +41,4 @@ The rest has no cure. Every string of bytes is the whole raw image of some disk,
 ## Check of the proof
 
 An independent review (model-labelled) has checked the proof, and it holds for changed bytes, and for data that does not state its length. It does not cover a short image of a file system that does state it and that `import` does not know, such as NTFS or FAT.
+`import` has since learnt those two and exFAT. Rarer ones remain.

@@ -70,7 +70,8 @@ fn a_raw_image_is_refused_if_it_ends_before_its_file_system_or_its_gpt_does_or_w
     let put = |bytes: &str, offset| format!("printf '{bytes}' | dd of=image bs=1 seek={offset} conv=notrunc");
     let gpt = [put("EFI PART", 512), put(r"\377\377\017", 544)].join(" && ");
     let iso = [put(r"\001CD001", 32768), put(r"\0\0\004", 32848)].join(" && ");
-    let file_systems = ["ext4", "xfs", "btrfs"].map(|kind| format!("/sbin/mkfs.{kind} -q image"));
+    let kinds = ["ext4 -q", "xfs -q", "btrfs -q", "ntfs -FQ", "fat -F 16", "fat -F 32", "exfat"];
+    let file_systems = kinds.map(|kind| format!("/sbin/mkfs.{kind} image"));
 
     for (number, making) in file_systems.into_iter().chain([gpt, iso]).enumerate() {
         shell(&rig, &format!("rm -f image && truncate --size 512M image && {making}"));

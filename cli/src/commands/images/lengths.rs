@@ -5,7 +5,11 @@ pub(super) const HEADER_BYTES: u64 = 68 << 10;
 
 /// Zero if nothing in the image's first bytes says.
 pub(super) fn stated_length(head: &[u8]) -> u64 {
-    [mbr, gpt, ext4, xfs, btrfs, iso_9660].into_iter().filter_map(|length| length(head)).max().unwrap_or(0)
+    [mbr, gpt, ext4, xfs, btrfs, ntfs, fat, exfat, iso_9660]
+        .into_iter()
+        .filter_map(|length| length(head))
+        .max()
+        .unwrap_or(0)
 }
 
 fn field<const BYTES: usize>(head: &[u8], offset: usize) -> Option<[u8; BYTES]> {
@@ -55,6 +59,25 @@ fn xfs(head: &[u8]) -> Option<u64> {
 fn btrfs(head: &[u8]) -> Option<u64> {
     signature(head, 0x1_0040, b"_BHRfS_M")?;
     field(head, 0x1_00d1).map(u64::from_le_bytes)
+}
+
+fn ntfs(head: &[u8]) -> Option<u64> {
+    signature(head, 3, b"NTFS    ")?;
+    u64::from_le_bytes(field(head, 40)?).checked_mul(u16::from_le_bytes(field(head, 11)?).into())
+}
+
+fn fat(head: &[u8]) -> Option<u64> {
+    signature(head, 54, b"FAT1").or(signature(head, 82, b"FAT32"))?;
+    let sectors = match u16::from_le_bytes(field(head, 19)?) {
+        0 => u32::from_le_bytes(field(head, 32)?),
+        few => few.into(),
+    };
+    Some(u64::from(sectors) * u64::from(u16::from_le_bytes(field(head, 11)?)))
+}
+
+fn exfat(head: &[u8]) -> Option<u64> {
+    signature(head, 3, b"EXFAT   ")?;
+    u64::from_le_bytes(field(head, 72)?).checked_mul(1_u64.checked_shl((*head.get(108)?).into())?)
 }
 
 fn iso_9660(head: &[u8]) -> Option<u64> {
