@@ -24,7 +24,7 @@ Checking the tags a second time in the replica would have been shorter, but hash
 
 ## What remains
 
-The front ends copy the data to a socket or to the guest's memory after the last check, and it may wait in a send queue for a slow client. NBD and virtio-blk carry no checksum.
+The front ends copy the data to a socket or to the guest's memory after the last check. NBD and virtio-blk carry no checksum.
 Wherever the last check stands, a bit can flip just after it, and the gateway then does exactly what it does in a run without the flip. Only memory that corrects errors closes that.
 
 ## Cost
@@ -46,5 +46,11 @@ That hashes its own bytes two more times, and three more for each merge. Either 
 
 `as_root_a_bit_that_flips_while_a_write_waits_for_its_turn_is_not_stored` flips bits in a real gateway's memory, and found them on the disk without the fix. No test shows the check of a merge.
 
-The front ends' own buffers still have no cover, in either direction, and no proof excuses the length of that wait. A check there was not tried.
-`as_root_a_bit_that_flips_while_a_reply_waits_for_its_client_does_not_reach_that` is expected to fail.
+## The buffers of a connection
+
+No proof excused the length of a wait in those. Whatever an NBD or NVMe connection keeps beyond one turn now gets a checksum: replies that the socket has not taken, requests that are not yet admitted, and the first part of a write.
+Each is checked as it goes on. A reply's header may have left already, so a mismatch ends the connection, and the client repeats its requests.
+That hashes large reads and writes twice more. Small ones seldom wait.
+
+`as_root_a_bit_that_flips_while_a_reply_waits_for_its_client_does_not_reach_that` and `as_root_a_bit_that_flips_while_a_write_waits_for_its_second_half_is_not_stored` failed without it. No test flips a request that is not yet admitted.
+`a_bit_that_flips_as_a_reply_is_handed_to_the_kernel_does_not_reach_the_guest` is the expected failure for what the proof covers.

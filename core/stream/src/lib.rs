@@ -1,8 +1,10 @@
 //! The buffers of a server whose requests and replies travel in a byte stream, as with NBD and NVMe/TCP.
 
+mod cover;
 mod outbox;
 mod payload;
 
+pub use cover::Cover;
 pub use outbox::Outbox;
 pub use payload::Payload;
 

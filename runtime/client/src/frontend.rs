@@ -123,6 +123,8 @@ pub enum Disconnect {
     Stalled,
     #[error("its socket has outlived its process; give such a client a token")]
     Orphaned,
+    #[error("its data has changed in the gateway's memory; test this host's memory")]
+    FlippedBit,
 }
 
 impl Disconnect {

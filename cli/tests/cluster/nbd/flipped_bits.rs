@@ -3,11 +3,13 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::process::Command;
 
 use paddock_known_issue::expect_failure;
 
 use super::{raw, small_cluster};
-use crate::rig::{Rig, until};
+use crate::rig::{Background, Rig, succeed, until};
 
 const SECTOR: [u8; 512] = [0xa7; 512];
 
@@ -82,5 +84,46 @@ fn as_root_a_bit_that_flips_while_a_reply_waits_for_its_client_does_not_reach_th
 
     let mut found = vec![0; data.len()];
     let has_hung_up = guest.read_exact(&mut found).is_err();
-    expect_failure("wrong data", || assert!(has_hung_up || found == data, "the guest has got wrong data"));
+    assert!(has_hung_up || found == data, "the guest has got wrong data");
+}
+
+#[test]
+fn as_root_a_bit_that_flips_while_a_write_waits_for_its_second_half_is_not_stored() {
+    let (rig, half) = (small_cluster(1), SECTOR.repeat(2 << 10));
+    rig.run("disk create vm 8M");
+    let mut guest = raw::open(&rig, "vm");
+    guest.write_all(&[&raw::request(raw::WRITE, 0, 2 << 20)[..], &half].concat()).unwrap();
+
+    flip_bits(&rig);
+
+    _ = guest.write_all(&half).and_then(|()| guest.read_exact(&mut [0; 16]));
+    assert!(!rig.client("vm").read(0, 2 << 20).unwrap().contains(&(SECTOR[0] ^ 1)), "it was stored");
+}
+
+#[test]
+fn a_bit_that_flips_as_a_reply_is_handed_to_the_kernel_does_not_reach_the_guest() {
+    const FLIP_IN_WRITEV: &str = "
+        long syscall(long, ...);
+        long writev(int socket, struct { unsigned char *bytes; long length; } *pieces, int count) {
+            for (int n = 0; n < count; n++) if (pieces[n].length == 512 && *pieces[n].bytes == 0xa7) *pieces[n].bytes ^= 1;
+            return syscall(SYS_writev, socket, pieces, count);
+        }";
+    let rig = small_cluster(1);
+    rig.run("disk create vm 8M");
+    rig.client("vm").write(0, &SECTOR).unwrap();
+    fs::write(rig.dir().join("flip.c"), FLIP_IN_WRITEV).unwrap();
+    let arguments = "-w -shared -fPIC -include sys/syscall.h -o flip.so flip.c".split(' ');
+    succeed(Command::new("cc").args(arguments).current_dir(rig.dir()));
+    let command = rig.process("g1").command;
+    rig.stop(&["g1"]).unwrap();
+
+    let _gateway = Background::spawn(
+        Command::new(&command[0]).args(&command[1..]).env("LD_PRELOAD", rig.dir().join("flip.so")),
+    );
+
+    until("the gateway listens", || UnixStream::connect(rig.process("g1").socket).is_ok());
+    let found = rig.client("vm").read(0, 512).ok();
+    expect_failure("wrong data", || {
+        assert!(found.is_none_or(|it| it == SECTOR), "the guest has got wrong data")
+    });
 }

@@ -11,6 +11,7 @@ use mio::event::Event;
 use paddock_client::{
     ClientContext, Disconnect, Ending, Export, Frontend, Io, IoError, Outcome, ReceiveStatus, Time,
 };
+use paddock_stream::Cover;
 use smallvec::SmallVec;
 
 use crate::{Protocol, Socket, Step};
@@ -34,6 +35,8 @@ pub struct Connection<P> {
     protocol: P,
     /// Bytes that were read from the socket, but follow a request that has not been admitted yet.
     backlog: Bytes,
+    backlog_cover: Cover,
+    unsent_cover: Cover,
     input: Input,
     payload_awaited_since: Option<Time>,
     reply_unread_since: Option<Time>,
@@ -58,6 +61,8 @@ impl<P: Protocol> Connection<P> {
             protocol,
             input: if backlog.is_empty() { Input::Socket } else { Input::Deferred },
             backlog: backlog.into(),
+            backlog_cover: Cover::default(),
+            unsent_cover: Cover::default(),
             payload_awaited_since: None,
             reply_unread_since: None,
         }
@@ -77,6 +82,7 @@ impl<P: Protocol> Connection<P> {
             let bytes = self.socket.read(&mut buffer[..READ_BYTES.min(context.max_copy_bytes())])?;
             let mut input = &buffer[..bytes];
             self.decode(&mut input, context)?;
+            self.backlog_cover.update(self.backlog.len(), [input]);
             self.backlog = Bytes::copy_from_slice(input);
             Ok(())
         })
@@ -85,12 +91,19 @@ impl<P: Protocol> Connection<P> {
     fn resume(&mut self, context: &mut ClientContext<'_>) -> Result<(), Disconnect> {
         let backlog = mem::take(&mut self.backlog);
         let mut input = &backlog[..];
+        if !self.backlog_cover.matches(input.len(), [input]) {
+            return Err(Disconnect::FlippedBit);
+        }
         self.decode(&mut input, context)?;
+        self.backlog_cover.update(backlog.len() - input.len(), [input]);
         self.backlog = backlog.slice_ref(input);
         Ok(())
     }
 
     fn decode(&mut self, input: &mut &[u8], context: &mut ClientContext<'_>) -> Result<(), Disconnect> {
+        if self.protocol.payload().is_some_and(|it| input.len() >= it.missing_bytes() && !it.is_intact()) {
+            return Err(Disconnect::FlippedBit);
+        }
         loop {
             match self.protocol.decode(input, |cost| context.admit(cost))? {
                 Step::Io(tag, io) => {
@@ -103,7 +116,8 @@ impl<P: Protocol> Connection<P> {
                         Step::Ended => Input::Ended,
                         _ => Input::Socket,
                     };
-                    if self.protocol.payload().is_some() {
+                    if let Some(payload) = self.protocol.payload() {
+                        payload.wait();
                         self.payload_awaited_since.get_or_insert(context.now());
                     }
                     return Ok(());
@@ -148,6 +162,9 @@ impl<P: Protocol> Frontend for Connection<P> {
 
     fn send(&mut self, context: &mut ClientContext<'_>) -> Result<bool, Disconnect> {
         let mut allowed_bytes = context.max_copy_bytes();
+        if !self.socket.is_congested() && !self.unsent_cover.matches(allowed_bytes, self.protocol.unsent()) {
+            return Err(Disconnect::FlippedBit);
+        }
         let mut pieces = SmallVec::<[IoSlice; 32]>::new();
         for piece in self.protocol.unsent().take(MAX_PIECES_PER_WRITE) {
             if allowed_bytes == 0 {
@@ -160,6 +177,7 @@ impl<P: Protocol> Frontend for Connection<P> {
         let bytes = self.socket.write(&pieces)?;
         drop(pieces);
         let freed_bytes = self.protocol.sent(bytes);
+        self.unsent_cover.update(bytes, self.protocol.unsent());
         context.release(freed_bytes);
         self.socket.update_interest(context.registry())?;
 
