@@ -41,20 +41,31 @@ A review of this argument found that `qemu-nbd` and `qemu-storage-daemon` passed
 
 An independent test of this fix found 5 of 151,768 handshakes never answered. The gateway waited for the answer's event in its second epoll, which Linux fills just after the one that wakes it. It now asks the socket itself.
 
+## The third fix: doubt keeps the disk
+
+Dropping the search for remote connections was a mistake, which a review of the changed tests found. A remote proxy that speaks NBD does not read ahead, and was admitted again. That search is back, and a listener now counts too.
+
+Any other unlisted program may still be a proxy. So one whose process ends without `NBD_CMD_DISC` keeps its disk for the hold, like a name. If it then loses the disk, its host is barred, which keeps the restarted proxy out.
+The bar answers the first objection to this cure. A successor on the same host sets none, since a script that was killed could otherwise never be run again.
+
+Holding the disk at every close without `NBD_CMD_DISC` would also cover a proxy that lives on. It was not built, since libnbd closes in that way by default, and so do the project's own load generators. Their next open on another host would wait for two minutes with no fault at all.
+
 ## What remains
 
-A proxy that speaks NBD itself, or whose client answers a greeting that it has not read, if it has accepted no connection. In one run, a program reads the greeting, opens the disk, and writes what a pipe brings from a replaced VM.
+A proxy that speaks NBD itself, or whose client answers a greeting that it has not read, if it has only pipes, local connections that it has dialed, or a listener with an abstract name.
+It must also close its connection while it lives, end while it has none, or have its guest replaced on its own host. A script does each of those. In one run, a program reads the greeting, opens the disk, and writes what a pipe brings from a replaced VM.
 In another, the same program writes what the pipe brings from a new VM. The gateway gets the same bytes from the same program, and no other process of Paddock has any contact with either. So it can only refuse both, and with them every script. That was tried in e3bc8b58. QEMU went on working, but a script on libnbd was refused on `paddock dev`, and the only way to admit it, listing `python3`, would also admit every proxy in Python that is caught today.
 
 ## Cost
 
+A script that is killed keeps its disk for two minutes. So can one that closes without `NBD_CMD_DISC` and ends at once, if its gateway sees the close late. A script that listens or talks to another machine needs a name.
 Unlisted programs of other users need a name, and so do all programs under `hidepid` until the gateway has that mount's group. So does an unlisted client that reads the greeting through a buffer.
 An unlisted client gets its first answer in two parts, and must cope with a short read. Each handshake reads four more files in `/proc`. No request costs more.
 
 ## Test
 
-*cluster* the three tests in `nbd/plain_names.rs`, which fail without the fixes, and the one in `read_ahead.rs`. No real `ssh -R` was run.
+*cluster* the tests in `nbd/plain_names.rs`, of which the last is expected to fail, and those in `read_ahead.rs` and `relays.rs`. No real `ssh -R` was run.
 
 ## Check of the proof
 
-An independent review (model-labelled, by reading) has checked the proof, and it holds for a program with nothing but pipes and dialed sockets. It does not cover an unknown proxy that already listens when it dials, which `/proc` shows.
+An independent review (model-labelled, by reading) has checked the proof, and it holds for a program with nothing but pipes and dialed sockets. It did not cover an unknown proxy that already listens when it dials, which is now refused.

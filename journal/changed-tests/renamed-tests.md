@@ -13,3 +13,4 @@
 | `readers_that_were_killed_get_no_later_snapshot_and_leave_no_room_until_they_are_forgotten` | `readers_that_were_killed_get_no_later_snapshot_and_leave_no_room_until_their_host_is_readmitted` (985f28b4) |
 | `a_known_proxy_needs_a_name_although_it_has_accepted_no_connection`, `a_tunnel_is_recognised_by_its_connection_to_another_machine`, `a_tunnel_over_udp_is_recognised` | `a_proxy_needs_a_name_although_it_has_no_other_socket_and_its_program_is_unknown` (d3b296f1), which was weaker for a remote proxy that speaks NBD |
 | `it_polls_between_replies_only_while_they_come_close_together` | Nothing: e974079b removed that polling. |
+| `a_hypervisor_that_receives_a_guest_gets_no_free_disk_while_a_guest_that_has_lost_it_may_run` | `a_hypervisor_that_receives_a_guest_gets_a_disk_that_one_has_lost_only_on_the_operator_s_word` (addc1e92), in which the old guest's end no longer suffices |

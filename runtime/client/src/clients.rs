@@ -192,7 +192,12 @@ impl Clients {
                 self.disconnect(now, core, key, &Disconnect::Left);
             }
             // The requests that a killed VM has left must not keep the next from its disk.
-            if let Some(client @ Client { stage: Stage::Disconnected(_), .. }) = self.clients.get_mut(key)
+            if let Some(
+                client @ Client {
+                    stage: Stage::Disconnected(Ending::Closed | Ending::Lost | Ending::Broken),
+                    ..
+                },
+            ) = self.clients.get_mut(key)
                 && client.has_ended()
             {
                 client.stage = Stage::Disconnected(Ending::Closed);
@@ -495,8 +500,10 @@ impl Clients {
         let has_ended = client.has_ended();
         let gives_up = matches!(&client.stage, Stage::Open(frontend) if frontend.gives_up_at_end());
         let ending = match &mut client.stage {
-            Stage::Open(_) if has_ended => Ending::Closed,
-            Stage::Open(frontend) => frontend.ending(),
+            Stage::Open(frontend) => match frontend.ending() {
+                Ending::Lost | Ending::Broken if has_ended => Ending::Closed,
+                ending => ending,
+            },
             Stage::Opening(_) => Ending::Lost,
             Stage::Disconnected(ending) => *ending,
         };

@@ -90,6 +90,13 @@ pub(crate) fn is_incoming(process: Process) -> bool {
     !arguments_of(process).is_ok_and(|all| all.iter().all(|it| it != "-incoming" && it != "--incoming"))
 }
 
+/// Whether the process has ended, or has begun to. Linux closes its sockets before it shows its end.
+pub fn is_ending(process: Process) -> bool {
+    const FLAGS: usize = 6;
+    let flags = stat_field::<i64>(process.pid, FLAGS).ok().flatten();
+    flags.is_some_and(|it| it & i64::from(libc::PF_EXITING) != 0) || matches!(open(process), Ok(None))
+}
+
 pub fn parent_of(child: Process) -> io::Result<Option<Process>> {
     const PARENT: usize = 1;
     stat_field(child.pid, PARENT)?.map_or(Ok(None), process)

@@ -4,6 +4,11 @@ use std::fs;
 use std::io::{self, Read, Write};
 use std::process::{Command, Stdio};
 
+use paddock_admin_types::Disk;
+use paddock_known_issue::expect_failure;
+
+use super::qemu_io::QemuIo;
+use super::script::Script;
 use super::{raw, small_cluster, tool};
 use crate::rig::{Background, Rig, until};
 
@@ -14,8 +19,9 @@ pathlib.Path('/proc/self/comm').write_text(sys.argv[1])
 own = socket.socket(socket.AF_UNIX)
 own.connect(sys.argv[2])
 own.sendall(bytes.fromhex(sys.argv[3]))
-print(len(own.recv(28, socket.MSG_WAITALL)))";
-    let request = String::from_iter(raw::export_name(export).iter().map(|byte| format!("{byte:02x}")));
+print(len(own.recv(29, socket.MSG_WAITALL)))";
+    let bytes = [raw::export_name(export), raw::request(raw::DISCONNECT, 0, 0)].concat();
+    let request = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
     let mut python = Command::new("python3");
     let output =
         python.args(["-c", OPEN, program]).arg(rig.process("g1").socket).arg(request).output().unwrap();
@@ -95,4 +101,60 @@ fn a_process_that_has_its_disk_gets_it_back_although_it_would_now_need_a_name_as
     let _gateway = restart_without_insight(&rig);
 
     assert_eq!(rig.client("vm").read(0, 1).unwrap(), [1]);
+}
+
+#[test]
+fn an_unlisted_program_that_listens_or_may_reach_another_machine_needs_a_name() {
+    let rig = with_snapshot();
+    let on_path =
+        format!("own = socket.create_server('{}/proxy', family=socket.AF_UNIX)", rig.dir().display());
+    for socket in [
+        "own = socket.create_server(('127.0.0.1', 0))",
+        &on_path,
+        "own = socket.socket(type=socket.SOCK_DGRAM)",
+    ] {
+        let mut proxy = Script::start(socket, &[]);
+        assert!(!proxy.opens(&rig, "g1", "vm@first"), "{socket}");
+        assert!(proxy.opens(&rig, "g1", "vm@first/guest"), "{socket}");
+    }
+}
+
+/// A proxy that speaks NBD is killed on g1, and its guest's successor writes the disk and ends.
+fn replace_guest_of_killed_proxy(successor_s_gateway: &str) -> Rig {
+    let rig = small_cluster(2);
+    rig.run("disk create vm 4M");
+    rig.run("gateway hold 1h");
+    let mut proxy = Script::start("", &[]);
+    assert!(proxy.opens(&rig, "g1", "vm"));
+    proxy.write();
+
+    drop(proxy);
+
+    assert!(!Script::start("", &[]).opens(&rig, "g2", "vm"), "the proxy's end has freed the disk");
+    rig.run("gateway hold 1s");
+    until("the hold ends", || !rig.json::<Disk>("disk info vm").in_use);
+    let mut successor = QemuIo::open(&rig, successor_s_gateway, "vm", 3);
+    successor.run("write -q 0 4k");
+    successor.quit();
+    rig
+}
+
+#[test]
+fn an_unlisted_program_that_is_killed_keeps_its_disk_and_its_host_is_barred_once_another_has_that() {
+    let rig = replace_guest_of_killed_proxy("g2");
+
+    assert!(!Script::start("", &[]).opens(&rig, "g1", "vm"), "the restarted proxy was let in");
+
+    rig.run("gateway readmit g1");
+    assert!(Script::start("", &[]).opens(&rig, "g1", "vm"));
+}
+
+/// The gateway sees the same of a script that was killed, and is run again later.
+#[test]
+fn a_killed_proxy_s_guest_stays_out_after_a_successor_on_its_own_host() {
+    let rig = replace_guest_of_killed_proxy("g1");
+
+    let is_let_in = Script::start("", &[]).opens(&rig, "g1", "vm");
+
+    expect_failure("was let in", || assert!(!is_let_in, "the restarted proxy was let in"));
 }

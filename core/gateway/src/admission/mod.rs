@@ -172,8 +172,9 @@ impl Admissions {
             (ConnectionState::Opening(_) | ConnectionState::Closing, _) | (_, Ending::Closed) => {}
             (ConnectionState::Fenced, _) => client.has_lost = true,
             (ConnectionState::Open(_), _) => {
-                // Only a name needs a hold. The end of a process shows, and a token waits for its admin.
-                let step = if ending == Ending::Broken && key.is_name() { Step::Break } else { Step::Await };
+                // The end of a process that is no relay shows, and a token waits for its admin.
+                let needs_hold = ending == Ending::Vanished || (ending == Ending::Broken && key.is_name());
+                let step = if needs_hold { Step::Break } else { Step::Await };
                 (client.has_lost, client.absence) = (true, Some(step));
                 client.newest_lost = client.newest_lost.max(serial);
             }

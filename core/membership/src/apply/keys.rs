@@ -142,6 +142,10 @@ impl Change<'_> {
         };
         for displaced in ownership.attachments().filter(|it| is_in_the_way(it)) {
             self.bar_if_absent(id, displaced);
+            // A script that was killed must be able to run again.
+            if displaced.host != host {
+                self.bar_if_vanished(id, displaced);
+            }
             self.note_loser(id, displaced);
             // A host that is thought to be gone may be only cut off, and still serving that client.
             if displaced.host != host || displaced.state == KeyState::Connected {

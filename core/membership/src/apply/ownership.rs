@@ -176,6 +176,7 @@ impl Change<'_> {
         let ownership = self.disk_mut(id).ownership.clone();
         for loser in ownership.attachments().filter(|it| which(it)) {
             self.bar_if_absent(id, loser);
+            self.bar_if_vanished(id, loser);
             self.note_loser(id, loser);
         }
         if let Some(owner) = ownership.owner().filter(|owner| which(owner)) {

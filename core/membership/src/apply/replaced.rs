@@ -15,6 +15,13 @@ impl Change<'_> {
         }
     }
 
+    /// A relay that is started again has a new key, so only a bar keeps its guest out.
+    pub(super) fn bar_if_vanished(&mut self, id: DiskId, loser: &Attachment) {
+        if loser.has_vanished() && self.state.additions.lost_guests.is_some() {
+            self.bar(id, loser.host);
+        }
+    }
+
     /// Call it before a renaming or a readmission makes the revoked keys of the chosen hosts count no more.
     pub(super) fn note_revoked_guests(&mut self, name: &str, is_meant: impl Fn(GatewayId) -> bool) {
         let Some(id) = self.state.disk_named(name).map(|disk| disk.id) else { return };

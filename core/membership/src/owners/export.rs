@@ -270,7 +270,9 @@ impl State {
     /// clients that never reconnect and that an earlier process has left behind.
     pub fn watched_keys(&self, process: GatewayProcess) -> Vec<WatchedKey> {
         let (host, mut watched) = (process.gateway, Vec::new());
-        for (export, record @ &Attachment { key, state, .. }) in self.records_at(host) {
+        for (export, record @ &Attachment { key, state, .. }) in
+            self.records_at(host).filter(|(_, it)| !it.has_vanished())
+        {
             if key.process().is_some() || (!key.may_reconnect() && record.process() != Some(process)) {
                 watched.push(WatchedKey { export: export.into(), key, is_attached: state.is_attached() });
             }

@@ -136,6 +136,11 @@ impl Attachment {
         self.hold != Hold::Expired
     }
 
+    /// Whether its process has ended without a word, and may have been a relay whose guest runs on.
+    pub(crate) fn has_vanished(&self) -> bool {
+        self.state == KeyState::Unreachable && matches!(self.key, Key::Program(..))
+    }
+
     /// Whether a running gateway will end it once it notices that the client has closed or ended.
     pub fn may_be_released(&self) -> bool {
         !self.key.is_token() && matches!(self.hold, Hold::Unneeded | Hold::Suspended)

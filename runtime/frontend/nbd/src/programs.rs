@@ -53,6 +53,10 @@ pub(crate) enum Anonymous {
     #[error("its process holds a connection that it has accepted, and so may be a proxy")]
     Accepted,
     #[error(
+        "its process listens or is connected to another machine, and its program is not in `[nbd] direct_clients`"
+    )]
+    Reachable,
+    #[error(
         "it has read beyond the greeting as a proxy does, and its program is not in `[nbd] direct_clients`"
     )]
     ReadsAhead,
@@ -103,6 +107,7 @@ impl PlainNames {
         Ok(match sign {
             Sign::Accepted => Err(Anonymous::Accepted),
             _ if is_known(key) || self.programs.is_direct(&names) => Ok(key),
+            Sign::Listening | Sign::Remote => Err(Anonymous::Reachable),
             Sign::Hidden => Err(Anonymous::Hidden),
             Sign::None if matches!(read_ahead, ReadAhead::NotSeen) => Ok(key),
             Sign::None => Err(Anonymous::ReadsAhead),

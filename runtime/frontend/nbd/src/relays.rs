@@ -1,8 +1,8 @@
 //! Tells whether a process on the unix socket may be a proxy or a tunnel, which carries another client's bytes.
 //!
-//! A relay that has accepted its client's connection holds that, and Linux shows it. A program that has such a connection
-//! for another purpose must name itself. This finds the relays that speak NBD, which [reading ahead](crate::read_ahead)
-//! does not give away.
+//! Linux shows most sockets by which a relay gets its clients: a listener, a connection that it has accepted, or one to
+//! another machine. A program that has such a socket for another purpose must name itself. This finds the relays that
+//! speak NBD, which [reading ahead](crate::read_ahead) does not give away.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -16,6 +16,8 @@ use paddock_frontend_stream::tcp_sockets;
 
 /// Whoever started a process has chosen where its output goes. Its input counts, since inetd puts a client there.
 const OUTPUT_STREAMS: [&str; 2] = ["1", "2"];
+/// The kernel's names of the protocols whose every socket may reach another machine.
+const OTHER_TRANSPORTS: [&str; 4] = ["UDP", "SCTP", "MPTCP", "AF_VSOCK"];
 /// A process with this many sockets is looked at only once in [`MAX_AGE`], or opening thousands of disks would take
 /// quadratic time. A smaller one may be a relay that has had no client until now.
 const MANY_SOCKETS: usize = 64;
@@ -27,6 +29,10 @@ pub(crate) enum Sign {
     None,
     /// It holds a connection that it has accepted.
     Accepted,
+    /// It listens on a port or a path, and so may get a client later.
+    Listening,
+    /// It has dialed an address that may be another machine's.
+    Remote,
     /// The gateway may not look into it, as into another user's without privileges.
     Hidden,
 }
@@ -81,16 +87,19 @@ fn sockets_of(process: &Path) -> io::Result<Sockets> {
 /// A socket is listed only in the network namespace in which it was made, and that need not be its holder's.
 fn sign_among(process: &Path, mut sockets: Sockets) -> io::Result<Sign> {
     let gateway = Path::new("/proc/self");
+    let mut sign = Sign::None;
     // If the two share a namespace, the second reading finds what the first has skipped because the table changed.
     for viewer in [process, gateway] {
         let table = fs::read(viewer.join("net/unix"))?;
-        for (inode, is_accepted) in String::from_utf8_lossy(&table).lines().filter_map(unix_socket) {
-            if sockets.remove(&inode).is_some() && is_accepted {
-                return Ok(Sign::Accepted);
+        for (inode, own_sign) in String::from_utf8_lossy(&table).lines().filter_map(unix_socket) {
+            match sockets.remove(&inode).map(|_| own_sign) {
+                Some(Sign::Accepted) => return Ok(Sign::Accepted),
+                Some(Sign::Listening) => sign = Sign::Listening,
+                _ => {}
             }
         }
         if sockets.is_empty() {
-            return Ok(Sign::None);
+            return Ok(sign);
         }
     }
     let (listeners, connected): (Vec<_>, Vec<_>) =
@@ -107,6 +116,11 @@ fn sign_among(process: &Path, mut sockets: Sockets) -> io::Result<Sign> {
     if connected.iter().any(|socket| sockets.contains_key(&socket.inode) && is_accepted(socket.address)) {
         return Ok(Sign::Accepted);
     }
+    if listeners.iter().any(|it| sockets.contains_key(&it.inode)) {
+        sign = Sign::Listening;
+    }
+    let mut is_remote =
+        connected.iter().any(|it| sockets.contains_key(&it.inode) && !it.address.0.is_loopback());
     for socket in listeners.iter().chain(&connected) {
         sockets.remove(&socket.inode);
     }
@@ -116,8 +130,9 @@ fn sign_among(process: &Path, mut sockets: Sockets) -> io::Result<Sign> {
         if protocol.starts_with("UNIX") || (is_elsewhere && protocol.starts_with("TCP")) {
             return Ok(Sign::Accepted);
         }
+        is_remote |= OTHER_TRANSPORTS.iter().any(|it| protocol.starts_with(it));
     }
-    Ok(Sign::None)
+    Ok(if is_remote { Sign::Remote } else { sign })
 }
 
 /// Such as `UNIX-STREAM` or `TCPv6`. `None` if the socket has been closed.
@@ -127,25 +142,33 @@ fn protocol_of(inode: u64, link: &Path) -> Option<String> {
     (fs::metadata(link).ok()?.ino() == inode).then(|| String::from_utf8_lossy(&name[..length]).into_owned())
 }
 
-/// Takes a line of `/proc/net/unix`, and returns the socket's inode and whether it was accepted. Then it is a
-/// connected stream with a name, namely its listener's.
-fn unix_socket(line: &str) -> Option<(u64, bool)> {
+/// Takes a line of `/proc/net/unix`, and returns the socket's inode and its sign. One that was accepted is a connected
+/// stream with a name, namely its listener's. A listener with an abstract name does not count, since that is a usual lock.
+fn unix_socket(line: &str) -> Option<(u64, Sign)> {
+    const LISTENS: &str = "00010000";
     const STREAM: &str = "0001";
     const CONNECTED: &str = "03";
-    let [_, _, _, _, kind, state, inode, ref name @ ..] = Vec::from_iter(line.split_whitespace())[..] else {
+    let [_, _, _, flags, kind, state, inode, ref name @ ..] = Vec::from_iter(line.split_whitespace())[..]
+    else {
         return None;
     };
-    Some((inode.parse().ok()?, (kind, state) == (STREAM, CONNECTED) && !name.is_empty()))
+    let sign = match name.first() {
+        Some(_) if (kind, state) == (STREAM, CONNECTED) => Sign::Accepted,
+        Some(name) if flags == LISTENS && !name.starts_with('@') => Sign::Listening,
+        _ => Sign::None,
+    };
+    Some((inode.parse().ok()?, sign))
 }
 
 #[cfg(test)]
 mod tests {
     use std::io::Read;
-    use std::net::{TcpListener, TcpStream};
+    use std::net::{TcpListener, TcpStream, UdpSocket};
     use std::os::fd::OwnedFd;
     use std::os::unix::net::{UnixListener, UnixStream};
     use std::process::{self, Command, Stdio};
     use std::sync::Mutex;
+    use std::{env, thread};
 
     use super::*;
 
@@ -156,7 +179,7 @@ mod tests {
     fn a_process_may_be_a_relay_while_it_holds_a_connection_that_it_has_accepted() {
         let _alone = SOCKETS.lock();
         let mut detector = RelayDetector::default();
-        let mut has_accepted = |pid| detector.sign_of(pid).ok().map(|sign| sign != Sign::None);
+        let mut has_accepted = |pid| detector.sign_of(pid).ok().map(|sign| sign == Sign::Accepted);
         for address in ["127.0.0.1:0", "0.0.0.0:0"] {
             let listener = TcpListener::bind(address).unwrap();
             let _dialed = TcpStream::connect(("127.0.0.1", listener.local_addr().unwrap().port())).unwrap();
@@ -215,6 +238,32 @@ mod tests {
             holder.wait().unwrap();
             assert_eq!(answer, Some(is_relay));
         }
+    }
+
+    /// It runs again in a network namespace, whose address stands for one that other machines can reach.
+    #[test]
+    fn a_tunnel_is_recognised_by_its_connection_to_another_machine() {
+        const INSIDE: &str = "PADDOCK_TEST_IN_NAMESPACE";
+        let _alone = SOCKETS.lock();
+        if env::var_os(INSIDE).is_none() {
+            let script = "ip link set lo up && ip address add 192.0.2.1 dev lo && exec \"$0\" --exact \"$1\"";
+            let mut again = Command::new("unshare");
+            again.args(["--map-root-user", "--net", "sh", "-c", script]).env(INSIDE, "1");
+            let output =
+                again.arg(env::current_exe().unwrap()).args(thread::current().name()).output().unwrap();
+            assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+            return;
+        }
+        let listener = TcpListener::bind("192.0.2.1:0").unwrap();
+        let _dialed = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        assert_eq!(RelayDetector::default().sign_of(process::id()).unwrap(), Sign::Remote);
+    }
+
+    #[test]
+    fn a_tunnel_over_udp_is_recognised() {
+        let _alone = SOCKETS.lock();
+        let _socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        assert_eq!(RelayDetector::default().sign_of(process::id()).unwrap(), Sign::Remote);
     }
 
     #[test]

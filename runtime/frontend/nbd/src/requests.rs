@@ -1,6 +1,8 @@
 //! Translates between NBD's transmission phase and the client library's I/O.
 
-use paddock_client::{Disconnect, Ending, Export, Generation, Io, IoError, Outcome, RequestCost};
+use paddock_client::{
+    Disconnect, Ending, Export, Generation, Io, IoError, Outcome, Process, RequestCost, keys,
+};
 use paddock_frontend_stream::{Protocol, Step};
 use paddock_nbd::{Answer, Command, Extent, Failure, Tag, Transmission};
 use paddock_stream::Payload;
@@ -12,6 +14,8 @@ pub(crate) struct Requests {
     /// Only `NBD_CMD_DISC` shows that the client is done with the disk. The socket's end may be a relay's doing, and
     /// the client behind that then reconnects.
     pub(crate) must_disconnect: bool,
+    /// The client is known only as this process, which may be a relay. Its end then says nothing of the guest behind it.
+    pub(crate) possible_relay: Option<Process>,
 }
 
 impl Protocol for Requests {
@@ -56,8 +60,12 @@ impl Protocol for Requests {
     }
 
     fn ending(&self, rest: &[u8]) -> Ending {
-        if self.must_disconnect && !self.transmission.ends_with(rest) {
+        if self.transmission.ends_with(rest) {
+            Ending::Closed
+        } else if self.must_disconnect {
             Ending::Broken
+        } else if self.possible_relay.is_some_and(keys::is_ending) {
+            Ending::Vanished
         } else {
             Ending::Closed
         }
