@@ -41,6 +41,9 @@ A review of this argument found that `qemu-nbd` and `qemu-storage-daemon` passed
 
 An independent test of this fix found 5 of 151,768 handshakes never answered. The gateway waited for the answer's event in its second epoll, which Linux fills just after the one that wakes it. It now asks the socket itself.
 
+An independent test of the drivers found that the packaged gateway refused Proxmox's restores, since `vma` and `pbs-restore` run as root and were not listed. They now are.
+`qm enroll-efi-keys` uses `qemu-storage-daemon`, which can be a proxy, so an operator must list that.
+
 ## The third fix: doubt keeps the disk
 
 Dropping the search for remote connections was a mistake, which a review of the changed tests found. A remote proxy that speaks NBD does not read ahead, and was admitted again. That search is back, and a listener now counts too.

@@ -90,7 +90,9 @@ fn a_process_that_the_gateway_cannot_look_into_needs_a_name_unless_its_program_i
 
     assert!(!is_admitted(&rig, "tunnel", "vm@first"));
     assert!(is_admitted(&rig, "tunnel", "vm@first/guest"));
-    assert!(is_admitted(&rig, "nbdcopy", "vm@first"));
+    for listed in ["nbdcopy", "vma", "pbs-restore"] {
+        assert!(is_admitted(&rig, listed, "vm@first"), "{listed}");
+    }
 }
 
 #[test]

@@ -36,6 +36,8 @@ impl Default for Programs {
                 "nbdfuse",
                 "nbdinfo",
                 "nbdublk",
+                "pbs-restore",
+                "vma",
             ]
             .map(str::to_owned)
             .into(),
