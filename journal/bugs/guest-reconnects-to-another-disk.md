@@ -13,20 +13,27 @@ Only the state knew which disk a key had, and that record went with the given-up
 A gateway notes on its host which disk or snapshot each key has got, and at which entry. It refuses a key whose note names another disk, if that entry is no longer in the history.
 The second condition makes an old note harmless, so none has to be removed when its client ends. The host keeps the latest 8,192.
 
+At first nothing waited for the note, so a gateway that was killed within 100 ms of an open lost it. Now a client's first request waits until the note is in a second file, which is never synced and so is quick to write.
+A process cannot outlast its host's power, so that is enough for it. The synced file follows as before.
+
+Refusing every unknown process that is older than the era needs no wait. It was rejected, since it would also refuse a disk that is plugged into a running VM after any `force-quorum`.
+
 ## Cost
 
-The file is written anew after each open, at most ten times a second. No open waits for that, since a host's own drive may hang while its guests are well.
+Two files are written anew after each open, one of them at most ten times a second. A new client waits for the other, and its worker looks for that once a millisecond. The wait ends after a second, since a host's own drive may hang while its guests are well.
 
 ## What remains
 
-A named client that reconnects through another gateway. With its first host dead, no surviving process or drive has seen its name, so it looks like a new client of the name's earlier disk.
-Two variants are not covered by that argument, and no cure was tried for them. The first host may still run, and could be asked. And a gateway may be killed before it has saved its note of a process, whose start time would show that it is older than the era.
+A named client that reconnects through another gateway. Only its first host has seen its name. If that host is dead, cut off or slow, the second gets the same messages as for a new client of the name's earlier disk.
+Asking the first host would not help then, and `force-quorum` is used just when hosts are gone for good, so the second cannot wait for all answers either. Asking those that do answer was not built.
+
+The same holds at the first host if it has lost the note. That takes a drive there that fails, is full or hangs before the gateway ends. For a client on another machine, a power cut before the sync does it too.
 
 ## Test
 
-*sim* `a_guest_does_not_reconnect_to_another_disk_if_a_swap_of_their_names_was_given_up`, and *cluster* `a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has_given_its_disk_s_name`.
+*sim* `a_guest_does_not_reconnect_to_another_disk_if_a_swap_of_their_names_was_given_up`, and *cluster* `a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has_given_its_disk_s_name` and the test after it, which undoes a removal and a creation.
 `a_guest_reaches_no_other_disk_through_another_gateway_if_a_swap_of_their_names_was_given_up` is expected to fail.
 
 ## Check of the proof
 
-An independent review (model-labelled, by reading) has checked the argument, and it holds for a named client whose first host is dead. It does not cover the two variants that are named above.
+An independent review (model-labelled, by reading) has checked the argument, and it holds for a named client whose first host is dead. It has not seen the rest.

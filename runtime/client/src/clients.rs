@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::{Registry, Token};
-use paddock_gateway::{AdmissionNotes, ClientId, Fate, Gateway, Past};
+use paddock_gateway::{ClientId, Fate, Gateway, Past};
 use paddock_membership::State;
 use slab::Slab;
 use tokio::sync::watch;
@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use crate::budget::DiskBudget;
 use crate::context::{ClientUsage, WorkerResources};
 use crate::frontend::primary_token;
+use crate::notes::{AwaitedNote, Notes};
 use crate::open_disks::OpenDisks;
 use crate::run_queue::RunQueue;
 use crate::stats::WorkerStats;
@@ -57,15 +58,18 @@ pub(crate) struct Clients {
     /// False if every client in `to_receive` was deferred and no capacity has come back since, so that the
     /// worker sleeps instead of spinning on them.
     may_receive: bool,
+    /// A client in `to_receive` waits for its note.
+    awaits_notes: bool,
     stopping: bool,
     reconnect_on_growth: bool,
-    notes: watch::Sender<AdmissionNotes>,
+    notes: watch::Sender<Notes>,
 }
 
 struct Client {
     stage: Stage,
     shown: Key,
     past: Past,
+    note: Option<AwaitedNote>,
     usage: ClientUsage,
     /// The disk's size, as the client was last told it.
     size: u64,
@@ -87,7 +91,7 @@ impl Clients {
         registry: Registry,
         reconnect_on_growth: bool,
         stats: Arc<WorkerStats>,
-        notes: watch::Sender<AdmissionNotes>,
+        notes: watch::Sender<Notes>,
     ) -> Self {
         Self {
             clients: Slab::new(),
@@ -98,6 +102,7 @@ impl Clients {
             to_send: RunQueue::default(),
             to_hang_up: BTreeSet::new(),
             may_receive: false,
+            awaits_notes: false,
             stopping: false,
             reconnect_on_growth,
             notes,
@@ -114,7 +119,9 @@ impl Clients {
             return now;
         }
         let hang_up_at = self.to_hang_up.first().map_or(Time::NEVER, |&(due, _)| due);
-        if self.resources.budget.is_exhausted() || self.short_of_memory().next().is_some() {
+        if self.awaits_notes {
+            hang_up_at.min(now + AwaitedNote::CHECK_INTERVAL)
+        } else if self.resources.budget.is_exhausted() || self.short_of_memory().next().is_some() {
             hang_up_at.min(now + STALL_CHECK_INTERVAL)
         } else {
             hang_up_at
@@ -176,6 +183,7 @@ impl Clients {
         self.clients.insert(Client {
             shown,
             past,
+            note: None,
             stage: Stage::Opening(pending),
             usage,
             size: u64::MAX,
@@ -265,7 +273,7 @@ impl Clients {
             pending.show_changes_since(generation);
         }
         if let Some((export, shown, admitted)) = core.admitted(id) {
-            self.notes.send_modify(|notes| notes.insert(export, shown, admitted));
+            self.notes.send_modify(|notes| client.note = notes.insert(now, export, shown, admitted));
         }
         match result {
             Ok(export) => match pending.accept(name, export) {
@@ -314,14 +322,20 @@ impl Clients {
 
     /// Calls [`Frontend::receive`] once for each client that may have requests.
     pub(crate) fn receive(&mut self, now: Time, core: &mut Gateway) {
-        self.may_receive = false;
+        (self.may_receive, self.awaits_notes) = (false, false);
         self.resources.budget.begin_turn();
         // The first client in the queue gets whatever capacity its disk has left. Without rotation it would
         // starve the disk's other clients.
         self.to_receive.rotate();
         for _ in 0..self.to_receive.len() {
             let key = self.to_receive.pop().expect("serving a client takes no other out of the queue");
-            let is_dismissed = self.clients[key].is_dismissed;
+            let Client { note, is_dismissed, .. } = self.clients[key];
+            if !is_dismissed && note.is_some_and(|it| it.is_pending(now, &self.notes.borrow())) {
+                self.awaits_notes = true;
+                self.to_receive.push(key);
+                continue;
+            }
+            self.clients[key].note = None;
             let (Stage::Open(frontend), mut context) = self.context(now, core, key) else { continue };
             let status = if is_dismissed { Ok(ReceiveStatus::Idle) } else { frontend.receive(&mut context) };
             match status {

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use crate::stats::Stats;
 use crate::threads::{Delivery, Threads};
 use crate::worker::{Command, Worker, latest_view};
-use crate::{AdmissionNotes, Environment, Key, Lookup, PendingClient, ReadBarrier, Subject, View, exits};
+use crate::{Environment, Key, Lookup, Notes, PendingClient, ReadBarrier, Subject, View, exits};
 
 const MAX_DEFAULT_WORKERS: usize = 8;
 
@@ -42,7 +42,7 @@ pub struct WorkerPool {
     settings: Settings,
     stats: Arc<Stats>,
     threads: Arc<Threads>,
-    notes: watch::Sender<AdmissionNotes>,
+    notes: watch::Sender<Notes>,
     /// Locked to open a disk, never for I/O.
     table: Mutex<WorkerTable>,
 }
@@ -104,7 +104,7 @@ impl WorkerPool {
     }
 
     /// The process should save these as they change, and put them back before it opens a disk after its next start.
-    pub fn admission_notes(&self) -> &watch::Sender<AdmissionNotes> {
+    pub fn admission_notes(&self) -> &watch::Sender<Notes> {
         &self.notes
     }
 

@@ -23,7 +23,7 @@ use crate::packing::Demand;
 use crate::router::Arrival;
 use crate::stats::WorkerStats;
 use crate::traffic::TrafficWindow;
-use crate::{AdmissionNotes, Environment, Key, PendingClient, Settings, Time, View};
+use crate::{Environment, Key, Notes, PendingClient, Settings, Time, View};
 
 /// Clients have the tokens below this one.
 const MAILBOX: Token = Token(1 << 62);
@@ -70,7 +70,7 @@ impl Worker {
         environment: Arc<dyn Environment>,
         settings: Settings,
         stats: Arc<WorkerStats>,
-        notes: watch::Sender<AdmissionNotes>,
+        notes: watch::Sender<Notes>,
         alive: mpsc::Sender<()>,
     ) -> io::Result<(Self, Arc<Mailbox<Command>>)> {
         let poll = Poll::new()?;

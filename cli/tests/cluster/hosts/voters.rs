@@ -236,6 +236,15 @@ fn old_event_logs_beside_current_stores_lose_no_disk_without_the_operator() {
 
 #[test]
 fn a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has_given_its_disk_s_name() {
+    assert_client_stays_out_once_undone(["disk rename vm former", "disk rename next vm"]);
+}
+
+#[test]
+fn a_restarted_gateway_keeps_a_client_from_a_removed_disk_that_a_forced_quorum_has_brought_back() {
+    assert_client_stays_out_once_undone(["disk remove vm --yes", "disk create vm 4M"]);
+}
+
+fn assert_client_stays_out_once_undone(passing: [&str; 2]) {
     const NODES: [&str; 3] = ["n1", "n2", "n3"];
     let mut site = Site::with_nodes(3);
     for command in ["disk create vm 4M", "disk create next 4M", "wait --timeout 120s"] {
@@ -243,11 +252,13 @@ fn a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has
     }
     let logs = NODES.map(|node| site.path(&format!("{node}/data/events")));
     let backups = logs.each_ref().map(|log| fs::read(log).unwrap());
-    site.run("disk rename vm former");
-    site.run("disk rename next vm");
+    for command in passing {
+        site.run(command);
+    }
+    // A synced save opens this first, and so never ends.
+    crate::rig::succeed(std::process::Command::new("mkfifo").arg(site.path("n1/admissions-n1.new")));
     let mut lost = site.client("n1", "vm");
     lost.write(0, b"monday").unwrap();
-    until("the gateway has saved its note", || site.path("n1/admissions-n1").exists());
     for node in NODES {
         site.power_off(node);
     }

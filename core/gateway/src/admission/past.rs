@@ -60,6 +60,20 @@ impl AdmissionNotes {
         self.0.iter().find(|(other, name, _)| *other == key && name == export).map(|&(.., admitted)| admitted)
     }
 
+    /// Whether a gateway that had lost this admission's note would still know its disk.
+    pub fn has_target_of(&self, export: &str, key: Key, admitted: Admitted) -> bool {
+        self.get(export, key).is_some_and(|it| it.target == admitted.target)
+    }
+
+    /// Takes in those of the other notes that are the later ones.
+    pub fn merge(&mut self, other: Self) {
+        for (key, export, admitted) in other.0 {
+            if self.get(&export, key).is_none_or(|own| own.at < admitted.at) {
+                self.insert(&export, key, admitted);
+            }
+        }
+    }
+
     pub fn insert(&mut self, export: &str, key: Key, admitted: Admitted) {
         self.0.retain(|(other, name, _)| *other != key || name != export);
         if self.0.len() >= Self::MAX {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use paddock_client::{AdmissionNotes, WorkerPool};
+use paddock_client::{Notes, WorkerPool};
 pub use paddock_frontend_nbd::Tls as NbdTls;
 use paddock_types::NodeId;
 use tokio::sync::watch;
@@ -30,7 +30,7 @@ pub(crate) struct Gateways {
     servers: Vec<ServerThread>,
     admission_file: AdmissionFile,
     /// Has seen only the notes that were loaded.
-    admission_notes: watch::Receiver<AdmissionNotes>,
+    admission_notes: watch::Receiver<Notes>,
 }
 
 /// The thread on which a front end accepts its clients.
@@ -98,7 +98,7 @@ impl Gateways {
 
     /// Never returns.
     pub(crate) async fn save_admissions(&self) {
-        self.admission_file.follow(self.admission_notes.clone()).await;
+        self.admission_file.follow(self.pool.admission_notes(), &self.admission_notes).await;
     }
 
     /// Finishes the I/O in flight, hangs up and detaches every disk. A disk that is still attached at the deadline

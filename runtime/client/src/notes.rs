@@ -1,0 +1,67 @@
+//! The host's notes of which disk each client has got, and how far its process has written them to a file.
+//!
+//! A client is served only once its note would outlast this process. It could otherwise come back to another disk.
+
+use std::time::Duration;
+
+use paddock_gateway::{AdmissionNotes, Admitted};
+
+use crate::{Key, Time};
+
+/// A host's own drive may hang while its guests are well.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub struct Notes {
+    all: AdmissionNotes,
+    version: u64,
+    /// `None` if the process keeps no file.
+    written: Option<u64>,
+}
+
+/// A note that its client waits for.
+#[derive(Clone, Copy)]
+pub(crate) struct AwaitedNote {
+    version: u64,
+    until: Time,
+}
+
+impl Notes {
+    pub fn from_file(all: AdmissionNotes) -> Self {
+        Self { all, version: 0, written: Some(0) }
+    }
+
+    /// The notes to write, and their version.
+    pub fn latest(&self) -> (AdmissionNotes, u64) {
+        (self.all.clone(), self.version)
+    }
+
+    pub fn set_written(&mut self, version: u64) {
+        self.written = self.written.max(Some(version));
+    }
+
+    pub(crate) fn get(&self, export: &str, key: Key) -> Option<Admitted> {
+        self.all.get(export, key)
+    }
+
+    pub(crate) fn insert(
+        &mut self,
+        now: Time,
+        export: &str,
+        key: Key,
+        admitted: Admitted,
+    ) -> Option<AwaitedNote> {
+        let is_known = self.written == Some(self.version) && self.all.has_target_of(export, key, admitted);
+        self.all.insert(export, key, admitted);
+        self.version += 1;
+        (!is_known).then_some(AwaitedNote { version: self.version, until: now + LONGEST_WAIT })
+    }
+}
+
+impl AwaitedNote {
+    pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(1);
+
+    pub(crate) fn is_pending(self, now: Time, notes: &Notes) -> bool {
+        now < self.until && notes.written.is_some_and(|written| written < self.version)
+    }
+}
