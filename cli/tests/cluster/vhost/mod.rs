@@ -16,7 +16,6 @@ use std::time::Duration;
 
 pub(crate) use self::bridge::bridge;
 use paddock_admin_types::Disk;
-use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Disks, Uri};
 use rustix::process::Pid;
 
@@ -69,6 +68,7 @@ fn as_root_a_hypervisor_that_passes_a_file_which_never_answers_does_not_hang_the
     let rig = small_cluster(1);
     rig.offer_vhost("g1", "");
     rig.run("disk create vm 4M");
+    rig.run("disk create other 4M");
     let mut hypervisor = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
     let (file, _file_system) = crate::faults::drives::fuse::silent_file(&rig.dir().join("silent"));
 
@@ -77,7 +77,9 @@ fn as_root_a_hypervisor_that_passes_a_file_which_never_answers_does_not_hang_the
     hypervisor.stream.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
     let is_silent =
         hypervisor.await_turn().is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock);
-    expect_failure("the worker hangs", || assert!(!is_silent, "the worker hangs"));
+    assert!(!is_silent, "the worker hangs");
+    await_hang_up(&mut hypervisor.stream);
+    rig.client("other").write(0, &[1]).unwrap();
 }
 
 /// The gateway has noted in it how many queues there are, before it had the log.

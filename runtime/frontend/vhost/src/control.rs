@@ -177,7 +177,7 @@ impl Control {
     }
 
     fn answer_one(&mut self, has_io_in_flight: bool) -> Result<Progress, Disconnect> {
-        let Some(message) = self.messages.waiting()? else { return Ok(Progress::Idle) };
+        let Some(message) = self.messages.waiting(&self.custody.disk)? else { return Ok(Progress::Idle) };
         match message.request {
             Some(FrontendReq::GET_CONFIG) if !self.is_open => return Ok(Progress::Idle),
             // QEMU does not ask for that when it reconnects, until it is told to.

@@ -16,7 +16,7 @@ use crate::flag::Flag;
 const WARN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Custody {
-    disk: String,
+    pub(crate) disk: String,
     keeper: Arc<Path>,
     /// With the log that the keeper was given.
     link: Option<(Link, LogId)>,

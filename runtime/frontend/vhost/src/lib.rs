@@ -18,6 +18,7 @@ mod flag;
 mod mapping;
 mod messages;
 mod queue;
+mod screening;
 mod server;
 
 use std::io;
@@ -37,6 +38,12 @@ pub(crate) enum VhostError {
     Interrupt(io::Error),
     #[error("the keeper cannot be told of a migrating guest's reads: {0}")]
     Flag(io::Error),
+    #[error(
+        "a hypervisor has passed a file that could hang the gateway; keep its guest's memory in a memfd, on tmpfs or on hugetlbfs"
+    )]
+    ForeignFile,
+    #[error("the hypervisor's files cannot be examined: {0}")]
+    Screening(io::Error),
     #[error("the hypervisor does not read its replies")]
     RepliesUnread,
     #[error("the hypervisor has taken away memory that it had shared")]

@@ -6,22 +6,26 @@
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 
 use paddock_client::{Disconnect, is_ready};
 use rustix::event::PollFlags;
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags};
 use vhost::vhost_user::BackendReqHandler;
 use vhost::vhost_user::message::{BackendReq, FrontendReq, MAX_MSG_SIZE};
 
 use crate::VhostError;
 use crate::device::Device;
+use crate::screening::screen;
 
 /// The request's code, its flags and the length of its body.
 type Header = [[u8; 4]; 3];
 /// The flags of a message that wants no reply hold only the protocol's version.
 const VERSION: u32 = 1;
+/// Linux passes no more at once.
+const MAX_FILES: usize = 253;
 
 pub(crate) struct Messages {
     /// A second handle on the socket that `handler` reads, to peek at a message before `handler` takes it.
@@ -53,15 +57,23 @@ impl Messages {
     }
 
     /// The next message, once all of it has arrived. The `vhost` crate would spin on an incomplete one.
-    pub(crate) fn waiting(&self) -> Result<Option<Waiting>, Disconnect> {
+    pub(crate) fn waiting(&self, disk: &str) -> Result<Option<Waiting>, Disconnect> {
         if self.has_hung_up() {
             return Err(Disconnect::Left);
         }
-        let Some(([request, _, length], file)) = self.peek() else { return Ok(None) };
+        let Some(([request, _, length], has_files)) = self.peek() else { return Ok(None) };
         // The crate refuses a longer message by its header alone, so there is no need to wait for its body.
         let length = size_of::<Header>() + (length as usize).min(MAX_MSG_SIZE);
         let is_whole = rustix::io::ioctl_fionread(&self.stream).map_err(io::Error::from)? >= length as u64;
-        Ok(is_whole.then(|| Waiting { request: request.try_into().ok(), file }))
+        if !is_whole {
+            return Ok(None);
+        }
+        let mut file = None;
+        if has_files {
+            screen(&self.stream, disk)?;
+            file = peek_files(&self.stream)?.into_iter().next().map(File::from);
+        }
+        Ok(Some(Waiting { request: request.try_into().ok(), file }))
     }
 
     pub(crate) fn handle(&mut self, message: Waiting) -> Result<(), VhostError> {
@@ -86,23 +98,34 @@ impl Messages {
             .is_some_and(|channel| rustix::net::send(channel, header.as_flattened(), flags).is_ok())
     }
 
-    /// The next message's header, and a copy of the first file that came with it.
-    fn peek(&self) -> Option<([u32; 3], Option<File>)> {
-        let (mut header, mut space) =
-            (Header::default(), [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
-        let mut control = RecvAncillaryBuffer::new(&mut space);
-        let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
-        let peeked = rustix::net::recvmsg(
-            &self.stream,
-            &mut [IoSliceMut::new(header.as_flattened_mut())],
-            &mut control,
-            flags,
-        )
-        .ok()?;
-        let file = control.drain().find_map(|message| match message {
-            RecvAncillaryMessage::ScmRights(mut files) => files.next().map(File::from),
-            _ => None,
-        });
-        (peeked.bytes == size_of::<Header>()).then(|| (header.map(u32::from_ne_bytes), file))
+    /// The next message's header, and whether any files wait in the socket. It takes none of those.
+    fn peek(&self) -> Option<([u32; 3], bool)> {
+        let (mut header, mut no_room) = (Header::default(), RecvAncillaryBuffer::default());
+        let buffers = &mut [IoSliceMut::new(header.as_flattened_mut())];
+        let peeked =
+            rustix::net::recvmsg(&self.stream, buffers, &mut no_room, RecvFlags::PEEK | RecvFlags::DONTWAIT)
+                .ok()?;
+        let has_files = peeked.flags.contains(ReturnFlags::CTRUNC);
+        (peeked.bytes == size_of::<Header>()).then(|| (header.map(u32::from_ne_bytes), has_files))
     }
+}
+
+/// Copies of the first files that wait in the socket.
+pub(crate) fn peek_files(socket: &impl AsFd) -> io::Result<Vec<OwnedFd>> {
+    let (mut header, mut space) =
+        (Header::default(), [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_FILES))]);
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+    let peeked =
+        rustix::net::recvmsg(socket, &mut [IoSliceMut::new(header.as_flattened_mut())], &mut control, flags)?;
+    let mut files = Vec::new();
+    for message in control.drain() {
+        if let RecvAncillaryMessage::ScmRights(some) = message {
+            files.extend(some);
+        }
+    }
+    if files.is_empty() && peeked.flags.contains(ReturnFlags::CTRUNC) {
+        return Err(rustix::io::Errno::MFILE.into());
+    }
+    Ok(files)
 }
