@@ -69,13 +69,20 @@ That left two holes, which a second fix has closed:
 
 If the gateway dies in the middle of a message, an intact guest can be refused. Each turn of a device reads one more counter.
 
-**What remains.** The guest runs with its wrong memory, and can write that to a disk that it reaches in another way. With both processes dead, no process of Paddock takes any step at the source,
+A review of the proof named two more holes, which a third fix has closed:
+
+- The same process's disks over NBD were served. Now all connections of a process share one record, and its requests fail while any device refuses the guest. They must not wait, since QEMU finishes them before a reset.
+- A request in one device's queue was started before a later device had shown its flag. Now the rings of a QEMU with `-incoming` first run when it heeds the announcement that follows each start. It does that in its main loop, and so after it has started all devices.
+  Waiting for the other devices themselves was rejected, since a guest need not use them all.
+
+Each request reads one more counter, and a switch-over takes one more exchange with QEMU.
+
+**What remains.** The guest runs with its wrong memory, and can write that to a disk that it reaches over TCP, through the kernel or at another gateway. A restarted gateway cannot see the flag before the device has reconnected, and until then sees just a VM that has only NBD. With both processes dead, no process of Paddock takes any step at the source,
 so the stream that QEMU sends can differ only by what they wrote beforehand. Holding each read back until its mark is collected [was tried](#what-remains), and freezes every migrating guest.
-A request that waits in another device's queue at the switch-over can also start before the flagged device has.
 
 **Tests.** With QEMU, `a_guest_whose_socket_closes_during_its_migration_is_served_only_at_its_source`, `a_guest_whose_keeper_is_killed_after_its_gateway_is_served_only_at_its_source`
-and `a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset`. `a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed` is expected to fail.
+and `a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset`, with the two tests after it. `a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed` is expected to fail.
 
 ## Check of the proof
 
-An independent review (model-labelled, by reading) has checked the argument, and it holds for the guest's memory. It does not cover the same hypervisor's NBD disks at that gateway, or a request in another device's queue, both of which the gateway could refuse.
+An independent review (model-labelled, by reading) has checked the argument, and it holds for the guest's memory.

@@ -132,6 +132,10 @@ impl ClientContext<'_> {
         self.usage.in_flight += 1;
         self.usage.in_flight_bytes += memory_bytes;
         self.worker.poll_until = self.worker.poll_until.max(self.disk.rhythm.begin(self.now));
+        // A request that waited instead would hold up the guest's reset, or land after it.
+        if self.usage.guest.is_denied() {
+            return self.core.deny(client, ticket as u64);
+        }
         if io.writes() {
             self.usage.guest.note_write();
         }

@@ -1,7 +1,7 @@
 //! What the connections of one process know in common of its guest. They may be on different workers and front ends.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use crate::{Process, keys};
@@ -13,7 +13,12 @@ static GUESTS: Mutex<BTreeMap<Process, Arc<Guest>>> = Mutex::new(BTreeMap::new()
 pub struct Guest {
     process: Option<Process>,
     has_written: AtomicBool,
+    /// How many [`Denial`]s there are.
+    denials: AtomicUsize,
 }
+
+/// While it lasts, every request of its guest fails, because that may have wrong memory.
+pub struct Denial(Arc<Guest>);
 
 impl Guest {
     /// A client whose process the gateway cannot see shares its guest with no other.
@@ -30,10 +35,25 @@ impl Guest {
         self.process.filter(|&it| !self.has_written.load(Ordering::Relaxed) && keys::is_incoming(it))
     }
 
+    pub fn deny(self: &Arc<Self>) -> Denial {
+        self.denials.fetch_add(1, Ordering::Release);
+        Denial(Arc::clone(self))
+    }
+
+    pub fn is_denied(&self) -> bool {
+        self.denials.load(Ordering::Acquire) > 0
+    }
+
     pub(crate) fn note_write(&self) {
         // A store for each write would have the workers contend for the cache line.
         if !self.has_written.load(Ordering::Relaxed) {
             self.has_written.store(true, Ordering::Relaxed);
         }
+    }
+}
+
+impl Drop for Denial {
+    fn drop(&mut self) {
+        self.0.denials.fetch_sub(1, Ordering::Release);
     }
 }

@@ -41,7 +41,7 @@ mod worker;
 pub use context::ClientContext;
 pub use environment::{Environment, Ordered};
 pub use frontend::{Disconnect, Frontend, PendingClient, ReceiveStatus, is_ready, secondary_token};
-pub use guest::Guest;
+pub use guest::{Denial, Guest};
 pub use lookup::Lookup;
 pub use notes::Notes;
 pub use paddock_gateway::{AdmissionNotes, Ending, Export, Extent, Io, IoError, OpenError, Outcome};

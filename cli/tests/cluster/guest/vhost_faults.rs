@@ -1,6 +1,7 @@
 //! What QEMU makes of a gateway, a keeper or a quorum that goes away while its guest reads over vhost-user-blk.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use paddock_known_issue::expect_failure;
 use serde_json::json;
@@ -123,6 +124,60 @@ fn a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_re
     rig.start(&["keeper", "g1"]).unwrap();
     destination.reader.tell("system_reset");
     destination.reader.keeps_reading();
+}
+
+#[test]
+fn a_guest_that_may_have_wrong_memory_is_denied_its_disk_over_nbd_until_it_is_reset() {
+    let rig = cluster();
+    let mut source = Vm::start(&rig, "g1", &DISKS[..1], "");
+    source.reader.keeps_reading();
+    rig.run("disk migrate vm --to g2");
+    let uri = paddock_load::Uri::unix(rig.process("g2").socket, "idle");
+    let options = format!("-S -incoming unix:migration -drive if=none,id=other,format=raw,file={uri}");
+    let mut destination = Vm::start(&rig, "g2", &DISKS[..1], &options);
+    source.reader.begin_migration();
+    source.reader.keeps_reading();
+    rig.kill(&["keeper", "g1"]).unwrap();
+    assert_is_refused_on_arrival(&rig, &mut source, &mut destination);
+    let mut beside = crate::tokens::open(&rig.issue("idle --host g2 --read-only")).unwrap();
+    let mut write_lands = |vm: &mut Vm| {
+        let command = json!({ "command-line": r#"qemu-io other "write -q -P 1 0 4k""# });
+        vm.reader.monitor.ask("human-monitor-command", &command);
+        beside.read(0, 1).unwrap() == [1]
+    };
+
+    assert!(!write_lands(&mut destination), "the guest has written with wrong memory");
+
+    destination.reader.tell("system_reset");
+    until("the guest may write", || write_lands(&mut destination));
+}
+
+#[test]
+fn a_request_that_has_waited_during_a_migration_is_not_started_before_a_later_device_shows_its_flag() {
+    let rig = cluster();
+    let mut source = Vm::start(&rig, "g1", &DISKS, "");
+    source.reader.keeps_reading();
+    let second = json!({ "path": "/machine/peripheral-anon/device[2]/virtio-backend", "queue": 0 });
+    let flag_at = source.reader.monitor.ask("x-query-virtio-queue-status", &second)["vring-used"].as_u64();
+    for disk in DISKS {
+        rig.run(&format!("disk migrate {disk} --to g2"));
+    }
+    let mut destination = Vm::start(&rig, "g2", &DISKS, "-S -incoming unix:migration");
+    rig.kill(&["g1"]).unwrap();
+    until("the guest waits for a read", || source.reader.reads() == source.reader.reads());
+    source.reader.begin_migration();
+    source.reader.arrives_at(&mut destination.reader);
+    destination.memory().write_all_at(&[0x80], flag_at.unwrap()).unwrap();
+    rig.run("disk take-over vm --yes");
+
+    destination.reader.tell("cont");
+
+    until("the guest is refused", || {
+        fs::read_to_string(rig.process("g2").log).unwrap().contains("not served until it is reset")
+    });
+    crate::tokens::open(&rig.issue("vm --host g2 --read-only")).unwrap().read(0, 8 << 20).unwrap();
+    let bytes = rig.metric("g2", r#"paddock_gateway_bytes_total{kind="read"}"#);
+    assert_eq!(bytes, 8 << 20, "the guest's request was started");
 }
 
 #[test]
@@ -260,14 +315,21 @@ fn await_pause(rig: &Rig) {
 
 struct Vm {
     reader: Reader,
-    _qemu: Background,
+    qemu: Background,
 }
 
 impl Vm {
+    fn memory(&self) -> fs::File {
+        let mut files =
+            fs::read_dir(format!("/proc/{}/fd", self.qemu.id())).unwrap().map(|it| it.unwrap().path());
+        let file = files.find(|it| fs::metadata(it).is_ok_and(|file| file.len() == 64 << 20));
+        fs::File::options().write(true).open(file.unwrap()).unwrap()
+    }
+
     fn start(rig: &Rig, gateway: &str, disks: &[&str], arguments: &str) -> Self {
         let sockets = Vec::from_iter(disks.iter().map(|disk| rig.vhost_socket(gateway, disk)));
         let line = format!("{} {arguments}", Reader::command_line(gateway, &sockets));
         let qemu = Background::spawn(tool(&line).current_dir(rig.dir()));
-        Self { reader: Reader::connect(rig.dir(), gateway), _qemu: qemu }
+        Self { reader: Reader::connect(rig.dir(), gateway), qemu }
     }
 }

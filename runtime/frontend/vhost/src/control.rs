@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use paddock_client::{Disconnect, Export, keys, secondary_token};
+use paddock_client::{Disconnect, Export, Guest, keys, secondary_token};
 use vhost::vhost_user::message::FrontendReq;
 use vm_memory::GuestMemoryBackend;
 
@@ -56,6 +56,9 @@ pub(crate) struct Control {
     has_stopped_rings: bool,
     /// The hypervisor has been told to read the configuration since the device was last started.
     has_announced: bool,
+    /// The guest comes from another hypervisor, and may have brought a flag to a device that has yet to be started. QEMU
+    /// starts all devices before it heeds an announcement.
+    awaits_other_devices: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,7 +81,8 @@ impl Control {
         let registry = Arc::new(registry.try_clone()?);
         let guess = Export { size: 0, read_only: disk.contains('@') };
         let device = Arc::new(Mutex::new(Device::new(guess, registry.clone(), secondary_token(token))));
-        let flag = Flag::new(keys::peer_of(&stream)?);
+        let guest = Guest::of(keys::peer_of(&stream)?);
+        let (awaits_other_devices, flag) = (guest.incoming().is_some(), Flag::new(guest));
         let messages = Messages::new(stream, device.clone())?;
         let alarm = Alarm::new(&registry, secondary_token(token))?;
         registry.register(&mut SourceFd(&messages.stream.as_raw_fd()), token, Interest::READABLE)?;
@@ -96,6 +100,7 @@ impl Control {
             are_rings_paused: true,
             has_stopped_rings: false,
             has_announced: false,
+            awaits_other_devices,
         })
     }
 
@@ -183,6 +188,7 @@ impl Control {
             // QEMU does not ask for that when it reconnects, until it is told to.
             Some(FrontendReq::GET_CONFIG) => {
                 self.custody.flag.is_hypervisor_new |= lock(&self.device).memory.num_regions() == 0;
+                self.awaits_other_devices &= !self.has_announced;
             }
             Some(FrontendReq::RESET_OWNER) => self.custody.flag.clear(&lock(&self.device))?,
             Some(FrontendReq::GET_VRING_BASE) => {
@@ -216,6 +222,9 @@ impl Control {
         }
         let must_pause = !self.custody.follow(&self.messages.stream, device)
             || self.custody.refuses_guest(device)
+            || (self.awaits_other_devices
+                && self.custody.flag.is_hypervisor_new
+                && self.messages.can_announce())
             || !self.is_open;
         let were_paused = mem::replace(&mut self.are_rings_paused, must_pause);
         if !must_pause {

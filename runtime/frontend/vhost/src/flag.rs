@@ -7,12 +7,10 @@
 //! The flag is the low byte of the `flags` of the first used ring, of which a driver heeds only the lowest bit. QEMU
 //! sends the used rings again in any case, and a driver clears them when it resets its device.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
-use std::{io, mem};
+use std::io;
+use std::sync::Arc;
 
-use paddock_client::Process;
+use paddock_client::{Denial, Guest};
 use paddock_keeper::FlagPlace;
 use virtio_queue::QueueT;
 use vm_memory::{Bytes, FileOffset, GuestAddress, GuestMemoryBackend, GuestMemoryRegion};
@@ -23,27 +21,20 @@ const SET: u8 = 0x80;
 /// The flag of a guest that has arrived with it. A later gateway could not tell that from a guest that has stayed.
 const HAS_ARRIVED: u8 = 0xc0;
 
-/// For each hypervisor, how many of its devices refuse its guest. Those may be on different workers.
-static REFUSALS: Mutex<BTreeMap<Process, Arc<AtomicUsize>>> = Mutex::new(BTreeMap::new());
-
 pub(crate) struct Flag {
     /// What the keeper was given.
     place: Option<FlagPlace>,
     set_at: Option<GuestAddress>,
     /// The hypervisor has just started, so any guest that it has came from another.
     pub(crate) is_hypervisor_new: bool,
-    refusals: Arc<AtomicUsize>,
-    /// This device counts among `refusals`.
-    is_refusing: bool,
+    guest: Arc<Guest>,
+    /// Set while this device refuses the guest.
+    denial: Option<Denial>,
 }
 
 impl Flag {
-    /// The hypervisor is `None` if the gateway cannot see its process.
-    pub(crate) fn new(hypervisor: Option<Process>) -> Self {
-        let mut all = REFUSALS.lock().expect("nothing panics with this lock");
-        all.retain(|_, refusals| Arc::strong_count(refusals) > 1);
-        let refusals = hypervisor.map(|it| Arc::clone(all.entry(it).or_default())).unwrap_or_default();
-        Self { place: None, set_at: None, is_hypervisor_new: false, refusals, is_refusing: false }
+    pub(crate) fn new(guest: Arc<Guest>) -> Self {
+        Self { place: None, set_at: None, is_hypervisor_new: false, guest, denial: None }
     }
 
     /// `None` if the device has not been started.
@@ -80,24 +71,17 @@ impl Flag {
 
     /// Whether any device of this hypervisor refuses its guest.
     pub(crate) fn is_refused_anywhere(&self) -> bool {
-        self.refusals.load(Ordering::Acquire) > 0
+        self.guest.is_denied()
     }
 
     /// Whether the guest has brought a flag to this device or to another. It then stays out until it resets this one.
     pub(crate) fn refuses_guest(&mut self, device: &Device) -> bool {
-        if let Some(address) = address(device).filter(|_| !self.is_refusing && self.is_refused_anywhere()) {
+        if let Some(address) = address(device).filter(|_| self.denial.is_none() && self.is_refused_anywhere())
+        {
             write(device, address, HAS_ARRIVED);
         }
-        self.count_refusal(self.was_brought(device));
-        self.is_refusing
-    }
-
-    fn count_refusal(&mut self, is_refusing: bool) {
-        match (mem::replace(&mut self.is_refusing, is_refusing), is_refusing) {
-            (false, true) => _ = self.refusals.fetch_add(1, Ordering::Release),
-            (true, false) => _ = self.refusals.fetch_sub(1, Ordering::Release),
-            _ => {}
-        }
+        self.denial = self.was_brought(device).then(|| self.guest.deny());
+        self.denial.is_some()
     }
 
     /// Whether the guest has brought a flag from another hypervisor. One that it has from this hypervisor is cleared,
@@ -111,12 +95,6 @@ impl Flag {
             }
             found => matches!(found, Ok(HAS_ARRIVED)),
         }
-    }
-}
-
-impl Drop for Flag {
-    fn drop(&mut self) {
-        self.count_refusal(false);
     }
 }
 

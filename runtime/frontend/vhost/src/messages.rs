@@ -89,6 +89,10 @@ impl Messages {
         Ok(())
     }
 
+    pub(crate) fn can_announce(&self) -> bool {
+        self.back_channel.is_some()
+    }
+
     /// Has the hypervisor read the device's configuration again. Returns whether the request could be sent.
     pub(crate) fn announce_change(&self) -> bool {
         let header: Header = [BackendReq::CONFIG_CHANGE_MSG.into(), VERSION, 0].map(u32::to_ne_bytes);
