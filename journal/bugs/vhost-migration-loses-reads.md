@@ -77,11 +77,15 @@ A review of the proof named two more holes, which a third fix has closed:
 
 Each request reads one more counter, and a switch-over takes one more exchange with QEMU.
 
+An independent test of the clients restarted the destination's gateway before the guest arrived. The next gateway took the flag for that hypervisor's own, and the guest wrote 4,096 wrong blocks.
+A flag now counts as a hypervisor's own only if its host has noted setting one there. The note lies among those of admissions. Without it, as for a hypervisor that the gateway cannot see, an intact guest must be reset at its source too.
+A hash of the hypervisor in the flag was rejected, since only five bits are free.
+
 **What remains.** The guest runs with its wrong memory, and can write that to a disk that it reaches over TCP, through the kernel or at another gateway. A restarted gateway cannot see the flag before the device has reconnected, and until then sees just a VM that has only NBD. With both processes dead, no process of Paddock takes any step at the source,
 so the stream that QEMU sends can differ only by what they wrote beforehand. Holding each read back until its mark is collected [was tried](#what-remains), and freezes every migrating guest.
 
 **Tests.** With QEMU, `a_guest_whose_socket_closes_during_its_migration_is_served_only_at_its_source`, `a_guest_whose_keeper_is_killed_after_its_gateway_is_served_only_at_its_source`
-and `a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset`, with the two tests after it. `a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed` is expected to fail.
+and `a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset`, with the three tests after it. `a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed` is expected to fail.
 
 ## Check of the proof
 

@@ -172,6 +172,7 @@ impl Clients {
             return;
         }
         let Ok(guest) = pending.peer().map(Guest::of) else { return };
+        guest.recall(&self.notes.borrow());
         if self.stopping || pending.register(&self.resources.registry, Token(key)).is_err() {
             return;
         }
@@ -397,6 +398,7 @@ impl Clients {
         for _ in 0..self.to_send.len() {
             let key = self.to_send.pop().expect("serving a client takes no other out of the queue");
             let is_dismissed = self.clients[key].is_dismissed;
+            self.clients[key].usage.guest.update(&self.notes);
             let (Stage::Open(frontend), mut context) = self.context(now, core, key) else { continue };
             match frontend.send(&mut context) {
                 Ok(false) if is_dismissed && context.usage.is_idle() => {

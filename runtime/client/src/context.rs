@@ -38,7 +38,7 @@ pub(crate) struct ClientUsage {
     /// The disk's key in [`OpenDisks`](crate::open_disks::OpenDisks).
     pub(crate) disk: usize,
     pub(crate) budget: ClientBudget,
-    guest: Arc<Guest>,
+    pub(crate) guest: Arc<Guest>,
     in_flight: u32,
     /// The memory of that I/O alone.
     in_flight_bytes: usize,

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
-use crate::{Process, keys};
+use tokio::sync::watch;
+
+use crate::{Notes, Process, keys};
 
 static GUESTS: Mutex<BTreeMap<Process, Arc<Guest>>> = Mutex::new(BTreeMap::new());
 
@@ -13,6 +15,9 @@ static GUESTS: Mutex<BTreeMap<Process, Arc<Guest>>> = Mutex::new(BTreeMap::new()
 pub struct Guest {
     process: Option<Process>,
     has_written: AtomicBool,
+    has_begun_to_leave: AtomicBool,
+    /// The host's notes have yet to say that.
+    is_note_due: AtomicBool,
     /// How many [`Denial`]s there are.
     denials: AtomicUsize,
 }
@@ -33,6 +38,28 @@ impl Guest {
     /// only a write tells a disk that is plugged in later from one that the guest has had.
     pub fn incoming(&self) -> Option<Process> {
         self.process.filter(|&it| !self.has_written.load(Ordering::Relaxed) && keys::is_incoming(it))
+    }
+
+    /// Says that the guest runs in this process, and is being migrated from it. The host's next gateway will know that too.
+    pub fn begin_to_leave(&self) {
+        self.has_begun_to_leave.store(true, Ordering::Relaxed);
+        self.is_note_due.store(true, Ordering::Relaxed);
+    }
+
+    pub fn has_begun_to_leave(&self) -> bool {
+        self.has_begun_to_leave.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn recall(&self, notes: &Notes) {
+        self.has_begun_to_leave
+            .fetch_or(self.process.is_some_and(|it| notes.has_run_in(it)), Ordering::Relaxed);
+    }
+
+    pub(crate) fn update(&self, notes: &watch::Sender<Notes>) {
+        if let Some(process) = self.process.filter(|_| self.is_note_due.load(Ordering::Relaxed)) {
+            self.is_note_due.store(false, Ordering::Relaxed);
+            notes.send_modify(|notes| notes.note_run(process));
+        }
     }
 
     pub fn deny(self: &Arc<Self>) -> Denial {

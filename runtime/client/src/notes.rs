@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use paddock_gateway::{AdmissionNotes, Admitted};
 
-use crate::{Key, Time};
+use crate::{Key, Process, Time};
 
 /// A host's own drive may hang while its guests are well.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -42,6 +42,15 @@ impl Notes {
 
     pub(crate) fn get(&self, export: &str, key: Key) -> Option<Admitted> {
         self.all.get(export, key)
+    }
+
+    pub(crate) fn has_run_in(&self, hypervisor: Process) -> bool {
+        self.all.has_run_in(hypervisor)
+    }
+
+    pub(crate) fn note_run(&mut self, hypervisor: Process) {
+        self.all.note_run(hypervisor);
+        self.version += 1;
     }
 
     pub(crate) fn insert(

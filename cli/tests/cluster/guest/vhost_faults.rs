@@ -181,6 +181,18 @@ fn a_request_that_has_waited_during_a_migration_is_not_started_before_a_later_de
 }
 
 #[test]
+fn a_guest_that_may_have_wrong_memory_is_refused_although_its_destination_s_gateway_has_restarted() {
+    let rig = cluster();
+    let (mut source, mut destination) = begin_migration(&rig, &DISKS[..1]);
+    source.reader.keeps_reading();
+    rig.stop(&["g2"]).unwrap();
+    rig.start(&["g2"]).unwrap();
+    rig.kill(&["keeper", "g1"]).unwrap();
+
+    assert_is_refused_on_arrival(&rig, &mut source, &mut destination);
+}
+
+#[test]
 fn a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed() {
     let rig = cluster();
     let (mut source, mut destination) = begin_migration(&rig, &DISKS[..1]);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use paddock_membership::{Era, ExportStatus, Format, Key, Process, View};
-use paddock_types::Generation;
+use paddock_types::{DiskId, Generation};
 use serde::{Deserialize, Serialize};
 
 use super::ExportId;
@@ -63,6 +63,20 @@ impl AdmissionNotes {
     /// Whether a gateway that had lost this admission's note would still know its disk.
     pub fn has_target_of(&self, export: &str, key: Key, admitted: Admitted) -> bool {
         self.get(export, key).is_some_and(|it| it.target == admitted.target)
+    }
+
+    /// Whether this host has served a running guest in that hypervisor, as far as it has [noted](Self::note_run).
+    pub fn has_run_in(&self, hypervisor: Process) -> bool {
+        self.get("", Key::Vm(hypervisor)).is_some()
+    }
+
+    /// That is kept as an admission under a name which no export has.
+    pub fn note_run(&mut self, hypervisor: Process) {
+        self.insert(
+            "",
+            Key::Vm(hypervisor),
+            Admitted { target: (DiskId(0), None), at: Generation::default() },
+        );
     }
 
     /// Takes in those of the other notes that are the later ones.

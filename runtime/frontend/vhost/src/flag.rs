@@ -51,6 +51,7 @@ impl Flag {
             && place.is_in(file.file())?
         {
             place.announce(file.start())?;
+            self.guest.begin_to_leave();
             self.set_at = Some(address);
             write(device, address, SET);
         }
@@ -90,8 +91,10 @@ impl Flag {
         let Some(address) = address(device).filter(|_| self.set_at.is_none()) else { return false };
         match device.memory.read_obj(address) {
             Ok(SET) => {
-                write(device, address, if self.is_hypervisor_new { HAS_ARRIVED } else { 0 });
-                self.is_hypervisor_new
+                // A destination that has reconnected while it waited for its guest does not show that it is new.
+                let was_brought = self.is_hypervisor_new || !self.guest.has_begun_to_leave();
+                write(device, address, if was_brought { HAS_ARRIVED } else { 0 });
+                was_brought
             }
             found => matches!(found, Ok(HAS_ARRIVED)),
         }
