@@ -18,7 +18,7 @@ The first version did so by name, and a review had it remove another disk under 
 
 ## Cost
 
-A failed attempt leaves an object that no list names. A restore script that is killed with SIGKILL still leaves the earlier night's disk.
+A failed attempt leaves an object that no list names.
 
 ## Tests
 
@@ -36,3 +36,8 @@ The same test pruned by the guide's rule, a full backup with what follows it. A 
 The rule now goes by the lists, and the job builds on no list whose objects are missing.
 
 Tests: `a_repeat_of_a_night_that_has_left_the_cluster_fails_and_costs_no_other_night`, `a_later_night_of_one_disk_keeps_no_other_disk_from_its_backup` and `the_nightly_job_builds_on_no_backup_that_has_been_deleted`. Each failed before its fix.
+
+## Restores that are killed
+
+The same test interrupted `restore`, and 5 of 60 Ctrl-Cs and 25 of 60 kills left a finished disk of an earlier night under the wanted name. The script's trap had not learnt the disk's id yet, or its removal was refused as out of date.
+The script now restores under a random name, and renames the disk last, so no answer depends on the trap. Test: `a_restore_that_is_killed_leaves_no_earlier_night_under_its_name_and_can_be_repeated`.

@@ -333,6 +333,21 @@ fn a_restore_that_fails_leaves_no_disk_of_an_earlier_night_and_can_be_repeated()
 }
 
 #[test]
+fn a_restore_that_is_killed_leaves_no_earlier_night_under_its_name_and_can_be_repeated() {
+    let rig = small_cluster(1);
+    let mut jobs = Jobs::new(&rig);
+    jobs.day_and_night();
+    jobs.day_and_night();
+    let kill = "[[ $* != *.diff.zst || -z $SCRIPT ]] || { kill -KILL $SCRIPT; exit 1; }";
+    succeed(bash(&rig, r#"sed -i "1a $1" bin/rclone"#).arg(kill));
+
+    assert!(jobs.fails(&format!("SCRIPT=$$ exec {}", jobs.restore(2))));
+
+    assert!(rig.admin().disk("copy-2").is_err(), "the first night passes for the second");
+    jobs.assert_every_night_restores();
+}
+
+#[test]
 fn a_restore_that_fails_removes_no_other_disk_that_has_got_its_name() {
     let rig = small_cluster(1);
     let mut jobs = Jobs::new(&rig);
