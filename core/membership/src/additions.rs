@@ -16,7 +16,7 @@ use crate::logged_floors::LoggedFloors;
 use crate::lost_entries::LostEntries;
 use crate::node_revocations::StateDigests;
 use crate::owners::LossesByDisk;
-use crate::{Format, Limits, Session, State};
+use crate::{Bound, Format, Limits, Session, State};
 
 /// Only events of [`Format::THIRD`] or later add to these, so they are empty in an earlier format.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -35,6 +35,8 @@ pub(crate) struct Additions {
     /// Unlike a revocation, this outlasts the guest's process, a renaming and a plain readmission.
     pub(crate) lost_guests: LossesByDisk,
     pub(crate) state_digests: StateDigests,
+    /// No list is empty.
+    pub(crate) bounds: OrdMap<DiskId, Vec<Bound>>,
 }
 
 /// One field of [`Additions`], as it is encoded. A new kind goes last.
@@ -49,6 +51,7 @@ enum Table {
     BootIds(OrdMap<NodeId, (Session, String)>),
     LostGuests(LossesByDisk),
     StateDigests(StateDigests),
+    Bounds(OrdMap<DiskId, Vec<Bound>>),
 }
 
 impl Additions {
@@ -63,6 +66,7 @@ impl Additions {
             floors,
             boot_ids,
             state_digests,
+            bounds,
         } = self.clone();
         vec![
             Table::LostEntries(lost_entries),
@@ -74,6 +78,7 @@ impl Additions {
             Table::BootIds(boot_ids),
             Table::LostGuests(lost_guests),
             Table::StateDigests(state_digests),
+            Table::Bounds(bounds),
         ]
     }
 
@@ -88,6 +93,7 @@ impl Additions {
             Table::LostTokens(table) => self.lost_tokens = table,
             Table::BootIds(table) => self.boot_ids = table,
             Table::StateDigests(table) => self.state_digests = table,
+            Table::Bounds(table) => self.bounds = table,
         }
         self
     }

@@ -1,64 +1,49 @@
-//! Keeps a snapshot from showing a write that came after it.
+//! Keeps a read from showing a write that followed an entry which a forced quorum has given up (bound rule).
 //!
-//! Once a snapshot is removed, later writes replace its blocks in its layer. If a forced quorum then gives that removal
-//! up, the snapshot is back without those blocks. Their stamps are too late for it, so they count as damaged.
+//! In a snapshot's layer, such a write has replaced the right data, so its block counts as damaged. Beyond a disk's end it
+//! has replaced nothing, and its block counts as unwritten.
 
-use std::iter;
-use std::ops::Range;
+use paddock_membership::{Bound, State};
+use paddock_types::{BLOCK_BYTES, BlocksBuilder, LayerId, ObjectIndex, Version};
 
-use paddock_membership::State;
-use paddock_types::{Blocks, BlocksBuilder, Epoch, Generation, LayerId, Position, Version};
-use smallvec::SmallVec;
+use crate::quorum::resolver::{ReadRepair, ReadResult};
 
-/// What was `found` in the layer's chain, with a damaged version for each block that is too late. `None` if none is.
-pub(super) fn hide(view: &State, layer: LayerId, found: &Blocks) -> Option<Blocks> {
-    let gaps = gaps(view, layer)?;
-    let is_late = |version: Version| gaps.iter().any(|gap| gap.contains(&version.stamp.generation));
-    if !found.versions().any(is_late) {
-        return None;
+/// Takes such writes out of what was `found` in this object of the layer's chain.
+pub(super) fn hide(view: &State, layer: LayerId, index: ObjectIndex, found: &mut ReadResult) {
+    let bounds = view.bounds_of(layer);
+    let shown = |(block, version, data): (u16, Version, Option<&[u8]>)| {
+        let offset = index.offset() + u64::from(block) * BLOCK_BYTES as u64;
+        bounds.iter().fold(version, |version, bound| within(bound, offset, version, data))
+    };
+    if bounds.is_empty() || found.blocks.iter().all(|block| shown(block) == block.1) {
+        return;
     }
-    let mut shown = BlocksBuilder::new(found.start);
-    for (_, version, data) in found.iter() {
-        if is_late(version) {
-            shown.push(version.damaged(), None);
-        } else {
-            shown.push(version, data);
+    let (mut blocks, mut repairs) = (BlocksBuilder::new(found.blocks.start), found.repairs.iter_mut());
+    for block @ (_, stored, data) in found.blocks.iter() {
+        let version = shown(block);
+        blocks.push(version, data.filter(|_| version == stored));
+        if let Some(repair) = repairs.next().filter(|it| version != stored && **it == ReadRepair::WriteBack) {
+            *repair = ReadRepair::None;
         }
     }
-    Some(shown.finish().with_checksum())
+    if found.repairs.iter().all(|&it| it == ReadRepair::None) {
+        found.repairs.clear();
+    }
+    found.blocks = blocks.finish().with_checksum();
 }
 
-/// The generations between each snapshot of the chain that has lost data and the layer that lies on it.
-fn gaps(view: &State, top: LayerId) -> Option<SmallVec<[Range<Generation>; 1]>> {
-    if view.forced_at() == Epoch::default() {
-        return None;
+/// What the bound leaves of the block at this offset of its disk.
+fn within(bound: &Bound, offset: u64, version: Version, data: Option<&[u8]>) -> Version {
+    let generation = version.stamp.generation;
+    let has_data_from =
+        |end| data.is_some_and(|data| (offset..).zip(data).any(|(at, &byte)| at >= end && byte != 0));
+    match *bound {
+        _ if version == Version::UNWRITTEN => version,
+        Bound::Seal(_, sealed) if generation >= sealed => version.damaged(),
+        Bound::RollBack(_, ref left) if left.contains(&generation) => version.damaged(),
+        Bound::Size(end, before) if generation >= before || offset + BLOCK_BYTES as u64 <= end => version,
+        Bound::Size(end, _) if offset >= end => Version::UNWRITTEN,
+        Bound::Size(end, _) if has_data_from(end) => version.damaged(),
+        _ => version,
     }
-    let disk = view.disk_of_layer(top).filter(|it| it.history.rewritten_at != Position::default())?;
-    let history = &disk.history;
-    // A clone's base may have no snapshot. It ends where its disk's next layer begins, if not before.
-    let layers = history.sealed.iter().chain([&disk.top]).filter_map(|&layer| view.layer(layer));
-    let end = layers.filter(|it| it.parent == Some(top)).map(|it| it.writable_since).min();
-    // Both the chain and these go from the newest to the oldest.
-    let mut snapshots = history.snapshots.iter().rev().filter(|it| it.has_lost_data);
-    let above = iter::once(None).chain(view.chain(top).map(|layer| view.layer(layer)));
-    let mut gaps = SmallVec::from_iter(end.map(|end| end..Generation(u64::MAX)));
-    if snapshots.clone().next().is_none() {
-        return Some(gaps);
-    }
-    for (layer, above) in iter::zip(view.chain(top), above) {
-        let mut older = snapshots.clone();
-        let Some(snapshot) = older.find(|it| it.layer == layer) else { continue };
-        snapshots = older;
-        match above {
-            None => gaps.push(snapshot.sealed..Generation(u64::MAX)),
-            // A layer that has been coalesced no longer shows when its oldest part began.
-            Some(above)
-                if above.coalesced_at == Position::default() && snapshot.sealed < above.writable_since =>
-            {
-                gaps.push(snapshot.sealed..above.writable_since);
-            }
-            Some(_) => {}
-        }
-    }
-    Some(gaps)
 }

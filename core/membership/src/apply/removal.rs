@@ -31,10 +31,13 @@ impl Change<'_> {
         let trashed = Some(trash.clock.saturating_add(lag));
         let keeps_snapshots = how.snapshots == Some(SnapshotsFate::Kept);
         trash.oldest_first.insert((at.position, id));
+        let watches_losses = self.state.watches_losses();
         self.state.disks.update(id, |disk| {
             disk.name = name;
             disk.removed.set(Some(Removed { at, keeps_snapshots, trashed }));
-            (disk.history.pending, disk.history.flattening, disk.history.recovery) = (None, false, None);
+            (disk.history.pending, disk.history.flattening) = (None, false);
+            // A recovery that has ended voids the floors in gateways' memory, and must still do so after a restore.
+            disk.history.recovery.take_if(|it| it.outcome.is_none() || !watches_losses);
         });
         if how.purge || is_partial || stay.is_zero() {
             self.purge(id);
@@ -66,6 +69,7 @@ impl Change<'_> {
     /// The disk must be in the trash.
     pub(super) fn purge(&mut self, id: DiskId) {
         if !self.disk_mut(id).shows_snapshots() && !self.disk_mut(id).history.snapshots.is_empty() {
+            self.keep_bounds(id);
             self.disk_mut(id).history.snapshots.clear();
             self.revise(id);
         }

@@ -89,6 +89,7 @@ impl State {
                 }
             }
             Part::Catalogue(names) => _ = coverage.catalogue.insert(names),
+            Part::Bounds(disk, bounds) => _ = self.additions.bounds.insert(disk, bounds),
             Part::Floors(disk, floors) => _ = self.additions.floors.insert(disk, floors),
             Part::LostGuests(disk, hosts) => {
                 _ = self.additions.lost_guests.get_or_insert_default().insert(disk, hosts)
@@ -122,6 +123,7 @@ impl State {
             }
             Part::Slots(slots) => _ = self.slots.release(&Vec::from_iter(slots.iter().map(|it| it.id))),
             Part::Catalogue(names) => _ = coverage.catalogue.remove(&names),
+            Part::Bounds(disk, _) => _ = self.additions.bounds.remove(&disk),
             Part::Floors(disk, _) => _ = self.additions.floors.remove(&disk),
             Part::LostGuests(disk, _) => _ = self.additions.lost_guests.get_or_insert_default().remove(&disk),
             Part::RevokedKeys(keys) => keys.take_out(&mut self.owners),

@@ -126,7 +126,10 @@ impl Cutter {
             hosts.extend(state.disk(id).into_iter().flat_map(hosts_of));
         }
         let with_new_floors = changed_keys(&earlier.additions.floors, &state.additions.floors);
-        names.extend(with_new_floors.filter_map(|disk| Some(state.disk(disk)?.name.as_str())));
+        let with_new_bounds = changed_keys(&earlier.additions.bounds, &state.additions.bounds);
+        names.extend(
+            with_new_floors.chain(with_new_bounds).filter_map(|disk| Some(state.disk(disk)?.name.as_str())),
+        );
         let [were_lost, are_lost] =
             [&earlier, state].map(|it| it.additions.lost_guests.clone().unwrap_or_default());
         names.extend(
@@ -294,6 +297,11 @@ impl NameParts {
         {
             mentioned.extend(hosts);
             named.push(encode_counting(&Part::LostGuests(disk.id, hosts.clone()), work));
+        }
+        if let Some(disk) = state.disk_named(name)
+            && let Some(bounds) = state.additions.bounds.get(&disk.id)
+        {
+            named.push(encode_counting(&Part::Bounds(disk.id, bounds.clone()), work));
         }
         for keys in RevokedKeys::under(&state.owners, name) {
             mentioned.extend(keys.hosts());

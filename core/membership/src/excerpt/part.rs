@@ -18,7 +18,7 @@ use crate::logged_floors::LoggedFloors;
 use crate::node_revocations::StateDigests;
 use crate::owners::{HostKeys, NameKeys, RevokedKeys};
 use crate::tables::{LayerRecord, SlotRecord};
-use crate::{Access, Disk, Drive, DriveInfo, EpochRecord, GatewayMember, Member, Settings, State};
+use crate::{Access, Bound, Disk, Drive, DriveInfo, EpochRecord, GatewayMember, Member, Settings, State};
 
 const MEMBERS_PER_PART: usize = 32;
 /// On average. The names themselves decide where a part ends, so a new disk changes only one.
@@ -76,6 +76,8 @@ pub(super) enum Part {
     LostGuests(DiskId, OrdSet<GatewayId>),
     /// Only a state that has some has this part.
     StateDigests(StateDigests),
+    /// Only a disk that has some has this part.
+    Bounds(DiskId, Vec<Bound>),
 }
 
 /// A node's drives with these numbers, which look the same to a gateway.

@@ -4,9 +4,9 @@
 use paddock_gateway::IoError;
 use paddock_health::Code;
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Intent, Role};
+use paddock_membership::{Command, Event, Intent, Removal, Role, SnapshotsFate};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Interception, Sim, Traffic};
-use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
+use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::RequestBody;
 
 use crate::forced_quorums::{force_back, go_back_to};
@@ -18,8 +18,15 @@ fn six_nodes() -> Sim {
     Sim::new().nodes(6).tune(|tunings| tunings.replica.reclaim_delay = minutes(10))
 }
 
+/// A real node does this before its first command.
+pub(crate) fn watch_losses(cluster: &mut Cluster) {
+    cluster.propose_as_node(cluster.nodes()[0], Event::WatchLosses);
+    cluster.run_for(MOMENT);
+}
+
 /// A voter that is not one of the block's replicas, and gets no entries from now on.
 fn leave_a_voter_behind(cluster: &mut Cluster, block: Block) -> (HostId, Interception) {
+    watch_losses(cluster);
     cluster.settle();
     let others = cluster.nodes_but(&cluster.replicas(block));
     let stale = others.into_iter().find(|&node| Some(node) != cluster.leader()).unwrap();
@@ -148,8 +155,8 @@ fn a_recovery_does_not_take_such_later_data_for_older() {
     assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
 }
 
-#[test]
-fn a_clone_whose_purge_was_given_up_shows_no_later_data_of_its_origin() {
+/// A clone lies on a layer that no snapshot names. The log loses its purge, after which that layer has taken "tuesday".
+fn revived_clone() -> (Cluster, Block, Block) {
     let (mut cluster, guest, block) = monday(six_nodes());
     let layer = take_snapshot(&mut cluster, block, "first");
     let clone = cluster.clone_disk(block, "first", "web-2");
@@ -164,22 +171,60 @@ fn a_clone_whose_purge_was_given_up_shows_no_later_data_of_its_origin() {
     force_back_to(&mut cluster, stale, &[entries]);
     cluster.accept_loss();
     cluster.settle();
-
     cluster.launch(cluster.gateway(2));
     cluster.allow_errors(block);
+    (cluster, block, clone)
+}
+
+fn purge(cluster: &mut Cluster, block: Block) {
+    let how = Removal { force: true, purge: true, snapshots: Some(SnapshotsFate::Removed) };
+    cluster.command(Command::RemoveDisk { disk: block.disk, how });
+    cluster.wait_until(|cluster| cluster.disk(block).is_purged());
+}
+
+#[test]
+fn a_clone_whose_purge_was_given_up_shows_no_later_data_of_its_origin() {
+    let (mut cluster, _, clone) = revived_clone();
     assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
 }
 
-/// Nothing then records where the snapshot ended.
+#[test]
+fn a_clone_whose_purge_was_given_up_shows_no_later_data_once_its_origin_has_lost_a_later_snapshot() {
+    let (mut cluster, block, clone) = revived_clone();
+    take_snapshot(&mut cluster, block, "later");
+    remove_snapshot(&mut cluster, block, "later");
+    finish_transfers(&mut cluster);
+    assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_clone_whose_purge_was_given_up_shows_no_later_data_once_its_origin_is_purged() {
+    let (mut cluster, block, clone) = revived_clone();
+    purge(&mut cluster, block);
+    assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_clone_of_such_a_snapshot_shows_no_later_data_once_that_is_removed_again_with_its_disk() {
+    let (mut cluster, block) = overwritten_snapshot(false);
+    let clone = cluster.clone_disk(block, "first", "web-2");
+    purge(&mut cluster, block);
+    assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
+}
+
 #[test]
 fn a_disk_that_was_rolled_back_to_such_a_snapshot_shows_no_later_data_once_that_is_removed_again() {
-    let (mut cluster, block) = overwritten_snapshot(true);
-    cluster.command(Command::RollBack { disk: block.disk, snapshot: "first".into() });
-    cluster.run_for(MOMENT);
-    remove_snapshot(&mut cluster, block, "first");
-    expect_failure("tuesday", || {
-        assert_eq!(read_on_another_host(&mut cluster, block), Err(IoError::Damaged))
-    });
+    for removed in [&["first"][..], &["later"], &["later", "first"], &["first", "later"]] {
+        let (mut cluster, block) = overwritten_snapshot(true);
+        cluster.command(Command::RollBack { disk: block.disk, snapshot: "first".into() });
+        cluster.run_for(MOMENT);
+        take_snapshot(&mut cluster, block, "later");
+        for name in removed {
+            remove_snapshot(&mut cluster, block, name);
+            finish_transfers(&mut cluster);
+        }
+        assert_eq!(read_on_another_host(&mut cluster, block), Err(IoError::Damaged));
+    }
 }
 
 #[test]
@@ -390,6 +435,28 @@ fn a_disk_that_grows_again_shows_no_write_from_after_a_growth_that_was_given_up(
     let guest = cluster.open(cluster.gateway(2), clone);
     assert_eq!(cluster.read(guest, clone), "monday");
     assert_eq!(cluster.read(guest, clone.plus(16 * u64::from(OBJECT_BLOCKS))), "");
+}
+
+#[test]
+fn a_disk_that_grows_again_shows_no_such_write_within_its_last_block() {
+    let mut cluster = six_nodes().half_blocks().start();
+    let (block, size) = (cluster.create_disk_of("web-1", BLOCK_BYTES as u64 / 2), BLOCK_BYTES as u64);
+    let grow = |cluster: &mut Cluster| {
+        cluster.command(Command::GrowDisk { disk: block.disk, size });
+        cluster.wait_until(|cluster| cluster.disk(block).size == size);
+    };
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    grow(&mut cluster);
+    let guest = cluster.open(cluster.gateway(1), block);
+    cluster.write(guest, block.plus(1), "tuesday");
+    force_back_to(&mut cluster, stale, &[entries]);
+    cluster.accept_loss();
+    grow(&mut cluster);
+
+    cluster.allow_errors(block);
+    let guest = cluster.open(cluster.gateway(2), block);
+    let read = cluster.begin_read(guest, block.plus(1));
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
 }
 
 #[test]

@@ -1,0 +1,99 @@
+//! Which stamps cannot belong to a layer (bound rule).
+//!
+//! A forced quorum can give up an entry under which the drives have stored blocks. A removed snapshot then returns with
+//! later writes in its layer, and a grown disk shrinks with writes beyond its end. Only their stamps give those blocks away.
+//! The bounds follow from the records of a disk, and the state keeps them when such a record changes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use paddock_types::{Epoch, Generation, LayerId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::{Disk, Era, State};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Bound {
+    /// The layer was sealed before this generation. The layers above it do show later stamps.
+    Seal(LayerId, Generation),
+    /// The layer began with a roll-back, which left these generations behind.
+    RollBack(LayerId, Range<Generation>),
+    /// Before this generation, the disk had no more than so many bytes.
+    Size(u64, Generation),
+}
+
+impl State {
+    /// Those that a read of this layer must check. There are none unless a forced quorum has cost its disk data.
+    pub fn bounds_of(&self, top: LayerId) -> Vec<Bound> {
+        let disk = (self.forced_at() != Epoch::default()).then(|| self.disk_of_layer(top)).flatten();
+        let Some(disk) = disk.filter(|it| it.history.rewritten_at != Position::default()) else {
+            return Vec::new();
+        };
+        let mut bounds = self.bounds(disk);
+        bounds.retain(|bound| match *bound {
+            Bound::Seal(layer, _) => layer == top,
+            Bound::RollBack(id, _) => {
+                self.resolve_layer(id).is_some_and(|id| self.chain(top).any(|it| it == id))
+            }
+            Bound::Size(..) => true,
+        });
+        bounds
+    }
+
+    /// Whether the log has had [`Event::WatchLosses`](crate::Event::WatchLosses). Earlier entries replay without bounds.
+    pub(crate) fn watches_losses(&self) -> bool {
+        self.additions.lost_guests.is_some()
+    }
+
+    /// The disk's bounds that may matter once its records no longer show them.
+    pub(crate) fn bounds_to_keep(&self, disk: &Disk) -> Vec<Bound> {
+        let mut bounds = self.bounds(disk);
+        bounds.retain(|bound| match *bound {
+            Bound::Seal(layer, _) => self.clones_of(layer).next().is_some(),
+            // After a coalesce with its parent, only an earlier forced quorum can have left such stamps in the layer.
+            Bound::RollBack(id, ref left) => {
+                self.layer(id).is_some()
+                    || (self.resolve_layer(id).is_some() && era_of(left.start) < self.era())
+            }
+            Bound::Size(..) => true,
+        });
+        bounds
+    }
+
+    /// The bounds that the state has kept for the disk, and those that its records show.
+    fn bounds(&self, disk: &Disk) -> Vec<Bound> {
+        let mut seals = BTreeMap::from_iter(disk.history.snapshots.iter().map(|it| (it.layer, it.sealed)));
+        let (mut bounds, mut shown) = (Vec::new(), Vec::new());
+        for bound in self.additions.bounds.get(&disk.id).into_iter().flatten() {
+            match *bound {
+                Bound::Seal(id, sealed) => seals.extend(self.resolve_layer(id).map(|layer| (layer, sealed))),
+                _ => bounds.push(bound.clone()),
+            }
+        }
+        let mut first_children = BTreeMap::new();
+        for &id in disk.history.sealed.iter().chain([&disk.top]) {
+            let Some((layer, parent)) = self.layer(id).zip(self.chain(id).nth(1)) else { continue };
+            let left = *seals.entry(parent).or_insert(layer.writable_since)..layer.writable_since;
+            // Only the parent's other child can have been merged into it, be that still there or gone since a forced quorum.
+            let may_be_merged =
+                *first_children.entry(parent).or_insert(id) != id || era_of(left.start) < era_of(left.end);
+            // A layer that has been coalesced no longer shows when its oldest part began.
+            if may_be_merged && !left.is_empty() && layer.coalesced_at == Position::default() {
+                shown.push(Bound::RollBack(id, left));
+            }
+        }
+        // An operator who repeats a growth before accepting the loss keeps the writes that had followed it.
+        let accepted_in = self.era_at(disk.history.rewritten_at);
+        if self.era_at(disk.history.grown_at.max(disk.created)) < accepted_in {
+            shown.push(Bound::Size(disk.size, Generation(accepted_in.first_number())));
+        }
+        shown.retain(|it| !bounds.contains(it));
+        bounds.extend(shown);
+        bounds.extend(seals.into_iter().map(|(layer, sealed)| Bound::Seal(layer, sealed)));
+        bounds
+    }
+}
+
+fn era_of(generation: Generation) -> Era {
+    Era::and_position(generation).0
+}
