@@ -22,9 +22,11 @@ pub struct Floor {
 pub(crate) type LoggedFloors = Vec<(LayerId, Floor)>;
 
 impl Floor {
-    /// The most that one event has, and that it leaves in a layer. Beyond that, neighbours are joined, and the sound
-    /// blocks between them fail too until the disk is recovered.
+    /// The most that one event has. Every layer has room for as many.
     pub const MAX_IN_A_LAYER: usize = 256;
+    /// All disks share the room for so many more, since one excerpt may have to carry them. Beyond that, neighbours are
+    /// joined, and the sound blocks between them fail too until the disk is recovered.
+    const MAX_SHARED: usize = 32_768;
 
     pub fn overlaps(&self, blocks: &Range<u64>) -> bool {
         self.blocks.start < blocks.end && blocks.start < self.blocks.end
@@ -46,6 +48,12 @@ impl State {
         by_layer.filter(move |floors| shows(floors[0].0)).flatten().map(|(_, floor)| floor)
     }
 
+    /// How much of the shared room for floors is free.
+    pub(crate) fn room_for_floors(&self) -> usize {
+        let taken = self.additions.floors.values().map(|it| it.len().saturating_sub(Floor::MAX_IN_A_LAYER));
+        if self.watches_losses() { Floor::MAX_SHARED.saturating_sub(taken.sum()) } else { 0 }
+    }
+
     pub fn has_other_floors_than(&self, earlier: &Self) -> bool {
         self.additions.floors.diff(&earlier.additions.floors).next().is_some()
     }
@@ -64,14 +72,14 @@ impl State {
     }
 }
 
-/// Adds a floor to those of a layer, which are in order. If that makes too many, the nearest two are joined.
-pub(crate) fn add(floors: &mut Vec<Floor>, new: Floor) {
+/// Adds a floor to those of a layer, which are in order. If that makes more than `most`, the nearest two are joined.
+pub(crate) fn add(floors: &mut Vec<Floor>, new: Floor, most: usize) {
     if floors.iter().any(|it| it.covers(&new)) {
         return;
     }
     floors.retain(|it| !new.covers(it));
     floors.insert(floors.partition_point(|it| it.blocks.start < new.blocks.start), new);
-    if floors.len() > Floor::MAX_IN_A_LAYER {
+    if floors.len() > most {
         let gap = |&nth: &usize| floors[nth].blocks.start.saturating_sub(floors[nth - 1].blocks.end);
         let nth = (1..floors.len()).min_by_key(gap).expect("there are many");
         let (second, first) = (floors.remove(nth), &mut floors[nth - 1]);
@@ -92,7 +100,7 @@ mod tests {
         };
         let mut floors = Vec::new();
         for nth in 0..2000 {
-            add(&mut floors, floor(nth));
+            add(&mut floors, floor(nth), Floor::MAX_IN_A_LAYER);
         }
         assert!(floors.len() <= Floor::MAX_IN_A_LAYER);
         assert!((0..2000).all(|nth| floors.iter().any(|it| it.covers(&floor(nth)))));
@@ -100,10 +108,11 @@ mod tests {
 
     #[test]
     fn no_sound_block_comes_under_a_floor_however_many_others_are_lost() {
-        let mut floors = Vec::new();
-        for first in (0..600).step_by(2) {
-            add(&mut floors, Floor { blocks: first..first + 1, stamp: Stamp::default() });
-        }
+        let floor =
+            |nth: usize| Floor { blocks: nth as u64 * 2..nth as u64 * 2 + 1, stamp: Stamp::default() };
+        let most = Floor::MAX_IN_A_LAYER + Floor::MAX_SHARED;
+        let mut floors = Vec::from_iter((0..most).map(floor));
+        add(&mut floors, floor(most), most);
         paddock_known_issue::expect_failure("a sound block fails", || {
             assert!(floors.iter().all(|it| it.blocks.end == it.blocks.start + 1), "a sound block fails");
         });

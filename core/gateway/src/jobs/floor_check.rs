@@ -36,6 +36,8 @@ impl FloorCheck {
         if !objects.is_empty() {
             self.left.retain(|index| !objects.contains(index));
             self.left.extend(objects);
+            // A forced quorum may have undone a growth.
+            self.left.retain(|index| index.offset() < disk.size);
             (self.awaited_until, self.latest) = (cx.now + cx.view.settings().lease, latest.max(self.latest));
         }
         while self.running.len() < MAX_RUNNING_READS

@@ -2,7 +2,7 @@
 
 use std::task::Poll;
 
-use paddock_membership::{Event, Floor, Format};
+use paddock_membership::{Floor, Format};
 use paddock_types::{BLOCK_BYTES, Blocks, Version};
 
 use super::Operation;
@@ -68,7 +68,7 @@ impl Operation {
             return Poll::Ready(());
         }
         new.truncate(Floor::MAX_IN_A_LAYER);
-        cx.propose(Event::LogFloors { disk: token.disk, generation: token.generation, floors: new });
+        floors::propose(cx, token, &new);
         Poll::Pending
     }
 }

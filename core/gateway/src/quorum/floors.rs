@@ -8,13 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 use std::ops::{Range, RangeInclusive};
 
-use paddock_membership::{DiskRecovery, MemberState, Snapshot, State};
+use paddock_membership::{DiskRecovery, Event, Floor, MemberState, Snapshot, State};
 use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, DiskId, DriveId, Epoch, Generation, LayerId, OBJECT_BLOCKS,
     ObjectIndex, Position, SlotId, Stamp, Time, Version,
 };
+use paddock_wire::FencingToken;
 use rangemap::RangeMap;
 use smallvec::SmallVec;
+
+use crate::context::Context;
 
 /// By this sweep after a write, its drives have had a later heartbeat answered, or have been reported gone. Sweeps are at
 /// least a lease apart, and come only with answers, so a blackout does not count.
@@ -24,6 +27,8 @@ const MAX_BATCHES: usize = 4;
 const MAX_RUNS_IN_A_BATCH: usize = 4096;
 /// Beyond this many batches in doubt, over all disks, the oldest are forgotten.
 const MAX_BATCHES_IN_DOUBT: usize = 1024;
+/// The voters drop a gateway's event of over 1 KiB.
+const MAX_IN_AN_EVENT: usize = 24;
 
 #[derive(Debug, Default)]
 pub(crate) struct Floors {
@@ -60,7 +65,6 @@ struct Overrides {
     /// An accepted loss changes this. So does the end of a flattening, which gives nothing up.
     rewritten_at: Position,
     is_clone: bool,
-    forced_at: Epoch,
     recovery: Option<Position>,
 }
 
@@ -280,7 +284,6 @@ impl Overrides {
         Some(Self {
             rewritten_at: history.rewritten_at,
             is_clone: view.base(layer).is_some(),
-            forced_at: view.forced_at(),
             recovery: history.recovery.map(|it| it.asked_at),
         })
     }
@@ -294,8 +297,13 @@ impl Overrides {
             recovery.outcome.is_none() || disk.history.snapshots.iter().any(is_earlier)
         };
         (now.rewritten_at == self.rewritten_at || (self.is_clone && !now.is_clone))
-            && now.forced_at == self.forced_at
             && (now.recovery == self.recovery || disk.history.recovery.is_none_or(spares_layer))
+    }
+}
+
+pub(crate) fn propose(cx: &mut Context, FencingToken { disk, generation }: FencingToken, floors: &[Floor]) {
+    for floors in floors.chunks(MAX_IN_AN_EVENT) {
+        cx.propose(Event::LogFloors { disk, generation, floors: floors.to_vec() });
     }
 }
 

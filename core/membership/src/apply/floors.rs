@@ -14,9 +14,16 @@ impl Change<'_> {
             |it: &Floor| !it.blocks.is_empty() && it.blocks.end <= end && it.stamp.generation <= generation;
         require(new.len() <= Floor::MAX_IN_A_LAYER && new.iter().all(is_valid))?;
         require(!new.iter().all(|new| self.state.logged_floors(top).any(|it| it.covers(new))))?;
-        let mut floors = Vec::new();
-        for floor in self.take_floors_of_top(id).into_iter().chain(new.iter().cloned()) {
-            logged_floors::add(&mut floors, floor);
+        let (mut floors, mut added) = (Vec::new(), self.take_floors_of_top(id));
+        let most = Floor::MAX_IN_A_LAYER + self.state.room_for_floors();
+        // To add thousands one by one would take too long.
+        if self.state.watches_losses() {
+            floors.append(&mut added);
+            floors.sort_by_key(|it| it.blocks.start);
+            added = floors.split_off(most.min(floors.len()));
+        }
+        for floor in added.into_iter().chain(new.iter().cloned()) {
+            logged_floors::add(&mut floors, floor, most);
         }
         self.state.additions.floors.entry(id).or_default().extend(floors.into_iter().map(|it| (top, it)));
         Ok(())

@@ -2,11 +2,12 @@
 
 use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Event, Floor, MemberState};
-use paddock_sim::story::{Block, Cluster, Ending, Guest};
+use paddock_membership::{Command, Event, Floor, MemberState, Removal};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Traffic};
 use paddock_types::{Generation, OBJECT_BLOCKS, OBJECT_BYTES, Stamp};
 
 use super::Scene;
+use crate::given_up_changes::watch_losses;
 use crate::layers::take_snapshot;
 use crate::recovering::recover;
 use crate::{minutes, monday, seven_nodes};
@@ -22,11 +23,18 @@ pub(super) fn lose_a_write_twice_after(
     block: Block,
     step: impl FnOnce(&mut Cluster),
 ) {
+    lose_twice(cluster, block, |cluster, losers| {
+        cluster.write_to(losers, guest, block, "tuesday");
+        step(cluster);
+    });
+}
+
+/// Two replicas of the block lose what they store during the `step`.
+fn lose_twice(cluster: &mut Cluster, block: Block, step: impl FnOnce(&mut Cluster, &[HostId])) {
     let [first, second, _] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
     let backups = [first, second].map(|node| (node, cluster.back_up(node)));
-    cluster.write_to(&[first, second], guest, block, "tuesday");
-    step(cluster);
+    step(cluster, &[first, second]);
     for (node, backup) in backups {
         cluster.restore(node, backup);
     }
@@ -200,4 +208,72 @@ fn a_recovery_of_the_disk_leaves_the_error_in_its_snapshot() {
 
     let reader = cluster.open(guest.gateway, clone);
     assert_fails(&mut cluster, reader, clone);
+}
+
+#[test]
+fn no_sound_block_comes_under_a_floor_although_hundreds_around_it_are_lost() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    watch_losses(&mut cluster);
+    let lost = || (0..300).map(|nth| block.plus(2 * nth + 1));
+    lose_twice(&mut cluster, block, |cluster, losers| {
+        let third = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(losers));
+        for write in Vec::from_iter(lost().map(|lost| cluster.begin_write(guest, lost, "tuesday"))) {
+            cluster.finish(write).unwrap();
+        }
+        cluster.lose(third);
+    });
+    cluster.run_for(cluster.lease());
+    cluster.stop(guest.gateway, Ending::Kill);
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    for lost in lost().step_by(23) {
+        assert_fails(&mut cluster, guest, lost);
+        assert_eq!(cluster.read(guest, lost.plus(1)), "");
+    }
+}
+
+/// Nothing has logged the floor, so the node that recovers the disk writes nothing.
+#[test]
+fn a_recovery_still_ends_the_error_once_its_disk_has_been_removed_and_restored() {
+    let (mut cluster, guest, block) = monday(seven_nodes().half_blocks());
+    lose_a_write_twice_after(&mut cluster, guest, block, |cluster| {
+        cluster.command(Command::TakeOver { disk: block.disk });
+        cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+    });
+    watch_losses(&mut cluster);
+    recover(&mut cluster, block);
+    cluster.command(Command::RemoveDisk {
+        disk: block.disk,
+        how: Removal { force: true, ..Removal::default() },
+    });
+    cluster.wait_until(|cluster| cluster.disk(block).is_removed());
+    cluster.command(Command::RestoreDisk { disk: block.disk, name: "web-2".into() });
+    cluster.wait_until(|cluster| !cluster.disk(block).is_removed());
+
+    let guest = cluster.open(guest.gateway, block);
+    cluster.write(guest, block, "wednesday");
+}
+
+#[test]
+fn the_floor_of_such_a_write_outlasts_a_forced_quorum() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [first, second, third] = cluster.replicas(block);
+    cluster.run_for(cluster.lease() * 2);
+    let backups = [first, second].map(|node| (node, cluster.back_up(node)));
+    cluster.write_to(&[first, second], guest, block, "tuesday");
+    cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
+    for (node, backup) in backups {
+        cluster.restore(node, backup);
+    }
+    for node in cluster.nodes_but(&[third]) {
+        cluster.lose_log(node);
+    }
+    for node in cluster.nodes() {
+        cluster.launch(node);
+    }
+    cluster.run_for(minutes(1));
+    cluster.force_quorum_back_to(third);
+    cluster.accept_lost_entries(&cluster.nodes());
+
+    assert_fails(&mut cluster, guest, block);
 }
