@@ -7,6 +7,7 @@
 
 mod backoff;
 mod drain;
+mod last_writes;
 pub(crate) mod proposals;
 mod stage;
 
@@ -18,6 +19,7 @@ use paddock_wire::FencingToken;
 
 use self::backoff::Backoff;
 use self::drain::Drain;
+use self::last_writes::LastWrites;
 use self::stage::{Role, Stage};
 use crate::WaitReason;
 use crate::admission::Demand;
@@ -58,6 +60,8 @@ pub(crate) struct DiskAttachment {
     pub deferred: Vec<(Piece, Requester)>,
     pub background_jobs: BackgroundJobs,
     pub drain: Drain,
+    /// Set while nothing else keeps the disk from being sealed or detached.
+    last_writes: Option<LastWrites>,
     proposals: Proposals,
     /// The disk's count of probes that this owner has yet to confirm, and when it will.
     probed: Option<(u64, Time)>,
@@ -79,6 +83,7 @@ impl DiskAttachment {
             deferred,
             background_jobs,
             drain,
+            last_writes: None,
             proposals,
             probed: None,
         }
@@ -246,7 +251,7 @@ impl DiskAttachment {
         let has_changed = self.io_target() != earlier;
         if has_changed {
             tracing::debug!(disk = self.name, stage = ?self.stage, "the attachment has changed");
-            self.probed = None;
+            (self.probed, self.last_writes) = (None, None);
             // An attachment that was logged before the client's key was refused. It can succeed now, and need
             // not wait for its timer.
             self.proposals.forget();
@@ -287,7 +292,9 @@ impl DiskAttachment {
         self.proposals.want(cx, event.into_iter().chain(switch_over).chain(drain));
         let answer_at = self.probed.map(|(_, at)| at).filter(|&at| at > cx.now);
         let backoff_at = self.backoff.map(|it| it.deadline(cx.now));
-        [self.proposals.deadline(), answer_at, backoff_at, self.drain.deadline(cx.now)]
+        let last_writes_at =
+            self.last_writes.as_ref().filter(|_| self.is_quiescing()).and_then(|it| it.deadline(cx.now));
+        [self.proposals.deadline(), last_writes_at, answer_at, backoff_at, self.drain.deadline(cx.now)]
             .into_iter()
             .flatten()
             .min()
@@ -354,7 +361,13 @@ impl DiskAttachment {
         token: FencingToken,
         is_quiesced: bool,
     ) -> Option<Event> {
-        self.stage = match (self.must_detach(cx, disk), may_seal(disk), is_quiesced) {
+        let must_detach = self.must_detach(cx, disk);
+        let is_due = is_quiesced && (must_detach || may_seal(disk));
+        let mut last_writes = self.last_writes.take().unwrap_or_default();
+        if is_due && last_writes.advance(cx, disk).is_pending() {
+            self.last_writes = Some(last_writes);
+        }
+        self.stage = match (must_detach, may_seal(disk), is_quiesced && self.last_writes.is_none()) {
             (false, false, _) => Stage::Serving(token),
             (_, _, false) => Stage::Quiescing(token),
             (true, _, true) => Stage::Detaching(token),

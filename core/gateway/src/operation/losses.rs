@@ -15,7 +15,7 @@ use crate::quorum::read::ReadLevel;
 use crate::quorum::resolver::{ReadRepair, ReadResult};
 
 /// Damage that a quorum has is logged only so that status names it. That must not crowd the floors which reads need.
-const MAX_FLOORS_FOR_STATUS: usize = Floor::MAX_IN_A_LAYER / 8;
+const MAX_FLOORS_FOR_STATUS: usize = Floor::MAX_IN_A_LAYER / 2;
 
 impl Operation {
     /// Keeps later reads from returning older data for the damaged blocks. On an unclean disk, or one that another
@@ -68,7 +68,9 @@ impl Operation {
             return Poll::Ready(());
         }
         new.truncate(Floor::MAX_IN_A_LAYER);
-        floors::propose(cx, token, &new);
+        for event in floors::events(token, &new) {
+            cx.propose(event);
+        }
         Poll::Pending
     }
 }

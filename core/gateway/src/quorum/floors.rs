@@ -4,11 +4,12 @@
 //! drives that acknowledged a write lose it before that, only the gateway knows that it existed. The write's stamp is
 //! the block's *floor*, and a version below the floor counts as a damaged copy of that write.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 use std::ops::{Range, RangeInclusive};
 
-use paddock_membership::{DiskRecovery, Event, Floor, MemberState, Snapshot, State};
+use paddock_membership::{Disk, DiskRecovery, Event, Floor, MemberState, Snapshot, State};
 use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, DiskId, DriveId, Epoch, Generation, LayerId, OBJECT_BLOCKS,
     ObjectIndex, Position, SlotId, Stamp, Time, Version,
@@ -16,8 +17,6 @@ use paddock_types::{
 use paddock_wire::FencingToken;
 use rangemap::RangeMap;
 use smallvec::SmallVec;
-
-use crate::context::Context;
 
 /// By this sweep after a write, its drives have had a later heartbeat answered, or have been reported gone. Sweeps are at
 /// least a lease apart, and come only with answers, so a blackout does not count.
@@ -36,6 +35,8 @@ pub(crate) struct Floors {
     batches: BTreeMap<(DiskId, SlotId), Vec<Batch>>,
     sweeps: u64,
     sweep_at: Time,
+    /// How often drives have been asked for a heartbeat.
+    round: u64,
 }
 
 /// Floors that are forgotten together.
@@ -48,6 +49,10 @@ struct Batch {
     stamps: RangeMap<u64, Stamp>,
     /// A [check](crate::jobs::floor_check) has begun since its last write.
     is_checked: bool,
+    /// The last round before its last write.
+    round: u64,
+    /// The holders that have answered no later round.
+    unheard: SmallVec<[(DriveId, Epoch); 3]>,
 }
 
 /// Where a batch's writes went.
@@ -91,8 +96,10 @@ impl Floors {
         let slot = view.disk_of_layer(layer).and_then(|disk| view.slot(disk.slot_of(index)));
         let holders = slot.into_iter().flat_map(|slot| slot.holders());
         let holders = holders.filter_map(|drive| Some((drive, view.drive(drive)?.rejoin_epoch))).collect();
+        let round = self.round;
         if let Some(batch) = self.open_batch(view, now, (layer, index), holders) {
-            batch.is_checked = false;
+            (batch.is_checked, batch.round) = (false, round);
+            batch.unheard.clone_from(&batch.origin.holders);
             batch.stamps.extend(
                 runs(index, blocks).filter(|it| it.1 != Version::UNWRITTEN).map(|it| (it.0, it.1.stamp)),
             );
@@ -139,6 +146,49 @@ impl Floors {
             }
         }
         (objects, latest)
+    }
+
+    pub(crate) fn next_round(&mut self) -> u64 {
+        self.round += 1;
+        self.round
+    }
+
+    /// Notes that the voters have heard this boot of a drive since it was asked in that round.
+    pub(crate) fn note_heard(&mut self, holder: (DriveId, Epoch), round: u64) {
+        for batch in self.batches.values_mut().flatten().filter(|it| it.round < round) {
+            batch.unheard.retain(|it| *it != holder);
+        }
+    }
+
+    /// The running drives that the voters must hear before they would notice the loss of the disk's writes.
+    pub(crate) fn unheard_drives(&self, view: &State, disk: &Disk) -> BTreeSet<DriveId> {
+        let batches = self.unheard(view, disk).filter(|it| it.origin.stopped(view) < 2);
+        batches
+            .flat_map(|it| &it.unheard)
+            .filter(|it| !has_stopped(view, it))
+            .map(|&(drive, _)| drive)
+            .collect()
+    }
+
+    /// The floors of the disk's newest writes whose loss nobody else would notice.
+    pub(crate) fn newest_unheard(&self, view: &State, disk: &Disk, most: usize) -> Vec<Floor> {
+        let runs = self.unheard(view, disk).flat_map(|it| it.stamps.iter());
+        let mut floors = Vec::from_iter(runs.map(|(blocks, &stamp)| Floor { blocks: blocks.clone(), stamp }));
+        floors.sort_by_key(|it| Reverse(it.stamp));
+        floors.truncate(most);
+        floors
+    }
+
+    fn unheard(&self, view: &State, disk: &Disk) -> impl Iterator<Item = &Batch> {
+        let batches = self.batches.range(slots_of(disk.id)).flat_map(|(_, batches)| batches);
+        batches.filter(|it| !it.is_checked && !it.is_heard() && it.origin.shows_in(view, disk.top))
+    }
+
+    /// Spares the disk's next attachment the check of the writes that the voters have heard of.
+    pub(crate) fn note_detachment(&mut self, disk: DiskId) {
+        for batch in self.batches.range_mut(slots_of(disk)).flat_map(|(_, batches)| batches) {
+            batch.is_checked |= batch.is_heard();
+        }
     }
 
     pub(crate) fn has_any(&self, view: &State, place: Place) -> bool {
@@ -215,7 +265,8 @@ impl Floors {
         {
             batches.remove(oldest);
         }
-        batches.push(Batch { origin, began: self.sweeps, stamps: RangeMap::new(), is_checked: false });
+        let (stamps, is_checked, round, unheard) = Default::default();
+        batches.push(Batch { origin, began: self.sweeps, stamps, is_checked, round, unheard });
         batches.last_mut()
     }
 
@@ -240,6 +291,11 @@ impl Floors {
 }
 
 impl Batch {
+    /// Each write is on two holders, so the voters have then heard one that has it.
+    fn is_heard(&self) -> bool {
+        self.unheard.len() < 2
+    }
+
     fn needs_check(&self, view: &State, slot: SlotId) -> bool {
         !self.is_checked && self.origin.stopped(view) >= 2 && !view.is_stalled(slot)
     }
@@ -271,10 +327,7 @@ impl Origin {
 
     /// How many of the holders have stopped since.
     fn stopped(&self, view: &State) -> usize {
-        let has_stopped = |&&(drive, rejoin_epoch): &&(DriveId, Epoch)| {
-            view.drive(drive).is_none_or(|it| it.rejoin_epoch != rejoin_epoch || !it.state.is_present())
-        };
-        self.holders.iter().filter(has_stopped).count()
+        self.holders.iter().filter(|it| has_stopped(view, it)).count()
     }
 }
 
@@ -301,15 +354,25 @@ impl Overrides {
     }
 }
 
-pub(crate) fn propose(cx: &mut Context, FencingToken { disk, generation }: FencingToken, floors: &[Floor]) {
-    for floors in floors.chunks(MAX_IN_AN_EVENT) {
-        cx.propose(Event::LogFloors { disk, generation, floors: floors.to_vec() });
-    }
+/// The events that log these floors.
+pub(crate) fn events(
+    FencingToken { disk, generation }: FencingToken,
+    floors: &[Floor],
+) -> impl Iterator<Item = Event> {
+    floors.chunks(MAX_IN_AN_EVENT).map(move |floors| Event::LogFloors {
+        disk,
+        generation,
+        floors: floors.to_vec(),
+    })
 }
 
 /// What a read finds in place of a version that is below this floor.
 pub(crate) fn missing(floor: Stamp) -> Version {
     Version::untagged(floor).damaged()
+}
+
+fn has_stopped(view: &State, &(drive, rejoin_epoch): &(DriveId, Epoch)) -> bool {
+    view.drive(drive).is_none_or(|it| it.rejoin_epoch != rejoin_epoch || !it.state.is_present())
 }
 
 fn slots_of(disk: DiskId) -> RangeInclusive<(DiskId, SlotId)> {

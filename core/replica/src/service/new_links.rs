@@ -19,7 +19,7 @@ pub(super) struct NewLinks {
     /// When each link's first request came.
     first_requests: BTreeMap<u64, Time>,
     /// When the latest heartbeat was sent that a majority of the voters has answered.
-    answered: Time,
+    pub answered: Time,
 }
 
 impl NewLinks {

@@ -3,7 +3,7 @@
 use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event, Floor, MemberState, Removal};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Traffic};
+use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Traffic};
 use paddock_types::{Generation, OBJECT_BLOCKS, OBJECT_BYTES, Stamp};
 
 use super::Scene;
@@ -31,17 +31,27 @@ pub(super) fn lose_a_write_twice_after(
 
 /// Two replicas of the block lose what they store during the `step`.
 fn lose_twice(cluster: &mut Cluster, block: Block, step: impl FnOnce(&mut Cluster, &[HostId])) {
+    let losers = two_losers(cluster, block);
+    let nodes = losers.each_ref().map(|it| it.0);
+    step(cluster, &nodes);
+    go_back(cluster, losers);
+    cluster.wait_until(|cluster| nodes.iter().all(|&it| cluster.member(it).state == MemberState::Up));
+}
+
+/// Two replicas of the block, and their drives as the voters have last heard of them.
+fn two_losers(cluster: &mut Cluster, block: Block) -> [(HostId, Backup); 2] {
     let [first, second, _] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
-    let backups = [first, second].map(|node| (node, cluster.back_up(node)));
-    step(cluster, &[first, second]);
-    for (node, backup) in backups {
+    [first, second].map(|node| (node, cluster.back_up(node)))
+}
+
+fn go_back(cluster: &mut Cluster, losers: [(HostId, Backup); 2]) {
+    for (node, backup) in losers.clone() {
         cluster.restore(node, backup);
     }
-    cluster.start(first);
-    cluster.start(second);
-    cluster
-        .wait_until(|cluster| [first, second].iter().all(|&it| cluster.member(it).state == MemberState::Up));
+    for (node, _) in losers {
+        cluster.start(node);
+    }
 }
 
 fn without_tuesday() -> (Cluster, Guest, Block) {
@@ -122,12 +132,66 @@ fn a_gateway_logs_no_floor_for_another_host_s_disk_nor_one_that_later_writes_can
     }
 }
 
-/// Only a gateway that has the disk may log a floor.
+/// Has the block's gateway give up the layer that it has written, and returns the block as another host can read it.
+type Parting = fn(&mut Cluster, Guest, Block) -> Block;
+
+fn close(cluster: &mut Cluster, guest: Guest, block: Block) -> Block {
+    cluster.close(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
+    block
+}
+
+fn seal(cluster: &mut Cluster, _: Guest, block: Block) -> Block {
+    take_snapshot(cluster, block, "daily");
+    cluster.clone_disk(block, "daily", "web-2")
+}
+
+fn lose_a_write_twice_just_after(parting: Parting) {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let losers = two_losers(&mut cluster, block);
+    cluster.write_to(&losers.each_ref().map(|it| it.0), guest, block, "tuesday");
+    parting(&mut cluster, guest, block);
+    go_back(&mut cluster, losers);
+    assert!(cluster.state().is_lost(cluster.slot_id(block)), "the loss has gone unnoticed");
+}
+
 #[test]
 fn another_host_does_not_read_the_data_before_a_write_that_is_lost_just_after_its_disk_was_closed() {
+    lose_a_write_twice_just_after(close);
+}
+
+#[test]
+fn another_host_does_not_read_the_data_before_a_write_that_is_lost_just_after_a_snapshot() {
+    lose_a_write_twice_just_after(seal);
+}
+
+/// The two drives stop after "tuesday" and so many `later` writes, and return without them after the parting.
+fn part_beside_a_stalled_slot(parting: Parting, later: u64) -> (Cluster, Guest, Block) {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    lose_a_write_twice_after(&mut cluster, guest, block, |cluster| cluster.close(guest));
+    let losers = two_losers(&mut cluster, block);
+    let nodes = losers.each_ref().map(|it| it.0);
+    for nth in 0..=later {
+        cluster.write_to(&nodes, guest, block.plus(nth), "tuesday");
+    }
+    cluster.stop_all(&nodes, Ending::PowerLoss);
+    let block = parting(&mut cluster, guest, block);
+    go_back(&mut cluster, losers);
     let guest = cluster.open(cluster.gateway(2), block);
+    (cluster, guest, block)
+}
+
+#[test]
+fn a_lost_write_gives_an_error_elsewhere_although_its_disk_was_closed_or_sealed_while_both_drives_were_down()
+{
+    for parting in [close, seal] {
+        let (mut cluster, guest, block) = part_beside_a_stalled_slot(parting, 0);
+        assert_fails(&mut cluster, guest, block);
+    }
+}
+
+#[test]
+fn every_lost_write_of_a_busy_disk_gives_an_error_although_that_was_closed_while_both_drives_were_down() {
+    let (mut cluster, guest, block) = part_beside_a_stalled_slot(close, 48);
     expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
 }
 
