@@ -2,6 +2,9 @@
 //!
 //! Afterwards this gateway can log no floor for them, so a loss by both their drives would go unnoticed. It therefore
 //! waits until the voters have heard those drives' watermarks. If that fails, it logs the floors of the newest writes.
+//!
+//! Scripts close disks faster than nodes may send heartbeats, and expect them to be free at once. So at a plain close it
+//! is enough that all three replicas have the writes.
 
 use std::task::Poll;
 
@@ -13,6 +16,7 @@ use crate::Output;
 use crate::attachment::proposals::Proposals;
 use crate::context::Context;
 use crate::quorum::floors;
+use crate::quorum::tracker::ReplicaTracker;
 
 /// Such floors are nearly always met, and must not crowd those of lost blocks.
 const MAX_FLOORS_AT_ONCE: usize = 48;
@@ -20,21 +24,29 @@ const MAX_FLOORS: usize = Floor::MAX_IN_A_LAYER * 7 / 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct LastWrites {
-    /// Until when the heartbeats are awaited. Set while the disk waits.
-    awaited_until: Option<Time>,
+    since: Option<Time>,
     ask_at: Time,
     proposals: Proposals,
 }
 
 impl LastWrites {
     /// Call this while nothing else keeps the disk from being sealed or detached, and again at the [deadline](Self::deadline).
-    pub(crate) fn advance(&mut self, cx: &mut Context, disk: &Disk) -> Poll<()> {
+    pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &ReplicaTracker, disk: &Disk) -> Poll<()> {
         if cx.view.format() < Format::THIRD {
             return Poll::Ready(());
         }
+        let is_plain_close =
+            !cx.is_stopping && !disk.history.needs_seal() && disk.ownership.migration().is_none();
+        if is_plain_close && !tracker.may_lack_writes(cx, &disk.slots()) {
+            cx.floors.note_three_copies(&cx.view, disk.id);
+        }
         let drives = cx.floors.unheard_drives(&cx.view, disk);
-        if !drives.is_empty() && cx.now < *self.awaited_until.get_or_insert(cx.now + cx.tuning.resend) {
-            if self.ask_at <= cx.now {
+        let waited = cx.now - *self.since.get_or_insert(cx.now);
+        if !drives.is_empty() && waited < cx.tuning.resend {
+            // The third answer to the last write is usually on its way.
+            if is_plain_close && waited < cx.tuning.catch_up_delay {
+                self.ask_at = cx.now + cx.tuning.hedge_min;
+            } else if self.ask_at <= cx.now {
                 self.ask_at = cx.now + cx.tuning.retry;
                 // The tracker must not know these requests, or it would take a drive that holds one for slow.
                 let ask = RequestBody::AwaitHeartbeat { round: cx.floors.next_round() };

@@ -270,7 +270,7 @@ impl DiskAttachment {
         let event = match self.stage {
             Stage::Detached(role) | Stage::Attaching(role, _) => self.acquire(cx, disk, role),
             Stage::Serving(token) | Stage::Quiescing(token) => {
-                let event = self.serve(cx, disk, token, is_quiesced);
+                let event = self.serve(cx, tracker, disk, token, is_quiesced);
                 self.owes_hints =
                     matches!(self.stage, Stage::Detaching(_)) && tracker.may_owe_hints(cx, &disk.slots());
                 event
@@ -357,6 +357,7 @@ impl DiskAttachment {
     fn serve(
         &mut self,
         cx: &mut Context,
+        tracker: &ReplicaTracker,
         disk: &Disk,
         token: FencingToken,
         is_quiesced: bool,
@@ -364,7 +365,7 @@ impl DiskAttachment {
         let must_detach = self.must_detach(cx, disk);
         let is_due = is_quiesced && (must_detach || may_seal(disk));
         let mut last_writes = self.last_writes.take().unwrap_or_default();
-        if is_due && last_writes.advance(cx, disk).is_pending() {
+        if is_due && last_writes.advance(cx, tracker, disk).is_pending() {
             self.last_writes = Some(last_writes);
         }
         self.stage = match (must_detach, may_seal(disk), is_quiesced && self.last_writes.is_none()) {

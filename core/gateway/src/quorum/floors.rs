@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 use std::ops::{Range, RangeInclusive};
 
-use paddock_membership::{Disk, DiskRecovery, Event, Floor, MemberState, Snapshot, State};
+use paddock_membership::{Disk, DiskRecovery, Event, Floor, MemberState, ReplicaSet, Snapshot, State};
 use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, DiskId, DriveId, Epoch, Generation, LayerId, OBJECT_BLOCKS,
     ObjectIndex, Position, SlotId, Stamp, Time, Version,
@@ -47,7 +47,7 @@ struct Batch {
     began: u64,
     /// By the block's number on its disk.
     stamps: RangeMap<u64, Stamp>,
-    /// A [check](crate::jobs::floor_check) has begun since its last write.
+    /// A [check](crate::jobs::floor_check) has begun since its last write, or it needs none.
     is_checked: bool,
     /// The last round before its last write.
     round: u64,
@@ -182,6 +182,14 @@ impl Floors {
     fn unheard(&self, view: &State, disk: &Disk) -> impl Iterator<Item = &Batch> {
         let batches = self.batches.range(slots_of(disk.id)).flat_map(|(_, batches)| batches);
         batches.filter(|it| !it.is_checked && !it.is_heard() && it.origin.shows_in(view, disk.top))
+    }
+
+    /// Notes that the running holders have all the disk's writes. A batch with three of those survives the loss of two.
+    pub(crate) fn note_three_copies(&mut self, view: &State, disk: DiskId) {
+        for batch in self.batches.range_mut(slots_of(disk)).flat_map(|(_, batches)| batches) {
+            batch.is_checked |=
+                batch.origin.holders.len() == ReplicaSet::COPIES && batch.origin.stopped(view) == 0;
+        }
     }
 
     /// Spares the disk's next attachment the check of the writes that the voters have heard of.

@@ -90,6 +90,12 @@ impl ReplicaTracker {
         under_way.chain(unsent).any(|slot| slots.binary_search(slot).is_ok())
     }
 
+    /// The same, or a replica has had a hint so lately that it may still be fetching the writes.
+    pub(crate) fn may_lack_writes(&self, cx: &Context, slots: &[SlotId]) -> bool {
+        let mut accepted = self.replicas.values().filter_map(|replica| replica.hint_accepted_at);
+        accepted.any(|at| cx.now - at < cx.view.settings().lease) || self.may_owe_hints(cx, slots)
+    }
+
     /// The acknowledged writes that a present replica has yet to answer, the oldest first.
     fn stragglers(&self, cx: &Context) -> impl Iterator<Item = &Sent> {
         self.sent.iter().map(|(_, sent)| sent).filter(|sent| {

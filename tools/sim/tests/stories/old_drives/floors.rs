@@ -45,7 +45,7 @@ fn two_losers(cluster: &mut Cluster, block: Block) -> [(HostId, Backup); 2] {
     [first, second].map(|node| (node, cluster.back_up(node)))
 }
 
-fn go_back(cluster: &mut Cluster, losers: [(HostId, Backup); 2]) {
+fn go_back<const N: usize>(cluster: &mut Cluster, losers: [(HostId, Backup); N]) {
     for (node, backup) in losers.clone() {
         cluster.restore(node, backup);
     }
@@ -163,6 +163,41 @@ fn another_host_does_not_read_the_data_before_a_write_that_is_lost_just_after_it
 #[test]
 fn another_host_does_not_read_the_data_before_a_write_that_is_lost_just_after_a_snapshot() {
     lose_a_write_twice_just_after(seal);
+}
+
+/// Whether the cluster notices that all three drives lose a write just after the parting.
+fn notices_a_triple_loss_after(parting: Parting) -> bool {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    cluster.run_for(cluster.lease() * 2);
+    let losers = cluster.replicas(block).map(|node| (node, cluster.back_up(node)));
+    cluster.write(guest, block, "tuesday");
+    parting(&mut cluster, guest, block);
+    go_back(&mut cluster, losers);
+    cluster.state().is_lost(cluster.slot_id(block))
+}
+
+#[test]
+fn three_drives_do_not_lose_a_write_unnoticed_just_after_a_snapshot_a_migration_or_its_gateway_s_stop() {
+    assert!(notices_a_triple_loss_after(seal));
+    assert!(notices_a_triple_loss_after(|cluster, _, block| {
+        let arrived = crate::migrating::open_at_destination(cluster, block);
+        cluster.begin_write(arrived, block.plus(1), "later");
+        let destination = cluster.gateway_id(arrived.gateway);
+        cluster.wait_until(|cluster| cluster.disk(block).last_host == Some(destination));
+        block
+    }));
+    assert!(notices_a_triple_loss_after(|cluster, guest, block| {
+        cluster.prepare_to_stop(guest.gateway);
+        cluster.close(guest);
+        cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+        block
+    }));
+}
+
+#[test]
+fn three_drives_do_not_lose_a_write_unnoticed_just_after_a_plain_close() {
+    let is_noticed = notices_a_triple_loss_after(close);
+    expect_failure("unnoticed", || assert!(is_noticed, "the loss has gone unnoticed"));
 }
 
 /// The two drives stop after "tuesday" and so many `later` writes, and return without them after the parting.
