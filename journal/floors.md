@@ -24,7 +24,7 @@ Floors are kept in batches for each disk and slot. A batch goes after four sweep
 Our first design counted time. But the first write after a blackout would then sweep before the drives that are still down had been reported gone.
 
 A slot keeps four batches of 4,096 runs, and four more in doubt. So a floor can be pushed out by 12,288 later writes to its slot, which matters only if those come before the next heartbeat.
-A roll-back voids the floors of the layers that it leaves. An `accept-loss` that cuts guests off, a forced quorum and the end of a recovery void all of a disk's.
+A roll-back voids the floors of the layers that it leaves. An `accept-loss` that cuts guests off and the end of a recovery void all of a disk's.
 The first form [got two of these wrong](bugs/floors-end-with-the-wrong-commands.md).
 
 ## Cost
@@ -44,7 +44,7 @@ A floor in memory ends with its process, and no other host has it. So a block [g
 A read that finds a lost block proposes `LogFloors`, and fails only once its view has that. Nodes take the floors as suspects, which also [names the block after a restart](bugs/restart-hides-a-lost-block.md).
 Once two holders of a batch have stopped and its slot serves again, a *floor check* reads the versions of the batch's objects. It takes no lock, so that a stalled slot holds up no guest. A seal or a detachment waits for it for up to a lease.
 
-A layer has at most 256 floors. Beyond that the nearest are joined, so sound blocks between them fail too, until `disk recover` writes them again. Forgetting the oldest would have given older data.
-Damage that a quorum has is logged only while there are under 32. Floors end with their layer, or with an `accept-loss` that cuts guests off.
+A layer has room for 256 floors, and all share [room for more](bugs/floors-at-their-limits.md). Beyond that the nearest are joined, so sound blocks between them fail too, until `disk recover` writes them again. Forgetting the oldest would have given older data.
+Damage that a quorum has is logged only while there are under 128. Floors end with their layer, or with an `accept-loss` that cuts guests off.
 
 The first failed read of a block takes at least 100 ms longer, and needs the voters. Each read makes one more search of a table, which is nearly always empty.

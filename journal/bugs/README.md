@@ -23,7 +23,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [Cinder left a host its token when it had two attachments](cinder-leaves-a-shared-token.md)
 - [`accept-loss` cut guests off although nothing was lost](accept-loss-cuts-off-with-nothing-lost.md)
 - [A corrupt log needed `force-quorum` if the blackout came just after an event](corrupt-log-just-after-an-event.md)
-- [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
 - [A bit that flipped between two checks reached the guest](flipped-bit-reaches-the-guest.md)
 - [A killed import can leave an empty disk, and a killed diff a larger one](killed-copy-leaves-traces.md)
 - [A read waited for ever for space, beside a lost seat that was never levelled again](lost-seat-is-never-levelled-again.md)
@@ -108,6 +107,8 @@ These files still tell of an open case, whose test now passes.
 - [A failed `apply` was never undone once its base had been removed](failed-apply-loses-its-base.md)
 - [A block gave `EIO`, and then older data](failed-block-gives-older-data.md)
 - [Writes that followed a lost growth came back with the next](lost-growth-s-writes-come-back.md)
+- [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
+- [Floors were dropped by the voters, failed sound blocks, and held up a close](floors-at-their-limits.md)
 - [A clone's block went on failing after its base had a good copy again](floor-hides-a-healed-base.md)
 - [A disk that is renamed between two pages of a list is missed, or comes twice (no bug)](rename-between-two-pages.md)
 - [A roll that was interrupted while it reserved a wave could not go on](roll-trips-over-its-own-reservation.md)

@@ -67,9 +67,31 @@ The stories are in `old_drives/floors.rs`. The expected failures now end the gat
 A gateway that still has the disk now [logs what is missing](../floors.md#logged-floors), so other hosts fail those blocks too: `another_host_does_not_read_the_data_before_such_a_write_while_its_gateway_runs`.
 If it is cut off until its disk is taken over, the others cannot tell it from a dead one, and the proof holds.
 
-Still open, and not covered by the proof: the disk is closed, migrated or sealed between the write and its drives' next heartbeat, or while the slot is stalled. A gateway may log no floor for a layer that it can no longer write.
-A cure would make each of those wait for the heartbeat, and so pause guests at every snapshot and migration. We did not build that. A forced quorum also voids the floors that are not logged yet.
-`another_host_does_not_read_the_data_before_a_write_that_is_lost_just_after_its_disk_was_closed` is expected to fail.
+### A trace before each parting
+
+The proof does not cover a disk that is closed, migrated or sealed between the write and its drives' next heartbeat. A gateway may log no floor for a layer that it can no longer write.
+
+Before it seals or detaches a disk, the gateway now sends `AwaitHeartbeat` to the drives of its last writes. Each answers once the voters have heard its watermark. Two answers from a slot suffice, so no single fault holds that up.
+The loss is then noticed, and the slot waits for the operator. If two holders have stopped, or are silent for half a second, the gateway logs the floors of its newest 48 such writes instead.
+
+A forced quorum no longer voids floors. Whatever it gives up takes an `accept-loss`, which does.
+
+| Trial | Result |
+| --- | --- |
+| Await heartbeats at every close. | Built, and narrowed in the next commit. A script that wrote, closed and removed 150 disks used up the nodes' allowance of early heartbeats. 79 removals were refused as "in use", against none before, and 150 reopenings took 10.2 s, against 2.2 s. |
+| At a plain close, await them only if a replica may lack a write. | Chosen. No removal was refused, and the reopenings took 2.5 s. 150 snapshots took 4.7 s, against 3.6 s. The earlier figures are of an optimised build, the later ones of a debug build, all on a busy machine. |
+| Keep the disk until a stalled slot is back. | Not built. Two absent nodes would keep the disks that had just written there from every snapshot and migration. |
+| Let a former writer log floors. | Not built. A host that is broken into could then spoil any snapshot that it had ever written. |
+
+The stories that end with `just_after_its_disk_was_closed`, `just_after_a_snapshot`, `a_migration_or_its_gateway_s_stop` and `sealed_while_both_drives_were_down` show this, and so does `the_floor_of_such_a_write_outlasts_a_forced_quorum`.
+
+Two cases stay open, each with an expected failure:
+
+- All three drives lose a write just after a plain close: `three_drives_do_not_lose_a_write_unnoticed_just_after_a_plain_close`. The first trial cured it, at the price above.
+- Both drives are down at the parting, and have lost more than the last 48 writes, or the disk has 224 floors already: `every_lost_write_of_a_busy_disk_gives_an_error_although_that_was_closed_while_both_drives_were_down`.
+  Those floors stay in every node's state, and follow any outage of two nodes, so they need a bound.
+
+A blackout that takes the voters within 0.1 s of the parting loses what they have heard, as above.
 
 ### Both drives are wiped
 
@@ -86,4 +108,4 @@ Nor was an error for all of C's blocks of a generation that ended uncleanly, whi
 
 ## Check of the proof
 
-An independent review (model-labelled, by reading) has checked the three proofs: they hold if no copy is left, or if the host that wrote or read the block has lost its memory. They do not cover a disk that its gateway closes, migrates or seals in good order, floors that a forced quorum voids, a given-up drive that returns with the write, or a reader's gateway that still runs.
+An independent review (model-labelled, by reading) has checked the three proofs: they hold if no copy is left, or if the host that wrote or read the block has lost its memory. They do not cover [an orderly parting](#a-trace-before-each-parting), a given-up drive that returns with the write, or a reader's gateway that still runs.

@@ -54,8 +54,14 @@ It costs nothing until a quorum has been forced, and then one look at the disk's
 An independent test found two ways past that. `disk recover` took the late version for the older data beneath, and now leaves the block: `a_recovery_does_not_take_such_later_data_for_older`.
 And a clone whose purge or flattening was given up may lie on no snapshot, so its base now ends with the origin's next layer: `a_clone_whose_purge_was_given_up_shows_no_later_data_of_its_origin`.
 
-### What remains
+### Keeping the bounds
 
-The bounds are in the snapshot's record, and in that of the layer above it. Removing the snapshot again, or coalescing that layer, erases them. A clone or a rolled-back disk then shows the later data.
-Keeping them needs new events for those removals, since what an old event does never changes. That was not tried.
-`a_disk_that_was_rolled_back_to_such_a_snapshot_shows_no_later_data_once_that_is_removed_again` is expected to fail.
+The bounds were only in the snapshot's record, and in that of the layer above it. Removing the snapshot again, coalescing that layer or purging the disk erased them. A clone or a rolled-back disk then showed the later data.
+
+The state now keeps a disk's *bounds* before each change of its snapshots or layers, whatever the command or event. It keeps the seal of a layer on which a clone lies, and the generations that a roll-back has left behind.
+It does so in every cluster, because a base can lose its bound long before a quorum is forced. Entries before `WatchLosses` replay as they did, so what was removed under an earlier program has no bound.
+
+Refusing those removals was rejected without a trial. Nothing says which snapshots have later data, so every older one would stay for as long as its disk. The trash and flattenings also end without a command.
+
+That costs about 20 bytes for each base and roll-back, and a pass over the disk's layers at each removal.
+Four stories in `given_up_changes.rs` read the later data without it. Their names end with `once_that_is_removed_again`, `removed_again_with_its_disk`, `has_lost_a_later_snapshot` and `once_its_origin_is_purged`.

@@ -376,3 +376,22 @@ fn the_floor_of_such_a_write_outlasts_a_forced_quorum() {
 
     assert_fails(&mut cluster, guest, block);
 }
+
+#[test]
+fn a_disk_that_was_closed_before_its_nodes_restarted_is_not_searched_at_its_next_opening() {
+    for writers in [2, 3] {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        let replicas = cluster.replicas(block);
+        cluster.write_to(&replicas[..writers], guest, block, "tuesday");
+        close(&mut cluster, guest, block);
+        for node in replicas {
+            cluster.stop(node, Ending::Kill);
+            cluster.start(node);
+        }
+        cluster.settle();
+
+        cluster.open(guest.gateway, block);
+        cluster.run_for(cluster.lease());
+        assert_eq!(replicas.map(|node| cluster.counters(node).reads), [0; 3]);
+    }
+}
