@@ -6,7 +6,7 @@ use std::sync::Arc;
 use paddock_membership::{Disk, MemberState, State};
 use paddock_types::Time;
 
-use super::{TIMEOUT_LEASES, blocks_of, reads_versions, slots_of, time_to_serve_pending};
+use super::{TIMEOUT_LEASES, blocks_of, changes_part_of, reads_versions, slots_of, time_to_serve_pending};
 use crate::check::{Progress, Violation};
 use crate::guest::{Kind, Operation};
 use crate::host::{HostId, Thread};
@@ -225,7 +225,11 @@ impl Run {
         };
         let touches = |operation: &Operation| {
             let disk = world.head().disk(operation.disk);
-            disk.is_some_and(|disk| is_excused(disk) || slots_of(world, operation, disk).any(awaits))
+            disk.is_some_and(|disk| {
+                is_excused(disk)
+                    || slots_of(world, operation, disk).any(awaits)
+                    || needs_a_lost_write(world, operation, disk)
+            })
         };
         let mut unopened = self.unopened_disks();
         world.guests.pending.values().all(touches)
@@ -290,4 +294,14 @@ fn joining_node(world: &World) -> Option<String> {
 fn has_majority_without(world: &World, paused: HostId) -> bool {
     let others = world.voters().filter(|&host| host != paused);
     others.filter(|&host| world.host(host).has_recovered()).count() > world.head().voters().len() / 2
+}
+
+/// Whether the request reads a block whose write two drives may have lost, and that has a floor. It then waits for every
+/// replica (damage rule).
+fn needs_a_lost_write(world: &World, operation: &Operation, disk: &Disk) -> bool {
+    blocks_of(world, operation).any(|block| {
+        (operation.kind == Kind::Read || changes_part_of(world, operation, block))
+            && world.may_be_gone(disk, block, 0)
+            && world.head().logged_floors(disk.top).any(|floor| floor.blocks.contains(&block))
+    })
 }
