@@ -1,6 +1,8 @@
 //! A worker's clients, from their arrival to their removal: whose turn is next, and what becomes of a client
 //! that has stalled or gone.
 
+mod announcements;
+
 use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
@@ -9,7 +11,6 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::{Registry, Token};
 use paddock_gateway::{ClientId, Fate, Gateway, Past};
-use paddock_membership::State;
 use slab::Slab;
 use tokio::sync::watch;
 
@@ -125,29 +126,6 @@ impl Clients {
             hang_up_at.min(now + STALL_CHECK_INTERVAL)
         } else {
             hang_up_at
-        }
-    }
-
-    /// Tells the clients of every disk that has grown.
-    pub(crate) fn announce_growth(&mut self, now: Time, core: &mut Gateway, state: &State) {
-        let mut to_reconnect = Vec::new();
-        for (key, client) in &mut self.clients {
-            let export = Export::of(state, &self.disks.by_key[client.usage.disk].name);
-            if let (Stage::Open(frontend), Some(export)) = (&mut client.stage, export)
-                && export.size > client.size
-            {
-                client.size = export.size;
-                let was_told = frontend.announce_growth(export);
-                // A copy never reconnects, and would fail.
-                if !was_told && self.reconnect_on_growth && !client.shown.is_copy() {
-                    to_reconnect.push(key);
-                }
-            }
-        }
-        for key in to_reconnect {
-            // A request that waits for its slot would otherwise keep the client from all other slots.
-            self.to_hang_up.insert((now + LAST_REPLIES_TIMEOUT, self.clients[key].usage.id));
-            self.dismiss(now, core, key);
         }
     }
 

@@ -1,0 +1,32 @@
+//! Tells a worker's clients what a new view says of their disks.
+
+use paddock_gateway::Gateway;
+use paddock_membership::State;
+
+use super::{Clients, LAST_REPLIES_TIMEOUT, Stage};
+use crate::{Export, Time};
+
+impl Clients {
+    /// Tells the clients of every disk that has grown.
+    pub(crate) fn announce_growth(&mut self, now: Time, core: &mut Gateway, state: &State) {
+        let mut to_reconnect = Vec::new();
+        for (key, client) in &mut self.clients {
+            let export = Export::of(state, &self.disks.by_key[client.usage.disk].name);
+            if let (Stage::Open(frontend), Some(export)) = (&mut client.stage, export)
+                && export.size > client.size
+            {
+                client.size = export.size;
+                let was_told = frontend.announce_growth(export);
+                // A copy never reconnects, and would fail.
+                if !was_told && self.reconnect_on_growth && !client.shown.is_copy() {
+                    to_reconnect.push(key);
+                }
+            }
+        }
+        for key in to_reconnect {
+            // A request that waits for its slot would otherwise keep the client from all other slots.
+            self.to_hang_up.insert((now + LAST_REPLIES_TIMEOUT, self.clients[key].usage.id));
+            self.dismiss(now, core, key);
+        }
+    }
+}
