@@ -23,6 +23,16 @@ After a missed snapshot such a write may be an orphan on one replica. But the di
 
 Giving up such writes at every new generation was rejected: a client may send writes and close, and those should land.
 
+## A close that is still in the network
+
+A review of the proof below named a case that it does not cover. A direct client closes its socket before the snapshot, and its write arrives after that, ahead of the close.
+
+A closed socket answers any data with a reset, but a keepalive only with an acknowledgement. An NBD server may send no data of its own. It can, however, send the first byte of a reply that it owes.
+So over TCP, the first write after a snapshot or a drain is held until that byte has been acknowledged. The reply that follows is structured if the client allows that, since the result is not known yet.
+An urgent byte would need no help from the protocol, but a firewall that clears the flag would put it into the stream, so that was not tried.
+
+That write, and the requests behind it, wait for a round trip and for the client's delayed acknowledgement. If the client sends it and closes without waiting, it is dropped. Each request tests one more boolean.
+
 ## What remains
 
 No rule is right in both of these runs. Each has one relayed client with one connection, and a gateway that is well:
@@ -33,14 +43,14 @@ No rule is right in both of these runs. Each has one relayed client with one con
 The gateway gets the same bytes at the same times in both, for as long as the proxy likes, and no other process has any contact with the client. So it can only treat both alike:
 
 - **Wait for a close.** In the second run none comes, so any limit on the wait is too short for the first.
-- **Ask whether the client is there.** An NBD server can ask nothing. What TCP can ask, the proxy answers. Without a proxy, a probe would find a client that has closed its socket, but not one that has only stopped waiting, and the gateway cannot know that there is no proxy.
+- **Ask whether the client is there.** An NBD server can ask nothing. What TCP can ask, the proxy answers. Without a proxy, the probe finds a client that has closed its socket, but not one that has only stopped waiting, and the gateway cannot know that there is no proxy.
 - **Hang up after every snapshot.** That is safe, and gives an error in the second run to a client that does not reconnect, with no fault at all. The first run harms only such clients, since one that reconnects is covered above.
 
 That last cure was built in cf3d4ccb, for snapshots and for a destination's reads, and taken out again. It cured the story of the late write.
 But on a healthy cluster, libnbd's first write after a snapshot then failed in 5 of 5 trials with a name, and 5 of 5 with a token. A migration's source with a token was hung up on once its standby had read.
 libvirt before 9.2 does not reconnect either, so each nightly snapshot would pause its guests. That is worse than the bug, in which nobody was ever told that the write had or had not happened.
 
-The pair needs no proxy. With a delay in the network, and a client that stops waiting but keeps its socket, the gateway again gets the same packets at the same times. A client that closes is covered once its close arrives.
+The pair needs no proxy. With a delay in the network, and a client that stops waiting but keeps its socket, the gateway again gets the same packets at the same times.
 
 The same pair exists with a read at a migration's destination in place of the snapshot.
 
@@ -55,7 +65,7 @@ The hang-ups in the table. A client that does not reconnect gets an error from t
 
 ## Test
 
-The stories in `missed_snapshots.rs`, with five mutants. `an_unanswered_write_that_the_network_delivers_after_a_snapshot_lands_while_its_attachment_lasts` and `the_unanswered_first_write_of_a_guest_over_tcp_that_has_ended_unseen_lands_after_the_source_has_read` are expected to fail.
+The stories in `missed_snapshots.rs`, with five mutants, and *cluster* `a_write_whose_client_closed_before_a_snapshot_does_not_land_after_it_though_the_close_was_lost`. `an_unanswered_write_that_the_network_delivers_after_a_snapshot_lands_while_its_attachment_lasts` and `the_unanswered_first_write_of_a_guest_over_tcp_that_has_ended_unseen_lands_after_the_source_has_read` are expected to fail.
 
 ## Attack
 
@@ -73,4 +83,4 @@ No test needed the exemption for connections that are admitted after the seal. I
 
 ## Check of the proof
 
-An independent review (model-labelled, by reading) has checked the proof, and it holds behind a proxy, and for a client that has only stopped waiting. It does not cover a direct client over TCP that has closed its socket, which a probe would find.
+An independent review (model-labelled, by reading) has checked the proof, and it holds behind a proxy, and for a client that has only stopped waiting. It did not cover a direct client over TCP that has closed its socket, which the probe now finds.

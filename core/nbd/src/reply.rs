@@ -65,26 +65,39 @@ impl Failure {
     }
 }
 
-pub(crate) fn encode(outbox: &mut Outbox, request: &Header, terms: Terms, result: Result<Answer, Failure>) {
+/// A reply that is begun before its result is known has the form that suits every result.
+pub(crate) fn magic_of_begun(terms: Terms) -> [u8; 4] {
+    if terms.structured_replies { magic::STRUCTURED_REPLY } else { magic::SIMPLE_REPLY }.to_be_bytes()
+}
+
+/// Leaves out the first `begun` bytes.
+pub(crate) fn encode(
+    outbox: &mut Outbox,
+    request: &Header,
+    terms: Terms,
+    result: Result<Answer, Failure>,
+    begun: usize,
+) {
     let (head, structured) = (outbox.head(), terms.structured_replies);
     match result {
-        Ok(Answer::Done) => put_simple(head, request, 0),
+        Ok(Answer::Done) if structured && begun > 0 => put_chunk(head, request, begun, chunk::NONE, 0),
+        Ok(Answer::Done) => put_simple(head, request, begun, 0),
         Ok(Answer::Data(pieces)) => {
             let length: usize = pieces.iter().map(Bytes::len).sum();
             // The client would take any excess for the start of the next reply.
             assert_eq!(length, request.length as usize, "a read returned another length than was asked for");
             if structured {
-                put_chunk(head, request, chunk::OFFSET_DATA, size_of::<u64>() + length);
+                put_chunk(head, request, begun, chunk::OFFSET_DATA, size_of::<u64>() + length);
                 head.put_u64(request.offset);
             } else {
-                put_simple(head, request, 0);
+                put_simple(head, request, begun, 0);
             }
             for piece in pieces {
                 outbox.append(piece);
             }
         }
         Ok(Answer::Extents(extents)) => {
-            put_chunk(head, request, chunk::BLOCK_STATUS, size_of::<u32>() * (1 + 2 * extents.len()));
+            put_chunk(head, request, begun, chunk::BLOCK_STATUS, size_of::<u32>() * (1 + 2 * extents.len()));
             head.put_u32(CONTEXT_ID);
             for extent in extents {
                 head.put_u32(extent.length);
@@ -97,23 +110,29 @@ pub(crate) fn encode(outbox: &mut Outbox, request: &Header, terms: Terms, result
         }
         Err(failure) if structured => {
             let message = failure.to_string();
-            put_chunk(head, request, chunk::ERROR, size_of::<u32>() + size_of::<u16>() + message.len());
+            put_chunk(
+                head,
+                request,
+                begun,
+                chunk::ERROR,
+                size_of::<u32>() + size_of::<u16>() + message.len(),
+            );
             head.put_u32(failure.errno());
             head.put_u16(message.len().try_into().expect("messages are short"));
             head.put_slice(message.as_bytes());
         }
-        Err(failure) => put_simple(head, request, failure.errno()),
+        Err(failure) => put_simple(head, request, begun, failure.errno()),
     }
 }
 
-fn put_simple(head: &mut BytesMut, request: &Header, errno: u32) {
-    head.put_u32(magic::SIMPLE_REPLY);
+fn put_simple(head: &mut BytesMut, request: &Header, begun: usize, errno: u32) {
+    head.put_slice(&magic::SIMPLE_REPLY.to_be_bytes()[begun..]);
     head.put_u32(errno);
     head.put_u64(request.cookie);
 }
 
-fn put_chunk(head: &mut BytesMut, request: &Header, kind: u16, length: usize) {
-    head.put_u32(magic::STRUCTURED_REPLY);
+fn put_chunk(head: &mut BytesMut, request: &Header, begun: usize, kind: u16, length: usize) {
+    head.put_slice(&magic::STRUCTURED_REPLY.to_be_bytes()[begun..]);
     head.put_u16(chunk::FLAG_DONE);
     head.put_u16(kind);
     head.put_u64(request.cookie);

@@ -25,6 +25,8 @@ pub struct Transmission {
     stage: Stage,
     in_flight: Slab<Request>,
     outbox: Outbox,
+    /// How many bytes of the next reply are in the outbox, or have left it.
+    begun_bytes: usize,
 }
 
 /// Names a command until it is completed.
@@ -76,7 +78,7 @@ impl Stage {
 
 impl Transmission {
     pub fn new(terms: Terms) -> Self {
-        Self { terms, stage: Stage::START, in_flight: Slab::new(), outbox: Outbox::default() }
+        Self { terms, stage: Stage::START, in_flight: Slab::new(), outbox: Outbox::default(), begun_bytes: 0 }
     }
 
     pub(crate) fn after(handshake_tail: &[u8], terms: Terms) -> Self {
@@ -170,6 +172,17 @@ impl Transmission {
         None
     }
 
+    /// Queues one more byte of the next reply's magic number, unless something else is unsent. A server can ask its client
+    /// nothing, but the fate of that byte shows whether the client's socket is open.
+    pub fn begin_reply(&mut self) {
+        if let Some(&byte) = reply::magic_of_begun(self.terms).get(self.begun_bytes)
+            && self.unsent().next().is_none()
+        {
+            self.outbox.head().put_u8(byte);
+            self.begun_bytes += 1;
+        }
+    }
+
     /// The bytes to send, as pieces for a vectored write.
     pub fn unsent(&self) -> impl Iterator<Item = &[u8]> {
         self.outbox.unsent()
@@ -238,7 +251,13 @@ impl Transmission {
     }
 
     fn reply(&mut self, request: Request, result: Result<Answer, Failure>) {
-        reply::encode(&mut self.outbox, &request.header, self.terms, result);
+        reply::encode(
+            &mut self.outbox,
+            &request.header,
+            self.terms,
+            result,
+            mem::take(&mut self.begun_bytes),
+        );
         self.outbox.hold(request.cost().memory_bytes);
     }
 }

@@ -79,6 +79,10 @@ pub trait Frontend: Send {
     /// Tells the client that its disk has grown. Returns false if the protocol has no way to do so.
     fn announce_growth(&mut self, export: Export) -> bool;
 
+    /// Says that a snapshot, or the other side of a migration, has read the disk. A write that the client gave up before
+    /// that must not land any more, even if its close is still in the network.
+    fn announce_outside_read(&mut self) {}
+
     /// Whether the connection's end has reached this host, even if the event that says so has not been seen.
     /// A client that opens the disk next then does not count as a second one.
     fn has_hung_up(&self) -> bool;
@@ -107,6 +111,8 @@ pub enum ReceiveStatus {
     More,
     /// When there may be capacity again: a request was not admitted.
     Deferred,
+    /// In a moment: a request waits for something that raises no event.
+    Soon,
 }
 
 /// Why a client is no longer served.

@@ -68,8 +68,6 @@ impl Notes {
 }
 
 impl AwaitedNote {
-    pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(1);
-
     pub(crate) fn is_pending(self, now: Time, notes: &Notes) -> bool {
         now < self.until && notes.written.is_some_and(|written| written < self.version)
     }

@@ -180,6 +180,7 @@ impl Worker {
         // found the disk that it asks to open.
         if let Some(view) = self.views.changed() {
             self.core.install(now, view.clone());
+            self.clients.announce_outside_reads(&view);
             self.clients.announce_growth(now, &mut self.core, &view);
         }
         for command in commands {

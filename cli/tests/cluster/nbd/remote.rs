@@ -1,7 +1,7 @@
 //! Clients on another host, whose hang-ups the gateway's host may see late or never.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -37,6 +37,43 @@ fn a_write_left_over_from_another_host_never_lands_on_newer_data_though_the_clos
     succeed(&mut host.tool("nft delete table ip lossy"));
     until("the old connection is dropped", || rig.metric("g1", CLIENTS) == 0);
     assert_eq!(rig.client("vm/guest").read(0, 4096).unwrap(), [2; 4096]);
+}
+
+#[test]
+fn a_write_whose_client_closed_before_a_snapshot_does_not_land_after_it_though_the_close_was_lost() {
+    let (rig, host) = (small_cluster(1), OtherHost::new());
+    reconfigure(&rig, "workers = 1");
+    let mut guest = host.tool(&format!("stdbuf -oL qemu-io {}", host.qemu_options(&rig)));
+    rig.run("disk create vm 4M");
+    let mut reader = rig.reader("vm");
+    let mut guest = Reaped(guest.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+    let mut output = BufReader::new(guest.0.stdout.take().unwrap());
+    let mut await_prompt = || output.read_until(b'>', &mut Vec::new()).unwrap();
+    await_prompt();
+    let mut run = |command: &str| {
+        guest.0.stdin.as_ref().unwrap().write_all(format!("{command}\n").as_bytes()).unwrap();
+        await_prompt();
+    };
+    succeed(&mut host.tool("ip link set cable gso_max_segs 1"));
+    let filter = |rules: &str| succeed(host.tool("nft").arg(rules));
+    rig.run("disk snapshot vm first");
+    run("write -P 1 0 512");
+    assert_eq!(reader.read(0, 1).unwrap(), [1]);
+    filter(
+        "add table ip lossy; add chain ip lossy out { type filter hook output priority 0; }; add rule ip lossy out drop",
+    );
+    run("aio_write -P 2 0 512");
+    // The kernel would put a close into the same packet as the last request.
+    run("aio_write 8k 4k");
+    drop(guest);
+    rig.run("disk snapshot vm second");
+
+    filter("flush chain ip lossy out; add rule ip lossy out tcp flags & fin != 0 drop");
+
+    until("the write lands, or its connection ends", || {
+        reader.read(0, 1).unwrap() == [2] || rig.metric("g1", CLIENTS) == 1
+    });
+    assert_eq!(reader.read(0, 1).unwrap(), [1], "the write has landed");
 }
 
 #[test]

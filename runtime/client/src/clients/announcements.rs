@@ -7,6 +7,19 @@ use super::{Clients, LAST_REPLIES_TIMEOUT, Stage};
 use crate::{Export, Time};
 
 impl Clients {
+    /// Tells the clients of every disk that a snapshot, or the other side of a migration, has read.
+    pub(crate) fn announce_outside_reads(&mut self, state: &State) {
+        for (_, client) in self.clients.iter_mut().filter(|(_, it)| it.shown.may_be_remote()) {
+            let Some(disk) = state.disk_named(&self.disks.by_key[client.usage.disk].name) else { continue };
+            let latest = (state.oldest_writable_generation(disk), disk.drain.as_ref().map(|it| it.since));
+            if client.outside_reads.replace(latest).is_some_and(|earlier| earlier != latest)
+                && let Stage::Open(frontend) = &mut client.stage
+            {
+                frontend.announce_outside_read();
+            }
+        }
+    }
+
     /// Tells the clients of every disk that has grown.
     pub(crate) fn announce_growth(&mut self, now: Time, core: &mut Gateway, state: &State) {
         let mut to_reconnect = Vec::new();

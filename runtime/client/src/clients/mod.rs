@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::{Registry, Token};
 use paddock_gateway::{ClientId, Fate, Gateway, Past};
+use paddock_types::{Generation, Position};
 use slab::Slab;
 use tokio::sync::watch;
 
@@ -44,6 +45,7 @@ const SUPERSEDED_TIMEOUT: Duration = Duration::from_millis(250);
 const LAST_REPLIES_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a refusal waits for a view that is known to be current. Without a quorum none comes.
 const RECHECK_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(crate) struct Clients {
     /// A client's key is also its primary token.
@@ -59,8 +61,8 @@ pub(crate) struct Clients {
     /// False if every client in `to_receive` was deferred and no capacity has come back since, so that the
     /// worker sleeps instead of spinning on them.
     may_receive: bool,
-    /// A client in `to_receive` waits for its note.
-    awaits_notes: bool,
+    /// A client in `to_receive` waits for something that raises no event.
+    must_poll: bool,
     stopping: bool,
     reconnect_on_growth: bool,
     notes: watch::Sender<Notes>,
@@ -74,6 +76,8 @@ struct Client {
     usage: ClientUsage,
     /// The disk's size, as the client was last told it.
     size: u64,
+    /// The disk's latest seal and drain, as of the last view.
+    outside_reads: Option<(Generation, Option<Position>)>,
     /// No further request is received, and the worker hangs up once those in flight have been answered.
     is_dismissed: bool,
     /// Set at a refusal that an old view may have caused, with the time of that.
@@ -103,7 +107,7 @@ impl Clients {
             to_send: RunQueue::default(),
             to_hang_up: BTreeSet::new(),
             may_receive: false,
-            awaits_notes: false,
+            must_poll: false,
             stopping: false,
             reconnect_on_growth,
             notes,
@@ -120,8 +124,8 @@ impl Clients {
             return now;
         }
         let hang_up_at = self.to_hang_up.first().map_or(Time::NEVER, |&(due, _)| due);
-        if self.awaits_notes {
-            hang_up_at.min(now + AwaitedNote::CHECK_INTERVAL)
+        if self.must_poll {
+            hang_up_at.min(now + POLL_INTERVAL)
         } else if self.resources.budget.is_exhausted() || self.short_of_memory().next().is_some() {
             hang_up_at.min(now + STALL_CHECK_INTERVAL)
         } else {
@@ -166,6 +170,7 @@ impl Clients {
             stage: Stage::Opening(pending),
             usage,
             size: u64::MAX,
+            outside_reads: None,
             is_dismissed: false,
             recheck: None,
         });
@@ -301,7 +306,7 @@ impl Clients {
 
     /// Calls [`Frontend::receive`] once for each client that may have requests.
     pub(crate) fn receive(&mut self, now: Time, core: &mut Gateway) {
-        (self.may_receive, self.awaits_notes) = (false, false);
+        (self.may_receive, self.must_poll) = (false, false);
         self.resources.budget.begin_turn();
         // The first client in the queue gets whatever capacity its disk has left. Without rotation it would
         // starve the disk's other clients.
@@ -310,7 +315,7 @@ impl Clients {
             let key = self.to_receive.pop().expect("serving a client takes no other out of the queue");
             let Client { note, is_dismissed, .. } = self.clients[key];
             if !is_dismissed && note.is_some_and(|it| it.is_pending(now, &self.notes.borrow())) {
-                self.awaits_notes = true;
+                self.must_poll = true;
                 self.to_receive.push(key);
                 continue;
             }
@@ -321,6 +326,10 @@ impl Clients {
                 Ok(ReceiveStatus::Idle) => {}
                 Ok(ReceiveStatus::More) => self.schedule_receive(key),
                 Ok(ReceiveStatus::Deferred) => self.to_receive.push(key),
+                Ok(ReceiveStatus::Soon) => {
+                    self.must_poll = true;
+                    self.to_receive.push(key);
+                }
                 Err(reason) => {
                     self.disconnect(now, core, key, &reason);
                     continue;

@@ -50,6 +50,10 @@ impl Protocol for Requests {
         self.transmission.sent(bytes)
     }
 
+    fn begin_reply(&mut self) {
+        self.transmission.begin_reply();
+    }
+
     fn is_idle(&self) -> bool {
         self.transmission.is_idle()
     }

@@ -38,6 +38,10 @@ pub struct Connection<P> {
     backlog_cover: Cover,
     unsent_cover: Cover,
     input: Input,
+    /// The client may have closed its socket before a snapshot, with a write still in the network. A closed socket answers
+    /// any byte with a reset. So the next write is held until the client's host has acknowledged one.
+    must_probe: bool,
+    held_write: Option<(usize, Io)>,
     payload_awaited_since: Option<Time>,
     reply_unread_since: Option<Time>,
 }
@@ -63,6 +67,8 @@ impl<P: Protocol> Connection<P> {
             backlog: backlog.into(),
             backlog_cover: Cover::default(),
             unsent_cover: Cover::default(),
+            must_probe: false,
+            held_write: None,
             payload_awaited_since: None,
             reply_unread_since: None,
         }
@@ -108,6 +114,12 @@ impl<P: Protocol> Connection<P> {
             match self.protocol.decode(input, |cost| context.admit(cost))? {
                 Step::Io(tag, io) => {
                     self.payload_awaited_since = None;
+                    if self.must_probe && io.writes() {
+                        self.protocol.begin_reply();
+                        (self.must_probe, self.held_write, self.input) =
+                            (false, Some((tag, io)), Input::Deferred);
+                        return Ok(());
+                    }
                     context.submit(tag, io);
                 }
                 step => {
@@ -133,6 +145,12 @@ impl<P: Protocol> Frontend for Connection<P> {
     }
 
     fn receive(&mut self, context: &mut ClientContext<'_>) -> Result<ReceiveStatus, Disconnect> {
+        if self.held_write.is_some() && !self.socket.is_acknowledged()? {
+            return Ok(ReceiveStatus::Soon);
+        }
+        if let Some((tag, io)) = self.held_write.take() {
+            context.submit(tag, io);
+        }
         let received = match self.input {
             Input::Deferred => self.resume(context),
             Input::Socket if self.socket.is_readable() => self.read(context),
@@ -150,6 +168,7 @@ impl<P: Protocol> Frontend for Connection<P> {
             other => other?,
         }
         Ok(match self.input {
+            Input::Deferred if self.held_write.is_some() => ReceiveStatus::Soon,
             Input::Deferred => ReceiveStatus::Deferred,
             Input::Socket if self.socket.is_readable() => ReceiveStatus::More,
             Input::Socket | Input::Ended => ReceiveStatus::Idle,
@@ -200,6 +219,10 @@ impl<P: Protocol> Frontend for Connection<P> {
 
     fn announce_growth(&mut self, export: Export) -> bool {
         self.protocol.announce_growth(export)
+    }
+
+    fn announce_outside_read(&mut self) {
+        self.must_probe = self.socket.is_tcp();
     }
 
     fn has_hung_up(&self) -> bool {

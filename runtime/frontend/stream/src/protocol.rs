@@ -23,6 +23,9 @@ pub trait Protocol: Send {
     /// Returns the admitted memory of the requests whose replies have now left entirely.
     fn sent(&mut self, bytes: usize) -> usize;
 
+    /// Makes sure that some byte is [unsent](Self::unsent), if the protocol allows that. A request must be unanswered.
+    fn begin_reply(&mut self) {}
+
     /// Whether a client that sends no more is owed no reply.
     fn is_idle(&self) -> bool;
 

@@ -3,7 +3,7 @@
 //! No call blocks. Events are edge-triggered, so the socket remembers whether it is readable and writable.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -127,6 +127,27 @@ impl Socket {
 
     pub fn has_hung_up(&self) -> bool {
         is_ready(&self.stream, PollFlags::RDHUP)
+    }
+
+    /// Whether the peer's TCP has acknowledged all that was sent to it. Fails once it has reset the connection.
+    ///
+    /// What the peer has no room for does not count, since it may read again only when its own write has been taken.
+    pub(crate) fn is_acknowledged(&self) -> io::Result<bool> {
+        let is_acknowledged = self.queued_bytes(libc::TIOCOUTQ)? == self.queued_bytes(libc::SIOCOUTQNSD)?;
+        // A reset empties the queue too.
+        if is_ready(&self.stream, PollFlags::HUP) {
+            Err(ErrorKind::ConnectionReset.into())
+        } else {
+            Ok(is_acknowledged)
+        }
+    }
+
+    #[expect(unsafe_code, reason = "`rustix` has no call for the length of a send queue")]
+    fn queued_bytes(&self, request: libc::Ioctl) -> io::Result<libc::c_int> {
+        let mut bytes = 0;
+        // SAFETY: both requests write one `int`.
+        let result = unsafe { libc::ioctl(self.as_fd().as_raw_fd(), request, &raw mut bytes) };
+        if result == 0 { Ok(bytes) } else { Err(io::Error::last_os_error()) }
     }
 
     /// Like [`read`](Self::read), but does not rely on the events so far.
