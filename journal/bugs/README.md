@@ -6,6 +6,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open
 
+- [Clients are refused or fail with nothing lost (open)](needless-refusals-of-clients.md)
 - [A Cinder attachment that fails half-way leaves its token](failed-cinder-attachment-leaves-its-token.md)
 - [A deleted Kubernetes volume keeps its nightly snapshots for good (open)](deleted-volume-keeps-its-nights.md)
 - [A request that is repeated long afterwards can take effect twice (open)](forgotten-request-takes-effect-twice.md)

@@ -40,3 +40,4 @@ One more thread, which wakes ten times a second, and a handler for `SIGURG`. Eac
 ## Test
 
 *cluster* `a_hypervisor_that_makes_its_interrupts_block_does_not_hang_the_gateway`, and `as_root_a_hypervisor_that_passes_a_file_which_never_answers_does_not_hang_the_gateway`.
+`as_root_a_gateway_that_was_passed_a_file_which_never_answers_ends_whole` is expected to fail.

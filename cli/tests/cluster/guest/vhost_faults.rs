@@ -243,6 +243,17 @@ fn a_paused_guest_is_migrated_although_its_gateway_has_restarted_and_answered_a_
 }
 
 #[test]
+fn a_hypervisor_that_is_refused_its_disk_is_told_which_gateway_has_it() {
+    let rig = cluster();
+    let _owner = rig.client("vm");
+
+    let line = Reader::command_line("refused", &[rig.vhost_socket("g2", "vm")]).replace(",reconnect=1", "");
+    let said = crate::nbd::complaint_of(tool(&line).current_dir(rig.dir()));
+
+    expect_failure("is not told", || assert!(said.contains("gateway g1"), "QEMU is not told: {said}"));
+}
+
+#[test]
 fn a_vm_that_reconnects_while_there_is_no_quorum_runs_on_and_is_served_afterwards() {
     let rig = cluster();
     let mut vm = Vm::start(&rig, "g1", &DISKS[..1], "");

@@ -111,3 +111,17 @@ fn begin_large_reply(rig: &Rig) -> UnixStream {
     raw::await_replies(&mut stream, 1);
     stream
 }
+
+/// An old libvirt or Proxmox machine gives QEMU no `reconnect-delay`, and any delay ends.
+#[test]
+fn a_request_waits_for_its_gateway_although_qemu_s_reconnect_delay_is_over() {
+    let rig = super::small_cluster(1);
+    rig.run("disk create vm 4M");
+    let mut guest = super::qemu_io::QemuIo::open(&rig, "g1", "vm", 0);
+    rig.stop(&["g1"]).unwrap();
+
+    guest.begin("write -q 0 4k");
+
+    let complaint = guest.complaint();
+    paddock_known_issue::expect_failure("Input/output error", || assert_eq!(complaint, ""));
+}

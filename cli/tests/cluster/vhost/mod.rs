@@ -82,6 +82,27 @@ fn as_root_a_hypervisor_that_passes_a_file_which_never_answers_does_not_hang_the
     rig.client("other").write(0, &[1]).unwrap();
 }
 
+#[test]
+fn as_root_a_gateway_that_was_passed_a_file_which_never_answers_ends_whole() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 4M");
+    let mut hypervisor = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    let (file, _file_system) = crate::faults::drives::fuse::silent_file(&rig.dir().join("silent"));
+    hypervisor.give_call(&file);
+    await_hang_up(&mut hypervisor.stream);
+    let gateway = rig.process("g1");
+
+    crate::rig::send_signal(Pid::from_raw(gateway.pid.unwrap()).unwrap(), rustix::process::Signal::KILL);
+
+    until("the gateway's sockets are free", || UnixStream::connect(&gateway.socket).is_err());
+    let threads =
+        fs::read_dir(format!("/proc/{}/task", gateway.pid.unwrap())).into_iter().flatten().flatten();
+    let mut names = threads.filter_map(|it| fs::read_to_string(it.path().join("comm")).ok());
+    let is_stuck = names.any(|name| name.starts_with("vhost-screen"));
+    paddock_known_issue::expect_failure("is left", || assert!(!is_stuck, "a thread is left"));
+}
+
 /// The gateway has noted in it how many queues there are, before it had the log.
 #[test]
 fn a_migrating_hypervisor_is_told_of_the_page_of_a_queue_that_was_never_used() {
