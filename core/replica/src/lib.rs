@@ -26,6 +26,7 @@ mod replica;
 mod resync;
 mod scrub;
 mod service;
+mod trimmer;
 mod tuning;
 mod unheard_writers;
 
