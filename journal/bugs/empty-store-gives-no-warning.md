@@ -1,4 +1,4 @@
-# An empty store does not warn of a full file system (open)
+# An empty store did not warn of a full file system
 
 ## How it showed
 
@@ -8,10 +8,16 @@ A review of the changed tests found that the test of this warning had been given
 
 A store reports how much it has used of what its file system leaves to it. For an empty store that is nearly nothing, however little is left.
 
-## What remains
+## Fix
 
-No cure was tried. Status does show the few MiB that can still be written, and warns once most of those are used.
+What is left is now measured against at least 256 MiB, or the store's capacity if that is less. So any store warns once about 50 MiB are left to it, before a write is refused.
+
+Measuring against the whole file system was rejected. The same figure holds back moves and waves, and would do so for a small store with hundreds of GiB to spare.
+
+## Cost
+
+A store with under about 13 MiB left counts as full for `maintenance begin`, however little it holds.
 
 ## Test
 
-`empty_stores_warn_of_a_file_system_that_is_nearly_full_as_root` is expected to fail.
+`empty_stores_warn_of_a_file_system_that_is_nearly_full_as_root`, which was an expected failure.

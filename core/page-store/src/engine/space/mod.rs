@@ -31,6 +31,9 @@ const MIN_SHARE_BYTES: u64 = 64 << 10;
 /// A thin file keeps between one and two steps ahead of its data. A step is a tenth of that, or at most this.
 /// So a file that cannot grow is over 80% full, and the operator is warned.
 const MAX_STEP_BYTES: u64 = 1 << 30;
+/// What a file system has left is measured against at least this much. Otherwise a store with next to no data would seem
+/// nearly empty, however little it could still take.
+const MIN_FILE_SYSTEM_BYTES: u64 = 256 << 20;
 
 #[derive(Debug)]
 pub(super) struct Space {
@@ -142,7 +145,8 @@ impl Space {
         Utilization {
             capacity: percent(self.limits.level(stored), self.limits.bytes),
             file_system: if self.limits().bytes < self.limits.bytes {
-                percent(level, self.limits().bytes)
+                let whole = self.limits().bytes.max(self.limits.bytes.min(MIN_FILE_SYSTEM_BYTES));
+                percent(whole - self.limits().bytes.saturating_sub(level), whole)
             } else {
                 0
             },
