@@ -28,4 +28,8 @@ to be harmless only in a wave that has stand-ins, and the answer counts the slot
 An independent test found that the first version of this fix took over somebody else's reservation. A second operator ended the waiting roll's, and made one of their own. The roll's next renewal replaced it, and the roll went on to other zones.
 
 Renewals now name the position that the first request saw, so an end since then makes them `overtaken`. A request that is under way also checks that the reservation is still its own.
-The test above shows that refusal through the API. Only the attack's script shows it through `roll`. A reservation that runs out during the wait, and is then made by another, is still taken over.
+The test above shows that refusal through the API. `every_renewal_names_the_position_of_the_request_that_reserved_the_nodes` shows the command's part.
+
+A reservation that ran out during the wait, and was then made by another, was still taken over, since an expiry is no command. The command now sends no renewal unless over 20 s of the reservation are sure to be left, which is a request's time limit.
+With a `--for` of about half a minute it therefore gives up after one request. A renewal that the network delays for longer than that is not covered.
+Test: `no_reservation_is_renewed_that_could_run_out_first`.

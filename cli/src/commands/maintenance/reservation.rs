@@ -12,6 +12,8 @@ use crate::format::{count, parse_time};
 const MISSED_WRITES_WAIT: Duration = Duration::from_secs(15);
 /// How long stand-ins are waited for. A wave of a hundred nodes can need several requests.
 const STAND_IN_WAIT: Duration = Duration::from_secs(120);
+/// How long a renewal may be on its way. It is the time limit of a request.
+const RENEWAL_MARGIN: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub(crate) struct ReservationArgs {
@@ -64,35 +66,35 @@ pub(super) fn describe(stand_ins: &StandIns) -> Option<String> {
     }
 }
 
-/// Every renewal is given as of the request that made the reservation. So it is refused once somebody has ended that,
-/// and does not take over the one that they have made since (command rule).
+/// Asks until the wave is approved, or [`repeat_while_unready`] gives up.
 pub(super) fn await_reservation(
     client: &Client,
     reservation: &MaintenanceReservation,
     began: Instant,
     limit: Duration,
-    mut ask: impl FnMut(&Client, &MaintenanceReservation) -> Outcome<StandIns>,
+    ask: impl FnMut(&Client, &MaintenanceReservation) -> Outcome<StandIns>,
 ) -> Outcome<StandIns> {
-    let mut as_of_request = client.clone();
-    repeat_while_unready(reservation, began, limit, |request, is_reserved| {
-        if !is_reserved {
-            as_of_request = client.as_of_now()?;
-        }
-        ask(&as_of_request, request)
-    })
+    repeat_while_unready(reservation, began, limit, || client.as_of_now(), ask)
 }
 
 /// Waits for a replica that is behind until `limit` after `began`, and for stand-ins at least as long. It needs no pause,
-/// since a node waits before it refuses. `ask` is told whether an earlier request has reserved the nodes.
-fn repeat_while_unready<T>(
+/// since a node waits before it refuses.
+///
+/// No renewal may take over a reservation that somebody has made in place of this one. So each is given as of the request
+/// that reserved the nodes, and is refused after an end (command rule). And none is sent once the reservation could run out
+/// before it arrives.
+fn repeat_while_unready<C, T>(
     reservation: &MaintenanceReservation,
     began: Instant,
     limit: Duration,
-    mut ask: impl FnMut(&MaintenanceReservation, bool) -> Outcome<T>,
+    mut as_of_now: impl FnMut() -> Outcome<C>,
+    mut ask: impl FnMut(&C, &MaintenanceReservation) -> Outcome<T>,
 ) -> Outcome<T> {
-    let (mut request, mut is_reserved) = (reservation.clone(), false);
+    let (mut request, mut client, mut renewed_at) = (reservation.clone(), as_of_now()?, None);
+    let lasts = Duration::from_secs(request.lasts_seconds);
     loop {
-        let problem = match ask(&request, is_reserved) {
+        let asked_at = Instant::now();
+        let problem = match ask(&client, &request) {
             Ok(answer) => return Ok(answer),
             Err(problem) => problem,
         };
@@ -100,15 +102,24 @@ fn repeat_while_unready<T>(
         if problem.code == MaintenanceReservation::STAND_INS_PENDING
             && began.elapsed() < limit.max(STAND_IN_WAIT)
         {
-            (request.renew, is_reserved) = (true, true);
+            (request.renew, renewed_at) = (true, Some(asked_at));
         } else if !is_behind || began.elapsed() >= limit {
             let end = format!("paddock maintenance end {}, which stay reserved", request.nodes.join(" "));
             let says_so = problem.next.as_ref().is_some_and(|next| next.contains(&end));
-            return Err(if is_reserved && !says_so && problem.code != "overtaken" {
+            return Err(if renewed_at.is_some() && !says_so && problem.code != "overtaken" {
                 problem.next(end)
             } else {
                 problem
             });
+        }
+        match renewed_at {
+            None => client = as_of_now()?,
+            Some(at) if at.elapsed() + RENEWAL_MARGIN >= lasts => {
+                return Err(
+                    problem.next("let the reservation run out, and repeat the command with a longer --for")
+                );
+            }
+            Some(_) => {}
         }
     }
 }
@@ -119,33 +130,47 @@ mod tests {
 
     use super::*;
 
-    /// Whether a cluster approves that first gives these refusals.
-    fn is_approved(limit: Duration, codes: &[&'static str]) -> bool {
+    const BEHIND: &str = MaintenanceReservation::REPLICA_BEHIND;
+    const PENDING: &str = MaintenanceReservation::STAND_INS_PENDING;
+
+    /// Asks a cluster that first gives these refusals. Returns the outcome, and for each request the number of the
+    /// position that it names, and whether it is a renewal.
+    fn ask(lasts_seconds: u64, limit: Duration, codes: &[&'static str]) -> (Outcome, Vec<(u32, bool)>) {
+        let wave = MaintenanceReservation { nodes: vec!["n1".into()], lasts_seconds, ..Default::default() };
         let mut refusals = codes.iter().map(|&code| Problem::new(Kind::Unsafe, code, "cannot stop n1"));
-        repeat_while_unready(&MaintenanceReservation::default(), Instant::now(), limit, |_, _| {
+        let (mut positions, mut requests) = (1.., Vec::new());
+        let as_of_now = || Ok(positions.next().unwrap());
+        let outcome = repeat_while_unready(&wave, Instant::now(), limit, as_of_now, |&position, request| {
+            requests.push((position, request.renew));
             refusals.next().map_or(Ok(()), Err)
-        })
-        .is_ok()
+        });
+        (outcome, requests)
     }
 
     #[test]
     fn only_a_replica_that_is_behind_is_waited_for_and_only_until_the_limit() {
-        let behind = MaintenanceReservation::REPLICA_BEHIND;
-        assert!(is_approved(Duration::MAX, &[behind, behind]));
-        assert!(!is_approved(Duration::MAX, &[behind, "unsafe_to_stop"]));
-        assert!(!is_approved(Duration::ZERO, &[behind]));
+        assert!(ask(3600, Duration::MAX, &[BEHIND, BEHIND]).0.is_ok());
+        assert!(ask(3600, Duration::MAX, &[BEHIND, "unsafe_to_stop"]).0.is_err());
+        assert!(ask(3600, Duration::ZERO, &[BEHIND]).0.is_err());
     }
 
     #[test]
     fn stand_ins_are_waited_for_by_renewals_and_a_later_refusal_says_that_the_nodes_stay_reserved() {
-        let wave = MaintenanceReservation { nodes: vec!["n1".into()], ..MaintenanceReservation::default() };
-        let outcome =
-            repeat_while_unready::<()>(&wave, Instant::now(), Duration::ZERO, |request, is_reserved| {
-                assert_eq!(request.renew, is_reserved);
-                let code =
-                    if request.renew { "unsafe_to_stop" } else { MaintenanceReservation::STAND_INS_PENDING };
-                Err(Problem::new(Kind::Unsafe, code, "cannot stop n1"))
-            });
+        let (outcome, requests) = ask(3600, Duration::ZERO, &[PENDING, "unsafe_to_stop"]);
+        assert_eq!(requests, [(1, false), (1, true)]);
         assert_eq!(outcome.unwrap_err().next.unwrap(), "paddock maintenance end n1, which stay reserved");
+    }
+
+    #[test]
+    fn every_renewal_names_the_position_of_the_request_that_reserved_the_nodes() {
+        let (_, requests) = ask(3600, Duration::MAX, &[BEHIND, PENDING, BEHIND, PENDING]);
+        assert_eq!(requests, [(1, false), (2, false), (2, true), (2, true), (2, true)]);
+    }
+
+    #[test]
+    fn no_reservation_is_renewed_that_could_run_out_first() {
+        let (outcome, requests) = ask(10, Duration::MAX, &[PENDING]);
+        assert_eq!(requests, [(1, false)]);
+        assert!(outcome.unwrap_err().next.unwrap().contains("longer --for"));
     }
 }
