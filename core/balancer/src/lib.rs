@@ -9,6 +9,7 @@
 mod batch;
 mod evening;
 mod flapping;
+mod full_drives;
 mod leveller;
 mod links;
 mod move_planner;

@@ -12,6 +12,7 @@ use crate::Tuning;
 use crate::batch::Batch;
 use crate::evening::Evening;
 use crate::flapping::CatchUps;
+use crate::full_drives::FullDrives;
 use crate::scan::{NeededMove, Scan};
 
 /// The pause between two slices of work, in which the control thread does its other duties.
@@ -28,6 +29,7 @@ pub(crate) struct MovePlanner {
     batch: Option<Batch>,
     evening: Evening,
     catch_ups: CatchUps,
+    full_drives: FullDrives,
     last_batch_finished: Time,
     /// The position of the state from which the last batch was begun.
     last_batch_position: Position,
@@ -51,6 +53,7 @@ impl MovePlanner {
             batch: None,
             evening: Evening::default(),
             catch_ups: CatchUps::default(),
+            full_drives: FullDrives::default(),
             last_batch_finished: Time::ZERO,
             last_batch_position: Position(0),
             next_batch: Time::NEVER,
@@ -60,6 +63,12 @@ impl MovePlanner {
     pub(crate) fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Vec<Event> {
         self.follow_targets(now, state);
         self.catch_ups.follow(now, state);
+        let mut events = self.advance_batch(now, state, reports);
+        events.extend(self.full_drives.poll(now, state, reports));
+        events
+    }
+
+    fn advance_batch(&mut self, now: Time, state: &State, reports: &Reports) -> Vec<Event> {
         if self.batch.is_none() {
             self.next_batch = self.schedule(state);
         }
@@ -69,7 +78,9 @@ impl MovePlanner {
         let space = SpaceEstimate::of(state, reports);
         let batch = self.batch.get_or_insert_with(|| {
             self.last_batch_position = state.position();
-            let batch = Batch::begin(state, &space, self.catch_ups.in_grace(now, state));
+            let mut spared = self.catch_ups.in_grace(now, state);
+            spared.retain(|&drive| !self.full_drives.contains(drive));
+            let batch = Batch::begin(state, &space, spared);
             if let Phase::Moving(needed_moves) = &mut self.phase {
                 batch.postpone_oversized(needed_moves);
             }

@@ -372,9 +372,11 @@ impl ExceptionList<'_> {
             );
             self.advise(Code::BlocksLost, &next);
         }
-        self.drives(Code::NodesFlapping, "rejoining again and again without catching up", |_, record| {
-            record.is_flapping() && record.state != MemberState::Out
-        });
+        self.drives(
+            Code::NodesFlapping,
+            "rejoining again and again without catching up, or too full to",
+            |_, record| record.is_flapping() && record.state != MemberState::Out,
+        );
         let spanning = state.nodes_of_hosts_that_span_zones();
         self.nodes(Code::HostSpansZones, "in different zones, but on one host", |node, _| {
             spanning.contains(&node)

@@ -186,8 +186,8 @@ pub struct StoreReport {
     pub compared_within: Option<Duration>,
     /// As [`GatewayReport::overtaken_round_trip`], for resyncs that cannot shorten their own queue any further.
     pub overtaken_round_trip: Duration,
-    /// A slot whose fill did not fit. Its move is to be called off, and no other is to be opened into this node
-    /// for as long as it names one.
+    /// A slot whose fill or missed writes did not fit. Its move is to be called off, and no other is to be opened into
+    /// this node for as long as it names one.
     pub oversized_slot: Option<SlotId>,
     /// The node has read or been sent a damaged block that the cluster does not list yet, and that may not be repaired.
     pub has_unlisted_damage: bool,

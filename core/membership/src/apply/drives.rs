@@ -191,6 +191,16 @@ impl Change<'_> {
         Ok(())
     }
 
+    pub(super) fn too_full_to_catch_up(&mut self, drive: DriveId, rejoin_epoch: Epoch) -> Outcome {
+        let record = self.current_drive(drive, rejoin_epoch)?;
+        require(record.state.is_present() && !record.is_flapping())?;
+        self.state.members.update_drive(drive, |record| {
+            (record.state, record.rejoins_while_behind) = (MemberState::CatchingUp, Drive::FLAPPING_REJOINS);
+        });
+        self.drive_cause(drive, "proved too full to catch up");
+        Ok(())
+    }
+
     pub(super) fn watermark(&mut self, drive: DriveId, watermark: Watermark) -> Outcome {
         require(self.drive(drive)?.is_newer_watermark(watermark))?;
         self.state.members.update_drive(drive, |record| record.watermark = watermark);

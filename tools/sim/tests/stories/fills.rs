@@ -1,7 +1,6 @@
 //! A drive that has lost its seat returns by being made equal to two others. Its old copy is only a cache (fill rule).
 
 use paddock_gateway::IoError;
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent, MemberState, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, OBJECT_BYTES};
@@ -230,6 +229,26 @@ fn a_wiped_drive_is_filled_beside_one_whose_fill_does_not_fit() {
 }
 
 #[test]
+fn a_slot_whose_third_drive_fills_up_while_it_runs_gets_a_copy_on_another_after_the_grace_period() {
+    let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
+    let [small, ..] = cluster.replicas(block);
+    cluster.set_capacity(small, SMALL_BYTES);
+    cluster.settle();
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    cluster.run_for(minutes(1) / 2);
+    assert!(cluster.replicas(block).contains(&small));
+
+    cluster.run_for(minutes(2));
+
+    for node in cluster.replicas(block) {
+        assert_eq!(cluster.copy_on(node, block.plus(100)), Some("tuesday"));
+    }
+    assert_eq!(cluster.member(small).state, MemberState::Up);
+}
+
+#[test]
 fn a_slot_whose_third_drive_is_too_full_to_catch_up_gets_a_copy_on_another() {
     let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
     let [small, ..] = cluster.replicas(block);
@@ -244,7 +263,12 @@ fn a_slot_whose_third_drive_is_too_full_to_catch_up_gets_a_copy_on_another() {
     cluster.run_for(minutes(3));
 
     let copies = cluster.slot(block).holders().count();
-    expect_failure("a copy is missing", || assert_eq!(copies, 3, "a copy is missing"));
+    assert_eq!(copies, 3, "a copy is missing");
+    assert_eq!(cluster.member(small).state, MemberState::Up);
+
+    cluster.set_capacity(small, 64 << 20);
+    cluster.settle();
+    assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
 }
 
 #[test]

@@ -1,0 +1,50 @@
+//! Has the slots of a drive moved away, once that has been too full to store their writes for its grace period.
+//!
+//! Such a drive runs, so nothing else would give those slots a third copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_membership::{Event, Format, ReplicaSet, Reports, SpaceEstimate, State, store_of};
+use paddock_types::{DriveId, Time};
+
+/// Each drive that is behind for lack of space, with the time at which it was first seen so.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct FullDrives {
+    since: BTreeMap<DriveId, Time>,
+    not_before: Time,
+}
+
+impl FullDrives {
+    /// Names one drive at a time, since each leaves fewer zones and less space. This needs no deadline, since new reports
+    /// cause a poll.
+    pub(crate) fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Option<Event> {
+        if now < self.not_before || state.format() < Format::THIRD {
+            return None;
+        }
+        self.not_before = now + state.settings().lease;
+        let full = state.drives().map(|(drive, _)| drive).filter(|&drive| {
+            let store = store_of(reports, drive).filter(|_| state.is_present(drive));
+            store.is_some_and(|it| it.oversized_slot.is_some() && it.slots_behind > 0)
+        });
+        self.since = full.map(|drive| (drive, self.since.get(&drive).copied().unwrap_or(now))).collect();
+        let (&drive, _) = self.since.iter().find(|&(&drive, &since)| {
+            now >= since + state.grace_of(state.host_of(drive))
+                && state.is_target(drive)
+                && can_be_spared(state, reports, drive)
+        })?;
+        Some(Event::TooFullToCatchUp { drive, rejoin_epoch: state.drive(drive)?.rejoin_epoch })
+    }
+
+    pub(crate) fn contains(&self, drive: DriveId) -> bool {
+        self.since.contains_key(&drive)
+    }
+}
+
+/// Whether the other drives span enough zones, and have some room.
+fn can_be_spared(state: &State, reports: &Reports, drive: DriveId) -> bool {
+    let space = SpaceEstimate::of(state, reports);
+    let others = || state.drives().map(|(id, _)| id).filter(|&it| it != drive && state.is_target(it));
+    BTreeSet::from_iter(others().map(|it| &state.host_of(it).zone)).len() >= ReplicaSet::COPIES
+        && !space.overcommitted
+        && others().any(|it| state.is_present(it) && space.free_slots_on(it) > Some(0))
+}
