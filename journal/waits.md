@@ -2,7 +2,7 @@
 
 Each of these waits is by design, and its test passes. [The known issues](../docs/known-issues.md) have a short table of those that an operator may meet.
 
-- **`paddock wait` does not end while the leader hears a node only one way,** since [nothing dates](bugs/late-heartbeat-passes-for-a-fresh-one.md#attack) its heartbeats. A gateway with a disk holds it up in that way for the grace period.
+- **`paddock wait` does not end while the leader hears a node only one way,** since [nothing dates](bugs/late-heartbeat-passes-for-a-fresh-one.md#attack) its heartbeats. A gateway with a disk holds it up in that way for the grace period, and then makes it fail.
   Repair the link, or stop the host. Test: `no_wait_ends_on_a_heartbeat_that_cannot_be_dated`.
 
 - **A node reads all of a blank device that has taken a drive's place,** since [nothing else tells it from somebody else's drive](bugs/blank-drive-never-starts.md). That can take hours, and the drive is absent meanwhile.

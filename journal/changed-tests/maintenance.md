@@ -53,3 +53,8 @@ A review that had no part in the change found the roll's new test as strict: it 
 
 `a_gateway_that_never_accounts_for_its_writes_holds_a_wave_up_only_for_the_grace_period` required [the bug](../bugs/roll-relies-on-a-cut-off-gateway.md).
 It is now `a_gateway_that_never_accounts_for_its_writes_holds_a_wave_up_only_while_it_has_a_disk`, which requires the refusal after a hundred grace periods too, and that a gateway without disks is still overruled.
+
+## After `wait` ceased to succeed beside such a gateway
+
+Three tests required that success. They now require that the wait may end at the same time, that it does not succeed, and that the gateway is named:
+`a_gateway_that_says_that_a_node_misses_its_writes_holds_up_wait_only_for_the_grace_period`, `a_gateway_s_word_changes_no_state_and_holds_up_a_wait_only_for_the_grace_period` and `a_gateway_that_keeps_claiming_missed_writes_holds_up_a_wait_only_until_the_nodes_have_compared`.

@@ -3,11 +3,10 @@
 //! Status, `wait` and maintenance all go by this one judgement.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use paddock_membership::words::list;
 use paddock_membership::{Pace, Reports, State};
-use paddock_types::{DriveId, NodeId, Peer};
+use paddock_types::{DriveId, GatewayId, NodeId, Peer};
 
 use crate::hints::has_disks;
 
@@ -42,15 +41,11 @@ impl Culprits {
         }
     }
 
-    /// The links that hold up somebody who has `waited` this long. A standalone gateway may lie, so its word lasts only for
-    /// the grace period.
-    pub(crate) fn links_after(
-        &self,
-        state: &State,
-        waited: Duration,
-    ) -> impl Iterator<Item = (Peer, NodeId)> {
-        let believes_gateways = waited < state.settings().grace;
-        self.links.iter().copied().filter(move |(from, _)| believes_gateways || matches!(from, Peer::Node(_)))
+    pub(crate) fn complaining_gateways(&self) -> impl Iterator<Item = GatewayId> {
+        self.links.iter().filter_map(|link| match link.0 {
+            Peer::Gateway(id) => Some(id),
+            Peer::Node(_) => None,
+        })
     }
 
     /// The names of the hosts to blame, each with a few words on its links. A link is blamed on the end that has more

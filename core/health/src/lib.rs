@@ -57,6 +57,9 @@ pub struct Health {
     pub longest_silence: Option<Duration>,
     /// Summed over the running processes.
     pub rates: Rates,
+    /// The gateways with disks that still say that they do not reach a node, when a wait has outlasted the grace period.
+    /// They may lie, so that wait must end. They may not, so it must not succeed.
+    pub cut_off_gateways: Vec<String>,
     removals_pending: bool,
     has_lost_blocks: bool,
     has_culprits: bool,
@@ -133,7 +136,7 @@ impl Health {
     }
 
     /// The health as seen by somebody who has waited this long for the cluster to settle. After long enough,
-    /// gateways' reports of missed writes are disregarded: see `hints.rs`.
+    /// gateways' reports of missed writes make no slot degraded: see `hints.rs`.
     pub fn after_waiting(state: &State, reports: &Reports, waited: Duration) -> Self {
         Self::find(state, &hints::dated_for_a_wait(state, reports, waited), waited, BTreeSet::new())
     }
@@ -177,7 +180,10 @@ impl Health {
         }
         // No wait cures a lost block. Its slot does not count as degraded, so that nodes can still be rebooted.
         health.has_lost_blocks = state.lost_blocks().next().is_some();
+        let mut cut_off = BTreeSet::new();
         if hints::are_overruled(state, reports, &findings.unaccounted, waited, state.settings().grace) {
+            cut_off = &hints::senders(state, reports) | &hints::unheard(state, reports);
+            cut_off.retain(|&host| hints::has_disks(state, host));
             findings.behind = 0;
         }
         // Reports do not name their slots, and mostly speak of the same ones as the state.
@@ -186,8 +192,11 @@ impl Health {
         let backlog = backlog::Backlog::of(state, reports, &findings.copies_left, space.slot_bytes);
         (health.bytes_to_move, health.time_to_move) = (backlog.bytes, backlog.time_left());
         let culprits = Culprits::of(state, reports);
-        health.has_culprits =
-            !culprits.slow_drives.is_empty() || culprits.links_after(state, waited).next().is_some();
+        health.has_culprits = !culprits.slow_drives.is_empty() || !culprits.links.is_empty();
+        if waited >= state.settings().grace {
+            cut_off.extend(culprits.complaining_gateways());
+        }
+        health.cut_off_gateways = cut_off.into_iter().map(|host| state.host_name(host)).collect();
         health.has_drives_set_aside = state.drives_set_aside().next().is_some();
         health.exceptions = exception::find(state, reports, &space, &health, &findings, &culprits);
         let levels = health.exceptions.iter().map(|each| each.code.level());
@@ -205,6 +214,7 @@ impl Health {
             && !self.removals_pending
             && !self.has_lost_blocks
             && !self.has_culprits
+            && self.cut_off_gateways.is_empty()
             && !self.has_drives_set_aside
             && self.longest_silence.is_some_and(|silence| silence <= waited)
     }

@@ -12,6 +12,7 @@ mod catalogue;
 mod config;
 mod contacts;
 mod copies;
+mod cut_off;
 mod drives;
 mod page;
 mod projects;
@@ -27,6 +28,7 @@ use std::time::{Duration, Instant};
 
 pub use config::AdminConfig;
 use contacts::Contacts;
+use cut_off::CutOffGateways;
 use http::Method;
 use paddock_credentials::{Credential, RevokedNodes, Serial};
 use paddock_types::ClusterId;
@@ -178,12 +180,19 @@ impl Client {
     }
 
     /// Waits until the cluster is settled, judging only by heartbeats that were sent since the call began.
-    /// `watch` is called with each status that is not settled yet. It fails early if only lost blocks are left.
+    /// `watch` is called with each status that is not settled yet. It fails early if only lost blocks, or gateways that
+    /// are cut off, are left.
     pub fn wait(&self, timeout: Duration, watch: impl FnMut(&Status)) -> Result<Status> {
         let began = Instant::now();
         let is_hopeless =
             |status: &Status| status.only_lost_blocks().is_some() && began.elapsed() > LOST_BLOCKS_PATIENCE;
-        let status = self.wait_for(timeout, |status| status.settled || is_hopeless(status), watch)?;
+        let mut cut_off = CutOffGateways::default();
+        let is_over = |status: &Status| {
+            cut_off.follow(status, began.elapsed());
+            status.settled || is_hopeless(status) || cut_off.check(began.elapsed()).is_err()
+        };
+        let status = self.wait_for(timeout, is_over, watch)?;
+        cut_off.check(began.elapsed())?;
         match status.only_lost_blocks() {
             Some(lost) => {
                 Err(Problem::new(Kind::Failed, "blocks_lost", "the cluster has settled, but blocks are lost")
@@ -198,7 +207,7 @@ impl Client {
     pub fn wait_for(
         &self,
         timeout: Duration,
-        is_reached: impl Fn(&Status) -> bool,
+        mut is_reached: impl FnMut(&Status) -> bool,
         mut watch: impl FnMut(&Status),
     ) -> Result<Status> {
         let began = Instant::now();

@@ -46,6 +46,10 @@ super::json! {
         /// Every member that is not out is up, every voter votes, no slot is degraded, moving or stalled,
         /// and no block is lost.
         pub settled: bool,
+        /// The gateways with disks that still do not reach a node, by their own word, once `waited_ms` has passed the
+        /// grace period. The cluster may then never settle. Absent if there are none.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub cut_off_gateways: Vec<String>,
         /// Every running node and gateway has sent a heartbeat within this time. Absent if one of them has
         /// sent none at all.
         pub heard_within_ms: Option<u64>,
@@ -199,6 +203,7 @@ mod tests {
             slots: SlotCounts::default(),
             voters: voters.map(|state| VoterStatus { node: String::new(), state, process: None }).into(),
             disks: 0,
+            cut_off_gateways: Vec::new(),
             used_bytes: 0,
             capacity_bytes: 0,
             writable_bytes: 0,

@@ -79,7 +79,9 @@ fn a_gateway_that_says_that_a_node_misses_its_writes_holds_up_wait_only_for_the_
     rig.until_status("the gateway's claim shows", |status| status.slots.degraded > 0);
 
     let began = std::time::Instant::now();
-    rig.run("wait --timeout 120s");
+    let wait = rig.attempt("wait --timeout 120s");
+    let names_it = String::from_utf8_lossy(&wait.stderr).contains("the gateway g1 does not reach every node");
+    assert!(wait.status.code() == Some(1) && names_it, "{wait:?}");
     assert!(began.elapsed().as_secs() >= 50);
     assert!(rig.status().slots.degraded > 0);
 }

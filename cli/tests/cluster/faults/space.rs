@@ -12,7 +12,6 @@ use std::time::Duration;
 use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Status, VoterState};
 use paddock_dev::{Options, Partition};
-use paddock_known_issue::expect_failure;
 use paddock_load::Client;
 use paddock_load::nbd::{Errno, Error};
 use rustix::fs::FallocateFlags;
@@ -123,7 +122,7 @@ fn empty_stores_warn_of_a_file_system_that_is_nearly_full_as_root() {
     leave_8_mib(&mount);
 
     rig.until_status("a store has noticed", |status| status.writable_bytes < 32 * MIB);
-    expect_failure("no warning", || assert!(warns(&rig.status()), "status has no warning"));
+    assert!(warns(&rig.status()), "status has no warning");
 }
 
 /// Returns the file that takes the rest. A sixty-fourth of the file system stays free, so nothing has been refused yet.

@@ -220,6 +220,7 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
         catch_up_bytes_per_second: health.rates.catch_up_bytes_per_second,
         exceptions,
         settled,
+        cut_off_gateways: health.cut_off_gateways,
         heard_within_ms: health.longest_silence.map(|silence| milliseconds(silence).saturating_add(1)),
     }
 }
