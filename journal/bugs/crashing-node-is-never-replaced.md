@@ -55,6 +55,7 @@ The leader now spares a flapping drive for one grace period from when it first s
 Counting rejoins differently would have changed what an old event does.
 
 The cost is that such a node's slots can have two copies for that long. A node that has still not caught up by then loses its slots, or they could stay at two copies for ever.
-A leader that is elected after the sixth rejoin gives no grace, since each could otherwise give another.
+A leader that was elected after the sixth rejoin at first gave no grace, which still broke the promise. It now gives a whole one. So leaders that change more often than that put the move off, for as long as the store stays open.
+`such_a_node_keeps_its_slots_for_the_grace_period_under_a_new_leader_too` shows that.
 
 Test: `a_node_whose_network_keeps_failing_during_its_catch_up_keeps_its_slots_for_the_grace_period`, which fails without the fix.

@@ -13,11 +13,11 @@ use paddock_types::{DriveId, Time};
 pub(crate) struct CatchUps(BTreeMap<DriveId, (Session, Time)>);
 
 impl CatchUps {
-    /// A drive that flaps already when it is first seen gets no grace, or each new leader would give it another.
+    /// A new leader cannot know how long a drive has been behind, so it begins the grace period anew.
     pub(crate) fn follow(&mut self, now: Time, state: &State) {
         let is_behind = |record: &Drive| record.rejoins_while_behind > 0;
         self.0.retain(|&drive, _| state.drive(drive).is_some_and(is_behind));
-        for (drive, record) in state.drives().filter(|(_, it)| is_behind(it) && !it.is_flapping()) {
+        for (drive, record) in state.drives().filter(|(_, it)| is_behind(it)) {
             self.0.entry(drive).or_insert((record.opening, now));
         }
     }

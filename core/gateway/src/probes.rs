@@ -3,7 +3,8 @@
 //! Guests' requests cannot show that: an idle guest sends none, and reads avoid a silent replica. So a worker probes a
 //! fixed sample of the nodes, from every zone, and any node that is late with a request. A bad port or a cut between
 //! zones is in many samples, and a large cluster costs each process no more than a small one. The other replicas of
-//! the worker's disks take turns, since its guests rely on each of those links.
+//! the worker's disks take turns, since its guests rely on each of those links. A node also takes one other node in
+//! each round, so that it comes to probe them all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +32,7 @@ pub(crate) struct Probes {
     sent: u64,
     /// The replica outside the sample that has last had its turn.
     last_turn: Option<DriveId>,
+    rounds: usize,
 }
 
 #[derive(Debug)]
@@ -119,7 +121,11 @@ impl Probes {
     fn choose(&mut self, cx: &Context, tracker: &ReplicaTracker, disks: impl Iterator<Item = DiskId>) {
         self.watched.retain(|_, watch| watch.ahead_of.is_some());
         let late = tracker.late_replicas().filter(|&drive| cx.view.is_present(drive));
-        for (nth, drive) in sample(cx).chain(late).enumerate() {
+        let nodes = nodes_in_order(cx);
+        let (sample, rest) = nodes.split_at(SAMPLE.min(nodes.len()));
+        let in_turn = self.rounds.checked_rem(rest.len()).filter(|_| self.is_for_node).map(|nth| rest[nth]);
+        self.rounds += 1;
+        for (nth, drive) in sample.iter().copied().chain(late).chain(in_turn).enumerate() {
             if nth >= SAMPLE && self.watched.len() >= MAX_WATCHED {
                 break;
             }
@@ -158,8 +164,8 @@ fn own_node(cx: &Context) -> Option<(NodeId, &Member)> {
     cx.view.member_named(&cx.view.gateway(cx.me.gateway)?.name)
 }
 
-/// One drive each of some present nodes, taken from the zones in turn. Every host has an order of its own.
-fn sample(cx: &Context) -> impl Iterator<Item = DriveId> + use<> {
+/// One drive of each other present node, taken from the zones in turn. Every host has an order of its own.
+fn nodes_in_order(cx: &Context) -> Vec<DriveId> {
     let (me, seed) = (own_node(cx).map(|(node, _)| node), SlotId((cx.me.gateway.0 >> 32) as u32));
     let others = cx.view.members().filter(|&(node, _)| Some(node) != me);
     let mut drives = Vec::from_iter(others.filter_map(|(node, member)| {
@@ -172,5 +178,5 @@ fn sample(cx: &Context) -> impl Iterator<Item = DriveId> + use<> {
         *turn = *turns.entry(*zone).and_modify(|it| *it += 1).or_insert(0);
     }
     drives.sort_unstable();
-    Vec::from_iter(drives.into_iter().take(SAMPLE).map(|(.., drive)| drive)).into_iter()
+    drives.into_iter().map(|(.., drive)| drive).collect()
 }

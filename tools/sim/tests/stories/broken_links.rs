@@ -3,7 +3,7 @@
 use paddock_health::{Code, reason_not_to_stop};
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, MemberState, Reach};
-use paddock_sim::story::{Cluster, Ending, HostId, Interception, Sim, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, HostId, Interception, Sim, Thread, Traffic};
 
 use crate::layers::take_snapshot;
 use crate::levelling::await_levelling;
@@ -89,8 +89,9 @@ fn a_gateway_s_word_changes_no_state_and_holds_up_a_wait_only_for_the_grace_peri
     assert_eq!(blamed(&mut cluster, sound), ["g1", &cluster.member(accused).name]);
     assert_eq!(cluster.state().epoch(), epoch);
     let grace = cluster.state().settings().grace;
-    let is_settled = [grace / 2, grace].map(|it| cluster.health_after_waiting(sound, it).is_settled(it));
-    assert_eq!(is_settled, [false, true]);
+    let [early, late] = [grace / 2, grace].map(|it| cluster.health_after_waiting(sound, it));
+    assert!(!early.is_settled(grace / 2) && early.cut_off_gateways.is_empty());
+    assert_eq!((late.slots.degraded, late.cut_off_gateways), (0, vec!["g1".into()]));
 }
 
 #[test]
@@ -138,7 +139,7 @@ fn no_wait_succeeds_beside_a_gateway_that_is_cut_off_from_a_replica() {
     cluster.run_for(minutes(2));
 
     let is_settled = cluster.health_after_waiting(sound, minutes(2)).is_settled(minutes(2));
-    expect_failure("the wait succeeds", || assert!(!is_settled, "the wait succeeds"));
+    assert!(!is_settled, "the wait succeeds");
 }
 
 #[test]
@@ -165,8 +166,7 @@ fn a_broken_link_between_any_two_of_many_nodes_is_named() {
     cluster.run_for(minutes(1));
 
     let named = blamed(&mut cluster, nodes[0]).len();
-    assert!(named > 0);
-    expect_failure("a link is missed", || assert_eq!(named, nodes.len(), "a link is missed"));
+    assert_eq!(named, nodes.len(), "a link is missed");
 }
 
 #[test]
@@ -204,8 +204,8 @@ fn a_node_that_only_gateways_reach_still_counts_as_a_replica_after_a_snapshot() 
     expect_failure("the write waits", || assert!(!stalls, "the write waits"));
 }
 
-#[test]
-fn a_node_whose_network_keeps_failing_during_its_catch_up_keeps_its_slots_for_the_grace_period() {
+/// A replica of the block has lost its network until it counts as flapping, and cannot catch up.
+fn flapping_network() -> (Cluster, HostId, Block) {
     let (mut cluster, _, block) = monday(seven_nodes().grace(minutes(4)));
     let node = cluster.replicas(block).into_iter().find(|&it| Some(it) != cluster.leader()).unwrap();
     let others = cluster.nodes_but(&[node]);
@@ -216,8 +216,28 @@ fn a_node_whose_network_keeps_failing_during_its_catch_up_keeps_its_slots_for_th
         cluster.lose(silence);
         cluster.wait_until(|cluster| cluster.member(node).state == MemberState::CatchingUp);
     }
+    (cluster, node, block)
+}
+
+#[test]
+fn a_node_whose_network_keeps_failing_during_its_catch_up_keeps_its_slots_for_the_grace_period() {
+    let (mut cluster, node, block) = flapping_network();
 
     let is_moving = |cluster: &Cluster| cluster.incoming_replica(block).is_some_and(|it| it != node);
     assert!(!cluster.comes_within(minutes(1), is_moving), "its slot moves within the grace period");
     assert!(cluster.comes_within(minutes(3), is_moving), "a node that never catches up is not replaced");
+}
+
+#[test]
+fn such_a_node_keeps_its_slots_for_the_grace_period_under_a_new_leader_too() {
+    let (mut cluster, node, block) = flapping_network();
+    let leader = cluster.leader().unwrap();
+    cluster.pause(leader, &[Thread::Control]);
+    cluster.run_for(cluster.lease() / 2);
+    cluster.resume(leader);
+    cluster.wait_until(|cluster| cluster.leader().is_some_and(|it| it != leader));
+
+    let is_moving = |cluster: &Cluster| cluster.incoming_replica(block).is_some_and(|it| it != node);
+    assert!(!cluster.comes_within(minutes(1), is_moving), "its slot moves within the grace period");
+    assert!(cluster.comes_within(minutes(4), is_moving), "a node that never catches up is not replaced");
 }
