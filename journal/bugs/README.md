@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
 [changed-tests/](../changed-tests) lists the tests that were changed after they failed, with their reviews.
-What is open, or remains of a fix, is also [a known issue](../../docs/known-issues.md).
+What is open, or remains of a fix, is also [a known issue](../../docs/known-issues.md). [Some suspected bugs](limits-that-break-no-promise.md) break no promise.
 
 ## Open
 
@@ -13,7 +13,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A node that is killed cannot restart while one of its devices hangs](killed-node-waits-for-a-hung-device.md)
 - [A store does not start if two pages at its log's end cannot be read](unreadable-end-of-the-log-stops-a-store.md)
 - [Under six nodes, ordinary faults can need `force-quorum` (open)](small-clusters-wait-for-force-quorum.md)
-- [An empty store does not warn of a full file system](empty-store-gives-no-warning.md)
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
 - [In a full cluster, the first overwrite of a block that a snapshot holds gets ENOSPC (open)](overwrite-of-a-snapshot-s-block-needs-space.md)
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
@@ -34,10 +33,8 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [The Proxmox plugin failed at starts, restarts and shutdowns](proxmox-calls-in-another-order.md)
 - [After `force-quorum`, a VM reconnected to another disk](guest-reconnects-to-another-disk.md)
 - [A readmission let a replaced VM write again](readmission-lets-a-replaced-guest-in.md)
-- [A removed snapshot keeps its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
 - [A VM that had lost its disk got it back by migrating](replaced-guest-migrates-back-in.md)
 - [A revoked admin kept the proof for `force-quorum`](revoked-admin-keeps-the-node-proof.md)
-- [`roll` and `wait` went on beside a gateway that was cut off from a zone](roll-relies-on-a-cut-off-gateway.md)
 - [The seeds excused more than the fault model does](seeds-excuse-too-much.md)
 - [A fill behind a silent link kept another drive from being filled](silent-link-holds-up-a-fill.md)
 - [Guests stalled for seconds in a wave, and after two drives had died](stalls-of-seconds.md)
@@ -92,6 +89,10 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [A slot kept two copies while its third drive was full](full-drive-leaves-two-copies.md)
+- [`roll` and `wait` went on beside a gateway that was cut off from a zone](roll-relies-on-a-cut-off-gateway.md)
+- [An empty store did not warn of a full file system](empty-store-gives-no-warning.md)
+- [A removed snapshot kept its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
 - [No diff could be exported of a disk whose first block was lost](lost-first-block-stops-every-diff.md)
 - [The Proxmox plugin trusted a dead device, and waited for a dead standby](proxmox-trusts-what-is-left-over.md)
 - [A tenant's writable Cinder volume got a read-only token](tenant-s-writable-volume-is-read-only.md)

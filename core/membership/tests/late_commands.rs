@@ -335,6 +335,18 @@ fn a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted_by_force()
 }
 
 #[test]
+fn a_late_forced_eviction_spares_a_guest_that_its_caller_never_saw() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let g1 = cluster.hello("g1", 1);
+    let eviction = cluster.give(Command::Evict { host: g1.gateway, force: true });
+    cluster.open(g1).unwrap();
+
+    let is_refused = cluster.deliver(&eviction).is_err();
+
+    paddock_known_issue::expect_failure("it is evicted", || assert!(is_refused, "it is evicted"));
+}
+
+#[test]
 fn a_readmission_calls_off_a_forced_eviction_that_is_still_on_its_way() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let g1 = cluster.hello("g1", 1);

@@ -35,3 +35,13 @@ fn a_drive_is_slow_only_if_it_has_lagged_far_behind_its_like_for_a_whole_minute(
         assert_eq!(Vec::from_iter(exceptions.flat_map(|it| it.names)), expected, "{scene}");
     }
 }
+
+#[test]
+fn slow_drives_are_named_although_they_are_most_of_their_like() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    for (node, milliseconds) in [("n1", (50, 80)), ("n2", (50, 80)), ("n3", (1, 2))] {
+        cluster.store(node).pace = Some(pace(milliseconds, milliseconds));
+    }
+    let is_named = cluster.health().exceptions.iter().any(|it| it.code == Code::DrivesSlow);
+    paddock_known_issue::expect_failure("none is named", || assert!(is_named, "none is named"));
+}

@@ -67,7 +67,11 @@ impl GuestQueue {
     }
 
     fn is_answered(&self) -> bool {
-        self.memory.read_obj::<u16>(GuestAddress(u64::from(self.base + USED) + 2)).unwrap() == self.queued
+        self.answered() == self.queued
+    }
+
+    fn answered(&self) -> u16 {
+        self.memory.read_obj(GuestAddress(u64::from(self.base + USED) + 2)).unwrap()
     }
 }
 
@@ -343,6 +347,20 @@ fn a_request_that_waits_for_a_write_is_not_overtaken_by_the_next() {
     scene.serve(0);
     scene.serve(1);
     assert_eq!(scene.queues[1].memory.read_obj::<u8>(read).unwrap(), OLD);
+}
+
+#[test]
+fn a_read_is_answered_although_an_earlier_one_of_another_block_still_waits() {
+    let mut scene = Scene::new();
+    scene.queues[0].read(TARGET, 512);
+    scene.queues[0].read(0, 512);
+    let (waiting, next) = (scene.begin(0), scene.begin(0));
+    assert!(waiting.is_some() && next.is_some());
+
+    scene.finish(next);
+
+    let answered = scene.queues[0].answered();
+    paddock_known_issue::expect_failure("it is held up", || assert_eq!(answered, 1, "it is held up"));
 }
 
 #[test]

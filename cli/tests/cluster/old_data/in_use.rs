@@ -90,6 +90,15 @@ fn a_client_that_the_old_gateway_could_not_see_does_not_pass_for_a_new_one() {
 }
 
 #[test]
+fn one_node_is_upgraded_from_format_1_before_the_others_have_stopped_for_theirs() {
+    let scratch = unpack("varied");
+    let output = shell(scratch.path(), "$PADDOCK upgrade n1/node.toml 2>&1");
+    paddock_known_issue::expect_failure("waits for the summaries", || {
+        assert!(output.contains("upgraded n1"), "{output}")
+    });
+}
+
+#[test]
 fn no_host_switches_before_all_are_prepared_and_all_get_the_same_log() {
     let scratch = unpack("varied");
     let upgrade = |node| shell(scratch.path(), &format!("$PADDOCK upgrade {node}/node.toml 2>&1"));
