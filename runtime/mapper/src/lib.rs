@@ -147,9 +147,15 @@ impl Mapping {
         Some(Path::new("/dev").join(disk.file_name()?))
     }
 
-    /// Whether the device is gone, or its gateway says that the token has ended. A read could wait for ever.
+    /// Whether the gateway says that the token has ended. If it cannot tell, a mapping without a device counts, although
+    /// the kernel may still be looking for that. A read could wait for ever.
     pub fn is_dead(&self) -> bool {
-        self.device().is_none() || self.inquire("") == Some(Answer::Ended)
+        match self.inquire("") {
+            Some(Answer::Ended) => true,
+            Some(Answer::OtherExport) => false,
+            // A gateway of release 0.2.0 accepts every inquiry.
+            Some(Answer::Accepted | Answer::Unknown) | None => self.device().is_none(),
+        }
     }
 
     /// Whether the gateway says that the token is for another disk or snapshot.
@@ -157,10 +163,11 @@ impl Mapping {
         self.inquire(export) == Some(Answer::OtherExport)
     }
 
-    /// Asks the gateway, if the kernel is connected to it.
+    /// Asks the gateway, unless the kernel has lost a device's connection to it.
     fn inquire(&self, export: &str) -> Option<Answer> {
         let is_live = |it: &PathBuf| fs::read(it.join("state")).is_ok_and(|state| state == b"live\n");
-        let address = fs::read_to_string(entries(&self.folder).find(is_live)?.join("address")).ok()?;
+        let mut controllers = entries(&self.folder).filter(|it| is_live(it) || self.device().is_none());
+        let address = controllers.find_map(|it| fs::read_to_string(it.join("address")).ok())?;
         let part = |key| address.trim_end().split(',').find_map(|it| it.strip_prefix(key));
         let portal = SocketAddrV4::new(part("traddr=")?.parse().ok()?, part("trsvcid=")?.parse().ok()?);
         inquire(&self.token, export, portal, BRIEF_INQUIRY_TIMEOUT).ok()
@@ -197,5 +204,37 @@ fn poll<T>(timeout: Duration, mut look: impl FnMut() -> Option<T>) -> Option<T> 
             return found;
         }
         thread::sleep(started.elapsed().clamp(Duration::from_millis(2), Duration::from_millis(100)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use paddock_nvme::Status;
+
+    use super::*;
+
+    #[test]
+    fn a_mapping_whose_device_has_yet_to_appear_is_dead_only_if_its_token_has_ended() {
+        for state in ["connecting\n", "live\n"] {
+            assert!(!is_dead_without_a_device(state, Status::INVALID_HOST), "{state}");
+            assert!(is_dead_without_a_device(state, Status::DENIED), "{state}");
+        }
+    }
+
+    fn is_dead_without_a_device(state: &str, Status(answer): Status) -> bool {
+        let (gateway, subsystem) = (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
+        let (port, controller) = (gateway.local_addr().unwrap().port(), subsystem.path().join("nvme0"));
+        fs::create_dir(&controller).unwrap();
+        fs::write(controller.join("state"), state).unwrap();
+        fs::write(controller.join("address"), format!("traddr=127.0.0.1,trsvcid={port}\n")).unwrap();
+        thread::spawn(move || {
+            let (mut stream, mut reply) = (gateway.accept().unwrap().0, [0; inquiry::REPLY_BYTES]);
+            stream.read_exact(&mut inquiry::request("a", "")).unwrap();
+            reply[inquiry::REPLY_BYTES - 2..].copy_from_slice(&(answer << 1).to_le_bytes());
+            stream.write_all(&reply).unwrap();
+        });
+        Mapping { token: "a".into(), folder: subsystem.path().into() }.is_dead()
     }
 }
