@@ -128,7 +128,7 @@ A read after a revert waits for such replies, so the node stops before it answer
 **Counters add nothing.** The trail already compares them with the voters, and [the floors](../floors.md) with the gateway. In the first run above only the dead gateway and the hung B have seen a later counter.
 
 So what remains is a revert after which the machine's clocks are within a second of the true time, or that too few voters can time. To all others, that is a pause of the process.
-The comparison stops [a reverted voter](voter-reverted-with-its-memory.md) too, but perhaps only after it has voted.
+The comparison stops [a reverted voter](voter-reverted-with-its-memory.md) too. That could come after it has voted, so the other voters also time it.
 
 Test: `a_revert_that_no_heartbeat_has_preceded_shows_against_the_clocks_of_the_voters`.
 

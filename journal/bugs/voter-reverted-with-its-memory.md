@@ -46,6 +46,19 @@ The other 23 forked. With the dead processes' connections kept cut, 30 of 30 for
 
 [The clock guard](../clock-guard.md) cures this where the virtual machine has a hardware clock that follows the hypervisor.
 
+## Another voter's clock
+
+The check below found a case that the proof does not cover: the reverted process goes on, and n3 has run throughout, so n3 can see that n2's clock has lost time. A story showed that the two still began a second history.
+
+A voter without a leader now ignores another's Raft messages until that has answered a recent heartbeat. If the answer shows a second or more of lost time, it names a later boot, so that the other must recover as after a loss of power.
+The reverted voter cannot hold back by itself, since its memory always has a comparison that seems fresh.
+
+- The first version waited for the next regular heartbeat. A leader then lost its quorum while a returning voter ignored it, and `an_old_file_that_outranks_the_note_does_not_pass_for_the_one_that_the_leader_knows` failed. The voter now sends one at once.
+- The cost is a round trip and up to 0.1 s after a partition. And a voter whose VM is paused with its clock, while there is no leader, counts as having lost power.
+- A revert of up to a second more than the interval of the heartbeats can still slip through, and so can any after which either process has restarted.
+
+Test: `a_reverted_voter_that_only_one_other_can_time_helps_to_undo_nothing`.
+
 ## Check of the proof
 
-An independent review (model-labelled, by reading) has checked the proof, and it holds for a revert that no clock shows. It does not cover one that only another voter's clock shows, since the reverted voter could compare clocks before it votes.
+An independent review (model-labelled, by reading) has checked the proof, and it holds for a revert that no clock shows. It did not cover one that only another voter's clock shows, since the reverted voter could compare clocks before it votes.

@@ -15,7 +15,7 @@ use super::with_margin;
 use crate::majority;
 
 /// A live migration stops a virtual machine's clock for less than this.
-const TOLERANCE: Duration = Duration::from_secs(1);
+pub(super) const TOLERANCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct PeerClocks {

@@ -23,6 +23,11 @@ impl Liveness {
         if matches!(self.me, Peer::Node(_)) && self.peer_clocks.show_lost_time(now, voter, &reply, state) {
             return self.stop(LivenessUpdate::LostTime);
         }
+        if self.status.is_voter()
+            && let Some(timing) = self.voter_clocks.time(now, voter, &reply, state)
+        {
+            self.tell_control(LivenessUpdate::Timed(voter, timing));
+        }
         // A voter of another history must not keep this process serving.
         let is_forked = reply.position <= state.position() && reply.era != state.era_at(reply.position);
         if reply.sent > now || is_forked {

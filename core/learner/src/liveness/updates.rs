@@ -8,6 +8,7 @@ use paddock_types::{DriveId, NodeId, Peer, Position, Time};
 
 use super::{
     Attendance, Grant, HeardNote, HeartbeatNote, KnownBoots, LivenessMessage, LivenessTable, ProcessStatus,
+    Timing,
 };
 use crate::Diagnosis;
 use crate::log::LogId;
@@ -40,6 +41,7 @@ pub struct ControlUpdate {
     pub(crate) boots: KnownBoots,
     /// The latest that this node has logged, for as long as it leads.
     pub(crate) barrier: Option<Position>,
+    pub(crate) wants_heartbeat: bool,
 }
 
 /// From [`Liveness`] to the control machine of the same process.
@@ -61,4 +63,6 @@ pub enum LivenessUpdate {
     Reverted,
     /// The node's clock has fallen behind the voters', so it may have been reverted, and must exit.
     LostTime,
+    /// Only on a voter.
+    Timed(NodeId, Timing),
 }
