@@ -10,6 +10,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A Cinder attachment that fails half-way leaves its token](failed-cinder-attachment-leaves-its-token.md)
 - [A deleted Kubernetes volume keeps its nightly snapshots for good (open)](deleted-volume-keeps-its-nights.md)
 - [A request that is repeated long afterwards can take effect twice (open)](forgotten-request-takes-effect-twice.md)
+- [A report that the network has held up can get a running node reported gone (open)](late-report-gets-a-node-reported-gone.md)
 - [A node that is killed cannot restart while one of its devices hangs](killed-node-waits-for-a-hung-device.md)
 - [A store does not start if two pages at its log's end cannot be read](unreadable-end-of-the-log-stops-a-store.md)
 - [Under six nodes, ordinary faults can need `force-quorum` (open)](small-clusters-wait-for-force-quorum.md)
