@@ -111,6 +111,7 @@ These files still tell of an open case, whose test now passes.
 - [A block gave `EIO`, and then older data](failed-block-gives-older-data.md)
 - [Writes that followed a lost growth came back with the next](lost-growth-s-writes-come-back.md)
 - [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
+- [A vouch for a stand-in outlived its second loss of power](vouch-outlives-a-second-rejoin.md)
 - [Floors were dropped by the voters, failed sound blocks, and held up a close](floors-at-their-limits.md)
 - [A clone's block went on failing after its base had a good copy again](floor-hides-a-healed-base.md)
 - [A disk that is renamed between two pages of a list is missed, or comes twice (no bug)](rename-between-two-pages.md)

@@ -36,6 +36,11 @@ impl Vouching {
 
     /// Notes the seats that were verified in the `earlier` view, and whose drives have rejoined since.
     pub(crate) fn note_rejoins(&mut self, cx: &Context, earlier: &State, disk: &Disk) {
+        // A stand-in that had acknowledged nothing at its last rejoin may have done so since.
+        let boot_in = |state: &State, drive| state.drive(drive).map(|it| it.rejoin_epoch);
+        self.seats.retain(|&(_, drive), seen| {
+            seen.is_some() || boot_in(earlier, drive) == boot_in(&cx.view, drive)
+        });
         // A dead gateway's writes and a transfer's may have been acknowledged after the last answer to this gateway.
         let has_no_other_writer = |it: &Disk| !it.unclean && it.history.transfers().next().is_none();
         let Some((position, epoch)) = self.attached_at else { return };
@@ -45,7 +50,7 @@ impl Vouching {
         for slot in disk.slots() {
             for seat in earlier.slot(slot).into_iter().flat_map(|it| it.seats) {
                 let drive = seat.occupant();
-                let [boot, next] = [earlier, &cx.view].map(|it| it.drive(drive).map(|it| it.rejoin_epoch));
+                let [boot, next] = [earlier, &cx.view].map(|it| boot_in(it, drive));
                 if seat.standing != Standing::Verified || boot == next {
                     continue;
                 }

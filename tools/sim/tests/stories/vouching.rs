@@ -1,12 +1,12 @@
 //! A disk's gateway vouches for an unverified drive that no other can verify (rejoin rule).
 
 use paddock_known_issue::expect_failure;
-use paddock_membership::Standing;
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId};
+use paddock_membership::{Command, Standing};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Traffic};
 use paddock_types::DiskId;
 use paddock_wire::{FencingToken, Refusal, ReplyBody, RequestBody};
 
-use crate::{monday, seven_nodes};
+use crate::{minutes, monday, seven_nodes};
 
 /// Returns the two holders that are left.
 fn with_a_vacant_seat() -> (Cluster, Guest, Block, [HostId; 2]) {
@@ -56,6 +56,31 @@ fn no_vouch_verifies_a_drive_that_has_lost_its_very_last_write() {
         assert!(stays_lost(&mut cluster, block));
         assert_eq!(cluster.standing(last, block), Some(Standing::Unverified));
     }
+}
+
+/// At its first loss of power, the stand-in has acknowledged nothing.
+#[test]
+fn no_vouch_verifies_a_stand_in_that_has_lost_a_write_in_its_second_loss_of_power() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [home, dead, _] = cluster.replicas(block);
+    let nodes = vec![cluster.id(home)];
+    cluster.command(Command::BeginMaintenance { nodes, lasts: minutes(60), grace: None, renews: false });
+    cluster.wait_until(|cluster| cluster.slot(block).stand_in().is_some());
+    let stand_in = cluster.host_with(cluster.slot(block).stand_in().unwrap());
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.stop(stand_in, Ending::PowerLoss);
+    cluster.start(stand_in);
+    cluster.run_for(cluster.lease() * 2);
+    let backup = cluster.back_up(stand_in);
+    cluster.write(guest, block, "tuesday");
+    cluster.wait_for_copy(stand_in, block, "tuesday");
+    cluster.restore(stand_in, backup);
+    cluster.wipe(dead);
+    cluster.start(stand_in);
+    cluster.start(dead);
+
+    cluster.run_for(cluster.lease() * 4);
+    assert_eq!(cluster.standing(stand_in, block), Some(Standing::Unverified));
 }
 
 /// The slot is lost, and nobody knows what its last holder has acknowledged.
