@@ -78,7 +78,7 @@ A forced quorum no longer voids floors. Whatever it gives up takes an `accept-lo
 
 | Trial | Result |
 | --- | --- |
-| Await heartbeats at every close. | Built, and narrowed in the next commit. A script that wrote, closed and removed 150 disks used up the nodes' allowance of early heartbeats. 79 removals were refused as "in use", against none before, and 150 reopenings took 10.2 s, against 2.2 s. |
+| Await heartbeats at every close. | Built in c952937e. A script that wrote, closed and removed 150 disks used up the nodes' allowance of early heartbeats. 79 removals were refused as "in use", against none before, and 150 reopenings took 10.2 s, against 2.2 s. |
 | At a plain close, await them only if a replica may lack a write. | Chosen. No removal was refused, and the reopenings took 2.5 s. 150 snapshots took 4.7 s, against 3.6 s. The earlier figures are of an optimised build, the later ones of a debug build, all on a busy machine. |
 | Keep the disk until a stalled slot is back. | Not built. Two absent nodes would keep the disks that had just written there from every snapshot and migration. |
 | Let a former writer log floors. | Not built. A host that is broken into could then spoil any snapshot that it had ever written. |

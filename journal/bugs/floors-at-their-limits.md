@@ -12,6 +12,8 @@ The gateway proposed up to 256 floors in one event, and the voters drop a gatewa
 With 300 lost writes, 171 sound blocks gave `EIO`, since a layer had room for only 256 floors. All disks now share room for 32,768 more, which take under 1 MB of an excerpt. The same test then failed none.
 `no_sound_block_comes_under_a_floor_although_hundreds_around_it_are_lost` shows both bugs, and each has a mutant.
 
+A later independent test met this with one bad drive: 600 blocks had failed while their good copies were out, and 1,889 failed after the repair. It now passes too.
+
 Beyond that room, floors are still joined, and a gateway that is broken into can use it up. No bounded state can name every set of blocks, and an error is better than older data.
 `no_sound_block_comes_under_a_floor_however_many_others_are_lost` is expected to fail.
 
@@ -25,3 +27,11 @@ A gateway now [settles its last writes](both-drives-lose-a-write.md#a-trace-befo
 
 A removal erased the disk's record of its recovery, which voids the floors in a gateway's memory. After a restore, those held again. The record of a finished recovery now stays.
 `a_recovery_still_ends_the_error_once_its_disk_has_been_removed_and_restored` got `EIO` without that.
+
+## Status did not name a failing block
+
+That later test also found this. Only one running replica had a write, and its copy was damaged. Status took that for an orphan write, although the log had its floor.
+It now names a listed block that has a floor, if a holder of its slot is out or lost: `status_names_a_failing_block_whose_write_only_one_running_replica_has`.
+
+If both drives have lost the write, no drive lists anything, and a floor stays in the log after its block is overwritten. So status cannot name that block, and nothing was tried.
+`status_names_a_block_whose_write_both_drives_have_lost` is expected to fail.

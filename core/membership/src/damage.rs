@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use paddock_types::{BLOCK_BYTES, DriveId, LayerId, ObjectId, SlotId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, State};
+use crate::{Disk, Standing, State};
 
 /// One block of one layer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -81,7 +81,7 @@ impl State {
     /// Whether a block is lost, and the drive has gone `Out` without offering its old copies. The state does not know which
     /// slots those are.
     pub(crate) fn may_have_lost_block(&self, drive: DriveId) -> bool {
-        self.is_out(drive) && !self.is_given_up(drive) && self.lost_blocks().next().is_some()
+        self.is_out(drive) && !self.is_given_up(drive) && self.listed_as_lost(|_, _| false).next().is_some()
     }
 
     pub(crate) fn has_full_list(&self, drive: DriveId) -> bool {
@@ -140,23 +140,37 @@ impl State {
         clones.into_iter().filter_map(|id| self.disk(id)).filter(|clone| !clone.is_purged()).collect()
     }
 
-    /// The blocks that are damaged on every running replica. At least two replicas must list a block, because
-    /// a damaged stamp that only one has may be an orphan write, whose loss harms nobody.
+    /// The blocks of which no running replica has a good copy. A logged floor shows that one damaged copy is no orphan write.
     pub fn lost_blocks(&self) -> impl Iterator<Item = (&Disk, BlockId)> {
+        self.listed_as_lost(|disk, block| {
+            let (slot, number) = (self.slot(block.object.slot), block.offset() / BLOCK_BYTES as u64);
+            let mut seats = slot.into_iter().flat_map(|it| it.seats);
+            seats.any(|seat| {
+                seat.standing == Standing::Lost || seat.holder().is_some_and(|it| self.is_out(it))
+            }) && self.logged_floors(disk.top).any(|floor| floor.blocks.contains(&number))
+        })
+    }
+
+    /// The listed blocks that `is_known_lost` takes, and those that are damaged on every running replica. At least two must
+    /// list the latter, because a damaged stamp that only one has may be an orphan write, whose loss harms nobody.
+    fn listed_as_lost(
+        &self,
+        is_known_lost: impl Fn(&Disk, BlockId) -> bool,
+    ) -> impl Iterator<Item = (&Disk, BlockId)> {
         let mut listed_by: BTreeMap<BlockId, Vec<DriveId>> = BTreeMap::new();
         for (drive, blocks) in self.damage_lists() {
             for &block in blocks {
                 listed_by.entry(block).or_default().push(drive);
             }
         }
-        listed_by.into_iter().filter_map(|(block, drives)| {
+        listed_by.into_iter().filter_map(move |(block, drives)| {
             let slot = self.slot(block.object.slot)?;
             let replicas = Vec::from_iter(slot.holders());
             let copies = replicas.iter().filter(|drive| drives.contains(drive)).count();
             let is_lost = !slot.replica_set().was_never_acknowledged(copies)
                 && replicas.iter().all(|&drive| drives.contains(&drive) || !self.is_present(drive));
             let disk = self.disk_of(self.layer(block.object.layer)?.lineage)?;
-            is_lost.then_some((disk, block))
+            (is_lost || is_known_lost(disk, block)).then_some((disk, block))
         })
     }
 }

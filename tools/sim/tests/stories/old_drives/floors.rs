@@ -7,6 +7,7 @@ use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Traffic}
 use paddock_types::{Generation, OBJECT_BLOCKS, OBJECT_BYTES, Stamp};
 
 use super::Scene;
+use crate::damage::lost_blocks;
 use crate::given_up_changes::watch_losses;
 use crate::layers::take_snapshot;
 use crate::recovering::recover;
@@ -394,4 +395,30 @@ fn a_disk_that_was_closed_before_its_nodes_restarted_is_not_searched_at_its_next
         cluster.run_for(cluster.lease());
         assert_eq!(replicas.map(|node| cluster.counters(node).reads), [0; 3]);
     }
+}
+
+#[test]
+fn status_names_a_failing_block_whose_write_only_one_running_replica_has() {
+    let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
+    let [rotten, absent, _] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::ResyncData);
+    cluster.write_to(&[rotten, absent], guest, block, "tuesday");
+    cluster.write(guest, block.plus(1), "later");
+    cluster.stop(absent, Ending::Kill);
+    cluster.fail_reads_of(rotten, block);
+    cluster.allow_errors(block);
+    cluster.wait_until(|cluster| cluster.member(absent).state == MemberState::Out);
+    assert_fails(&mut cluster, guest, block);
+
+    cluster.run_for(cluster.lease());
+    assert_eq!(lost_blocks(&cluster), [("web-1", 0)]);
+}
+
+/// No drive has a damaged copy to report, and the log does not know when the block is overwritten.
+#[test]
+fn status_names_a_block_whose_write_both_drives_have_lost() {
+    let (mut cluster, guest, block) = without_tuesday();
+    assert_fails(&mut cluster, guest, block);
+    cluster.run_for(cluster.lease());
+    expect_failure("unnamed", || assert_eq!(lost_blocks(&cluster), [("web-1", 0)], "it is unnamed"));
 }
