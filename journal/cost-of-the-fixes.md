@@ -56,4 +56,19 @@ c0adb98d records an attachment in a store before its first write, takes a write'
 
 All ranges overlap. The median peak of small writes is 3% lower. These runs do not time an attachment's first write, or an epoch.
 
+## With checksums in a connection's buffers
+
+7b878f4e ran in turn with its parent in the same way.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| A lone write's median, µs | 202, 191, 230, 214 | 222, 191, 204, 226 |
+| A lone read's median, µs | 144, 157, 169, 181 | 189, 202, 171, 202 |
+| Peak of small writes, a second | 80,952, 86,299, 80,598, 74,901 | 77,520, 78,464, 79,344, 77,734 |
+| Peak of small reads, a second | 237,482, 254,196, 239,063, 217,766 | 235,329, 242,726, 249,112, 237,802 |
+| Writes of 1 MiB, a second | 1,200, 1,227, 1,159, 1,167 | 1,337, 1,303, 1,214, 1,389 |
+| Reads of 1 MiB, a second | 2,969, 3,103, 2,852, 2,862 | 3,238, 3,290, 3,298, 2,848 |
+
+All ranges overlap. A lone read's median is a fifth higher, although its reply never waits and so is not hashed again. That was not traced.
+
 [The benchmarks](../docs/benchmarks.md) were not run again, so their figures for writes are from before these fixes.

@@ -79,4 +79,4 @@ The inspection of a stopped store had another rule, and now has the same.
 ## An operator who forced one old log
 
 In seed 352 of `--aim busy-operator`, at f308db97, a voter returned with an old log and was cut off from both others. The simulated operator forced it alone, and a committed entry was lost.
-The real command refuses while half the voters are silent. The simulated operator still forces such minorities, but no longer while a log is lost.
+The real command refuses while half the voters are silent. The simulated operator still forces such minorities, but none with a lost log in it. At first any lost log stopped it, which an independent review found too wide.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use paddock_membership::{BlockId, Drive, State};
 use paddock_page_store::InspectedBlock;
 use paddock_store_api::{BlockStore, MemoryDevice};
-use paddock_types::{Content, DriveId, Losses, Peer, Time, Watermark};
+use paddock_types::{Content, DriveId, Losses, NodeId, Peer, Time, Watermark};
 use std::collections::BTreeMap;
 
 use super::World;
@@ -71,6 +71,10 @@ impl World {
     /// How many open harms have taken a consensus log.
     pub(crate) fn lost_logs(&self) -> usize {
         self.open_harms().filter(|harm| harm.takes_log).count()
+    }
+
+    pub(crate) fn has_lost_log(&self, node: NodeId) -> bool {
+        self.open_harms().any(|harm| harm.takes_log && harm.drive.host() == node)
     }
 
     /// Whether some voter has lost its log, or may never have had one.
