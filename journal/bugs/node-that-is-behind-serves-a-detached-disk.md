@@ -10,13 +10,14 @@ It was a stated limit, which a review of the known bugs reopened. With real proc
 
 ## Fix
 
-Both commands wait until every node has applied them or has been reported gone, which ends its lease. After four leases they fail as `unconfirmed`.
+Both commands wait until every node has applied them or has been reported gone, which ends its lease. After four leases, or 14 s, they fail as `unconfirmed`.
+An independent test of this fix found that under a lease of 20 s the client gave up first, and said that no node had answered. That added the 14 s, for take-overs too, and the client no longer calls that outcome unknown.
 A take-over still waits only for a quorum, so that a dead host's disks can move at once. Its promise is about writes.
 
 ## Cost
 
-Each command waits for a heartbeat of every node. One `disk detach` took 35 ms on six idle nodes. It waits for about a lease if a node has just fallen silent.
+Each command waits for a heartbeat of every node. That takes up to an eighth of a lease: one command took 35 ms on six idle nodes, and one 3.9 s under a lease of 30 s. It waits for about a lease if a node has just fallen silent.
 
 ## Test
 
-*cluster* `a_disk_is_attached_or_detached_only_once_a_node_that_missed_that_has_lost_its_lease` fails without the fix.
+*cluster* `a_disk_is_attached_or_detached_only_once_a_node_that_missed_that_has_lost_its_lease` fails without the fix. The long lease is in `an_attachment_that_cannot_wait_out_a_long_lease_says_that_it_has_taken_effect`.

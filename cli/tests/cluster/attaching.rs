@@ -151,3 +151,14 @@ fn a_gateway_that_hears_late_that_a_disk_was_attached_to_it_refuses_no_guest() {
         guest.join().unwrap().expect("the guest was refused by an old view");
     });
 }
+
+#[test]
+fn an_attachment_that_cannot_wait_out_a_long_lease_says_that_it_has_taken_effect() {
+    let rig = Rig::with(&Options { nodes: 3, lease: Duration::from_secs(40), ..rig::options() });
+    rig.run("disk create web-1 1G");
+    rig.pause(&["n3"]).unwrap();
+
+    let said = String::from_utf8(rig.attempt("disk attach web-1 --to g1").stderr).unwrap();
+
+    assert!(said.contains("some nodes have not confirmed") && !said.contains("unknown"), "{said}");
+}

@@ -481,7 +481,9 @@ impl Client {
 
     fn send_command<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
         self.ask(&self.contacts, request, REQUEST_TIMEOUT).map_err(|problem| match problem.kind {
-            Kind::Unreachable if problem.code != "no_issuer" => problem.with_unknown_outcome(),
+            Kind::Unreachable if !matches!(&*problem.code, "no_issuer" | "unconfirmed") => {
+                problem.with_unknown_outcome()
+            }
             _ => problem,
         })
     }

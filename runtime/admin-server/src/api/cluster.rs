@@ -30,11 +30,11 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a request for the last known state waits for this node to fetch the entries that the leader has.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node that is cut off is reported gone after about one lease, and a new leader may be needed first.
-pub(super) const FENCE_TIMEOUT_LEASES: u32 = 4;
+const FENCE_TIMEOUT_LEASES: u32 = 4;
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Caps the wait for heartbeats in a cluster with a long lease, so that the answer arrives before the client
 /// times out.
-pub(super) const MAX_HEARTBEAT_WAIT: Duration = Duration::from_secs(14);
+const MAX_HEARTBEAT_WAIT: Duration = Duration::from_secs(14);
 /// Bounds what a refusal adds to the state: each of its texts is cut to this length.
 const MAX_LOGGED_TEXT_BYTES: usize = 512;
 
@@ -222,8 +222,8 @@ impl Cluster {
                 sleep(FENCE_POLL_INTERVAL).await;
             }
         };
-        timeout(committed.settings().lease * FENCE_TIMEOUT_LEASES, wait).await.map_err(|_| {
-            Problem::new(Kind::Unreachable, "unconfirmed", "the former host may still be served")
+        timeout(departure_wait(committed), wait).await.map_err(|_| {
+            Problem::new(Kind::Unreachable, "unconfirmed", "a host that was shut out may still be served")
                 .because(
                     "the command has taken effect, but some nodes have not confirmed that they know of it",
                 )
@@ -310,6 +310,11 @@ impl Cluster {
         let (_, outcome) = timeout(COMMIT_TIMEOUT, self.handle.order(id, event)).await.ok()?.ok()?;
         Some(outcome)
     }
+}
+
+/// How long a request may wait for a silent host to be reported gone.
+pub(super) fn departure_wait(view: &View) -> Duration {
+    MAX_HEARTBEAT_WAIT.min(view.settings().lease * FENCE_TIMEOUT_LEASES)
 }
 
 impl Committed {

@@ -15,9 +15,7 @@ use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
-use super::cluster::{
-    Cluster, FENCE_TIMEOUT_LEASES, Freshness, IdempotencyKey, IdempotencyKeyHeader, MAX_HEARTBEAT_WAIT,
-};
+use super::cluster::{Cluster, Freshness, IdempotencyKey, IdempotencyKeyHeader, departure_wait};
 use super::{ApiError, JsonResult};
 
 /// Later tokens get serials above every revocation's, and those must still fit a JSON number.
@@ -208,7 +206,7 @@ pub(super) async fn revoke(
 /// One that outlasts the wait has a later credential, which the log has not seen.
 async fn await_departure(cluster: &Cluster, host: GatewayId) {
     let mut view = cluster.handle.view();
-    let limit = MAX_HEARTBEAT_WAIT.min(view.settings().lease * FENCE_TIMEOUT_LEASES);
+    let limit = departure_wait(&view);
     let departure = async {
         while view.runs_without_known_credential(host) {
             view = cluster.view_after(&view).await;
