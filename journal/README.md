@@ -121,6 +121,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Changed tests](changed-tests/README.md) | Which tests were changed after they failed, and are they as strict? |
 | [The cost of the fixes](cost-of-the-fixes.md) | What did correctness cost in speed and formats? |
 | [The checks of the promises](promise-checks.md) | Which promises held against real processes, at which commit? |
+| [Checked proofs](checked-proofs.md) | Which open losses and wrong answers have a proof or an attempt that covers them? |
 | [Contradictions](contradictions.md) | Where did the documents disagree, and what do they say now? |
 | [The simulator](simulator.md) | What did it find, and where was it wrong? |
 | [Guests that reconnect](reconnecting-guests.md) | Why did a million seeds miss that a reconnecting guest could overwrite its successor? |
