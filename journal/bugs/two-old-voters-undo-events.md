@@ -47,6 +47,7 @@ An independent check of this proof found three cases that it did not cover, and 
   So `accept-loss` need wait only for those copies. A store knows no names or parents, so the operator must tell which disk a file was. Writes after a lost growth are in a known layer, and are not exported.
 
 Seed 352 of `busy-operator` at f308db97 is this loss too. A voter came back one entry short, and was forced while it was cut off from both others. The command refuses that, and the simulator's operator did not.
+An independent review of this found that the admin API did not either. It does now: `not_even_a_signed_request_forces_a_minority_of_the_voters`.
 
 ## Cost
 

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
-use paddock_admin_types::{Kind, Loss, Problem, Status, VoterState, VoterStatus};
+use paddock_admin_types::{ForceQuorum as Request, Kind, Loss, Problem, Status, VoterState, VoterStatus};
 use serde_json::json;
 
 use crate::context::{Confirmation, Context, Outcome};
@@ -55,21 +55,16 @@ impl ForceQuorum {
         let client = context.client()?;
         let Status { quorum, voters, .. } = client.status()?;
         let waiting = names(&voters, |voter| voter.state == VoterState::Waiting);
-        let silent = names(&voters, |voter| voter.state == VoterState::Silent);
-        let nothing_to_force = |cause| {
-            let problem = Problem::new(Kind::Failed, "nothing_to_force", "there is no quorum to force");
-            Err(problem.because(cause).next("paddock status"))
-        };
         if quorum {
-            return nothing_to_force("the cluster has a quorum");
+            return Err(Request::refusal("the cluster has a quorum"));
         } else if waiting.is_empty() {
-            return nothing_to_force("no running voter is waiting");
-        } else if 2 * silent.len() >= voters.len() {
-            return nothing_to_force("half the voters or more are silent");
+            return Err(Request::refusal("no running voter is waiting"));
         }
-        let (risk, answer) = risk_of_forcing(&voters);
+        let request = Request { voters };
+        request.check()?;
+        let (risk, answer) = risk_of_forcing(&request.voters);
         self.confirmation.ask(risk, &answer)?;
-        client.force_quorum(&paddock_admin_types::ForceQuorum { voters })?;
+        client.force_quorum(&request)?;
 
         let deadline = Instant::now() + ELECTION_TIMEOUT;
         while !client.status().is_ok_and(|status| status.quorum) {

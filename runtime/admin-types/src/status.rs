@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{DriveCounts, VoterState};
+use super::{DriveCounts, Kind, Problem, VoterState};
 
 super::json! {
     pub struct Status {
@@ -187,6 +187,22 @@ impl Status {
     }
 }
 
+impl ForceQuorum {
+    /// Refuses to force a minority. That could not go on now, and would later give up what the silent voters have.
+    pub fn check(&self) -> Result<(), Problem> {
+        let running = self.voters.iter().filter(|voter| voter.process.is_some()).count();
+        if (1..=self.voters.len() / 2).contains(&running) {
+            return Err(Self::refusal("half the voters or more are silent"));
+        }
+        Ok(())
+    }
+
+    pub fn refusal(cause: &str) -> Problem {
+        Problem::new(Kind::Failed, "nothing_to_force", "there is no quorum to force")
+            .because(cause)
+            .next("paddock status")
+    }
+}
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -37,6 +37,7 @@ pub(super) async fn force_quorum(
     State(cluster): State<Cluster>,
     Json(request): Json<ForceQuorum>,
 ) -> Result<(), ApiError> {
+    request.check()?;
     let process = |voter: &VoterStatus| {
         let process = voter.process.as_ref()?;
         let session = Session(u64::from_str_radix(&process.session, 16).ok()?);

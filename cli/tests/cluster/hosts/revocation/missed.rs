@@ -46,6 +46,22 @@ fn a_node_that_has_missed_the_revocations_of_an_admin_and_a_node_does_not_obey_a
 }
 
 #[test]
+fn not_even_a_signed_request_forces_a_minority_of_the_voters() {
+    const FORCE: &str = "POST /self/force-quorum";
+    let mut site = Site::with_nodes(3);
+    let admin = site.add_admin("operator");
+    for node in ["n1", "n2", "n3"] {
+        site.power_off(node);
+    }
+    site.start("node", "n1");
+    site.until_voters_wait(1);
+
+    let body = json!({ "voters": site.status().voters }).to_string();
+    let (_, answer) = admin.call(FORCE, &[&site.signature("operator", "n1", FORCE, &body)], &body);
+    assert!(answer.to_string().contains("half the voters or more are silent"), "{answer}");
+}
+
+#[test]
 fn two_nodes_that_have_missed_a_revocation_do_not_pass_for_two_witnesses() {
     let mut site = Site::with_nodes(5);
     site.stop("n1");
