@@ -98,7 +98,7 @@ fn a_node_that_is_restored_from_before_the_upgrade_is_not_vouched_for() {
     assert_restored_n4_may_not_vote(dir);
 }
 
-/// Only n1 and n3 have the last disk. n3 dies, and n1 is restored while nothing runs.
+/// n3 follows after all, and only n1 and n3 have the last disk. n3 dies, and n1 is restored while nothing runs.
 #[test]
 fn a_node_that_is_restored_from_the_middle_of_the_upgrade_is_not_vouched_for() {
     let _turn = reserve_addresses("stuck");
@@ -107,6 +107,7 @@ fn a_node_that_is_restored_from_the_middle_of_the_upgrade_is_not_vouched_for() {
     prepare_and_copy(dir, "n1 n2 n3", "");
     shell(dir, "cp -r n1/data copy");
     upgrade(dir, "n1 n2 n3", "");
+    upgrade(dir, "n1 n2", "--without n3");
     shell(dir, r#"sed -i 's/^capacity = .*/capacity = "1G"/' n?/node.toml"#);
     let rig = Rig::inside(scratch, &rig::options());
     rig.run("disk create first 4M");
@@ -117,7 +118,7 @@ fn a_node_that_is_restored_from_the_middle_of_the_upgrade_is_not_vouched_for() {
     shell(dir, "rm -r n1/data && mv copy n1/data && cp -r n2/data/summaries n1/data");
     assert!(upgrade(dir, "n1", "--without n3").contains("upgraded n1"));
     rig.start(&["n1", "n2"]).unwrap();
-    assert!(!rig.attempt("disk create early 4M").status.success(), "n1 has voted");
+    assert!(!rig.attempt("disk list").status.success(), "n1 has voted");
 
     rig.start(&["n3"]).unwrap();
     rig.run("disk info last");
