@@ -79,10 +79,6 @@ impl Change<'_> {
 }
 
 impl State {
-    pub fn remembers_all_commands(&self) -> bool {
-        self.outcomes.is_complete_after(Position(0))
-    }
-
     /// How a recent command ended.
     pub fn outcome_of(&self, command: ProposalId) -> Option<&Outcome> {
         self.outcomes.get(command).map(|record| &record.outcome)

@@ -81,8 +81,6 @@ pub(crate) struct Freshness {
 #[derive(Clone, Copy)]
 pub(super) struct IdempotencyKey {
     id: ProposalId,
-    /// The client has sent a key, and so may be repeating the request.
-    is_chosen: bool,
     /// What `GET /position` told the client before it made the request, if it says.
     seen: Option<Generation>,
 }
@@ -245,9 +243,6 @@ impl Cluster {
         }
         if key.seen > Some(view.latest_generation()) {
             return Err(bad_position().into());
-        }
-        if key.is_chosen && key.seen.is_none() && !view.remembers_all_commands() {
-            return Err(Refusal::Forgotten.into());
         }
         let provenance = self.provenance(key.seen.unwrap_or(self.opened_at));
         let destroys_unseen = view.would_destroy_unseen(&command, provenance.seen);
@@ -430,7 +425,7 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
         let seen = parts.headers.get(SEEN_HEADER).map(|seen| {
             seen.to_str().ok().and_then(|seen| seen.parse().ok()).map(Generation).ok_or_else(bad_position)
         });
-        let key = Self { id, is_chosen: key.is_some(), seen: seen.transpose()? };
+        let key = Self { id, seen: seen.transpose()? };
         // A limited credential must neither learn the outcome of another's request, nor decide it beforehand.
         let scope = parts.extensions.get::<Identity>().map(|caller| &caller.scope);
         Ok(key.with(&(parts.method.as_str(), parts.uri.path(), parts.uri.query(), scope)))
