@@ -19,3 +19,4 @@ About one link in eight returns up to half a second later after a partition, by 
 ## Test
 
 `a_dial_that_has_timed_out_is_repeated_with_time_for_a_long_round_trip`. It shows only how long the dials last, since the kernel at hand could not delay packets.
+`a_dial_has_time_for_any_round_trip_within_a_lease` is expected to fail.

@@ -152,6 +152,20 @@ fn renewing_a_credential_disturbs_no_link() {
 
 #[test]
 fn a_dial_that_has_timed_out_is_repeated_with_time_for_a_long_round_trip() {
+    let both = time_two_dials();
+    assert!(both > Duration::from_millis(400 + 900), "both ended within {both:?}");
+}
+
+/// The span is far above the limit, so that a busy host cannot make up the difference.
+#[test]
+fn a_dial_has_time_for_any_round_trip_within_a_lease() {
+    let both = time_two_dials();
+    paddock_known_issue::expect_failure("both ended", || {
+        assert!(both > Duration::from_secs(5), "both ended")
+    });
+}
+
+fn time_two_dials() -> Duration {
     let cluster = Cluster::new();
     let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
     let (id, address) = (node.id, node.address);
@@ -166,5 +180,5 @@ fn a_dial_that_has_timed_out_is_repeated_with_time_for_a_long_round_trip() {
         gateway.links.send(id.drive(1), |_| Bytes::new());
         wait_until("the dial times out", || gateway.turn().contains(&silent));
     }
-    assert!(began.elapsed() > Duration::from_millis(400 + 900), "both ended within {:?}", began.elapsed());
+    began.elapsed()
 }
