@@ -12,7 +12,7 @@ The command checked only that the gateway was known.
 
 It is refused as `host_revoked` if all the host's credentials were revoked, and it has neither joined nor started since. A revocation `--through` a serial counts once the host is absent, if it covers every credential that the log knows.
 A host that runs may have a later one that the log has never seen, so it gets tokens until it is reported gone, a lease after its connections were cut.
-The revocation therefore returns only then, if it has covered every known credential. A host that still runs after four leases, or 14 s, has a later one.
+The revocation therefore returns only then, if it has covered every known credential. A host that is heard again has a later one. If neither happens within four leases, or 14 s, the command fails as `unconfirmed`.
 Refusing its tokens at once would have shut out a host whose key was replaced by `credential issue`.
 
 ## Test

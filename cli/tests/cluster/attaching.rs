@@ -158,7 +158,13 @@ fn an_attachment_that_cannot_wait_out_a_long_lease_says_that_it_has_taken_effect
     rig.run("disk create web-1 1G");
     rig.pause(&["n3"]).unwrap();
 
-    let said = String::from_utf8(rig.attempt("disk attach web-1 --to g1").stderr).unwrap();
+    let say = |line: &str| String::from_utf8(rig.attempt(line).stderr).unwrap();
+    let revoke = format!("credential revoke gateway g1 --through {} --force --yes", 1_u64 << 52);
 
-    assert!(said.contains("some nodes have not confirmed") && !said.contains("unknown"), "{said}");
+    thread::scope(|scope| {
+        let revocation = scope.spawn(|| say(&revoke));
+        for said in [say("disk attach web-1 --to n1"), revocation.join().unwrap()] {
+            assert!(said.contains("some nodes have not confirmed") && !said.contains("unknown"), "{said}");
+        }
+    });
 }

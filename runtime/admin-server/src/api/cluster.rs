@@ -208,7 +208,8 @@ impl Cluster {
         .await
     }
 
-    async fn await_nodes(
+    /// Waits until the heartbeats confirm a command.
+    pub(super) async fn await_nodes(
         &self,
         committed: &View,
         have_heard: impl Fn(&View, &Reports) -> bool,
@@ -222,13 +223,15 @@ impl Cluster {
                 sleep(FENCE_POLL_INTERVAL).await;
             }
         };
-        timeout(departure_wait(committed), wait).await.map_err(|_| {
-            Problem::new(Kind::Unreachable, "unconfirmed", "a host that was shut out may still be served")
+        timeout(MAX_HEARTBEAT_WAIT.min(committed.settings().lease * FENCE_TIMEOUT_LEASES), wait)
+            .await
+            .map_err(|_| {
+                Problem::new(Kind::Unreachable, "unconfirmed", "a host that was shut out may still be served")
                 .because(
                     "the command has taken effect, but some nodes have not confirmed that they know of it",
                 )
                 .next("paddock status, and then run the command again")
-        })?
+            })?
     }
 
     /// `view` must be from [`Self::view`], during this request.
@@ -310,11 +313,6 @@ impl Cluster {
         let (_, outcome) = timeout(COMMIT_TIMEOUT, self.handle.order(id, event)).await.ok()?.ok()?;
         Some(outcome)
     }
-}
-
-/// How long a request may wait for a silent host to be reported gone.
-pub(super) fn departure_wait(view: &View) -> Duration {
-    MAX_HEARTBEAT_WAIT.min(view.settings().lease * FENCE_TIMEOUT_LEASES)
 }
 
 impl Committed {

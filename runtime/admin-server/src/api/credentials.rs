@@ -9,13 +9,13 @@ use paddock_admin_types::{
 };
 use paddock_credentials::{Identity, Invitation, Role, Scope, Serial, check_name};
 use paddock_daemon::unix_time;
-use paddock_membership::{Command, JoinToken, View};
-use paddock_types::{GatewayId, NodeId, Position};
+use paddock_membership::{Command, JoinToken, Reports, View};
+use paddock_types::{GatewayId, NodeId, Peer, Position};
 use serde::Deserialize;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use utoipa::IntoParams;
 
-use super::cluster::{Cluster, Freshness, IdempotencyKey, IdempotencyKeyHeader, departure_wait};
+use super::cluster::{Cluster, Freshness, IdempotencyKey, IdempotencyKeyHeader};
 use super::{ApiError, JsonResult};
 
 /// Later tokens get serials above every revocation's, and those must still fit a JSON number.
@@ -193,26 +193,42 @@ pub(super) async fn revoke(
         }
     };
     let departure = async {
-        if role != Role::Admin && request.through.is_some() {
-            await_departure(&cluster, GatewayId::of(name)).await;
+        let (host, node) = (GatewayId::of(name), NodeId::of(name));
+        match (role, request.through) {
+            (Role::Gateway, Some(_)) => {
+                await_departure(&cluster, &committed, host, Peer::Gateway(host)).await
+            }
+            (Role::Node, Some(_)) => await_departure(&cluster, &committed, host, Peer::Node(node)).await,
+            _ => Ok(()),
         }
     };
-    let unaware_nodes = tokio::join!(unaware_nodes, departure).0?;
+    let (unaware_nodes, ()) = tokio::try_join!(unaware_nodes, departure)?;
     let through = through.map(|(_, through)| through);
     Ok(Json(Revoked { role: request.role, name: request.name, through, unaware_nodes }))
 }
 
 /// Waits until a host whose known credentials are all revoked is reported gone, since it gets disks' tokens until then.
-/// One that outlasts the wait has a later credential, which the log has not seen.
-async fn await_departure(cluster: &Cluster, host: GatewayId) {
-    let mut view = cluster.handle.view();
-    let limit = departure_wait(&view);
-    let departure = async {
-        while view.runs_without_known_credential(host) {
-            view = cluster.view_after(&view).await;
-        }
+/// One that is heard again has a later credential, which the log has not seen.
+async fn await_departure(
+    cluster: &Cluster,
+    committed: &View,
+    host: GatewayId,
+    peer: Peer,
+) -> Result<(), ApiError> {
+    /// By then the voters have closed the links of the revoked credential.
+    const HANG_UP_TIME: Duration = Duration::from_secs(1);
+    let began = Instant::now();
+    let is_decided = |view: &View, reports: &Reports| {
+        !view.runs_without_known_credential(host)
+            || reports
+                .get(&peer)
+                .is_some_and(|it| it.greatest_age() < began.elapsed().saturating_sub(HANG_UP_TIME))
     };
-    _ = timeout(limit, departure).await;
+    if committed.runs_without_known_credential(host) {
+        cluster.await_nodes(committed, is_decided).await
+    } else {
+        Ok(())
+    }
 }
 
 /// Waits up to a lease for the running nodes to install the log up to `position`. Names all that have not, but `revoked`.
