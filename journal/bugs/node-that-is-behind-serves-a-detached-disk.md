@@ -12,7 +12,8 @@ It was a stated limit, which a review of the known bugs reopened. With real proc
 
 Both commands wait until every node has applied them or has been reported gone, which ends its lease. After four leases, or 14 s, they fail as `unconfirmed`.
 An independent test of this fix found that under a lease of 20 s the client gave up first, and said that no node had answered. That added the 14 s, for take-overs too, and the client no longer calls that outcome unknown.
-A take-over still waits only for a quorum, so that a dead host's disks can move at once. Its promise is about writes.
+A take-over still waits only for a quorum, so that a dead host's disks can move at once. So do evictions and the removal of tokens, and a distrust does not wait.
+That stays open, since the full wait would add a lease to every failover of the drivers. `a_disk_is_taken_over_only_once_a_node_that_missed_that_has_lost_its_lease` is expected to fail.
 
 ## Cost
 

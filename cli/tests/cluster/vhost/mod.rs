@@ -16,6 +16,7 @@ use std::time::Duration;
 
 pub(crate) use self::bridge::bridge;
 use paddock_admin_types::Disk;
+use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Disks, Uri};
 use rustix::process::Pid;
 
@@ -46,6 +47,20 @@ fn a_migrating_hypervisor_is_told_of_every_page_that_a_read_has_changed() {
 #[test]
 fn a_hypervisor_that_makes_its_interrupts_block_does_not_hang_the_gateway() {
     let rig = small_cluster(1);
+    let (mut hypervisor, _) = block_an_interrupt(&rig);
+
+    rustix::io::read(&hypervisor.call, &mut [0; 8]).unwrap();
+    hypervisor.reconnect(&rig.vhost_socket("g1", "vm")).unwrap();
+}
+
+#[test]
+fn a_hypervisor_that_makes_its_interrupts_block_does_not_hold_up_its_worker_s_thread() {
+    let (_, held) = block_an_interrupt(&small_cluster(1));
+    expect_failure("it was held", || assert!(held < Duration::from_millis(50), "it was held for {held:?}"));
+}
+
+/// Returns once the gateway has hung up, with the time that this took.
+fn block_an_interrupt(rig: &Rig) -> (Hypervisor, Duration) {
     rig.offer_vhost("g1", "");
     rig.run("disk create vm 4M");
     let mut hypervisor = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
@@ -54,13 +69,12 @@ fn a_hypervisor_that_makes_its_interrupts_block_does_not_hang_the_gateway() {
     hypervisor.call.write_all(&(u64::MAX - 1).to_ne_bytes()).unwrap();
     rustix::io::ioctl_fionbio(&hypervisor.call, false).unwrap();
 
+    let began = std::time::Instant::now();
     hypervisor.queue(false);
     hypervisor.kick();
     hypervisor.await_success();
-
     await_hang_up(&mut hypervisor.stream);
-    rustix::io::read(&hypervisor.call, &mut [0; 8]).unwrap();
-    hypervisor.reconnect(&rig.vhost_socket("g1", "vm")).unwrap();
+    (hypervisor, began.elapsed())
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use paddock_credentials::{Credential, RevokedNodes};
+use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
 use paddock_net::revocations::Inquiry;
 use rustix::process::Signal;
@@ -12,7 +13,7 @@ use serde_json::json;
 
 use super::{Impostor, Site, file_of};
 use crate::isolation::in_own_process;
-use crate::rig::until;
+use crate::rig::{self, Rig, until};
 
 /// Until then it would let any gateway read the disk.
 #[test]
@@ -28,6 +29,20 @@ fn a_disk_is_attached_or_detached_only_once_a_node_that_missed_that_has_lost_its
         assert_eq!(site.status().nodes.away, 1, "{line}");
         site.signal(&["n3"], Signal::CONT);
     }
+}
+
+#[test]
+fn a_disk_is_taken_over_only_once_a_node_that_missed_that_has_lost_its_lease() {
+    let rig = Rig::with(&Options { nodes: 3, lease: Duration::from_secs(20), ..rig::options() });
+    rig.run("disk create web-1 1G");
+    rig.run("disk attach web-1 --to g1");
+    let _guest = rig.client("web-1");
+    rig.pause(&["n3"]).unwrap();
+
+    rig.run("disk take-over web-1 --yes");
+
+    let away = rig.status().nodes.away;
+    expect_failure("it may still serve", || assert!(away == 1, "it may still serve the old host's reads"));
 }
 
 #[test]
