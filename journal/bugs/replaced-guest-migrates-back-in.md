@@ -48,6 +48,9 @@ Now a hypervisor with `-incoming` gets a disk that a guest has lost only as a mi
 - A process that has written any disk has its guest already. So a disk can be plugged into a VM that once arrived by migration, which the second fix had refused.
 - A token's client on vhost-user-blk counts as closed if it had stopped its device. Otherwise each removal of such a token would be a loss.
 
+An independent test of this fix restored a saved VM as the standby beside its successor, and another that had been the destination of a cancelled migration. A migration without `--from` now heeds the noted losses too, and a standby's loss is noted.
+`-loadvm` now counts like `-incoming`. Proxmox's `-loadstate` does not, since Proxmox saves only the VM that it knows.
+
 | Other cure | Why not |
 | --- | --- |
 | Refuse every new key until the loser's host is readmitted. | A take-over exists so that the next VM can start. The operator would have to vouch for a host that is only cut off, and that word would then let the old VM in as before. |
@@ -58,14 +61,14 @@ These were only reasoned through.
 
 ## Cost
 
-A disk whose host has ever crashed under it needs `--from` for good. The restore of a saved VM needs `readmit --force` once after each loss. So does a disk that is plugged into a migrated VM which has written nothing since its gateway started.
+A disk that a guest has lost needs `--from` until a forced readmission, and for good if its host had crashed. The restore of a saved VM needs `readmit --force` once after each loss. So does a disk that is plugged into a migrated VM which has written nothing since its gateway started.
 Each open on a Unix socket reads up to three more files in `/proc`, and each write reads one more flag.
 
 ## What remains
 
 In each of these pairs, every process of Paddock gets the same messages, and the second run must be served.
 
-- The disk is free, and the destination comes over TCP, through a proxy or through the kernel, or has arguments that Paddock does not know. It receives the old guest, or it starts a new one.
+- The disk is free, and the destination comes over TCP, through a proxy or through the kernel, or loads its guest in a way that its arguments do not show. It receives the old guest, or it starts a new one.
 - A token is removed while its client has no connection, the next VM starts on the same host, and `--from` names that host. The old one is idle and is then migrated, or it has ended and the new one is.
 - The caller names a source that is not the one, or migrates the old guest within the host that it has named as the destination. Or it migrates the rightful guest, as it has said.
 - An operator forces a readmission. Then the replaced guest is restored, or its successor is.

@@ -87,3 +87,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Tests that changed with the epoch barrier, and with the record of attachments](epoch-barrier.md)
 - [Blocked interrupts, and formatting](blocked-interrupts.md)
 - [A removal beside a program that fills the file system](removal-beside-a-filling-program.md)
+- [Tests in which a replaced guest's end allowed a migration](saved-guests.md)

@@ -850,7 +850,10 @@ fn a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run() {
     rig.run("gateway readmit g1");
     assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
 
+    // It may have been saved.
     drop(replaced);
+    assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
+    rig.run("gateway readmit g1 --force");
     rig.run("disk migrate vm --to n1");
 }
 
@@ -902,6 +905,7 @@ fn a_standby_token_begins_no_migration_while_a_guest_that_has_lost_the_disk_may_
     assert_awaits_replaced_guest(&rig.attempt("attachment create vm --host n1 --standby"));
 
     drop(replaced);
+    rig.run("gateway readmit g1 --force");
     let standby = rig.issue("vm --host n1 --standby");
     assert_eq!(rig.vm().migrating_to.as_deref(), Some("n1"));
     assert_eq!(rig.issue("vm --host n1 --standby").uri, standby.uri);

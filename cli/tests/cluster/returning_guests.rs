@@ -77,8 +77,8 @@ fn a_hypervisor_that_receives_a_guest_gets_a_disk_that_one_has_lost_only_on_the_
 
     refusal_of_arrival(&uri(&rig, "g1", "new"));
     refusal_of_arrival(&uri(&rig, "g2", "new/name"));
-    rig.run("disk migrate new --to g2");
-    refusal_of_arrival(&uri(&rig, "g2", "new"));
+    rig.run("disk migrate new --to g1");
+    refusal_of_arrival(&uri(&rig, "g1", "new"));
     let token = rig.issue("new --host g2 --standby");
     let refusal = refusal_of_arrival(&token.uri);
     rig.run(refusal.split('`').nth(1).and_then(|line| line.strip_prefix("paddock ")).expect(&refusal));
@@ -96,6 +96,23 @@ fn a_guest_that_has_lost_its_token_does_not_arrive_at_the_free_disk_but_one_that
     rig.withdraw(&token);
 
     refusal_of_arrival(&uri(&rig, "g2", "vm"));
+}
+
+#[test]
+fn a_guest_that_was_saved_at_the_destination_of_a_cancelled_migration_is_not_restored() {
+    let rig = cluster();
+    let source = QemuIo::open(&rig, "g2", "vm", 3);
+    rig.run("disk migrate vm --to g1");
+    let destination = QemuIo::open(&rig, "g1", "vm", 3);
+    rig.run("disk migrate vm --cancel");
+
+    drop(destination);
+
+    assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
+    drop(source);
+    await_release(&rig);
+    refusal_of_arrival(&uri(&rig, "g2", "vm"));
+    assert!(!Script::start("", &["-loadvm"]).opens(&rig, "g2", "vm"));
 }
 
 #[test]

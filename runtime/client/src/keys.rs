@@ -87,7 +87,8 @@ pub fn arguments_of(Process { pid, .. }: Process) -> io::Result<Vec<String>> {
 
 /// Whether the process is a QEMU that was started to receive a running guest. True in case of doubt.
 pub(crate) fn is_incoming(process: Process) -> bool {
-    !arguments_of(process).is_ok_and(|all| all.iter().all(|it| it != "-incoming" && it != "--incoming"))
+    const OPTIONS: [&str; 4] = ["-incoming", "--incoming", "-loadvm", "--loadvm"];
+    !arguments_of(process).is_ok_and(|all| all.iter().all(|it| !OPTIONS.contains(&it.as_str())))
 }
 
 /// Whether the process has ended, or has begun to. Linux closes its sockets before it shows its end.

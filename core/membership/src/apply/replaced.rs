@@ -10,7 +10,7 @@ use crate::{Attachment, KeyState, Revocation, Role};
 impl Change<'_> {
     /// Call it for an attachment that loses the disk against its client's will.
     pub(super) fn note_loser(&mut self, id: DiskId, loser: &Attachment) {
-        if loser.role == Role::Writer && loser.state != KeyState::Idle && loser.key.may_reconnect() {
+        if loser.role != Role::Reader && loser.state != KeyState::Idle && loser.key.may_reconnect() {
             self.note_lost_guest(id, loser.host);
         }
     }

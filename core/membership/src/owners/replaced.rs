@@ -21,7 +21,8 @@ impl State {
         let mut losers = self.losers_of(disk).filter(|it| Some(it.key) != writer);
         let Some(from) = from else {
             let with_tokens = self.additions.lost_tokens.as_ref().and_then(|it| it.get(&disk.id));
-            let mut hosts = losers.map(|it| it.host).chain(with_tokens.into_iter().flatten().copied());
+            let noted = with_tokens.into_iter().chain(self.lost_guests(disk.id)).flatten().copied();
+            let mut hosts = losers.map(|it| it.host).chain(noted);
             return hosts.find(|&host| host != to);
         };
         // A gateway reports the end of each process of its boot. Of other clients, only an operator can say that.

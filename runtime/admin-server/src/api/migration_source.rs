@@ -51,7 +51,7 @@ impl Source<'_> {
             return Ok(());
         };
         let message = format!(
-            "cannot migrate {name}, because a VM that has lost it may still run on {host}, and migrating that one would ruin it"
+            "cannot migrate {name}, because a VM that has lost it may still run on {host} or have been saved, and migrating that one would ruin it"
         );
         let next = match self.0 {
             Some(_) => format!("stop that VM, then paddock gateway readmit {host}"),

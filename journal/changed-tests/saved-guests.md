@@ -1,0 +1,9 @@
+# Tests in which a replaced guest's end allowed a migration
+
+`a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run` and `a_standby_token_begins_no_migration_while_a_guest_that_has_lost_the_disk_may_run` ended the replaced guest, and then migrated its disk without `--from`.
+That pinned [a bug](../bugs/replaced-guest-migrates-back-in.md), since the guest may have been saved. Both now run `readmit --force` first, and the first also checks the refusal before that.
+
+Two more changed with other fixes:
+
+- The script of `is_admitted` in `nbd/plain_names.rs` now sends `NBD_CMD_DISC`, since it would otherwise keep its disk.
+- `a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has_given_its_disk_s_name` no longer waits for the synced note, and keeps that from being written. That is stricter.
