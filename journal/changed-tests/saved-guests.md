@@ -3,6 +3,8 @@
 `a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run` and `a_standby_token_begins_no_migration_while_a_guest_that_has_lost_the_disk_may_run` ended the replaced guest, and then migrated its disk without `--from`.
 That pinned [a bug](../bugs/replaced-guest-migrates-back-in.md), since the guest may have been saved. Both now run `readmit --force` first, and the first also checks the refusal before that.
 
+The CSI driver's `a_vm_migrates_although_an_earlier_one_has_lost_its_volume_and_runs_on` had that VM on the source's own host, which another test showed as a bug. It now runs on a third host, and the test also checks that one beside the source stops the migration.
+
 Two more changed with other fixes:
 
 - The script of `is_admitted` in `nbd/plain_names.rs` now sends `NBD_CMD_DISC`, since it would otherwise keep its disk.

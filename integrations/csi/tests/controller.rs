@@ -195,12 +195,18 @@ fn a_vm_migrates_although_an_earlier_one_has_lost_its_volume_and_runs_on() {
     let (accesses, parameters) =
         (vec![access(Mode::ManyWrite, None)], [("liveMigration".into(), "true".into())].into());
     let volume = site.csi.create(NewVolume { accesses, parameters, ..new_volume("vm", 8) }).unwrap();
-    let _earlier = site.open(&volume, "g1", Mode::ManyWrite);
-    site.csi.detach(&volume, "g1");
+    let [_elsewhere, beside_source] = ["n1", "g1"].map(|node| {
+        let earlier = site.open(&volume, node, Mode::ManyWrite);
+        site.csi.detach(&volume, node);
+        earlier
+    });
+    let _source = site.open(&volume, "g1", Mode::ManyWrite);
+    let refusal = site.csi.attach(&volume, "g2", access(Mode::ManyWrite, None)).unwrap_err();
+    assert!(refusal.message().contains("may still run on g1"), "{refusal}");
 
-    let [_source, mut destination] = ["g1", "g2"].map(|node| site.open(&volume, node, Mode::ManyWrite));
+    drop(beside_source);
 
-    destination.write(0, &[1; 512]).unwrap();
+    site.open(&volume, "g2", Mode::ManyWrite).write(0, &[1; 512]).unwrap();
 }
 
 #[test]
