@@ -50,6 +50,7 @@ Now a hypervisor with `-incoming` gets a disk that a guest has lost only as a mi
 
 An independent test of this fix restored a saved VM as the standby beside its successor, and another that had been the destination of a cancelled migration. A migration without `--from` now heeds the noted losses too, and a standby's loss is noted.
 `-loadvm` now counts like `-incoming`. Proxmox's `-loadstate` does not, since Proxmox saves only the VM that it knows.
+That test also killed a QEMU with a token. The token's removal then counted as a loss, and a replaced guest could arrive as that token's awaited client. The end of a listed program now closes its token's use.
 
 | Other cure | Why not |
 | --- | --- |
@@ -73,6 +74,8 @@ In each of these pairs, every process of Paddock gets the same messages, and the
 - The caller names a source that is not the one, or migrates the old guest within the host that it has named as the destination. Or it migrates the rightful guest, as it has said.
 - An operator forces a readmission. Then the replaced guest is restored, or its successor is.
 - A migration's source ends, and later its destination ends. One of them was saved before that, and is restored.
+
+No pair covers a guest that arrives under a name or a token whose client is still awaited. It passes for that client, which may once have arrived too. The host could note each such client's process, which was not built.
 
 Losses from before format 3 count only while their revocations do.
 

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use paddock_admin_types::Disk;
+use paddock_admin_types::{Disk, DiskAttachment};
 use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri};
 
@@ -113,6 +113,26 @@ fn a_guest_that_was_saved_at_the_destination_of_a_cancelled_migration_is_not_res
     await_release(&rig);
     refusal_of_arrival(&uri(&rig, "g2", "vm"));
     assert!(!Script::start("", &["-loadvm"]).opens(&rig, "g2", "vm"));
+}
+
+#[test]
+fn a_token_s_hypervisor_that_is_killed_has_lost_nothing_and_leaves_no_place_for_a_replaced_guest() {
+    let rig = cluster();
+    let kill_client_of = |gateway, export: &str| {
+        drop(QemuIo::open(&rig, gateway, export, 3));
+        until("the cluster knows", || !rig.json::<Vec<DiskAttachment>>("attachment list vm")[0].connected);
+    };
+    let first = rig.issue("vm --host g1");
+    kill_client_of("g1", &first.export);
+    rig.withdraw(&first);
+    run_qemu(&uri(&rig, "g1", "vm"), INCOMING).unwrap();
+
+    let _replaced = QemuIo::open(&rig, "g1", "vm", 3);
+    rig.run("disk take-over vm --yes");
+    let successor = rig.issue("vm --host g2");
+    kill_client_of("g2", &successor.export);
+
+    refusal_of_arrival(&successor.uri);
 }
 
 #[test]

@@ -82,7 +82,8 @@ impl PlainNames {
     /// Whether the process's program is known to use a disk itself.
     pub(crate) fn is_listed(&self, peer: Process) -> io::Result<bool> {
         let names = keys::names_of(peer)?;
-        Ok(self.programs.special_key(peer, &names).is_some() || self.programs.is_direct(&names))
+        let is_special = self.programs.special_key(peer, &names).is_some();
+        Ok((is_special && !self.programs.is_server(&names)) || self.programs.is_direct(&names))
     }
 
     /// Refuses a process that may be a proxy. All the VMs behind one would pass for one client, which ends with it.
@@ -97,8 +98,7 @@ impl PlainNames {
     ) -> io::Result<Result<Key, Anonymous>> {
         let names = keys::names_of(peer)?;
         let (special, key) = (self.programs.special_key(peer, &names), keys::of_program(peer, &self.socket));
-        let is_server =
-            names.iter().any(|it| SERVERS.contains(&it.as_str())) && !self.programs.is_direct(&names);
+        let is_server = self.programs.is_server(&names);
         match special {
             _ if is_server && !is_known(special.unwrap_or(key)) => return Ok(Err(Anonymous::Server)),
             Some(Key::Jobs(job)) => return Ok(Ok(Key::Jobs(starter_of(job, &names)?))),
@@ -133,6 +133,10 @@ fn starter_of(job: Process, names: &[String]) -> io::Result<Process> {
 }
 
 impl Programs {
+    fn is_server(&self, names: &[String]) -> bool {
+        names.iter().any(|it| SERVERS.contains(&it.as_str())) && !self.is_direct(names)
+    }
+
     fn is_direct(&self, names: &[String]) -> bool {
         names.iter().any(|name| self.direct_clients.contains(name))
     }

@@ -16,6 +16,8 @@ pub(crate) struct Requests {
     pub(crate) must_disconnect: bool,
     /// The client is known only as this process, which may be a relay. Its end then says nothing of the guest behind it.
     pub(crate) possible_relay: Option<Process>,
+    /// The client shows a token, and is this very process. Its end therefore closes the disk.
+    pub(crate) token_s_client: Option<Process>,
 }
 
 impl Protocol for Requests {
@@ -64,7 +66,7 @@ impl Protocol for Requests {
     }
 
     fn ending(&self, rest: &[u8]) -> Ending {
-        if self.transmission.ends_with(rest) {
+        if self.transmission.ends_with(rest) || self.token_s_client.is_some_and(keys::is_ending) {
             Ending::Closed
         } else if self.must_disconnect {
             Ending::Broken
