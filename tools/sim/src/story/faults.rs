@@ -196,6 +196,11 @@ impl Cluster {
         self.force_quorum(node);
     }
 
+    /// Lets the voters undo the entries after this one, as they do if most have old logs.
+    pub fn allow_undoing_after(&mut self, position: paddock_types::Position) {
+        self.world.log.give_up_after(position);
+    }
+
     /// Cuts the node's power for good.
     pub fn destroy(&mut self, node: HostId) {
         self.world.destroy(node);

@@ -438,6 +438,45 @@ fn a_disk_that_grows_again_shows_no_write_from_after_a_growth_that_was_given_up(
 }
 
 #[test]
+fn a_disk_that_grows_again_shows_no_write_from_after_a_growth_that_old_voters_have_undone() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
+    let grow = |cluster: &mut Cluster| {
+        cluster.command(Command::GrowDisk { disk: block.disk, size: 17 * OBJECT_BYTES });
+        cluster.wait_until(|cluster| cluster.disk(block).size > OBJECT_BYTES);
+    };
+    cluster.close(guest);
+    cluster.run_for(minutes(1));
+    let (replicas, position) = (cluster.replicas(block), cluster.state().position());
+    let backups =
+        Vec::from_iter(cluster.nodes_but(&replicas).into_iter().map(|it| (it, cluster.back_up(it))));
+    grow(&mut cluster);
+    let (guest, beyond) = (cluster.open(guest.gateway, block), block.plus(16 * u64::from(OBJECT_BLOCKS)));
+    cluster.write(guest, beyond, "tuesday");
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.allow_undoing_after(position);
+    for (node, backup) in backups {
+        cluster.restore(node, backup);
+        cluster.launch(node);
+    }
+    cluster.run_for(minutes(1));
+    for node in replicas {
+        cluster.lose_log(node);
+        cluster.launch(node);
+    }
+    cluster.wait_until(|cluster| {
+        cluster.state().drives_set_aside().count() == 3 && !cluster.state().needs_new_era()
+    });
+    cluster.accept_lost_entries(&cluster.nodes());
+    cluster.accept_loss();
+    assert_eq!(cluster.disk(block).size, OBJECT_BYTES);
+    grow(&mut cluster);
+
+    cluster.launch(cluster.gateway(2));
+    let guest = cluster.open(cluster.gateway(2), block);
+    assert_eq!([block, beyond].map(|it| cluster.read(guest, it)), ["monday", ""]);
+}
+
+#[test]
 fn a_disk_that_grows_again_shows_no_such_write_within_its_last_block() {
     let mut cluster = six_nodes().half_blocks().start();
     let (block, size) = (cluster.create_disk_of("web-1", BLOCK_BYTES as u64 / 2), BLOCK_BYTES as u64);
