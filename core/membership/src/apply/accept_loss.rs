@@ -41,7 +41,7 @@ impl Change<'_> {
         }
         for &slot in &plan.lost_slots {
             let mut holders = self.state.slot(slot).into_iter().flat_map(|it| it.holders());
-            if !holders.any(|drive| self.state.has_copy_in_reach(drive, slot)) {
+            if holders.all(|_| true) {
                 for &disk in &plan.disks {
                     let loss = crate::Bound::Loss(slot, self.generation());
                     self.state.additions.bounds.entry(disk).or_default().push(loss);
