@@ -20,8 +20,6 @@ pub enum Bound {
     RollBack(LayerId, Range<Generation>),
     /// Before this generation, the disk had no more than so many bytes.
     Size(u64, Generation),
-    /// The slot had no holder left before this generation, and the disk has not been recovered since.
-    Loss(paddock_types::SlotId, Generation),
 }
 
 impl State {
@@ -37,19 +35,9 @@ impl State {
             Bound::RollBack(id, _) => {
                 self.resolve_layer(id).is_some_and(|id| self.chain(top).any(|it| it == id))
             }
-            Bound::Size(..) | Bound::Loss(..) => true,
+            Bound::Size(..) => true,
         });
         bounds
-    }
-
-    /// The generation before which no block of this object counts.
-    pub fn lost_before(&self, layer: LayerId, index: paddock_types::ObjectIndex) -> Option<Generation> {
-        let disk = self.disk_of_layer(layer)?;
-        let of_slot = |bound: &Bound| match *bound {
-            Bound::Loss(slot, before) if slot == disk.slot_of(index) => Some(before),
-            _ => None,
-        };
-        self.additions.bounds.get(&disk.id)?.iter().filter_map(of_slot).max()
     }
 
     /// Whether the log has had [`Event::WatchLosses`](crate::Event::WatchLosses). Earlier entries replay without bounds.
@@ -67,7 +55,7 @@ impl State {
                 self.layer(id).is_some()
                     || (self.resolve_layer(id).is_some() && era_of(left.start) < self.era())
             }
-            Bound::Size(..) | Bound::Loss(..) => true,
+            Bound::Size(..) => true,
         });
         bounds
     }

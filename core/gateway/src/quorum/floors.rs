@@ -243,10 +243,6 @@ impl Floors {
             .flat_map(move |it| it.stamps.overlapping(numbers(index, range)))
             .map(|(run, &stamp)| (run.clone(), stamp))
             .chain(logged.map(|it| (it.blocks.clone(), it.stamp)))
-            .chain(
-                view.lost_before(layer, index)
-                    .map(|generation| (numbers(index, range), Stamp { generation, sequence: 0 })),
-            )
             .filter(move |(_, stamp)| since.is_none_or(|since| stamp.generation >= since))
     }
 

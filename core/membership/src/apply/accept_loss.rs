@@ -40,13 +40,6 @@ impl Change<'_> {
             self.go_on_with_two_holders(slot, whole_copies);
         }
         for &slot in &plan.lost_slots {
-            let mut holders = self.state.slot(slot).into_iter().flat_map(|it| it.holders());
-            if holders.all(|_| true) {
-                for &disk in &plan.disks {
-                    let loss = crate::Bound::Loss(slot, self.generation());
-                    self.state.additions.bounds.entry(disk).or_default().push(loss);
-                }
-            }
             self.go_on_with_what_is_left(slot);
         }
         self.cut_off_clients(&plan);
