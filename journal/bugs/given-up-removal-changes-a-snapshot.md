@@ -65,3 +65,6 @@ Refusing those removals was rejected without a trial. Nothing says which snapsho
 
 That costs about 20 bytes for each base and roll-back, and a pass over the disk's layers at each removal.
 Four stories in `given_up_changes.rs` read the later data without it. Their names end with `once_that_is_removed_again`, `removed_again_with_its_disk`, `has_lost_a_later_snapshot` and `once_its_origin_is_purged`.
+
+An independent test of this fix found a regression. We had kept a roll-back's bound only beside a sibling layer, but any other branch can be merged into a common ancestor. A snapshot then showed that branch's data.
+The bound now holds while any layer outside the chain overlaps it in time: `a_snapshot_whose_removal_was_given_up_shows_no_data_of_another_branch`.

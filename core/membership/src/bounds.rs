@@ -4,7 +4,7 @@
 //! later writes in its layer, and a grown disk shrinks with writes beyond its end. Only their stamps give those blocks away.
 //! The bounds follow from the records of a disk, and the state keeps them when such a record changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use paddock_types::{Epoch, Generation, LayerId, Position};
@@ -50,12 +50,7 @@ impl State {
         let mut bounds = self.bounds(disk);
         bounds.retain(|bound| match *bound {
             Bound::Seal(layer, _) => self.clones_of(layer).next().is_some(),
-            // After a coalesce with its parent, only an earlier forced quorum can have left such stamps in the layer.
-            Bound::RollBack(id, ref left) => {
-                self.layer(id).is_some()
-                    || (self.resolve_layer(id).is_some() && era_of(left.start) < self.era())
-            }
-            Bound::Size(..) => true,
+            Bound::RollBack(..) | Bound::Size(..) => true,
         });
         bounds
     }
@@ -70,18 +65,29 @@ impl State {
                 _ => bounds.push(bound.clone()),
             }
         }
-        let mut first_children = BTreeMap::new();
         for &id in disk.history.sealed.iter().chain([&disk.top]) {
             let Some((layer, parent)) = self.layer(id).zip(self.chain(id).nth(1)) else { continue };
             let left = *seals.entry(parent).or_insert(layer.writable_since)..layer.writable_since;
-            // Only the parent's other child can have been merged into it, be that still there or gone since a forced quorum.
-            let may_be_merged =
-                *first_children.entry(parent).or_insert(id) != id || era_of(left.start) < era_of(left.end);
             // A layer that has been coalesced no longer shows when its oldest part began.
-            if may_be_merged && !left.is_empty() && layer.coalesced_at == Position::default() {
+            if !left.is_empty() && layer.coalesced_at == Position::default() {
                 shown.push(Bound::RollBack(id, left));
             }
         }
+        // A roll-back matters while another branch has its stamps, since that can be merged into a common ancestor. After a
+        // forced quorum, that may have happened already.
+        let has_branch = |id: LayerId, left: &Range<Generation>| {
+            let chain = BTreeSet::from_iter(self.resolve_layer(id).into_iter().flat_map(|it| self.chain(it)));
+            let mut older =
+                disk.history.sealed.iter().chain([&disk.top]).filter(|&it| *it < id && !chain.contains(it));
+            older.any(|it| seals.get(it).is_none_or(|&sealed| sealed > left.start))
+        };
+        let matters_in = |era, bound: &Bound| {
+            let &Bound::RollBack(id, ref left) = bound else { return true };
+            self.resolve_layer(id).is_some() && (era_of(left.start) < era || has_branch(id, left))
+        };
+        bounds.retain(|it| matters_in(self.era(), it));
+        // A layer that release 0.1.0 has coalesced looks like a roll-back, so a later forced quorum is no reason here.
+        shown.retain(|it| matches!(it, Bound::RollBack(_, left) if matters_in(era_of(left.end), it)));
         // An operator who repeats a growth before accepting the loss keeps the writes that had followed it.
         let accepted_in = self.era_at(disk.history.rewritten_at);
         if self.era_at(disk.history.grown_at.max(disk.created)) < accepted_in {

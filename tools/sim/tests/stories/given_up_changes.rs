@@ -227,6 +227,50 @@ fn a_disk_that_was_rolled_back_to_such_a_snapshot_shows_no_later_data_once_that_
     }
 }
 
+/// The lost entries merge the branch of "left" into the layer of "base", on which "kept" lies by way of "right".
+#[test]
+fn a_snapshot_whose_removal_was_given_up_shows_no_data_of_another_branch() {
+    for is_coalesced in [false, true] {
+        let (mut cluster, guest, block) = monday(six_nodes());
+        watch_losses(&mut cluster);
+        let roll_back = |cluster: &mut Cluster, name: &str| {
+            finish_transfers(cluster);
+            cluster.command(Command::RollBack { disk: block.disk, snapshot: name.into() });
+            cluster.run_for(MOMENT);
+        };
+        cluster.close(guest);
+        take_snapshot(&mut cluster, block, "base");
+        take_snapshot(&mut cluster, block, "right");
+        roll_back(&mut cluster, "base");
+        let guest = cluster.open(guest.gateway, block);
+        cluster.write(guest, block, "tuesday");
+        cluster.close(guest);
+        take_snapshot(&mut cluster, block, "left");
+        roll_back(&mut cluster, "right");
+        take_snapshot(&mut cluster, block, "kept");
+        take_snapshot(&mut cluster, block, "later");
+        finish_transfers(&mut cluster);
+        let (early, lost) = ["right", "later", "kept", "base"].split_at(if is_coalesced { 2 } else { 0 });
+        for name in early {
+            remove_snapshot(&mut cluster, block, name);
+        }
+        let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+        roll_back(&mut cluster, "left");
+        for name in lost {
+            remove_snapshot(&mut cluster, block, name);
+        }
+        for node in cluster.replicas(block) {
+            crate::layers::merge_on(&mut cluster, node);
+        }
+        force_back_to(&mut cluster, stale, &[entries]);
+        cluster.accept_loss();
+        cluster.allow_errors(block);
+
+        let clone = cluster.clone_disk(block, "kept", "web-2");
+        assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
+    }
+}
+
 #[test]
 fn a_snapshot_whose_removal_was_given_up_is_reported_lost_although_only_a_resync_s_copy_of_a_write_is_left() {
     let (mut cluster, block, stale, [entries, writes, resyncs]) = remove_and_overwrite(true, 1);
