@@ -422,3 +422,17 @@ fn status_names_a_block_whose_write_both_drives_have_lost() {
     cluster.run_for(cluster.lease());
     expect_failure("unnamed", || assert_eq!(lost_blocks(&cluster), [("web-1", 0)], "it is unnamed"));
 }
+
+#[test]
+fn a_disk_with_many_earlier_writes_is_closed_or_sealed_although_two_of_its_nodes_are_down() {
+    for parting in [close, seal] {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        for nth in 0..60 {
+            cluster.write(guest, block.plus(nth), "tuesday");
+        }
+        cluster.stop_all(&cluster.replicas(block)[..2], Ending::Kill);
+        cluster.run_for(cluster.lease() * 2);
+        parting(&mut cluster, guest, block);
+        assert!(cluster.state().is_stalled(cluster.slot_id(block)));
+    }
+}
