@@ -56,10 +56,7 @@ impl LastWrites {
             return Poll::Pending;
         }
         let logged = Vec::from_iter(cx.view.logged_floors(disk.top));
-        let mut new = cx.floors.newest_unheard(&cx.view, disk, MAX_FLOORS_AT_ONCE + 1);
-        if new.len() > MAX_FLOORS_AT_ONCE {
-            return Poll::Pending;
-        }
+        let mut new = cx.floors.newest_unheard(&cx.view, disk, MAX_FLOORS_AT_ONCE);
         let end = disk.size.div_ceil(BLOCK_BYTES as u64);
         new.retain(|floor| floor.blocks.end <= end && !logged.iter().any(|it| it.covers(floor)));
         new.truncate(MAX_FLOORS.saturating_sub(logged.len()));
