@@ -42,9 +42,7 @@ impl Past {
             let (era, position) = Era::and_position(it.at);
             it.target != (status.disk.id, status.snapshot) && view.era_at(position) != era
         };
-        let is_unknown = self.admitted.is_none() && key.may_reconnect() && status.record(key).is_none();
-        let is_older_than_era = view.era_at(status.disk.named) != view.era();
-        if self.admitted.is_some_and(is_another) || (is_unknown && is_older_than_era) {
+        if self.admitted.is_some_and(is_another) {
             return Some(OpenError::AnotherDisk { name: name.to_owned() });
         }
         let has_had_it = self.admitted.is_some() && key.process().is_some();
