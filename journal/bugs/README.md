@@ -20,6 +20,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open in part
 
+- [After a stall, a guest's backlog grows for as long as a neighbour is in use](backlog-never-drains.md)
 - [One hypervisor could hang the gateway of all its host's guests](hypervisor-hangs-its-gateway.md)
 - [Cinder left a host its token when it had two attachments](cinder-leaves-a-shared-token.md)
 - [`accept-loss` cut guests off although nothing was lost](accept-loss-cuts-off-with-nothing-lost.md)
@@ -202,7 +203,6 @@ These files still tell of an open case, whose test now passes.
 - [A disk that had been slow for long was not throttled for just as long](arrears-have-no-bound.md)
 - [`disk attach` let a replaced VM overwrite its successor's data](attaching-let-a-replaced-vm-write.md)
 - [One old drive and one absent node gave two histories](attester-is-deceived.md)
-- [After a stall, a guest's backlog grows for as long as a neighbour is in use](backlog-never-drains.md)
 - [One bad sector in the event log kept a node from starting](bad-sector-in-the-event-log-stops-the-start.md)
 - [After a blackout of a large cluster, reports of verified slots swamped the voters, and ordering stopped](blackout-swamps-the-voters.md)
 - [After a blackout of 600 nodes the state grew fivefold, and one entry could hold up ordering](blackout-swells-the-state.md)

@@ -48,3 +48,18 @@ Greedy disks with such requests are throttled as before: 99% of the requests or 
 and 7.6 to 9.4 ms before and 5.5 to 17 after on other hosts. The cost is that a disk which turns greedy after steady large requests keeps twice its earlier rate, as one with small requests does.
 
 Test: `a_disk_with_large_requests_gives_way_except_while_it_works_off_a_stall`.
+
+## What remains
+
+An independent test saw the backlog grow once in three runs, on a busy machine. At f308db97 three such runs passed. A machine that slows down after the peak was measured raises the guest's share of it, so we raised that share, on four shared cores.
+
+| Share of the peak | The guest asks for | It gets after the stall | Throttled |
+| --- | --- | --- | --- |
+| 60% | 210 MiB/s | 194 to 229 | hardly |
+| 60% | 149 MiB/s | 29 to 89 | throughout |
+| 70% | 141 MiB/s | 31 to 44 | throughout |
+
+In the first run the machine was just too slow. In the others the guest fell behind as soon as its neighbour began, before any stall. That fits a disk that never rests for a quarter of the time, and so has no usual rate.
+
+No cure was built. A lower bound on the rests would let a greedy stream with one request at a time keep its rate, and its neighbours would lose their protection.
+`a_steady_stream_that_seldom_rests_is_not_slowed_below_its_usual_rate` is expected to fail.

@@ -24,3 +24,4 @@ While the drive counts as catching up, no other node is approved for maintenance
 ## Test
 
 `a_slot_whose_third_drive_is_too_full_to_catch_up_gets_a_copy_on_another`, which was an expected failure, and `a_slot_whose_third_drive_fills_up_while_it_runs_gets_a_copy_on_another_after_the_grace_period`.
+On five real nodes with a grace period of 5 s, one small drive filled up, and its four slots had three copies again within 15 s.

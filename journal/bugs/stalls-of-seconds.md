@@ -33,6 +33,26 @@ Two guesses were wrong.
 `no_request_waits_for_a_host_that_limps_during_a_wave_s_catch_up` keeps three of those scenes. Nothing was changed, so it has never failed.
 [The stalls of 23 s and 58 s](../wave-stalls.md#the-release-build-on-a-contended-host) fit this cause, but their longest answers were not kept.
 
+### What the backlog queues behind
+
+These runs are of f308db97 without link-time optimisation, on 32 cores that ran nothing else, with 64 disks. We sampled each thread's processor time, and the gateways' counts of throttled requests.
+
+| Operations a second | Further failure | Longest stall | Throttled requests |
+| --- | --- | --- | --- |
+| half of the measured peak, 12,000 to 23,000 | limp, six trials | 11 to 24 ms | 0 |
+| the same, without the bulk class | limp, six trials | 14 to 26 ms | 0 |
+| 35,882 | limp; kill | 57 s; 191 ms | 0; 6 |
+| the same, without the bulk class | limp | 14 s | 0 |
+
+The last two rows had half the data. Their rate is the first test's, and four fifths of this machine's best peak. Their cores also waited for their host 14% and 8% as long as they ran.
+
+**The requests queued for the threads of the drives that were left.** Those were 80 to 100% busy, polling included, while no gateway's thread was over 70%. The cluster answered 26,000 to 36,000 requests a second, and the median request of all disks took 3 to 23 ms in place of 1.
+In the longer stall, the backlog began before the limp, when only the zone was down. It grew for as long as the catch-up lasted, which was over 90 s. Three or four drives of five cannot carry four fifths of what five can.
+The single kill does not fit that as well, and we do not know whether its cores were less contended.
+
+We had guessed again at the bulk class, by way of a usual rate that is learned too low. Nothing was throttled, and the stall came without that class too. So we found no rule to mend, and changed nothing.
+The first test's whole command, run once on a later commit, chose 13,694 operations a second. Its limps stalled guests for 9 and 10 ms, its kills for 74 and 86 ms, and its two dead drives for 4.9 s.
+
 ## Two drives: one replica was left
 
 The trial wipes two nodes of one slot, and starts neither until both are dead. Their common slots then have one copy, and must wait until a second is filled. With 1 GiB of disks that took 1.3 s, the nodes' start included. The first test had 4 GiB.

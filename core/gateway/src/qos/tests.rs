@@ -180,6 +180,23 @@ fn a_disk_with_large_requests_gives_way_except_while_it_works_off_a_stall() {
 }
 
 #[test]
+fn a_steady_stream_that_seldom_rests_is_not_slowed_below_its_usual_rate() {
+    const WEIGHT: u64 = 172;
+    let (mut usage, fairness, mut now) = (Usage::default(), Fairness::default(), Time::ZERO);
+    for _ in 0..2000 {
+        usage.note(now, WEIGHT, WEIGHT, &fairness);
+        usage.note_last_answer(now + Duration::from_millis(4));
+        now += Duration::from_millis(5);
+    }
+    for _ in 0..100 {
+        now += Duration::from_millis(20);
+        usage.note(now, WEIGHT, 6 * WEIGHT, &fairness);
+    }
+    let is_busy = usage.is_busy(&fairness);
+    paddock_known_issue::expect_failure("it is throttled", || assert!(!is_busy, "it is throttled"));
+}
+
+#[test]
 fn a_disk_whose_answers_are_slow_is_not_taken_for_idle() {
     for (wait_micros, expected) in [(1000, Class::Ordinary), (SECOND - 1000, Class::Quiet)] {
         let mut scheduler = Scheduler::new(Fairness::default());
