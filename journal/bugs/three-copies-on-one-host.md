@@ -38,5 +38,9 @@ We thought of having each node list the members whose addresses are its own host
 It costs one small event at each start of a node, and needs format 3. A trial in containers now gets the warning, which is true.
 `as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_its_own` shows both fixes. Its last step was an expected failure until this one.
 
-VMs of one physical host cannot be told, nor containers that fake the id, as LXC and systemd-nspawn do. Their nodes see just what they would see on two hosts. Like a shared rack, that is for the operator to say with a zone.
-`as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_of_their_own` is the expected failure.
+LXC and systemd-nspawn mount an id of their own over the kernel's. We had claimed that they could not be told, and an independent review refuted that. Such a node now logs the moment of the boot, which is the difference of two of the kernel's clocks.
+Whole seconds would join hosts that boot together after a blackout, so it is exact to 0.1 ms. It misses containers with a clock of their own, a step of the time between two nodes' starts, and a moment on the edge between two such values.
+`as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_of_their_own` was an expected failure until then.
+
+VMs of one physical host cannot be told. Their nodes see just what they would see on two hosts. Like a shared rack, that is for the operator to say with a zone.
+`as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_and_an_uptime_of_their_own` is the expected failure.

@@ -121,21 +121,35 @@ fn as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_it
 
 #[test]
 fn as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_of_their_own() {
+    let site = three_zones_on_one_host([0; 3]);
+    until("status names the host's nodes", || has_host_that_spans_zones(&site));
+}
+
+/// Virtual machines differ in both.
+#[test]
+fn as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_and_an_uptime_of_their_own() {
+    let site = three_zones_on_one_host([1, 2, 3]);
+    expect_failure("one host has every copy unnoticed", || {
+        assert!(has_host_that_spans_zones(&site), "one host has every copy unnoticed");
+    });
+}
+
+fn three_zones_on_one_host(added_uptimes: [u32; 3]) -> Site {
     enter_a_network_of_three_addresses();
     let mut site = Site::founded_at(address(1), |_| ());
-    site.launch_in_boot("n1", "n1");
+    site.launch_in_boot("n1", "n1", added_uptimes[0]);
     let token = site.run("token create");
     for (name, host) in [("n2", 2), ("n3", 3)] {
         site.run_with(&token, &format!("join node --zone {name} {}", node_arguments(name, address(host))));
-        site.launch_in_boot(name, name);
+        site.launch_in_boot(name, name, added_uptimes[usize::from(host) - 1]);
     }
     until("all are up", || site.status().nodes.up == 3);
     site.run("wait --timeout 120s");
+    site
+}
 
-    expect_failure("one host has every copy unnoticed", || {
-        let is_named = site.status().exceptions.iter().any(|it| it.code == "HOST_SPANS_ZONES");
-        assert!(is_named, "one host has every copy unnoticed");
-    });
+fn has_host_that_spans_zones(site: &Site) -> bool {
+    site.status().exceptions.iter().any(|it| it.code == "HOST_SPANS_ZONES")
 }
 
 fn enter_a_network_of_three_addresses() {

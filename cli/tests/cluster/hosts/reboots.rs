@@ -14,17 +14,20 @@ impl Site {
     }
 
     fn start_in_boot(&mut self, name: &str, boot_id: &str) {
-        self.launch_in_boot(name, boot_id);
+        self.launch_in_boot(name, boot_id, 0);
         self.run("wait --timeout 120s");
     }
 
-    /// Starts the node in a mount namespace in which the kernel seems to have this boot id.
-    pub(super) fn launch_in_boot(&mut self, name: &str, boot_id: &str) {
+    /// Starts the node in namespaces in which the kernel seems to have this boot id, and so many more seconds of uptime.
+    pub(super) fn launch_in_boot(&mut self, name: &str, boot_id: &str, added_uptime: u32) {
         fs::write(self.path(&format!("{name}/boot_id")), boot_id).unwrap();
         let script = format!(
             "mount --bind {name}/boot_id /proc/sys/kernel/random/boot_id && exec \"$0\" node run {name}/node.toml"
         );
         let mut command = Command::new("unshare");
+        if added_uptime > 0 {
+            command.args(["--time", &format!("--boottime={added_uptime}")]);
+        }
         command.args(["--mount", "sh", "-c", &script, PADDOCK]).current_dir(self.path(""));
         self.start_with(name, command);
     }
