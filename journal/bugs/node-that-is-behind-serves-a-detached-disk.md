@@ -17,7 +17,7 @@ That stays open, since the full wait would add a lease to every failover of the 
 
 ## Cost
 
-Each command waits for a heartbeat of every node. That takes up to an eighth of a lease: one command took 35 ms on six idle nodes, and one 3.9 s under a lease of 30 s. It waits for about a lease if a node has just fallen silent.
+Each command waits for a heartbeat of every node. That takes about an eighth of a lease. On six idle nodes, twenty commands in a row took 14.4 s in a dev build, and 0.6 s in an optimised one without the fix. Our first figure, 35 ms, was of one lucky command. It waits for about a lease if a node has just fallen silent.
 
 ## Test
 
