@@ -21,13 +21,20 @@ It is answered on its own link, its link carries nothing else, and it stops nobo
 The first guess was wrong. 16ce9737 blamed the rule that stops a history which was given up, and made that count only nodes that were missed at the first meeting. Its test had no links, so it passed, and the real case still failed.
 That condition is gone: the address tells a copy from a successor, so [a history that was given up](two-histories-ignore-each-other.md) now stops whether or not it has missed anybody.
 
+An independent test of the fix held the format back. Heartbeats then name no entry, and the copy's took two nodes of the original out of service. A voter's heartbeat has always said where its log ends, so that serves instead.
+
 ## Cost
 
-A heartbeat is up to 20 bytes longer, from format 3 on. Before that, a copy's heartbeats still count.
+A heartbeat is up to 20 bytes longer, from format 3 on.
 A node of a history that was given up stops only once it reaches the other at a recorded address or a contact. Until then it has no lease, and serves nothing.
+
+## What remains
+
+Before format 3, the heartbeats of a copied node that is no voter still count.
 
 A node that has had no quorum for two leases follows a forced cluster whose log continues its own. That is just what it must do after a true restore at new addresses, which it cannot tell from a rehearsal.
 
 ## Test
 
-`a_forced_copy_neither_stops_nor_stalls_the_original_while_each_of_its_nodes_reboots`, on real processes.
+`a_forced_copy_neither_stops_nor_stalls_the_original_while_each_of_its_nodes_reboots` and `a_forced_copy_does_not_disturb_an_original_that_holds_its_format_back`, on real processes.
+`a_node_without_a_quorum_does_not_join_a_forced_copy_whose_log_continues_its_own` is expected to fail.

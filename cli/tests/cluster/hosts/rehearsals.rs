@@ -4,6 +4,8 @@ use std::fs;
 use std::process::Command;
 
 use paddock_daemon::Config;
+use paddock_known_issue::expect_failure;
+use paddock_membership::Format;
 use rustix::process::{Signal, kill_process};
 
 use super::{Site, free_address};
@@ -15,12 +17,38 @@ const COPIED: [&str; 3] = ["n1", "n2", "n3"];
 
 #[test]
 fn a_forced_copy_neither_stops_nor_stalls_the_original_while_each_of_its_nodes_reboots() {
-    let mut site = Site::with_nodes(NODES.len());
+    reboot_each_node_beside_a_copy(Site::founded());
+}
+
+#[test]
+fn a_forced_copy_does_not_disturb_an_original_that_holds_its_format_back() {
+    reboot_each_node_beside_a_copy(Site::founded_in(Format::FIRST));
+}
+
+/// It looks just like the last node of a cluster that was destroyed, and restored at new addresses.
+#[test]
+fn a_node_without_a_quorum_does_not_join_a_forced_copy_whose_log_continues_its_own() {
+    let (mut site, copy) = stop_and_copy(Site::founded());
+    copy.run("recovery grace 3s");
+    until("the copy misses the others", || copy.status().nodes.out == 2);
+    site.start("node", "n5");
+    let has_joined = || copy.status().nodes.up > COPIED.len();
+    until("it has joined or stopped", || has_joined() || site.log("n5").contains("another history"));
+    expect_failure("it has joined", || assert!(!has_joined(), "it has joined"));
+}
+
+fn stop_and_copy(founded: Site) -> (Site, Site) {
+    let mut site = Site::grow(founded, NODES.len());
     site.run("disk create vm 4M");
     for node in NODES {
         site.power_off(node);
     }
     let copy = force_a_copy_of(&site);
+    (site, copy)
+}
+
+fn reboot_each_node_beside_a_copy(founded: Site) {
+    let (mut site, copy) = stop_and_copy(founded);
     let signal = |signal| COPIED.map(|node| kill_process(copy.pid(node), signal).unwrap());
     signal(Signal::STOP);
     for node in NODES {
@@ -28,7 +56,10 @@ fn a_forced_copy_neither_stops_nor_stalls_the_original_while_each_of_its_nodes_r
     }
     site.run("wait --timeout 120s");
     signal(Signal::CONT);
-    until("the copy is named", || site.status().exceptions.iter().any(|it| it.code == "OTHER_HISTORY"));
+    until("the copy has reported the others gone", || copy.status().nodes.away == 2);
+    if site.status().format >= Format::THIRD.0 {
+        until("the copy is named", || site.status().exceptions.iter().any(|it| it.code == "OTHER_HISTORY"));
+    }
 
     for node in NODES {
         assert!(site.stop(node).success(), "{node} had stopped");
