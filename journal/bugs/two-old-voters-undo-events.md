@@ -44,7 +44,8 @@ An independent check of this proof found three cases that it did not cover, and 
   A seal right behind the frame was not built, since one bad sector would take both, and padding each write to a page would compact the log every few hundred entries. So it lies in the spare file, which is idle between snapshots.
   A drive that loses both is an old drive.
 - **The writes that followed entries which `force-quorum` gave up** lay on drives that were set aside, where nothing could read them. `paddock inspect --export-lost` now writes each lost layer to a sparse file, also from copies of the drives.
-  So `accept-loss` need wait only for those copies. A store knows no names or parents, so the operator must tell which disk a file was. Writes after a lost growth are in a known layer, and are not exported.
+  So `accept-loss` need wait only for those copies. A store knows no names or parents, so the operator must tell which disk a file was. An independent test found that the first version left out the writes after a lost growth, and opened each `--device` once for every folder.
+  Both are mended, and the command fails if a drive that is set aside is missing: `a_write_after_a_growth_that_was_given_up_is_exported_also_from_a_store_that_lies_apart`.
 
 Seed 352 of `busy-operator` at f308db97 is this loss too. A voter came back one entry short, and was forced while it was cut off from both others. The command refuses that, and the simulator's operator did not.
 An independent review of this found that the admin API did not either. It does now: `not_even_a_signed_request_forces_a_minority_of_the_voters`.

@@ -86,13 +86,10 @@ struct BlockCopy {
 impl Args {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let (mut nodes, mut unreadable) = (Vec::new(), Vec::new());
-        for folder in &self.folders {
-            let is_found = self.devices.is_empty();
-            for path in if is_found { paddock_daemon::stores_in(folder) } else { self.devices.clone() } {
-                match StoppedNode::open(folder, path, is_found) {
-                    Err(problem) if problem.code == "bad_store" => unreadable.push(problem),
-                    node => nodes.push(node?),
-                }
+        for (folder, path, is_found) in self.stores() {
+            match StoppedNode::open(folder, path, is_found) {
+                Err(problem) if problem.code == "bad_store" => unreadable.push(problem),
+                node => nodes.push(node?),
             }
         }
         // A dead drive is a common reason to look at the others.
@@ -100,6 +97,19 @@ impl Args {
         let last = unreadable.pop();
         unreadable.iter().for_each(|problem| remark!("error: {problem}"));
         last.map_or(shown, Err)
+    }
+
+    /// Each store with a folder whose log describes it, and whether it was found there. Devices take the place of a
+    /// single folder's stores, and add to those of several.
+    fn stores(&self) -> Vec<(&Path, PathBuf, bool)> {
+        let counts = |path: &PathBuf| self.devices.is_empty() || (self.folders.len() > 1 && path.exists());
+        let mut stores = Vec::new();
+        for folder in &self.folders {
+            let found = paddock_daemon::stores_in(folder).into_iter().filter(counts);
+            stores.extend(found.map(|path| (folder.as_path(), path, true)));
+        }
+        stores.extend(self.devices.iter().map(|path| (self.folders[0].as_path(), path.clone(), false)));
+        stores
     }
 
     fn show(&self, context: &Context, mut nodes: Vec<StoppedNode>) -> Outcome {

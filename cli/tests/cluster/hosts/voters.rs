@@ -148,14 +148,19 @@ fn damage_to_the_last_writes_of_two_event_logs_does_not_undo_them() {
 
 /// As when all system drives are restored from one night's backup.
 fn with_drives_set_aside(nodes: &[&str]) -> Site {
+    with_a_lost_change(nodes, "disk create new 4M", ("new", 0))
+}
+
+/// The change is followed by a write to that disk and offset.
+fn with_a_lost_change(nodes: &[&str], change: &str, (disk, offset): (&str, u64)) -> Site {
     let mut site = Site::with_nodes(nodes.len());
     site.run("disk create vm 256M");
     site.client("n1", "vm").write(0, b"monday").unwrap();
     site.run("wait --timeout 120s");
     let logs = Vec::from_iter(nodes.iter().map(|node| site.path(&format!("{node}/data/events"))));
     let backups = Vec::from_iter(logs.iter().map(|log| fs::read(log).unwrap()));
-    site.run("disk create new 4M");
-    site.client("n1", "new").write(0, b"tuesday").unwrap();
+    site.run(change);
+    site.client("n1", disk).write(offset, b"tuesday").unwrap();
     for node in nodes {
         site.power_off(node);
     }
@@ -213,6 +218,26 @@ fn a_disk_that_a_forced_quorum_gave_up_can_be_brought_back_from_the_drives_that_
     let (file, socket) = (layer["file"].as_str().unwrap(), site.path("n1/nbd.sock"));
     site.run(&format!("disk import {file} saved --raw --socket {}", socket.display()));
     assert_eq!(site.client("n2", "saved").read(0, 7).unwrap(), b"tuesday");
+}
+
+#[test]
+fn a_write_after_a_growth_that_was_given_up_is_exported_also_from_a_store_that_lies_apart() {
+    const NODES: [&str; 3] = ["n1", "n2", "n3"];
+    let mut site = with_a_lost_change(&NODES, "disk grow vm 260M", ("vm", 256 << 20));
+    until("all are set aside", || {
+        site.status().exceptions.iter().any(|it| it.message.contains("set aside") && it.names.len() == 3)
+    });
+    for node in NODES {
+        site.stop(node);
+    }
+    assert!(site.refusal("", "inspect n1/data --export-lost part").contains("is set aside too"));
+
+    fs::rename(site.path("n3/data/store"), site.path("apart")).unwrap();
+    let exported = site.run("inspect n1/data n2/data n3/data --device apart --export-lost lost --json");
+    let [layer]: [serde_json::Value; 1] = serde_json::from_str(&exported).unwrap();
+    let (file, mut bytes) = (fs::File::open(site.path(layer["file"].as_str().unwrap())).unwrap(), [0; 7]);
+    std::os::unix::fs::FileExt::read_exact_at(&file, &mut bytes, 256 << 20).unwrap();
+    assert_eq!((&bytes, layer["written_bytes"].as_u64()), (b"tuesday", Some(4096)));
 }
 
 #[test]
