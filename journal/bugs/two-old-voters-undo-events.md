@@ -18,7 +18,7 @@ A review of the stated limits found that the proof below covers only runs in whi
 - **A store that comes too late for that [is set aside](vanished-disk-leaves-no-sign.md),** and the leader begins an era, so that no lost generation or id is used again.
 - **The state records where each of the last 256 terms began, and a survey skips a random number of terms.** Within one era a store's mark was judged by its position alone, so it passed as soon as the new log had grown past it.
 
-Gateways are not asked, since a hostile one could then block every cold start. One that remembers more stops, and [status names it](two-histories-ignore-each-other.md).
+Gateways are not asked, since a hostile one could then block every cold start: it can send just what an honest one sends that remembers more. One that remembers more stops, and [status names it](two-histories-ignore-each-other.md).
 
 Putting the stores' marks into the survey's own replies was considered and not built. A forced voter takes the newest of those replies for its floor, which nobody could then reach.
 
@@ -39,7 +39,7 @@ The same holds for a `force-quorum` through one old drive. The voters that run h
 An independent check of this proof found three cases that it did not cover, and each has been cured.
 
 - **A node that remembered the entry answered after 0.5 s, or was not among the eight that were asked.** All are asked now, and get a lease. One that is silent for longer is off as far as any process can tell, so the proof covers it.
-  To wait for good would make one dead node need `force-quorum` after each blackout. A node that the old logs call out still gets only 0.5 s.
+  To wait for good would make one dead node need `force-quorum` after each blackout.
 - **Damage to the last write of two logs** passed for tearing. A voter now follows each write with a *seal*, which repeats its claim, before it acknowledges anything. A file that is short of its seal owes entries, as any damaged one does.
   A seal right behind the frame was not built, since one bad sector would take both, and padding each write to a page would compact the log every few hundred entries. So it lies in the spare file, which is idle between snapshots.
   A drive that loses both is an old drive.

@@ -16,8 +16,6 @@ use paddock_membership::State;
 use paddock_types::{NodeId, Time};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a survey's result waits for a node that is out, and may be gone for good.
-const OUT_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) struct Recall {
     newest: LogId,
@@ -60,7 +58,6 @@ impl Recall {
     /// Whether a survey that has a result now must wait for more answers. A node that is silent for a lease counts as gone.
     pub(super) fn holds_up(&mut self, now: Time, state: &State) -> bool {
         let waited = now - *self.waiting_since.get_or_insert(now);
-        waited < state.settings().lease
-            && self.awaited.iter().any(|&node| !state.is_host_out(node) || waited < OUT_PATIENCE)
+        waited < state.settings().lease && !self.awaited.is_empty()
     }
 }
