@@ -17,12 +17,15 @@ At first no rule picked a side to stop. An independent check of the proofs objec
 one of them on a link that it has dialed. One node alone could have been misled by a revoked one. And without the second condition, [a copy that was forced for a rehearsal](forced-copy-stops-the-original.md) would stop the original.
 That condition was at first that the history had reported one of them gone. It spared no original, and let two histories go on that met before either had missed the other.
 
+If both were forced, the operator has picked neither, and at first both went on. Now the one with the far lower term stops. That may be the one with the guests, whose drives keep its data.
+Any lower term would not do, since two restored voters skip up to 2^20 terms in their survey, and would then stop the true cluster.
+
 With the new entries, `a_voter_whose_false_entries_hide_or_put_off_a_revocation_is_stopped_and_misleads_nobody` failed: the misled voter no longer stopped. A voter that hears a leader counted that as its own quorum,
 even against that very leader, whose messages do not all show the fork. Now a quorum does not count against the node that leads it, and the test passes unchanged.
 
 ## What remains
 
-The two sides [cannot know of each other while they are apart](unreached-voters-elect-a-replaced-host.md). Both go on if they are of one era, as when both were forced. The operator has then picked neither, and to stop the one with the lower term could stop the one with the guests. A hostile gateway can raise the warning, under its own name.
+The two sides [cannot know of each other while they are apart](unreached-voters-elect-a-replaced-host.md). Two sides that were both forced go on if their terms happen to lie within 2^26 of each other, about once in 60,000 by arithmetic. A hostile gateway can raise the warning, under its own name.
 
 ## Cost
 
@@ -30,4 +33,4 @@ One event, which needs format 3.
 
 ## Test
 
-`a_history_that_was_given_up_stops_and_is_named_once_it_meets_its_nodes_in_the_forced_one` and `a_node_and_a_gateway_that_stop_for_another_history_are_named_until_the_operator_accepts_that`.
+`a_history_that_was_given_up_stops_and_is_named_once_it_meets_its_nodes_in_the_forced_one`, `one_of_two_forced_histories_stops_once_they_meet` and `a_node_and_a_gateway_that_stop_for_another_history_are_named_until_the_operator_accepts_that`.

@@ -786,7 +786,7 @@ fn one_of_two_forced_histories_stops_once_they_meet() {
 
     cluster.cuts.retain(|&(from, to)| from >= 4 || to >= 4);
     cluster.run_for(LEASE * 2);
-    expect_failure("both go on", || assert!(!cluster.runs(0) || !cluster.runs(2), "both go on"));
+    assert_eq!([0, 2].map(|host| cluster.runs(host)), [0, 2].map(|host| Some(host) != earlier));
 }
 
 /// The copy is current, and looks like a reboot. So the command counts two whole logs of three.
