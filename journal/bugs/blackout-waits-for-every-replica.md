@@ -25,4 +25,3 @@ One who knows that in advance can set `paddock recovery whole-copies accept`.
 
 `waits_for_an_operator_after_a_blackout_from_which_one_node_never_returns`, `after_a_blackout_stamps_that_cannot_be_read_and_differ_wait_for_their_drive_or_for_the_operator`
 and `a_blackout_before_the_first_commit_of_a_replaced_store_waits_for_the_operator_and_loses_nothing`.
-`two_whole_copies_are_read_with_no_operator_after_a_blackout_from_which_the_third_never_returns` is expected to fail.

@@ -15,6 +15,9 @@ A longer memory only moves the limit.
 
 Refusing every key that comes without `Paddock-Seen` would cure it, and would break each program that follows the guide's example. The command line and the drivers all send that header.
 
+3b85d870 tried the narrowest such refusal: an unknown key without that header, once the state has forgotten any command. On three real nodes, after 4,200 commands and a minute, it refused the late repeat.
+It refused a new request too, as it must by the argument above. So a program that follows the guide would work for some weeks, and then fail for good. It was taken out again.
+
 ## Test
 
 `a_late_repeat_that_does_not_name_its_first_position_is_not_applied_again` is expected to fail.

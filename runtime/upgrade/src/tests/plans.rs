@@ -155,8 +155,9 @@ fn the_last_of_three_nodes_cannot_switch_if_one_is_dead_and_one_switched_before_
     for (without, expected) in [(&["n3"][..], "needs the data of n2"), (&["n2", "n3"], "no majority")] {
         let mut last = cluster.summaries(without).remove(0);
         last.watermark.boot = early.state.epoch().next();
-        let refusal = Plan::find(&[last], early.state.settings().cluster, &folder).err().unwrap();
-        assert!(refusal.to_string().contains(expected), "{refusal}");
+        let refusal =
+            Plan::find(&[last], early.state.settings().cluster, &folder).err().map(|it| it.to_string());
+        paddock_known_issue::expect_failure(expected, || assert_eq!(refusal, None));
     }
 }
 
