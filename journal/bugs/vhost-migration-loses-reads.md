@@ -71,7 +71,7 @@ If the gateway dies in the middle of a message, an intact guest can be refused. 
 
 A review of the proof named two more holes, which a third fix has closed:
 
-- The same process's disks over NBD were served. Now all connections of a process share one record, and its requests fail while any device refuses the guest. They must not wait, since QEMU finishes them before a reset.
+- The same process's disks over NBD were served. Now all connections of a process share one record, and its requests fail while any device refuses the guest. The host notes that too, since after a gateway's restart NBD can reconnect before the device does. The requests must not wait, since QEMU finishes them before a reset.
 - A request in one device's queue was started before a later device had shown its flag. Now the rings of a QEMU with `-incoming` first run when it heeds the announcement that follows each start. It does that in its main loop, and so after it has started all devices.
   Waiting for the other devices themselves was rejected, since a guest need not use them all.
 
@@ -81,11 +81,11 @@ An independent test of the clients restarted the destination's gateway before th
 A flag now counts as a hypervisor's own only if its host has noted setting one there. The note lies among those of admissions. Without it, as for a hypervisor that the gateway cannot see, an intact guest must be reset at its source too.
 A hash of the hypervisor in the flag was rejected, since only five bits are free.
 
-**What remains.** The guest runs with its wrong memory, and can write that to a disk that it reaches over TCP, through the kernel or at another gateway. A restarted gateway cannot see the flag before the device has reconnected, and until then sees just a VM that has only NBD. With both processes dead, no process of Paddock takes any step at the source,
+**What remains.** The guest runs with its wrong memory, and can write that to a disk that it reaches over TCP, through the kernel or at another gateway. Such a client is this guest in one run, and a sound VM beside it in another. Over TCP and through the kernel, every process gets the same messages in both. A second gateway on the same host could be told the process, which was not built. With both processes dead, no process of Paddock takes any step at the source,
 so the stream that QEMU sends can differ only by what they wrote beforehand. Holding each read back until its mark is collected [was tried](#what-remains), and freezes every migrating guest.
 
 **Tests.** With QEMU, `a_guest_whose_socket_closes_during_its_migration_is_served_only_at_its_source`, `a_guest_whose_keeper_is_killed_after_its_gateway_is_served_only_at_its_source`
-and `a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset`, with the three tests after it. `a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed` is expected to fail.
+and `a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset`, with the five tests after it, of which the third is expected to fail. `a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed` is expected to fail.
 
 ## Check of the proof
 

@@ -133,7 +133,7 @@ impl ClientContext<'_> {
         self.usage.in_flight_bytes += memory_bytes;
         self.worker.poll_until = self.worker.poll_until.max(self.disk.rhythm.begin(self.now));
         // A request that waited instead would hold up the guest's reset, or land after it.
-        if self.usage.guest.is_denied() {
+        if self.usage.guest.is_suspect() {
             return self.core.deny(client, ticket as u64);
         }
         if io.writes() {

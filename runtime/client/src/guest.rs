@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use tokio::sync::watch;
 
@@ -16,13 +16,16 @@ pub struct Guest {
     process: Option<Process>,
     has_written: AtomicBool,
     has_begun_to_leave: AtomicBool,
-    /// The host's notes have yet to say that.
+    /// It has been denied, and has not been seen to reset a device since. Its requests fail meanwhile.
+    is_suspect: AtomicBool,
+    /// The host's notes have yet to say one of those two.
     is_note_due: AtomicBool,
+    recalled: OnceLock<()>,
     /// How many [`Denial`]s there are.
     denials: AtomicUsize,
 }
 
-/// While it lasts, every request of its guest fails, because that may have wrong memory.
+/// While it lasts, no device serves its guest, because that may have wrong memory.
 pub struct Denial(Arc<Guest>);
 
 impl Guest {
@@ -43,7 +46,7 @@ impl Guest {
     /// Says that the guest runs in this process, and is being migrated from it. The host's next gateway will know that too.
     pub fn begin_to_leave(&self) {
         self.has_begun_to_leave.store(true, Ordering::Relaxed);
-        self.is_note_due.store(true, Ordering::Relaxed);
+        self.is_note_due.store(true, Ordering::Release);
     }
 
     pub fn has_begun_to_leave(&self) -> bool {
@@ -51,19 +54,43 @@ impl Guest {
     }
 
     pub(crate) fn recall(&self, notes: &Notes) {
-        self.has_begun_to_leave
-            .fetch_or(self.process.is_some_and(|it| notes.has_run_in(it)), Ordering::Relaxed);
+        let Some(process) = self.process else { return };
+        // Later, this is ahead of the notes.
+        self.recalled.get_or_init(|| {
+            self.has_begun_to_leave.store(notes.all().has_run_in(process), Ordering::Relaxed);
+            self.is_suspect.store(notes.all().is_denied(process), Ordering::Release);
+        });
     }
 
     pub(crate) fn update(&self, notes: &watch::Sender<Notes>) {
-        if let Some(process) = self.process.filter(|_| self.is_note_due.load(Ordering::Relaxed)) {
-            self.is_note_due.store(false, Ordering::Relaxed);
-            notes.send_modify(|notes| notes.note_run(process));
+        let Some(process) = self.process.filter(|_| self.is_note_due.load(Ordering::Relaxed)) else { return };
+        notes.send_modify(|notes| {
+            self.is_note_due.swap(false, Ordering::Acquire);
+            if self.has_begun_to_leave() {
+                notes.all_mut().note_run(process);
+            }
+            notes.all_mut().note_denial(process, self.is_suspect());
+        });
+    }
+
+    /// Says that the guest has started a device, and that none denies it.
+    pub fn acquit(&self) {
+        self.set_suspect(false);
+    }
+
+    pub(crate) fn is_suspect(&self) -> bool {
+        self.is_suspect.load(Ordering::Acquire) || self.is_denied()
+    }
+
+    fn set_suspect(&self, is_suspect: bool) {
+        if self.is_suspect.swap(is_suspect, Ordering::AcqRel) != is_suspect {
+            self.is_note_due.store(true, Ordering::Release);
         }
     }
 
     pub fn deny(self: &Arc<Self>) -> Denial {
         self.denials.fetch_add(1, Ordering::Release);
+        self.set_suspect(true);
         Denial(Arc::clone(self))
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use paddock_gateway::{AdmissionNotes, Admitted};
 
-use crate::{Key, Process, Time};
+use crate::{Key, Time};
 
 /// A host's own drive may hang while its guests are well.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -44,13 +44,14 @@ impl Notes {
         self.all.get(export, key)
     }
 
-    pub(crate) fn has_run_in(&self, hypervisor: Process) -> bool {
-        self.all.has_run_in(hypervisor)
+    pub(crate) fn all(&self) -> &AdmissionNotes {
+        &self.all
     }
 
-    pub(crate) fn note_run(&mut self, hypervisor: Process) {
-        self.all.note_run(hypervisor);
+    /// For a change that nothing waits for.
+    pub(crate) fn all_mut(&mut self) -> &mut AdmissionNotes {
         self.version += 1;
+        &mut self.all
     }
 
     pub(crate) fn insert(

@@ -129,27 +129,33 @@ fn a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_re
 #[test]
 fn a_guest_that_may_have_wrong_memory_is_denied_its_disk_over_nbd_until_it_is_reset() {
     let rig = cluster();
-    let mut source = Vm::start(&rig, "g1", &DISKS[..1], "");
-    source.reader.keeps_reading();
-    rig.run("disk migrate vm --to g2");
-    let uri = paddock_load::Uri::unix(rig.process("g2").socket, "idle");
-    let options = format!("-S -incoming unix:migration -drive if=none,id=other,format=raw,file={uri}");
-    let mut destination = Vm::start(&rig, "g2", &DISKS[..1], &options);
-    source.reader.begin_migration();
-    source.reader.keeps_reading();
-    rig.kill(&["keeper", "g1"]).unwrap();
-    assert_is_refused_on_arrival(&rig, &mut source, &mut destination);
-    let mut beside = crate::tokens::open(&rig.issue("idle --host g2 --read-only")).unwrap();
-    let mut write_lands = |vm: &mut Vm| {
-        let command = json!({ "command-line": r#"qemu-io other "write -q -P 1 0 4k""# });
-        vm.reader.monitor.ask("human-monitor-command", &command);
-        beside.read(0, 1).unwrap() == [1]
-    };
+    let mut destination = refused_beside_a_disk_over_nbd(&rig, "g2");
 
-    assert!(!write_lands(&mut destination), "the guest has written with wrong memory");
+    assert!(!has_written_over_nbd(&rig, &mut destination, "g2"), "the guest has written with wrong memory");
 
     destination.reader.tell("system_reset");
-    until("the guest may write", || write_lands(&mut destination));
+    until("the guest may write", || has_written_over_nbd(&rig, &mut destination, "g2"));
+}
+
+#[test]
+fn a_guest_that_was_denied_writes_nothing_over_nbd_after_its_gateway_s_restart() {
+    let rig = cluster();
+    let mut destination = refused_beside_a_disk_over_nbd(&rig, "g2");
+    rig.stop(&["g2"]).unwrap();
+    fs::remove_file(rig.vhost_socket("g2", "vm")).unwrap();
+    rig.start(&["g2"]).unwrap();
+
+    assert!(!has_written_over_nbd(&rig, &mut destination, "g2"), "the guest has written with wrong memory");
+}
+
+#[test]
+fn a_guest_that_may_have_wrong_memory_writes_nothing_at_another_gateway() {
+    let rig = cluster();
+    let mut destination = refused_beside_a_disk_over_nbd(&rig, "n1");
+
+    let has_written = has_written_over_nbd(&rig, &mut destination, "n1");
+
+    expect_failure("has written", || assert!(!has_written, "the guest has written with wrong memory"));
 }
 
 #[test]
@@ -306,6 +312,31 @@ fn assert_is_refused_on_arrival(rig: &Rig, source: &mut Vm, destination: &mut Vm
     until("the guest is refused or served", || is_refused() || destination.reader.reads() > reads);
     rig.run("disk info vm");
     assert!(destination.reader.reads() <= reads, "the guest is served with wrong memory");
+}
+
+/// The destination of a migration whose socket has closed. It has the idle disk at this gateway.
+fn refused_beside_a_disk_over_nbd(rig: &Rig, gateway: &str) -> Vm {
+    let mut source = Vm::start(rig, "g1", &DISKS[..1], "");
+    source.reader.keeps_reading();
+    rig.run("disk migrate vm --to g2");
+    let options = format!(
+        "-S -incoming unix:migration \
+         -drive if=none,id=other,driver=nbd,server.type=unix,server.path={},export=idle,reconnect-delay=120",
+        rig.process(gateway).socket.display()
+    );
+    let mut destination = Vm::start(rig, "g2", &DISKS[..1], &options);
+    source.reader.begin_migration();
+    source.reader.keeps_reading();
+    rig.kill(&["keeper", "g1"]).unwrap();
+    assert_is_refused_on_arrival(rig, &mut source, &mut destination);
+    destination
+}
+
+fn has_written_over_nbd(rig: &Rig, vm: &mut Vm, gateway: &str) -> bool {
+    let command = json!({ "command-line": r#"qemu-io other "write -q -P 1 0 4k""# });
+    vm.reader.monitor.ask("human-monitor-command", &command);
+    let beside = rig.issue(&format!("idle --host {gateway} --read-only"));
+    crate::tokens::open(&beside).unwrap().read(0, 1).unwrap() == [1]
 }
 
 fn cluster() -> Rig {

@@ -55,6 +55,9 @@ impl Past {
 impl AdmissionNotes {
     /// Only the latest entries of the log can be given up, so the oldest note makes way.
     const MAX: usize = 8192;
+    /// What the host knows of a hypervisor itself is kept under names that no export has.
+    const RUN: &str = "";
+    const DENIAL: &str = "!";
 
     pub fn get(&self, export: &str, key: Key) -> Option<Admitted> {
         self.0.iter().find(|(other, name, _)| *other == key && name == export).map(|&(.., admitted)| admitted)
@@ -67,16 +70,32 @@ impl AdmissionNotes {
 
     /// Whether this host has served a running guest in that hypervisor, as far as it has [noted](Self::note_run).
     pub fn has_run_in(&self, hypervisor: Process) -> bool {
-        self.get("", Key::Vm(hypervisor)).is_some()
+        self.get(Self::RUN, Key::Vm(hypervisor)).is_some()
     }
 
-    /// That is kept as an admission under a name which no export has.
     pub fn note_run(&mut self, hypervisor: Process) {
         self.insert(
-            "",
+            Self::RUN,
             Key::Vm(hypervisor),
             Admitted { target: (DiskId(0), None), at: Generation::default() },
         );
+    }
+
+    /// Whether the hypervisor's guest was last [noted](Self::note_denial) as one that may have wrong memory.
+    pub fn is_denied(&self, hypervisor: Process) -> bool {
+        self.changes_of_denial(hypervisor) % 2 == 1
+    }
+
+    /// The note counts its changes in place of a generation, so that the later of two shows.
+    pub fn note_denial(&mut self, hypervisor: Process, is_denied: bool) {
+        if self.is_denied(hypervisor) != is_denied {
+            let at = Generation(self.changes_of_denial(hypervisor) + 1);
+            self.insert(Self::DENIAL, Key::Vm(hypervisor), Admitted { target: (DiskId(0), None), at });
+        }
+    }
+
+    fn changes_of_denial(&self, hypervisor: Process) -> u64 {
+        self.get(Self::DENIAL, Key::Vm(hypervisor)).map_or(0, |it| it.at.0)
     }
 
     /// Takes in those of the other notes that are the later ones.

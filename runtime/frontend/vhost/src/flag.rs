@@ -82,6 +82,9 @@ impl Flag {
             write(device, address, HAS_ARRIVED);
         }
         self.denial = self.was_brought(device).then(|| self.guest.deny());
+        if address(device).is_some() && !self.is_refused_anywhere() {
+            self.guest.acquit();
+        }
         self.denial.is_some()
     }
 
