@@ -49,7 +49,7 @@ Now a hypervisor with `-incoming` gets a disk that a guest has lost only as a mi
 - A token's client on vhost-user-blk counts as closed if it had stopped its device. Otherwise each removal of such a token would be a loss.
 
 An independent test of this fix restored a saved VM as the standby beside its successor, and another that had been the destination of a cancelled migration. A migration without `--from` now heeds the noted losses too, and a standby's loss is noted.
-`-loadvm` now counts like `-incoming`. Proxmox's `-loadstate` does not, since Proxmox saves only the VM that it knows.
+`-loadvm` and Proxmox's `-loadstate` now count like `-incoming`.
 That test also killed a QEMU with a token. The token's removal then counted as a loss, and a replaced guest could arrive as that token's awaited client. The end of a listed program now closes its token's use.
 
 | Other cure | Why not |
@@ -81,7 +81,7 @@ Losses from before format 3 count only while their revocations do.
 
 ## Test
 
-*cluster* `returning_guests.rs`, whose last three tests are expected to fail, like *sim* `a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free`.
+*cluster* `returning_guests.rs`, whose last four tests are expected to fail, like *sim* `a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free`.
 Also in `ownership.rs`, the tests from `a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run` to `a_renamed_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run`, and the last case of the Proxmox plugin's `vms.t`.
 
 ## Check of the proof

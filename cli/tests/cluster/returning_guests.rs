@@ -112,7 +112,9 @@ fn a_guest_that_was_saved_at_the_destination_of_a_cancelled_migration_is_not_res
     drop(source);
     await_release(&rig);
     refusal_of_arrival(&uri(&rig, "g2", "vm"));
-    assert!(!Script::start("", &["-loadvm"]).opens(&rig, "g2", "vm"));
+    for option in ["-loadvm", "-loadstate"] {
+        assert!(!Script::start("", &[option]).opens(&rig, "g2", "vm"), "{option}");
+    }
 }
 
 #[test]
@@ -230,4 +232,20 @@ fn a_replaced_guest_in_an_unlisted_program_stays_out_after_a_forced_readmission(
 
     let reconnection = Client::open(&Uri::unix(rig.process("g1").socket, "vm"), WAIT_TIMEOUT);
     expect_failure("was let in", || assert!(reconnection.is_err(), "the guest was let in"));
+}
+
+/// The cluster sees the same if the guest was saved at the destination.
+#[test]
+fn a_source_that_was_left_behind_and_saved_is_not_restored() {
+    let rig = cluster();
+    let (source, destination) = migrate(&rig, "vm");
+    drop(source);
+    until("the source's end is known", || rig.attempt("disk migrate vm --to n1").status.success());
+    rig.run("disk migrate vm --cancel");
+    drop(destination);
+    await_release(&rig);
+
+    let restore = run_qemu(&uri(&rig, "g2", "vm"), INCOMING);
+
+    expect_failure("was let in", || assert!(restore.is_err(), "the guest was let in"));
 }

@@ -87,7 +87,7 @@ pub fn arguments_of(Process { pid, .. }: Process) -> io::Result<Vec<String>> {
 
 /// Whether the process is a QEMU that was started to receive a running guest. True in case of doubt.
 pub(crate) fn is_incoming(process: Process) -> bool {
-    const OPTIONS: [&str; 4] = ["-incoming", "--incoming", "-loadvm", "--loadvm"];
+    const OPTIONS: [&str; 5] = ["-incoming", "--incoming", "-loadvm", "--loadvm", "-loadstate"];
     !arguments_of(process).is_ok_and(|all| all.iter().all(|it| !OPTIONS.contains(&it.as_str())))
 }
 
