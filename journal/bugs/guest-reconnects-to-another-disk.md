@@ -29,6 +29,9 @@ Asking the first host would not help then, and `force-quorum` is used just when 
 
 The same holds at the first host if it has lost the note. That takes a drive there that fails, is full or hangs before the gateway ends. For a client on another machine, a power cut before the sync does it too.
 
+Refusing in both runs was tried in 7c691dbd: no name or process without a note got a disk whose name was older than the era. It cured the expected failure, but 8 of the 24 other stories of given-up changes failed, since no new VM could open an old disk.
+A name has no start time, and only an operator could end that refusal, who knows no more than the cluster. The trial did not exempt processes by their start, which would spare new VMs but still refuse a running one any further disk.
+
 ## Test
 
 *sim* `a_guest_does_not_reconnect_to_another_disk_if_a_swap_of_their_names_was_given_up`, and *cluster* `a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has_given_its_disk_s_name` and the test after it, which undoes a removal and a creation.

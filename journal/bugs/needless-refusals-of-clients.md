@@ -13,6 +13,8 @@ Independent tests of the clients and drivers found the first two, and a review o
 | QEMU fails requests once its `reconnect-delay` is over, and old releases of libvirt and Proxmox give it none. | No process of Paddock has the socket then. A keeper for NBD would have to hand a half-read request to the next gateway, which was not tried. | `a_request_waits_for_its_gateway_although_qemu_s_reconnect_delay_is_over` |
 | Without a keeper, QEMU can abort if its gateway is killed as it turns the log on. | The keeper is the cure, since only another process can keep the socket open. | None. It was seen once in 24 kills. A test that killed a paused gateway with the migration's first message unread did not show it. |
 | A hypervisor on vhost-user-blk is not told why it is refused. | The protocol has no message for that. Over NBD the gateway sends the reason, which libnbd's tools do not print. | `a_hypervisor_that_is_refused_its_disk_is_told_which_gateway_has_it` |
+| A host with 64 absent names admits no new one. | That bounds what a hostile gateway can add to the state. [A plain `readmit` ends it](readmission-lets-a-replaced-guest-in.md). | `a_host_with_64_revoked_names_admits_a_new_one_without_an_operator` |
+| A client that goes unseen keeps its disk. | It looks like an idle VM, which is promised its disk. | `a_disk_is_free_although_its_client_has_gone_unseen` |
 
 Four more have files of their own: [a name that moves](name-that-moves-revokes-itself.md), [a successor that is hung up on](successor-is-hung-up-on.md), [an ended guest that moves its disk](ended-guest-s-switch-over-is-not-withdrawn.md) and [a paused VM's migration](vhost-migration-loses-reads.md#attack).
 
@@ -24,6 +26,4 @@ Four more have files of their own: [a name that moves](name-that-moves-revokes-i
 | After a named destination was killed, another try needs `--cancel` or the end of the hold. | A name is promised to keep its place unless it sends `NBD_CMD_DISC`. The guest may run there, behind a broken network. |
 | An epoch waits while a gateway fetches the catalogue for an NBD list. | It waits for the transfer alone, and for no fault or timer. The names of 40,000 disks are about a mebibyte, so the wait should be short. It was not measured. |
 | QEMU from 10.1 on fails a migration whose socket has closed. | The guest then stays at its source with its right memory. That release was not run. |
-| A host with 64 absent names admits no new one. | That bounds what a hostile gateway can add to the state, and [a plain `readmit` now ends it](readmission-lets-a-replaced-guest-in.md). |
-| A client that goes unseen keeps its disk. | It looks like an idle VM, which is promised its disk. It is listed among the waits. |
 | Without `CAP_SYS_RESOURCE`, a mapped disk may hang when memory runs out. | The package grants it, and the guide requires it elsewhere. Linux has no other way to exempt a process from waiting for its own writes. It was never seen. |

@@ -56,6 +56,9 @@ impl History {
         let mut cluster = Cluster::founded_with(settings, nodes, rng.usize(3..=nodes));
         cluster.hello("g1", 1);
         cluster.hello("g2", 1);
+        if seed % 2 == 1 {
+            cluster.order(Event::WatchLosses).unwrap();
+        }
         Self { cluster, rng, accepted: BTreeSet::new(), old_stores: BTreeMap::new() }
     }
 

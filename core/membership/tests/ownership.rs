@@ -129,6 +129,21 @@ fn a_host_with_64_revoked_names_admits_new_names_once_it_is_readmitted_and_none_
 }
 
 #[test]
+fn a_host_with_64_revoked_names_admits_a_new_one_without_an_operator() {
+    let (mut cluster, _, [host, ..]) = running_guest();
+    cluster.close(host).unwrap();
+    for number in 0..64 {
+        cluster.connect(host, name(number)).unwrap();
+        cluster.order(cluster.step(host, name(number), Step::Lapse)).unwrap();
+        roll_back(&mut cluster).unwrap();
+    }
+
+    let is_admitted = cluster.connect(host, name(64)).is_ok();
+
+    paddock_known_issue::expect_failure("is refused", || assert!(is_admitted, "the name is refused"));
+}
+
+#[test]
 fn a_token_keeps_its_disk_whatever_its_client_and_its_gateway_do_until_it_is_removed() {
     let (mut cluster, _, [first, second, _]) = running_guest();
     assert!(matches!(issue(&mut cluster, first, Role::Writer, ""), Err(Refusal::InUse { .. })));

@@ -809,6 +809,19 @@ fn a_relay_that_is_not_recognised_frees_its_guest_s_disk_when_it_ends_and_its_su
     expect_failure("was let in", || assert!(second_relay.is_err(), "the replaced guest was let in"));
 }
 
+#[test]
+fn a_disk_is_free_although_its_client_has_gone_unseen() {
+    let (mut cluster, gone, block) = monday_over_tcp();
+    cluster.stop(gone.gateway, Ending::Kill);
+    cluster.end_process(gone);
+    cluster.launch(gone.gateway);
+    cluster.run_for(cluster.state().settings().hold * 2);
+
+    let next = cluster.try_open(cluster.gateway(2), block);
+
+    expect_failure("Held", || _ = next.unwrap());
+}
+
 /// A client over TCP that has ended unseen looks just like one that is idle.
 #[test]
 fn a_disk_stays_held_for_a_client_that_has_gone_unseen_until_it_is_taken_over() {
