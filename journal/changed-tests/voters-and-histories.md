@@ -8,5 +8,5 @@
 | `a_cold_start_without_one_zone_needs_no_operator_from_six_nodes_up`, `a_voter_that_has_missed_a_change_of_voters_recovers_with_the_new_ones`, `either_of_two_zones_resumes_even_after_a_long_reboot_from_six_nodes_up`, `a_voter_that_forgot_a_forced_replacement_with_its_drive_does_not_help_to_elect_the_first_host`, `an_old_drive_and_a_replaced_host_cannot_tell_that_from_the_loss_of_a_zone_that_six_voters_must_survive` | They forbade the cost of [waiting a lease for silent nodes](../bugs/two-old-voters-undo-events.md#cost), so **their limits are looser** by just those 4.5 s. Faults and assertions are unchanged. |
 | `a_reverted_node_stops_although_the_voters_restart_before_they_have_logged_what_they_heard` | The same: after the voters' loss of power it allows two leases, and not one. The voters grant no lease meanwhile. After a kill the limit is unchanged. |
 | `two_whole_copies_are_read_with_no_operator_after_a_blackout_from_which_the_third_never_returns` | It was a duplicate of `two_whole_copies_are_read_after_a_blackout_from_which_the_third_does_not_return`. |
-| `a_paused_leader_cannot_commit_on_an_acknowledgement_that_an_old_drive_has_forgotten` | With the longer wait it passed, but missed its mutant. It now also plays each moment a lease later. |
+| The mutant `survey_needs_no_second_round` | The wait of a lease hid it, also when its story played each moment a lease later. So it shortens that wait to the former 0.5 s, and the story is unchanged. |
 | `one_of_two_forced_histories_stops_once_they_meet` | It was an expected failure, and now demands that just the side with the lower term stops. |
