@@ -30,4 +30,10 @@ If `force-quorum` gives the removal up, the drives are set aside as after any de
 
 ## Test
 
-`a_removed_snapshot_frees_just_the_blocks_that_both_branches_have_overwritten`, and the two other stories in its file.
+`a_removed_snapshot_frees_just_the_blocks_that_both_branches_have_overwritten`, and the other stories in its file.
+
+## Attack
+
+An independent test lost flushed data with the first version, on all three drives. It removed `b` while a sweep's read waited for a slow drive. The hidden layer was then coalesced with the disk's, under its own id, and the sweep deleted the disk's new blocks.
+A sweep gave its object up only at a new epoch, and a removal begins none. It now also does so at a new revision of the disk, which every coalesce and deletion makes. Our 1,600 seeds had missed this.
+`no_block_is_freed_by_what_a_drive_began_to_read_before_the_other_branch_was_removed` fails without that.

@@ -44,7 +44,8 @@ struct Hidden {
 struct Reading {
     object: ObjectId,
     digests: Digest,
-    epoch: Epoch,
+    /// See [`basis`].
+    basis: (Epoch, Option<Position>),
     unread_branches: Vec<Vec<LayerId>>,
     /// The hidden versions that every branch so far has overwritten. `None` until they have been read.
     overwritten: Option<Vec<(u16, Version)>>,
@@ -98,14 +99,14 @@ impl Trimmer {
         let last = due.map(|(object, _)| object).or(objects.last().copied());
         self.sweep.extend(last.and_then(after).filter(|next| next.layer == from.layer));
         if let Some((object, digests)) = due {
-            let epoch = cx.view.epoch();
+            let basis = basis(cx, object.layer);
             self.reading =
-                Some(Reading { object, digests, epoch, unread_branches: branches, overwritten: None });
+                Some(Reading { object, digests, basis, unread_branches: branches, overwritten: None });
             cx.submit(Job::Trim, read_one_layer(object, BlockRange::OBJECT, false));
         }
     }
 
-    /// If the read has failed, or an epoch has begun, the object is left to the next sweep.
+    /// If the read has failed, or its basis has changed, the object is left to the next sweep.
     pub(crate) fn store_done(
         &mut self,
         cx: &mut Context<impl BlockStore>,
@@ -114,7 +115,7 @@ impl Trimmer {
     ) {
         let mut reading = self.reading.take().expect("only one read is outstanding");
         let Ok(Done::Blocks(found)) = result else { return };
-        if !is_serving || reading.epoch != cx.view.epoch() {
+        if !is_serving || reading.basis != basis(cx, reading.object.layer) {
             return;
         }
         let (object @ ObjectId { slot, layer, index }, found) =
@@ -147,6 +148,12 @@ impl Trimmer {
             }
         }
     }
+}
+
+/// What must not change between the first read and the deletion: the epoch, and the revision of the layer's disk. After a
+/// coalesce, the hidden layer's id also names the blocks of a branch.
+fn basis(cx: &Context<impl BlockStore>, layer: LayerId) -> (Epoch, Option<Position>) {
+    (cx.view.epoch(), cx.view.disk_of_layer(layer).map(|disk| disk.history.revision))
 }
 
 /// Whether no drive has to hear all of the slot's writes from this one. A resync compares one layer at a time, so it could

@@ -1,12 +1,14 @@
 //! A removed snapshot on which two layers lie, after a roll-back to it (coalescing rule).
 
+use std::time::Duration;
+
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim};
 use paddock_types::LayerId;
 
 use crate::layers::{finish_transfers, remove_snapshot, take_snapshot};
 use crate::ownership::order;
-use crate::{minutes, monday};
+use crate::{MOMENT, minutes, monday};
 
 /// Four blocks say "monday" in the snapshot `a`, whose layer is returned. `b` has overwritten the first two. The disk
 /// was then rolled back to `a`, and has overwritten the first and third.
@@ -98,4 +100,34 @@ fn no_block_of_such_a_snapshot_is_freed_while_a_replica_has_yet_to_be_filled() {
     cluster.start(absent);
 
     assert_layer_has(&mut cluster, layer, block, ["", "monday", "monday", "monday"]);
+}
+
+/// The coalesced layer has the hidden one's id, and the disk's present data.
+#[test]
+fn no_block_is_freed_by_what_a_drive_began_to_read_before_the_other_branch_was_removed() {
+    // A sweep comes every five seconds.
+    for seconds in 0..5 {
+        let (mut cluster, guest, block, _) = two_branches("");
+        remove_snapshot(&mut cluster, block, "a");
+        cluster.run_for(minutes(1) / 2 + Duration::from_secs(seconds));
+        cluster.write(guest, block.plus(1), "sunday");
+        cluster.run_for(Duration::from_millis(10));
+        let replicas = cluster.replicas(block);
+        for node in replicas {
+            cluster.hang_drive(node);
+        }
+        // A sweep's read waits until this write is durable.
+        let write = cluster.begin_write(guest, block.plus(3), "sunday");
+        cluster.run_for(Duration::from_millis(1500));
+
+        remove_snapshot(&mut cluster, block, "b");
+        cluster.run_for(MOMENT);
+        for node in replicas {
+            cluster.resume(node);
+        }
+        cluster.finish(write).unwrap();
+        cluster.run_for(MOMENT);
+
+        assert_eq!(read_all(&mut cluster, guest, block), ["friday", "sunday", "friday", "sunday"]);
+    }
 }
