@@ -22,8 +22,6 @@ A review of the documents and the journal listed these as suspected bugs. We jud
 
 ## Answers to the operator
 
-**`maintenance begin` approves a wave in which some slots can have no stand-in.** It promises to count them, and to take no stand-in that is over 85% full. Such a wave is safe to stop. After one more failure those slots have one replica, and then no write may be acknowledged.
-
 **A node lists at most 64 lost blocks.** Status then still shows `BLOCKS_LOST`, `wait` fails, and `scrub` says "or more". The others [are named](lost-blocks-beyond-the-list-are-forgotten.md) as the first are mended, so each is named before the cluster counts as sound.
 
 **`paddock audit` fails if no running node has some entries.** It prints the rest, and no node gives another log. The entries show again when a node that has them runs. An outage may cost time.

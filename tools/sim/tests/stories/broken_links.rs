@@ -241,3 +241,24 @@ fn such_a_node_keeps_its_slots_for_the_grace_period_under_a_new_leader_too() {
     assert!(!cluster.comes_within(minutes(1), is_moving), "its slot moves within the grace period");
     assert!(cluster.comes_within(minutes(4), is_moving), "a node that never catches up is not replaced");
 }
+
+#[test]
+fn such_a_node_keeps_its_slots_for_as_long_as_no_absence_outlasts_the_grace_period() {
+    let (mut cluster, node, block) = flapping_network();
+    let moves = cluster.comes_within(minutes(5), |cluster| !cluster.replicas(block).contains(&node));
+    expect_failure("its slot moves", || assert!(!moves, "its slot moves"));
+}
+
+#[test]
+fn a_broken_link_among_many_nodes_is_named_as_soon_as_one_among_few() {
+    let mut cluster = Sim::new().nodes(30).zones(3).start();
+    let nodes = cluster.nodes();
+    for pair in nodes.chunks(2) {
+        cut(&mut cluster, &pair[..1], &pair[1..]);
+    }
+    cluster.run_for(cluster.lease() * 3);
+
+    let named = blamed(&mut cluster, nodes[0]).len();
+    assert!(named > 0);
+    expect_failure("a link is missed", || assert_eq!(named, nodes.len(), "a link is missed"));
+}

@@ -92,3 +92,20 @@ fn a_disk_gets_no_new_burst_at_another_gateway() {
     let took = cluster.age() - spent_at;
     expect_failure("it has a new burst", || assert!(took > minutes(1) / 2, "it has a new burst"));
 }
+
+#[test]
+fn one_more_failure_stalls_no_guest_in_an_approved_wave_with_no_zone_to_spare() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(3));
+    let [rebooting, failing, _] = cluster.replicas(block);
+    let nodes = vec![cluster.id(rebooting)];
+    cluster.command(Command::BeginMaintenance { nodes, lasts: minutes(60), grace: None, renews: false });
+    cluster.wait_until(|cluster| cluster.member(rebooting).maintenance.is_some());
+    cluster.stop(rebooting, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+
+    cluster.intercept(Traffic::Io, &[guest.gateway], &[failing]);
+    let write = cluster.begin_write(guest, block, "friday");
+
+    let stalls = cluster.stalls(write);
+    expect_failure("the write waits", || assert!(!stalls, "the write waits"));
+}
