@@ -42,7 +42,7 @@ An independent check of this proof found three cases that it did not cover, and 
   To wait for good would make one dead node need `force-quorum` after each blackout.
 - **Damage to the last write of two logs** passed for tearing. A voter now follows each write with a *seal*, which repeats its claim, before it acknowledges anything. A file that is short of its seal owes entries, as any damaged one does.
   A seal right behind the frame was not built, since one bad sector would take both, and padding each write to a page would compact the log every few hundred entries. So it lies in the spare file, which is idle between snapshots.
-  A drive that loses both is an old drive.
+  A drive that loses both is an old drive. An independent review found that a scrub's repair dropped the seal, and it no longer does: `a_scrub_s_repair_keeps_the_seal`.
 - **The writes that followed entries which `force-quorum` gave up** lay on drives that were set aside, where nothing could read them. `paddock inspect --export-lost` now writes each lost layer to a sparse file, also from copies of the drives.
   So `accept-loss` need wait only for those copies. A store knows no names or parents, so the operator must tell which disk a file was. An independent test found that the first version left out the writes after a lost growth, and opened each `--device` once for every folder.
   Both are mended, and the command fails if a drive that is set aside is missing: `a_write_after_a_growth_that_was_given_up_is_exported_also_from_a_store_that_lies_apart`.
