@@ -1,6 +1,6 @@
 # Which open losses have a proof that holds
 
-*9 January 2027, at b3e80173.* A loss or a wrong answer may stay open only after a real attempt has failed, or with a proof: two runs that no surviving process or drive can tell apart.
+*9 January 2027, at bad64f6f.* A loss or a wrong answer may stay open only after a real attempt has failed, or with a proof: two runs that no surviving process or drive can tell apart.
 An independent review checked each variant of [those known issues](../docs/known-issues.md#lost-data-and-wrong-answers). Its verdicts are model-labelled, and come from reading the arguments and some of the tests and code. Nothing was run.
 
 A pair of runs shows only that Paddock cannot both be right and go on in each. It does not show that refusing both is too dear.
@@ -9,23 +9,27 @@ A pair of runs shows only that Paddock cannot both be right and go on in each. I
 
 | Bug | Covered | Neither a proof nor an attempt |
 | --- | --- | --- |
-| [Both drives lose a write](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The loss, since no copy is left. | Older data or zeroes with no error after `accept-loss`. A given-up drive that returns with the write. |
-| [Both go back unnoticed](bugs/both-drives-lose-a-write.md) | A gateway that is dead or cut off. Three drives after a plain close, by the attempt c952937e. | Over 48 writes at a parting. A take-over from a gateway that runs and is connected. |
+| [Both drives lose a write](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The loss, since no copy is left. The silence after `accept-loss`, by the attempts ae4978eb and ca8a06bb. That command promises not to use a given-up drive that returns. | |
+| [Both go back unnoticed](bugs/both-drives-lose-a-write.md) | A gateway that is dead, cut off or taken over. Three drives after a plain close, by c952937e, and over 48 writes, by 8e4a3e68. | A token's removal just after a close. A disk whose room for floors is used up by ones that were met. |
 | [A revert with the memory](bugs/reverted-host-serves-older-data.md) | All: a pause that stops the same clocks looks the same. | |
-| [Two old voters](bugs/two-old-voters-undo-events.md) | All that remember the entry are silent for a lease. | A node that the old logs call out, and that answers after 0.5 s. A running gateway that remembers. |
-| [A forced quorum without the current log](bugs/vanished-disk-leaves-no-sign.md) | The entries, also for `upgrade --without`. Lost layers can be exported. | Writes after a lost growth, which the drives still have. |
-| [A name reaches another disk](bugs/guest-reconnects-to-another-disk.md) | A named client whose first host is dead, cut off or without its note. | A first host that answers. A local process whose note is lost, since its start time would tell. |
-| [A second cluster](bugs/unreached-voters-elect-a-replaced-host.md) | Sides that are apart. Six voters also have the attempt 19f038cb. | Two forced sides that have met. |
+| [Two old voters](bugs/two-old-voters-undo-events.md) | All: whatever remembers the entry is silent for a lease, or is a gateway, which could lie. | |
+| [A forced quorum without the current log](bugs/vanished-disk-leaves-no-sign.md) | The entries, also for `upgrade --without`. The writes that followed can be exported. | |
+| [A name reaches another disk](bugs/guest-reconnects-to-another-disk.md) | A named client whose first host is dead, cut off or without its note. The rest, by the attempt 7c691dbd, which was blunter than a cure need be. | |
+| [A second cluster](bugs/unreached-voters-elect-a-replaced-host.md) | Sides that are apart. Six voters also have the attempt 19f038cb. | Two forced sides that have met, if their terms happen to be close. |
 | [An unknown proxy](bugs/unseen-proxy-passes-for-its-guests.md) | All. A listener with an abstract name is outside the proof, but within the attempt e3bc8b58. | |
-| [A replaced VM in a new process](bugs/replaced-guest-migrates-back-in.md) | The five pairs. | Proxmox's `-loadstate`, which the arguments show. Any load on vhost-user-blk, which the rings show. |
-| [Wrong memory](bugs/vhost-migration-loses-reads.md) | The memory. | Its other disks. NBD after the restart of a gateway that had denied the guest. |
-| [A delayed write](bugs/unanswered-write-lands-after-a-snapshot.md) | All, with the attempt cf3d4ccb. | |
+| [A replaced VM in a new process](bugs/replaced-guest-migrates-back-in.md) | The five pairs. | An arrival under a name or token that is still awaited. A load on vhost-user-blk that only the rings show. Losses from before format 3. |
+| [Wrong memory](bugs/vhost-migration-loses-reads.md) | The memory, and disks over TCP or through the kernel. | A second gateway on the same host. |
+| [A delayed write](bugs/unanswered-write-lands-after-a-snapshot.md) | A proxy, or a client that keeps its socket, with the attempt cf3d4ccb. | Two ways in which a closed client's write passes the probe. |
 | [A rotten orphan](bugs/corrupt-orphan-fails-a-read.md) | The other drive may have acknowledged the write. | The voters have heard that drive since the gateway was fenced. |
-| [An orphan after `accept-loss`](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The reader's host has restarted. | A reader's gateway that still runs. A snapshot that changes. |
-| [Writes after an undone growth](bugs/lost-growth-s-writes-come-back.md) | | A growth that two old voters undo. |
-| [Three copies on one host](bugs/three-copies-on-one-host.md) | Virtual machines. | System containers, which share a kernel and can see that their boot id is a mount. |
+| [An orphan after `accept-loss`](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The reader's host has restarted, or a snapshot changes. A reader that still runs, by ca8a06bb. | |
+| [Three copies on one host](bugs/three-copies-on-one-host.md) | Virtual machines. System containers that be887662 misses, by that attempt. | |
 | [A damaged image](bugs/copies-succeed-with-the-wrong-bytes.md) | All: any bytes are some disk's whole image. | |
 | [A flipped bit](bugs/flipped-bit-reaches-the-guest.md) | All. | |
+
+Most of those attempts cured their case, and were taken out for what they cost a sound cluster. So they show a trade-off, and not that no cure exists.
+The pair for [a clone whose bound an earlier release has lost](bugs/given-up-removal-changes-a-snapshot.md) came too late to be checked.
+
+A first pass, at b3e80173, found gaps in twelve of seventeen entries. It led to several of those attempts, and to cures for two forced sides, a node that is out, `-loadstate`, a restarted gateway's denial and system containers. The review did not read their code.
 
 ## Three other arguments
 
