@@ -249,6 +249,27 @@ fn a_slot_whose_third_drive_fills_up_while_it_runs_gets_a_copy_on_another_after_
 }
 
 #[test]
+fn a_full_drive_stays_up_if_only_other_zones_have_room() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(6).zones(3).grace(minutes(1)));
+    let [small, ..] = cluster.replicas(block);
+    for node in cluster.nodes() {
+        if cluster.member(node).zone == cluster.member(small).zone {
+            cluster.set_capacity(node, SMALL_BYTES);
+            cluster.settle();
+        }
+    }
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    let epoch = cluster.state().epoch();
+
+    cluster.run_for(minutes(2));
+
+    assert!(cluster.health(small).slots.degraded > 0);
+    assert_eq!(cluster.state().epoch(), epoch);
+}
+
+#[test]
 fn a_slot_whose_third_drive_is_too_full_to_catch_up_gets_a_copy_on_another() {
     let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
     let [small, ..] = cluster.replicas(block);
