@@ -31,6 +31,10 @@ A closed socket answers any data with a reset, but a keepalive only with an ackn
 So over TCP, the first write after a snapshot or a drain is held until that byte has been acknowledged. The reply that follows is structured if the client allows that, since the result is not known yet.
 An urgent byte would need no help from the protocol, but a firewall that clears the flag would put it into the stream, so that was not tried.
 
+An independent test passed that probe in two ways. A byte that could not leave the host counted as acknowledged, which was meant only for a closed window. And a write that was held across a second snapshot was not probed again.
+Both are mended, and the test below has only the first. A magic number has four bytes, so a fifth snapshot with no reply in between gets no probe.
+
+With libnbd on the loopback interface, the first write after a snapshot took 43 to 50 ms in 16 trials.
 That write, and the requests behind it, wait for a round trip and for the client's delayed acknowledgement. If the client sends it and closes without waiting, it is dropped. Each request tests one more boolean.
 
 ## What remains

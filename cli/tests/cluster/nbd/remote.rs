@@ -68,7 +68,14 @@ fn a_write_whose_client_closed_before_a_snapshot_does_not_land_after_it_though_t
     drop(guest);
     rig.run("disk snapshot vm second");
 
+    succeed(&mut tool(&format!("tc qdisc add dev to{} root pfifo limit 0", host.guard.0.id())));
     filter("flush chain ip lossy out; add rule ip lossy out tcp flags & fin != 0 drop");
+    until("the gateway has something that it cannot send", || {
+        let sockets = tool(&format!("ss --tcp --no-header src {}", host.gateway)).output().unwrap().stdout;
+        String::from_utf8(sockets).unwrap().split_whitespace().nth(2) != Some("0")
+    });
+    rig.run("disk info vm");
+    succeed(&mut tool(&format!("tc qdisc delete dev to{} root", host.guard.0.id())));
 
     until("the write lands, or its connection ends", || {
         reader.read(0, 1).unwrap() == [2] || rig.metric("g1", CLIENTS) == 1

@@ -106,6 +106,11 @@ impl<P: Protocol> Connection<P> {
         Ok(())
     }
 
+    fn probe_before(&mut self, tag: usize, write: Io) {
+        self.protocol.begin_reply();
+        (self.must_probe, self.held_write, self.input) = (false, Some((tag, write)), Input::Deferred);
+    }
+
     fn decode(&mut self, input: &mut &[u8], context: &mut ClientContext<'_>) -> Result<(), Disconnect> {
         if self.protocol.payload().is_some_and(|it| input.len() >= it.missing_bytes() && !it.is_intact()) {
             return Err(Disconnect::FlippedBit);
@@ -115,9 +120,7 @@ impl<P: Protocol> Connection<P> {
                 Step::Io(tag, io) => {
                     self.payload_awaited_since = None;
                     if self.must_probe && io.writes() {
-                        self.protocol.begin_reply();
-                        (self.must_probe, self.held_write, self.input) =
-                            (false, Some((tag, io)), Input::Deferred);
+                        self.probe_before(tag, io);
                         return Ok(());
                     }
                     context.submit(tag, io);
@@ -149,6 +152,11 @@ impl<P: Protocol> Frontend for Connection<P> {
             return Ok(ReceiveStatus::Soon);
         }
         if let Some((tag, io)) = self.held_write.take() {
+            // A closed socket still acknowledges a byte that it had got before.
+            if self.must_probe {
+                self.probe_before(tag, io);
+                return Ok(ReceiveStatus::Soon);
+            }
             context.submit(tag, io);
         }
         let received = match self.input {

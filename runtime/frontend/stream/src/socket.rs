@@ -133,7 +133,9 @@ impl Socket {
     ///
     /// What the peer has no room for does not count, since it may read again only when its own write has been taken.
     pub(crate) fn is_acknowledged(&self) -> io::Result<bool> {
-        let is_acknowledged = self.queued_bytes(libc::TIOCOUTQ)? == self.queued_bytes(libc::SIOCOUTQNSD)?;
+        let info = self.tcp_info()?;
+        let is_acknowledged =
+            info.tcpi_unacked == 0 && (info.tcpi_notsent_bytes == 0 || info.tcpi_snd_wnd == 0);
         // A reset empties the queue too.
         if is_ready(&self.stream, PollFlags::HUP) {
             Err(ErrorKind::ConnectionReset.into())
@@ -142,12 +144,23 @@ impl Socket {
         }
     }
 
-    #[expect(unsafe_code, reason = "`rustix` has no call for the length of a send queue")]
-    fn queued_bytes(&self, request: libc::Ioctl) -> io::Result<libc::c_int> {
-        let mut bytes = 0;
-        // SAFETY: both requests write one `int`.
-        let result = unsafe { libc::ioctl(self.as_fd().as_raw_fd(), request, &raw mut bytes) };
-        if result == 0 { Ok(bytes) } else { Err(io::Error::last_os_error()) }
+    #[expect(unsafe_code, reason = "`rustix` does not read `TCP_INFO`")]
+    fn tcp_info(&self) -> io::Result<libc::tcp_info> {
+        // SAFETY: it has only integers.
+        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+        let (socket, mut length) =
+            (self.as_fd().as_raw_fd(), size_of_val(&info).try_into().expect("it is small"));
+        // SAFETY: the kernel writes at most `length` bytes.
+        let result = unsafe {
+            libc::getsockopt(
+                socket,
+                libc::IPPROTO_TCP,
+                libc::TCP_INFO,
+                (&raw mut info).cast(),
+                &raw mut length,
+            )
+        };
+        if result == 0 { Ok(info) } else { Err(io::Error::last_os_error()) }
     }
 
     /// Like [`read`](Self::read), but does not rely on the events so far.
