@@ -51,6 +51,7 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Tests that changed with the probes of links](probes.md)
 - [Proxies and tokens](proxies-and-tokens.md)
 - [Platform tests that were wrong](platform-tests.md)
+- [Two nodes on one address](two-nodes-on-one-address.md)
 - [Tests whose names are gone](renamed-tests.md)
 - [Readers and migrations](readers-and-migrations.md)
 - [Reconciliation](reconciliation.md)

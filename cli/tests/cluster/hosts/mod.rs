@@ -19,6 +19,8 @@ use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread;
 
 use paddock_admin_types::Status;
@@ -227,6 +229,8 @@ fn join_gateway(name: &str) -> String {
 
 /// On a loopback address of its own, so that nobody takes the port before the node does.
 fn free_address() -> SocketAddr {
-    let host = Ipv4Addr::new(127, 0, rand::random_range(1..=255), rand::random_range(1..255));
+    // Two nodes on one address would share a zone.
+    static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| rand::random_range(0x7f00_0100..0x7f00_ff00).into());
+    let host = Ipv4Addr::from_bits(NEXT.fetch_add(1, Ordering::Relaxed));
     TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
 }
