@@ -767,13 +767,27 @@ fn a_history_that_was_given_up_stops_and_is_named_once_it_meets_its_nodes_in_the
 
 #[test]
 fn one_of_two_forced_histories_stops_once_they_meet() {
+    let runs = let_two_forced_histories_meet(1 << 36);
+    assert_eq!(runs, [true, false]);
+}
+
+#[test]
+fn one_of_two_forced_histories_stops_although_their_terms_are_close() {
+    let runs = let_two_forced_histories_meet(1000);
+    expect_failure("both go on", || assert_ne!(runs, [true, true], "both go on"));
+}
+
+/// Returns whether each side still runs, the one with the later term first. The hosts' sessions lie `spacing` apart.
+fn let_two_forced_histories_meet(spacing: u64) -> [bool; 2] {
     let mut cluster = Cluster::of(5, 5);
     cluster.run_for(seconds(1));
     cluster.power_off(cluster.all());
     let copy = cluster.add_copy(4);
     cluster.may_fork = true;
     cluster.cut_off(&[0, 1, copy]);
-    cluster.start(cluster.all());
+    for host in cluster.all() {
+        cluster.start_as(host, Session((host as u64 + 1) * spacing));
+    }
     cluster.run_for(seconds(3));
     for host in [0, 2] {
         cluster.force_quorum(host);
@@ -786,7 +800,7 @@ fn one_of_two_forced_histories_stops_once_they_meet() {
 
     cluster.cuts.retain(|&(from, to)| from >= 4 || to >= 4);
     cluster.run_for(LEASE * 2);
-    assert_eq!([0, 2].map(|host| cluster.runs(host)), [0, 2].map(|host| Some(host) != earlier));
+    [2 - earlier.unwrap(), earlier.unwrap()].map(|host| cluster.runs(host))
 }
 
 /// The copy is current, and looks like a reboot. So the command counts two whole logs of three.
