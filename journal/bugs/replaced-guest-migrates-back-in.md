@@ -81,7 +81,7 @@ Losses from before format 3 count only while their revocations do.
 
 ## Test
 
-*cluster* `returning_guests.rs`, whose last four tests are expected to fail, like *sim* `a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free`.
+*cluster* `returning_guests.rs`, whose last six tests are expected to fail, like *sim* `a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free`.
 Also in `ownership.rs`, the tests from `a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run` to `a_renamed_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run`, and the last case of the Proxmox plugin's `vms.t`.
 
 ## Check of the proof

@@ -5,12 +5,14 @@ use std::io::Write;
 use paddock_admin_types::{Disk, DiskAttachment};
 use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri};
+use serde_json::json;
 
+use crate::guest::monitor::Monitor;
 use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::script::Script;
 use crate::nbd::{listen, small_cluster, tool};
 use crate::ownership::assert_awaits_replaced_guest;
-use crate::rig::{Rig, WAIT_TIMEOUT, until};
+use crate::rig::{Background, Rig, WAIT_TIMEOUT, succeed, until};
 
 const INCOMING: &str = "-incoming defer";
 
@@ -248,4 +250,46 @@ fn a_source_that_was_left_behind_and_saved_is_not_restored() {
     let restore = run_qemu(&uri(&rig, "g2", "vm"), INCOMING);
 
     expect_failure("was let in", || assert!(restore.is_err(), "the guest was let in"));
+}
+
+#[test]
+fn a_replaced_guest_does_not_arrive_under_the_name_of_a_successor_that_was_killed() {
+    let rig = cluster();
+    rig.run("gateway hold 1h");
+    let _replaced = QemuIo::open(&rig, "g1", "vm", 3);
+    rig.run("disk take-over vm --yes");
+    drop(QemuIo::open(&rig, "g2", "vm/successor", 3));
+
+    let arrival = run_qemu(&uri(&rig, "g2", "vm/successor"), INCOMING);
+
+    expect_failure("was let in", || assert!(arrival.is_err(), "the destination was let in"));
+}
+
+/// The gateway gets the same bytes from a hypervisor that starts a new guest.
+#[test]
+fn a_replaced_guest_that_is_loaded_from_a_snapshot_of_qemu_s_writes_nothing() {
+    let rig = cluster();
+    succeed(tool("qemu-img create -q -f qcow2 state 1M").current_dir(rig.dir()));
+    let start_and = |gateway: &str, job: &str| {
+        let line = format!(
+            "qemu-system-x86_64 -M none -nodefaults -display none -qmp unix:{job},server=on,wait=off \
+             -blockdev qcow2,node-name=state,file.driver=file,file.filename=state -drive if=none,id=d0,format=raw,file={}",
+            uri(&rig, gateway, "vm")
+        );
+        let qemu = Background::spawn(tool(&line).current_dir(rig.dir()));
+        let mut monitor = Monitor::connect(&rig.dir().join(job));
+        monitor.ask(job, &json!({ "job-id": "j", "tag": "t", "vmstate": "state", "devices": ["state"] }));
+        until("the job ends", || monitor.ask("query-jobs", &json!({}))[0]["status"] == "concluded");
+        assert_eq!(monitor.ask("query-jobs", &json!({}))[0].get("error"), None);
+        (qemu, monitor)
+    };
+    let replaced = start_and("g1", "snapshot-save");
+    rig.run("disk take-over vm --yes");
+    drop(replaced);
+    let (_qemu, mut monitor) = start_and("g2", "snapshot-load");
+
+    monitor.ask("human-monitor-command", &json!({ "command-line": r#"qemu-io d0 "write -q -P 1 0 4k""# }));
+
+    let byte = crate::tokens::open(&rig.issue("vm --host g2 --read-only")).unwrap().read(0, 1).unwrap();
+    expect_failure("has written", || assert_eq!(byte, [0], "the guest has written"));
 }

@@ -3,7 +3,7 @@
 mod growth;
 mod libvirt;
 mod migration;
-mod monitor;
+pub(crate) mod monitor;
 pub(crate) mod reader;
 mod reverted_node;
 mod tokens;

@@ -24,7 +24,7 @@ impl Monitor {
         (guest, Self::connect(&path))
     }
 
-    pub(super) fn connect(path: &Path) -> Self {
+    pub(crate) fn connect(path: &Path) -> Self {
         let mut stream = None;
         until("QEMU's monitor listens", || {
             stream = UnixStream::connect(path).ok();
