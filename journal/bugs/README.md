@@ -53,6 +53,8 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
 - [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
 - [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
+- [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
+- [Floors were dropped by the voters, failed sound blocks, and held up a close](floors-at-their-limits.md)
 - [If both drives that acknowledged a write lose it, the older data is read](both-drives-lose-a-write.md)
 - [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
 - [A gateway that kept opening a disk for new clients kept its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
@@ -111,9 +113,7 @@ These files still tell of an open case, whose test now passes.
 - [A failed `apply` was never undone once its base had been removed](failed-apply-loses-its-base.md)
 - [A block gave `EIO`, and then older data](failed-block-gives-older-data.md)
 - [Writes that followed a lost growth came back with the next](lost-growth-s-writes-come-back.md)
-- [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
 - [A vouch for a stand-in outlived its second loss of power](vouch-outlives-a-second-rejoin.md)
-- [Floors were dropped by the voters, failed sound blocks, and held up a close](floors-at-their-limits.md)
 - [A clone's block went on failing after its base had a good copy again](floor-hides-a-healed-base.md)
 - [A disk that is renamed between two pages of a list is missed, or comes twice (no bug)](rename-between-two-pages.md)
 - [A roll that was interrupted while it reserved a wave could not go on](roll-trips-over-its-own-reservation.md)

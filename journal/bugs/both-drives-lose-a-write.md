@@ -80,7 +80,7 @@ A forced quorum no longer voids floors. Whatever it gives up takes an `accept-lo
 | --- | --- |
 | Await heartbeats at every close. | Built in c952937e. A script that wrote, closed and removed 150 disks used up the nodes' allowance of early heartbeats. 79 removals were refused as "in use", against none before, and 150 reopenings took 10.2 s, against 2.2 s. |
 | At a plain close, await them only if a replica may lack a write. | Chosen. No removal was refused, and the reopenings took 2.5 s. 150 snapshots took 4.7 s, against 3.6 s. The earlier figures are of an optimised build, the later ones of a debug build, all on a busy machine. |
-| Keep the disk until a stalled slot is back. | Not built. Two absent nodes would keep the disks that had just written there from every snapshot and migration. |
+| Keep the disk until its stalled slot is back, if over 48 writes are in doubt. | Built in 8e4a3e68, and removed. After two plain kills, a sound disk with 60 earlier writes was not released for as long as they were down. That would stop migrations and snapshots in every such outage. |
 | Let a former writer log floors. | Not built. A host that is broken into could then spoil any snapshot that it had ever written. |
 
 The stories that end with `just_after_its_disk_was_closed`, `just_after_a_snapshot`, `a_migration_or_its_gateway_s_stop` and `sealed_while_both_drives_were_down` show this, and so does `the_floor_of_such_a_write_outlasts_a_forced_quorum`.
@@ -90,6 +90,9 @@ Two cases stay open, each with an expected failure:
 - All three drives lose a write just after a plain close: `three_drives_do_not_lose_a_write_unnoticed_just_after_a_plain_close`. The first trial cured it, at the price above.
 - Both drives are down at the parting, and have lost more than the last 48 writes, or the disk has 224 floors already: `every_lost_write_of_a_busy_disk_gives_an_error_although_that_was_closed_while_both_drives_were_down`.
   Those floors stay in every node's state, and follow any outage of two nodes, so they need a bound.
+
+A take-over gives the former gateway no time for any of this. Afterwards an honest one and one that is broken into send the same floors, and the drives look the same.
+To believe them would let an evicted host spoil the disk, so neither counts.
 
 A blackout that takes the voters within 0.1 s of the parting loses what they have heard, as above.
 
@@ -103,8 +106,24 @@ The third drive may then show a write that a read had gone without. These two ru
 2. A and C acknowledge the write, and its gateway dies. C stops. A read on another host returns the write. That host restarts, and A and B are wiped.
 
 C has only the newer data, which the second run must return. `an_orphan_write_that_a_read_went_without_does_not_show_after_an_accepted_loss` is the first run without that restart, and is expected to fail.
-A gateway that remembered all that it had read could give an error there. That was not tried.
-Nor was an error for all of C's blocks of a generation that ended uncleanly, which is right in both runs. The state keeps no such generations, and one can hold months of a guest's writes, all of which would fail.
+
+The same goes for a snapshot. A higher stamp on a drive that `accept-loss` merges may be a forged orphan, or an acknowledged write that the unverified holder has lost. The drives and the log are the same.
+`a_snapshot_has_one_content_after_the_operator_has_given_up_one_of_two_holders` and `a_snapshot_has_one_content_after_a_holder_is_given_up_beside_a_forced_quorum` are expected to fail.
+
+A drive that was given up may return with the write. But `accept-loss` promises never to use it again, and a new guest may have read the older data, which must not change under it.
+So `a_holder_that_was_given_up_brings_the_last_data_of_a_block_back` is expected to fail, and the story before it demands the opposite.
+
+### Errors until a recovery
+
+An error is right in all those runs. We built it in two forms, as a floor over a lost slot's objects that `disk recover` ends, and kept neither. Each ran against 440 stories about losses.
+
+| Form | Result |
+| --- | --- |
+| Only slots with no holder left (ae4978eb). | It failed the orphan. But the wiped write and the wiped only copy still read as older data and zeroes, since a holder that lacked them was left. 12 other stories got errors for sound blocks. |
+| Every lost slot (ca8a06bb). | The six expected failures about `accept-loss` ended otherwise, and so did 30 other stories, nearly all with `EIO` where they demand data. |
+
+Nothing says which blocks are lost, so the second form fails an eighth or more of each 64 GiB that uses the slot, and of all its snapshots and clones. That includes a whole last copy, which `accept-loss` promises to serve.
+The only way on is `disk recover`, after which the very same data is read. So it adds a second confirmation of what the operator has just confirmed for a list of disks, and breaks every script that follows the runbook.
 
 ## Check of the proof
 

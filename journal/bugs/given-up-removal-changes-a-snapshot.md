@@ -68,3 +68,9 @@ Four stories in `given_up_changes.rs` read the later data without it. Their name
 
 An independent test of this fix found a regression. We had kept a roll-back's bound only beside a sibling layer, but any other branch can be merged into a common ancestor. A snapshot then showed that branch's data.
 The bound now holds while any layer outside the chain overlaps it in time: `a_snapshot_whose_removal_was_given_up_shows_no_data_of_another_branch`.
+
+### What remains
+
+A clone has no bound if an earlier release had removed its snapshot, and coalesced the layer above that. Take two runs with a write in the disk's second generation. In one, the clone's snapshot has begun that generation. In the other, a reopening has, and the snapshot follows the write. It and a later one are removed.
+Once the clone's purge has merged the layers and is undone, the drives and the records of the layers are the same, and the write is right only in the second run.
+`a_clone_whose_purge_was_given_up_shows_no_later_data_although_an_earlier_release_lost_its_bound` is expected to fail.

@@ -11,7 +11,8 @@ A drive that rejoins deletes unknown slots and layers, but kept the blocks beyon
 ## Fix
 
 Once a quorum has been forced, each rejoin deletes those too, before the drive answers anything. A drive that relies on the lost growth rejoins only after `accept-loss`.
-If the operator grows the disk again before that, it keeps its own writes. A growth that two old voters undo, with no forced quorum, is not covered.
+If the operator grows the disk again before that, it keeps its own writes. If old voters undo a growth, the drives with such writes are set aside, and the leader begins an era as a forced quorum does.
+We had listed that case as open without trying it. `a_disk_that_grows_again_shows_no_write_from_after_a_growth_that_old_voters_have_undone` needed no fix of its own.
 
 ## Cost
 

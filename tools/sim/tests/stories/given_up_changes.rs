@@ -204,6 +204,42 @@ fn a_clone_whose_purge_was_given_up_shows_no_later_data_once_its_origin_is_purge
     assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
 }
 
+/// What a clone reads whose purge was given up, if the layer above its base had been coalesced before.
+fn read_beneath_a_coalesced_layer(is_watched: bool) -> Result<&'static str, IoError> {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    if is_watched {
+        watch_losses(&mut cluster);
+    }
+    take_snapshot(&mut cluster, block, "first");
+    cluster.write(guest, block, "tuesday");
+    take_snapshot(&mut cluster, block, "second");
+    let clone = cluster.clone_disk(block, "first", "web-2");
+    for name in ["first", "second"] {
+        remove_snapshot(&mut cluster, block, name);
+    }
+    finish_transfers(&mut cluster);
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    cluster.command(Command::purge(clone.disk, true));
+    cluster.run_for(MOMENT);
+    for node in cluster.replicas(block) {
+        crate::layers::merge_on(&mut cluster, node);
+    }
+    force_back_to(&mut cluster, stale, &[entries]);
+    cluster.accept_loss();
+    cluster.allow_errors(block);
+    read_on_another_host(&mut cluster, clone)
+}
+
+#[test]
+fn a_clone_whose_purge_was_given_up_shows_no_later_data_of_a_layer_that_was_coalesced_before() {
+    assert_eq!(read_beneath_a_coalesced_layer(true), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_clone_whose_purge_was_given_up_shows_no_later_data_although_an_earlier_release_lost_its_bound() {
+    expect_failure("tuesday", || assert_eq!(read_beneath_a_coalesced_layer(false), Err(IoError::Damaged)));
+}
+
 #[test]
 fn a_clone_of_such_a_snapshot_shows_no_later_data_once_that_is_removed_again_with_its_disk() {
     let (mut cluster, block) = overwritten_snapshot(false);
