@@ -6,6 +6,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open
 
+- [A removed snapshot keeps its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
 - [Clients are refused or fail with nothing lost (open)](needless-refusals-of-clients.md)
 - [A Cinder attachment that fails half-way leaves its token](failed-cinder-attachment-leaves-its-token.md)
 - [A deleted Kubernetes volume keeps its nightly snapshots for good (open)](deleted-volume-keeps-its-nights.md)
@@ -96,7 +97,6 @@ These files still tell of an open case, whose test now passes.
 - [A slot kept two copies while its third drive was full](full-drive-leaves-two-copies.md)
 - [`roll` and `wait` went on beside a gateway that was cut off from a zone](roll-relies-on-a-cut-off-gateway.md)
 - [An empty store did not warn of a full file system](empty-store-gives-no-warning.md)
-- [A removed snapshot kept its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
 - [No diff could be exported of a disk whose first block was lost](lost-first-block-stops-every-diff.md)
 - [The Proxmox plugin trusted a dead device, and waited for a dead standby](proxmox-trusts-what-is-left-over.md)
 - [A tenant's writable Cinder volume got a read-only token](tenant-s-writable-volume-is-read-only.md)

@@ -14,4 +14,4 @@
 | `a_known_proxy_needs_a_name_although_it_has_accepted_no_connection`, `a_tunnel_is_recognised_by_its_connection_to_another_machine`, `a_tunnel_over_udp_is_recognised` | `a_proxy_needs_a_name_although_it_has_no_other_socket_and_its_program_is_unknown` (d3b296f1), which was weaker for a remote proxy that speaks NBD |
 | `it_polls_between_replies_only_while_they_come_close_together` | Nothing: e974079b removed that polling. |
 | `a_hypervisor_that_receives_a_guest_gets_no_free_disk_while_a_guest_that_has_lost_it_may_run` | `a_hypervisor_that_receives_a_guest_gets_a_disk_that_one_has_lost_only_on_the_operator_s_word` (addc1e92), in which the old guest's end no longer suffices |
-| `a_removed_snapshot_frees_its_layer_although_the_disk_was_rolled_back_to_it` | It counted layers, but the cure keeps the layer and frees its blocks: `a_removed_snapshot_frees_just_the_blocks_that_both_branches_have_overwritten` |
+| `a_removed_snapshot_frees_just_the_blocks_that_both_branches_have_overwritten`, `a_clone_keeps_all_blocks_of_such_a_snapshot_until_it_is_flattened`, `no_block_of_such_a_snapshot_is_freed_while_a_replica_has_yet_to_be_filled`, `no_block_is_freed_by_what_a_drive_began_to_read_before_the_other_branch_was_removed` | They went with [the cure that was undone](../bugs/removed-snapshot-keeps-its-space-after-a-roll-back.md), and `a_removed_snapshot_frees_its_layer_although_the_disk_was_rolled_back_to_it` is back. |

@@ -26,7 +26,6 @@ mod replica;
 mod resync;
 mod scrub;
 mod service;
-mod trimmer;
 mod tuning;
 mod unheard_writers;
 

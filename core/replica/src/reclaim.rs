@@ -1,5 +1,5 @@
 //! Frees the space of what this node no longer stores: slots that it has handed over, and deleted layers.
-//! It also finds the aliases for the [`Merger`], and the hidden layers for the [`Trimmer`].
+//! It also finds the aliases for the [`Merger`].
 //!
 //! An *old copy* of a slot may be the last to have some of its data. So it stays until three other drives hold the slot,
 //! running, verified and no stand-ins, and it has offered them its data for their damaged blocks (fill rule).
@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use paddock_membership::{Disk, Standing, State};
+use paddock_membership::{Standing, State};
 use paddock_store_api::{BlockStore, Op};
 use paddock_types::{
     BLOCK_BYTES, BlockRange, Blocks, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, ObjectIndex, ReserveAccess,
@@ -19,7 +19,6 @@ use crate::context::Context;
 use crate::job::Job;
 use crate::merger::Merger;
 use crate::resync::Resync;
-use crate::trimmer::Trimmer;
 
 /// A search runs in slices, with pauses between them so that guest I/O is not held up.
 const SLOTS_PER_SLICE: usize = 128;
@@ -38,7 +37,6 @@ pub(crate) struct Reclaim {
     /// The old copies that wait for the slot's holders. Any entry may end that wait.
     old_copies: BTreeSet<SlotId>,
     pub merger: Merger,
-    pub trimmer: Trimmer,
     due: Option<Time>,
     rest_until: Time,
 }
@@ -51,10 +49,8 @@ impl Reclaim {
             if let Some(was) = earlier.disk(id)
                 && cx.view.disk(id).is_none_or(|disk| disk.history.revision != was.history.revision)
             {
-                // A clone may have been the last to keep its base.
-                let origin = earlier.base(was.top).and_then(|base| earlier.disk_of_layer(base));
-                let slots = origin.into_iter().chain([was]).flat_map(Disk::slots);
-                self.changed.extend(slots.filter(|&slot| cx.store.assignment(slot).is_some()));
+                self.changed
+                    .extend(was.slots().into_iter().filter(|&slot| cx.store.assignment(slot).is_some()));
             }
         }
         self.due = self.due.or_else(|| self.next_search(cx));
@@ -63,8 +59,7 @@ impl Reclaim {
     /// Searches every slot without pausing, for a node that has just rejoined. The writes that waited for the
     /// rejoin come next, and could get `ENOSPC` if what was deleted during the absence still took space.
     pub(crate) fn search_all(&mut self, cx: &mut Context<impl BlockStore>, resync: &mut Resync) {
-        let Self { merger, trimmer, .. } = mem::take(self);
-        *self = Self { merger, trimmer, ..Self::default() };
+        *self = Self { merger: mem::take(&mut self.merger), ..Self::default() };
         for slot in Vec::from_iter(cx.store.slots().map(|(slot, _)| slot)) {
             self.examine(cx, resync, slot);
             if cx.view.forced_at() != Epoch::default() {
@@ -75,7 +70,7 @@ impl Reclaim {
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        self.due.unwrap_or(Time::NEVER).min(self.merger.deadline()).min(self.trimmer.deadline())
+        self.due.unwrap_or(Time::NEVER).min(self.merger.deadline())
     }
 
     /// Call this only after the node has rejoined. An earlier view may be older than the store, and would
@@ -85,7 +80,6 @@ impl Reclaim {
             self.search(cx, resync);
         }
         self.merger.tick(cx);
-        self.trimmer.tick(cx);
     }
 
     fn search(&mut self, cx: &mut Context<impl BlockStore>, resync: &mut Resync) {
@@ -141,7 +135,6 @@ impl Reclaim {
             match cx.view.resolve_layer(id) {
                 None => cx.submit(Job::Ignored, Op::DropLayer { slot, layer: id }),
                 Some(layer) if layer != id => self.merger.add(slot, id),
-                Some(_) if cx.view.is_hidden(id) => self.trimmer.add(slot, id, cx.view.position()),
                 Some(_) => {}
             }
         }

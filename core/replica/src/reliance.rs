@@ -85,7 +85,7 @@ impl Reliance {
     }
 
     /// Whether the store has recorded this entry. If not, it is asked to.
-    pub(crate) fn require(&mut self, entry: Position) -> Result<(), Blocked> {
+    fn require(&mut self, entry: Position) -> Result<(), Blocked> {
         self.wanted = self.wanted.max(entry);
         if entry > self.recorded { Err(Blocked::AwaitsRecord) } else { Ok(()) }
     }

@@ -200,3 +200,26 @@ fn a_full_cluster_keeps_its_trash_until_an_operator_purges_that() {
         assert_eq!(cluster.read(guest, written), "tuesday");
     }
 }
+
+#[test]
+fn a_removed_snapshot_frees_its_layer_although_the_disk_was_rolled_back_to_it() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.close(guest);
+    let disk = block.disk;
+    for command in [
+        Command::Snapshot { disk, name: "a".into() },
+        Command::Snapshot { disk, name: "b".into() },
+        Command::RollBack { disk, snapshot: "a".into() },
+        Command::RemoveSnapshot { disk, name: "a".into() },
+    ] {
+        cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
+        order(&mut cluster, command);
+        let writer = cluster.open(cluster.gateway(1), block);
+        cluster.write(writer, block, "later");
+        cluster.close(writer);
+    }
+    await_jobs(&mut cluster);
+
+    let layers = cluster.disk(block).history.sealed.len();
+    paddock_known_issue::expect_failure("it is kept", || assert_eq!(layers, 1, "it is kept"));
+}
