@@ -91,6 +91,11 @@ Two cases stay open, each with an expected failure:
 - Both drives are down at the parting, and have lost more than the last 48 writes, or the disk has 224 floors already: `every_lost_write_of_a_busy_disk_gives_an_error_although_that_was_closed_while_both_drives_were_down`.
   Those floors stay in every node's state, and follow any outage of two nodes, so they need a bound.
 
+An independent test of this fix found two more, for which nothing was tried:
+
+- No floor is retired once it is met, so five stalls of 0.9 s at snapshots fill those 224: `a_lost_write_gives_an_error_elsewhere_although_earlier_stalls_have_used_up_its_disk_s_floors`. A cure needs an event that retires floors.
+- A detachment or a token's removal fences the gateway while it still awaits the heartbeats: `a_lost_write_gives_an_error_elsewhere_although_its_gateway_is_fenced_just_after_the_close`. Those commands could wait for a closed disk's release.
+
 A take-over gives the former gateway no time for any of this. Afterwards an honest one and one that is broken into send the same floors, and the drives look the same.
 To believe them would let an evicted host spoil the disk, so neither counts.
 

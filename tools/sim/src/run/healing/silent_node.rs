@@ -300,8 +300,11 @@ fn has_majority_without(world: &World, paused: HostId) -> bool {
 /// replica (damage rule).
 fn needs_a_lost_write(world: &World, operation: &Operation, disk: &Disk) -> bool {
     blocks_of(world, operation).any(|block| {
+        let in_a_block = world.guests.sectors.in_a_block();
+        let sectors = (disk.id, block * in_a_block)..(disk.id, (block + 1) * in_a_block);
+        let last_write = world.guests.histories.range(sectors).filter_map(|(_, it)| it.acknowledged()).max();
         (operation.kind == Kind::Read || changes_part_of(world, operation, block))
-            && world.may_be_gone(disk, block, 0)
+            && last_write.is_some_and(|tag| world.may_be_gone(disk, block, tag))
             && world.head().logged_floors(disk.top).any(|floor| floor.blocks.contains(&block))
     })
 }

@@ -203,7 +203,14 @@ fn three_drives_do_not_lose_a_write_unnoticed_just_after_a_plain_close() {
 
 /// The two drives stop after "tuesday" and so many `later` writes, and return without them after the parting.
 fn part_beside_a_stalled_slot(parting: Parting, later: u64) -> (Cluster, Guest, Block) {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    part_in(monday(seven_nodes()), parting, later)
+}
+
+fn part_in(
+    (mut cluster, guest, block): (Cluster, Guest, Block),
+    parting: Parting,
+    later: u64,
+) -> (Cluster, Guest, Block) {
     let losers = two_losers(&mut cluster, block);
     let nodes = losers.each_ref().map(|it| it.0);
     for nth in 0..=later {
@@ -435,4 +442,29 @@ fn a_disk_with_many_earlier_writes_is_closed_or_sealed_although_two_of_its_nodes
         parting(&mut cluster, guest, block);
         assert!(cluster.state().is_stalled(cluster.slot_id(block)));
     }
+}
+
+/// Five short stalls at snapshots leave such floors, which are all met.
+#[test]
+fn a_lost_write_gives_an_error_elsewhere_although_earlier_stalls_have_used_up_its_disk_s_floors() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (disk, generation) = (block.disk, cluster.disk(block).generation);
+    for number in 1..=224 {
+        let floors = vec![Floor { blocks: number..number + 1, stamp: Stamp::default() }];
+        cluster.propose_as(guest.gateway, Event::LogFloors { disk, generation, floors });
+    }
+    let (mut cluster, guest, block) = part_in((cluster, guest, block), close, 0);
+    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
+}
+
+#[test]
+fn a_lost_write_gives_an_error_elsewhere_although_its_gateway_is_fenced_just_after_the_close() {
+    let fence: Parting = |cluster, guest, block| {
+        cluster.close(guest);
+        cluster.command(Command::TakeOver { disk: block.disk });
+        cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+        block
+    };
+    let (mut cluster, guest, block) = part_beside_a_stalled_slot(fence, 0);
+    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
 }
