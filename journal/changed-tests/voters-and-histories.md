@@ -10,3 +10,4 @@
 | `two_whole_copies_are_read_with_no_operator_after_a_blackout_from_which_the_third_never_returns` | It was a duplicate of `two_whole_copies_are_read_after_a_blackout_from_which_the_third_does_not_return`. |
 | The mutant `survey_needs_no_second_round` | The wait of a lease hid it, also when its story played each moment a lease later. So it shortens that wait to the former 0.5 s, and the story is unchanged. |
 | `one_of_two_forced_histories_stops_once_they_meet` | It was an expected failure, and now demands that just the side with the lower term stops. |
+| `a_history_that_was_given_up_stops_once_it_meets_its_missing_nodes_in_the_forced_one` | It is now the second round of `a_history_that_was_given_up_stops_and_is_named_once_it_meets_its_nodes_in_the_forced_one`, with the same assertion. |
