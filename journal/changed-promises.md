@@ -48,3 +48,12 @@ The words of V1 to V11 are unchanged. These 20 entries have changed, and the oth
 | V58 | A new exception: NBD takes TLS 1.2. | That is between a guest's host and a gateway. The cluster's own traffic is as before. | **Weaker.** |
 
 V81 to V86 are new. They name what other pages already promised, and [the evidence](../tools/audit/evidence.md) now has tests for all of V65 to V86.
+
+## Since `f308db97`
+
+The verdicts are from an independent review, and are model-labelled.
+
+| Id | Change | Why | Verdict |
+| --- | --- | --- | --- |
+| V60 | Its exception grew. A disk that was never attached was open to all gateways if "an operator made" it, and now is if it "is not private". | [A project's disks from before format 3](bugs/project-s-disk-is-open-to-every-gateway.md) are open too, which the list had left out. The program's rule has not changed. | **Weaker** than at `f308db97`. Stronger than in 0.2.0, which excepted every such disk. |
+| V60 | A node that is behind no longer misses a detachment, but one "can miss a take-over". | [A detachment now waits for every node](bugs/node-that-is-behind-serves-a-detached-disk.md), and a take-over does not. | Stronger. The known issue is wider than this clause: it also names an eviction, a token's removal and a distrust. |

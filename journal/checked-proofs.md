@@ -1,6 +1,6 @@
 # Which open losses have a proof that holds
 
-*9 January 2027, at bad64f6f.* A loss or a wrong answer may stay open only after a real attempt has failed, or with a proof: two runs that no surviving process or drive can tell apart.
+*9 January 2027, at bad64f6f, and brought up to date at 6394ed8f by a second review.* A loss or a wrong answer may stay open only after a real attempt has failed, or with a proof: two runs that no surviving process or drive can tell apart.
 An independent review checked each variant of [those known issues](../docs/known-issues.md#lost-data-and-wrong-answers). Its verdicts are model-labelled, and come from reading the arguments and some of the tests and code. Nothing was run.
 
 A pair of runs shows only that Paddock cannot both be right and go on in each. It does not show that refusing both is too dear.
@@ -15,21 +15,33 @@ A pair of runs shows only that Paddock cannot both be right and go on in each. I
 | [Two old voters](bugs/two-old-voters-undo-events.md) | All: whatever remembers the entry is silent for a lease, or is a gateway, which could lie. | |
 | [A forced quorum without the current log](bugs/vanished-disk-leaves-no-sign.md) | The entries, also for `upgrade --without`. The writes that followed can be exported. | |
 | [A name reaches another disk](bugs/guest-reconnects-to-another-disk.md) | A named client whose first host is dead, cut off or without its note. The rest, by the attempt 7c691dbd, which was blunter than a cure need be. | |
-| [A second cluster](bugs/unreached-voters-elect-a-replaced-host.md) | Sides that are apart. Six voters also have the attempt 19f038cb. | Two forced sides that have met, if their terms happen to be close. |
+| [A second cluster](bugs/unreached-voters-elect-a-replaced-host.md) | Sides that are apart. Six voters also have the attempt 19f038cb. | Two forced sides that have met, if their terms happen to be close, or if there are only three nodes. |
 | [An unknown proxy](bugs/unseen-proxy-passes-for-its-guests.md) | All. A listener with an abstract name is outside the proof, but within the attempt e3bc8b58. | |
-| [A replaced VM in a new process](bugs/replaced-guest-migrates-back-in.md) | The five pairs. | An arrival under a name or token that is still awaited. A load on vhost-user-blk that only the rings show. Losses from before format 3. |
+| [A replaced VM in a new process](bugs/replaced-guest-migrates-back-in.md) | The five pairs. | An arrival under a name or token that is still awaited. A load on vhost-user-blk that only the rings show. Losses from before format 3. A saved VM at the host where it lost the disk, once a migration leads there. |
 | [Wrong memory](bugs/vhost-migration-loses-reads.md) | The memory, and disks over TCP or through the kernel. | A second gateway on the same host. |
-| [A delayed write](bugs/unanswered-write-lands-after-a-snapshot.md) | A proxy, or a client that keeps its socket, with the attempt cf3d4ccb. | Two ways in which a closed client's write passes the probe. |
+| [A delayed write](bugs/unanswered-write-lands-after-a-snapshot.md) | A proxy, or a client that keeps its socket, with the attempt cf3d4ccb. | A closed client's write that is held through five snapshots. 66548e4a cured two other ways past the probe. |
 | [A rotten orphan](bugs/corrupt-orphan-fails-a-read.md) | The other drive may have acknowledged the write. | The voters have heard that drive since the gateway was fenced. |
 | [An orphan after `accept-loss`](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The reader's host has restarted, or a snapshot changes. A reader that still runs, by ca8a06bb. | |
+| [A clone without a bound](bugs/given-up-removal-changes-a-snapshot.md#what-remains) | A write from before the clone was made, once every replica has merged the layers and no log has the old entries. | The other writes, as [explained below](#the-clone-without-a-bound). |
+| [A request that takes effect twice](bugs/forgotten-request-takes-effect-twice.md) | All, while the state is bounded. It also has the attempt 3b85d870. | |
+| [A node joins a forced copy](bugs/forced-copy-stops-the-original.md#what-remains) | A node without a quorum: a true restore looks the same. | A copied node that is no voter, before format 3. |
+| Cures that wait for format 3 | | All. Their events would close the way back to 0.2.0, but no other cure was tried. |
 | [Three copies on one host](bugs/three-copies-on-one-host.md) | Virtual machines. System containers that be887662 misses, by that attempt. | |
 | [A damaged image](bugs/copies-succeed-with-the-wrong-bytes.md) | All: any bytes are some disk's whole image. | |
 | [A flipped bit](bugs/flipped-bit-reaches-the-guest.md) | All. | |
 
 Most of those attempts cured their case, and were taken out for what they cost a sound cluster. So they show a trade-off, and not that no cure exists.
-The pair for [a clone whose bound an earlier release has lost](bugs/given-up-removal-changes-a-snapshot.md) came too late to be checked.
 
 A first pass, at b3e80173, found gaps in twelve of seventeen entries. It led to several of those attempts, and to cures for two forced sides, a node that is out, `-loadstate`, a restarted gateway's denial and system containers. The review did not read their code.
+
+## The clone without a bound
+
+The second review read this pair against the code that coalesces layers and derives bounds. It holds for the records of the layers: a coalesce keeps only the newer layer's `writable_since`, and the snapshot's `sealed` goes with the snapshot.
+It covers less than the known issue does:
+
+- **A write from after the clone was made** cannot belong to its base in any run. The clone's own record shows that by the stamp, but bounds are derived only from the origin's records. The expected failure writes before it clones, so it does not show this case.
+- **A replica that has yet to merge the layers** has the write under another layer's id in the first run. The pair needs all of them to have merged.
+- **An event log that still has the snapshot's entry** tells the runs apart. The pair needs every log to have dropped it, which it does not say.
 
 ## Three other arguments
 

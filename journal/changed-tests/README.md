@@ -53,6 +53,7 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Platform tests that were wrong](platform-tests.md)
 - [Two nodes on one address](two-nodes-on-one-address.md)
 - [Tests whose names are gone](renamed-tests.md)
+- [A review of the later changes](review-of-the-later-changes.md)
 - [Readers and migrations](readers-and-migrations.md)
 - [Reconciliation](reconciliation.md)
 - [Clients over TCP and behind proxies](relayed-clients.md)
