@@ -41,3 +41,4 @@ Tests: `a_repeat_of_a_night_that_has_left_the_cluster_fails_and_costs_no_other_n
 
 The same test interrupted `restore`, and 5 of 60 Ctrl-Cs and 25 of 60 kills left a finished disk of an earlier night under the wanted name. The script's trap had not learnt the disk's id yet, or its removal was refused as out of date.
 The script now restores under a random name, and renames the disk last, so no answer depends on the trap. Test: `a_restore_that_is_killed_leaves_no_earlier_night_under_its_name_and_can_be_repeated`.
+A later independent test found that the trap also removed a finished draft whose renaming was refused, and that a draft in the trash used up a quota. The trap now purges, and ends before the renaming.

@@ -328,6 +328,7 @@ fn a_restore_that_fails_leaves_no_disk_of_an_earlier_night_and_can_be_repeated()
     assert!(jobs.fails(&format!("BROKEN='cat *.diff.zst' {}", jobs.restore(2))));
 
     assert!(rig.admin().disk("copy-2").is_err(), "the first night passes for the second");
+    assert!(!rig.run("trash list").contains("restoring-"), "the draft still counts against a quota");
     jobs.assert_every_night_restores();
     assert!(jobs.fails(&jobs.restore(2)) && contents(&rig, "copy-2") == jobs.images[1]);
 }
@@ -360,4 +361,5 @@ fn a_restore_that_fails_removes_no_other_disk_that_has_got_its_name() {
     assert!(jobs.fails(&jobs.restore(2)));
 
     assert_eq!(rig.admin().disk("copy-2").unwrap().size, MIB as u64);
+    assert!(rig.run("disk list").contains("restoring-"), "the finished draft is gone");
 }
