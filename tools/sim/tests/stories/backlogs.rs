@@ -96,12 +96,19 @@ fn an_answer_counts_although_the_gateway_has_taken_its_request_for_lost() {
 
 #[test]
 fn one_dropped_request_while_a_replica_is_away_does_not_open_the_window_of_a_disk() {
+    // A probe can end the third replica's silence at any time.
+    for quarters in 1..=16 {
+        write_some_quarters_of_a_silence_after_a_dropped_request(quarters);
+    }
+}
+
+fn write_some_quarters_of_a_silence_after_a_dropped_request(quarters: u32) {
     let sim = Sim::new().tune(|it| (it.gateway.fairness.window, it.gateway.fairness.shared_window) = (2, 1));
     let (mut cluster, guest, block) = monday(sim);
     let [away, sound, _] = cluster.replicas(block);
     cluster.write_to(&[away, sound], guest, block, "tuesday");
     cluster.stop(away, Ending::Goodbye);
-    cluster.run_for(Tuning::default().silence * 2);
+    cluster.run_for(Tuning::default().silence * quarters / 4);
 
     let writes = (1..=100).map(|number| cluster.begin_write(guest, block.plus(number), "wednesday"));
     let writes = Vec::from_iter(writes);
