@@ -60,7 +60,7 @@ impl KeyState {
         use Step::*;
         match (self, step) {
             // Only an admin makes or ends a token's attachment. An unknown token is refused, and so needs no record.
-            (Unknown, _) | (_, Revoke) if key.is_token() => Unknown,
+            (Unknown, _) | (_, Revoke) | (Revoked | Readmitted | Stopped, End) if key.is_token() => Unknown,
             (_, Lapse | End) if key.is_token() => Idle,
             (_, Await | Break | Lapse | Revoke) if !key.may_reconnect() => Unknown,
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Caller, Command, Proposal, ProposalId, Provenance};
+use paddock_membership::{Caller, Command, Event, Proposal, ProposalId, Provenance};
 use paddock_process::ToControl;
 
 use super::{Scheduled, World};
@@ -25,6 +25,15 @@ impl World {
     /// Proposes an operator's command through a node.
     pub(crate) fn command(&mut self, through: HostId, command: Command) {
         self.order(through, None, command);
+    }
+
+    /// Proposes what the admin API does before its first command in a format.
+    pub(crate) fn watch_losses(&mut self) {
+        if let event @ Event::WatchLosses = self.head().barrier()
+            && let Some(through) = self.any_serving_node()
+        {
+            self.enqueue(through, Input::propose(event));
+        }
     }
 
     /// As [`Self::command_anywhere`], with a credential.
