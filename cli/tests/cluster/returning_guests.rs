@@ -110,7 +110,9 @@ fn a_guest_that_was_saved_at_the_destination_of_a_cancelled_migration_is_not_res
 
     drop(destination);
 
-    assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
+    for host in ["n1", "g1"] {
+        assert_awaits_replaced_guest(&rig.attempt(&format!("disk migrate vm --to {host}")));
+    }
     drop(source);
     await_release(&rig);
     refusal_of_arrival(&uri(&rig, "g2", "vm"));

@@ -16,14 +16,13 @@ pub(crate) type LossesByDisk = Option<OrdMap<DiskId, OrdSet<GatewayId>>>;
 
 impl State {
     /// The host of a client that stands in the way of this migration.
-    pub fn replaced_guest(&self, disk: &Disk, from: Option<GatewayId>, to: GatewayId) -> Option<GatewayId> {
+    pub fn replaced_guest(&self, disk: &Disk, from: Option<GatewayId>) -> Option<GatewayId> {
         let writer = disk.ownership.writer().map(|it| it.key);
         let mut losers = self.losers_of(disk).filter(|it| Some(it.key) != writer);
         let Some(from) = from else {
             let with_tokens = self.additions.lost_tokens.as_ref().and_then(|it| it.get(&disk.id));
             let noted = with_tokens.into_iter().chain(self.lost_guests(disk.id)).flatten().copied();
-            let mut hosts = losers.map(|it| it.host).chain(noted);
-            return hosts.find(|&host| host != to);
+            return losers.map(|it| it.host).chain(noted).next();
         };
         // A gateway reports the end of each process of its boot. Of other clients, only an operator can say that.
         let may_run = |it: &Revocation| match (it.key.process(), writer.and_then(|key| key.process())) {
