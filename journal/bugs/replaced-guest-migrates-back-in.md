@@ -87,3 +87,14 @@ Also in `ownership.rs`, the tests from `a_disk_is_not_migrated_while_a_guest_tha
 ## Check of the proof
 
 An independent review (model-labelled, by reading) has checked the first three pairs as they stood before the third fix, and they hold over NBD. It noted that on vhost-user-blk, the rings would also show a hypervisor with unknown arguments that its guest has run before. That was not built.
+
+## A saved guest at its own host
+
+An independent test of the fixes saved a replaced VM, migrated the disk to the host where it had lost that, and restored it there. The rule had left the destination out, since no guest migrates to its own host.
+234b9302 dropped that exception, but then a rightful migration back to a former source needed `--from` too. Now only a loss against a guest's will counts at the destination.
+`a_guest_that_was_saved_at_the_destination_of_a_cancelled_migration_is_not_restored` failed without it.
+
+## A revoked token that never went
+
+No seed had proposed `WatchLosses`, so none met these rules. Once they did, one in twelve broke an invariant: a revoked token whose client ended became `Idle`, like a valid one, and stayed on record for ever.
+It is now forgotten. The seeds' own tests fail without that.

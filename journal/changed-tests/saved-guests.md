@@ -9,3 +9,7 @@ Two more changed with other fixes:
 
 - The script of `is_admitted` in `nbd/plain_names.rs` now sends `NBD_CMD_DISC`, since it would otherwise keep its disk.
 - `a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has_given_its_disk_s_name` no longer waits for the synced note, and keeps that from being written. That is stricter.
+
+## Migrations to the host of a lost guest
+
+Those now need `--from` too. `a_destination_gets_the_disk_when_its_source_closes_or_is_taken_over_and_can_then_be_taken_over_itself` gives it, and `a_hypervisor_that_receives_a_guest_gets_a_disk_that_one_has_lost_only_on_the_operator_s_word` demands the refusal.

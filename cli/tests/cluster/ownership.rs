@@ -967,7 +967,7 @@ fn a_destination_gets_the_disk_when_its_source_closes_or_is_taken_over_and_can_t
     let rig = two_hosts(LONG_HOLD);
     for is_taken in [false, true] {
         let source = rig.open_at("g1").unwrap();
-        rig.run("disk migrate vm --to g2");
+        rig.run("disk migrate vm --from g1 --to g2");
         let mut destination = QemuIo::open(&rig, "g2", "vm", SHORT_RECONNECT);
         if is_taken {
             rig.run("disk take-over vm --yes");

@@ -79,7 +79,7 @@ fn a_hypervisor_that_receives_a_guest_gets_a_disk_that_one_has_lost_only_on_the_
 
     refusal_of_arrival(&uri(&rig, "g1", "new"));
     refusal_of_arrival(&uri(&rig, "g2", "new/name"));
-    rig.run("disk migrate new --to g1");
+    assert_awaits_replaced_guest(&rig.attempt("disk migrate new --to g1"));
     refusal_of_arrival(&uri(&rig, "g1", "new"));
     let token = rig.issue("new --host g2 --standby");
     let refusal = refusal_of_arrival(&token.uri);

@@ -558,7 +558,8 @@ fn a_readmitted_host_s_guest_migrates_although_a_name_or_a_process_of_another_na
         cluster.command(Command::readmit(&cluster.state, host.gateway, None, false)).unwrap();
         cluster.connect(host, vm_in(2)).unwrap();
 
-        let obstacle = cluster.state.replaced_guest(cluster.disk("d1"), Some(host.gateway));
+        let obstacle =
+            cluster.state.replaced_guest(cluster.disk("d1"), Some(host.gateway), GatewayId::of("g2"));
         assert_eq!(obstacle, None, "{loser:?}");
     }
 }

@@ -16,13 +16,15 @@ pub(crate) type LossesByDisk = Option<OrdMap<DiskId, OrdSet<GatewayId>>>;
 
 impl State {
     /// The host of a client that stands in the way of this migration.
-    pub fn replaced_guest(&self, disk: &Disk, from: Option<GatewayId>) -> Option<GatewayId> {
+    pub fn replaced_guest(&self, disk: &Disk, from: Option<GatewayId>, to: GatewayId) -> Option<GatewayId> {
         let writer = disk.ownership.writer().map(|it| it.key);
         let mut losers = self.losers_of(disk).filter(|it| Some(it.key) != writer);
         let Some(from) = from else {
             let with_tokens = self.additions.lost_tokens.as_ref().and_then(|it| it.get(&disk.id));
-            let noted = with_tokens.into_iter().chain(self.lost_guests(disk.id)).flatten().copied();
-            return losers.map(|it| it.host).chain(noted).next();
+            let running = losers.map(|it| it.host).chain(with_tokens.into_iter().flatten().copied());
+            // No guest migrates to its own host, but a saved one can be restored there.
+            let saved = self.lost_guests(disk.id).into_iter().flatten().copied();
+            return running.filter(|&host| host != to).chain(saved).next();
         };
         // A gateway reports the end of each process of its boot. Of other clients, only an operator can say that.
         let may_run = |it: &Revocation| match (it.key.process(), writer.and_then(|key| key.process())) {

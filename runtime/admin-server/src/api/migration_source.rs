@@ -63,6 +63,6 @@ impl Source<'_> {
     /// A repeat begins no migration.
     fn replaced_guest(self, view: &View, disk: &Disk, to: GatewayId) -> Option<GatewayId> {
         let is_new = !disk.ownership.is_destination(to) && disk.attached_to() != Some(to);
-        view.replaced_guest(disk, self.0.map(GatewayId::of)).filter(|_| is_new)
+        view.replaced_guest(disk, self.0.map(GatewayId::of), to).filter(|_| is_new)
     }
 }
