@@ -27,6 +27,11 @@ even against that very leader, whose messages do not all show the fork. Now a qu
 
 The two sides [cannot know of each other while they are apart](unreached-voters-elect-a-replaced-host.md). Two sides that were both forced go on if their terms happen to lie within 2^26 of each other, about once in 60,000 by arithmetic. A hostile gateway can raise the warning, under its own name.
 
+An independent test of the fixes found that among three nodes, where one side has a copy of a node, both sides often go on. With both forced, both kept their quorum in 3 of 6 runs, and both acknowledged writes in the two of those that tried.
+With one forced, the other kept its quorum in the 3 of 6 runs in which the copy did not lead, although its guest's write timed out. Of five nodes, one side stopped in 4 of 4 runs.
+By reading, `was_given_up` needs two successors, but a follower speaks only to its leader, and a node ignores its own name. So each node may hear just one node of the other side.
+The case with one forced side looks like a regression of 4d4ebe60, which was not bisected. In 7 runs of an earlier program both never went on: the right side stopped in five, and neither had a quorum in two.
+
 ## Cost
 
 One event, which needs format 3.
