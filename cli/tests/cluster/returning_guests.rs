@@ -3,8 +3,10 @@
 use std::io::Write;
 
 use paddock_admin_types::{Disk, DiskAttachment};
+use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri};
+use paddock_membership::Format;
 use serde_json::json;
 
 use crate::guest::monitor::Monitor;
@@ -12,7 +14,7 @@ use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::script::Script;
 use crate::nbd::{listen, small_cluster, tool};
 use crate::ownership::assert_awaits_replaced_guest;
-use crate::rig::{Background, Rig, WAIT_TIMEOUT, succeed, until};
+use crate::rig::{Background, Rig, WAIT_TIMEOUT, options, succeed, until};
 
 const INCOMING: &str = "-incoming defer";
 
@@ -294,4 +296,33 @@ fn a_replaced_guest_that_is_loaded_from_a_snapshot_of_qemu_s_writes_nothing() {
 
     let byte = crate::tokens::open(&rig.issue("vm --host g2 --read-only")).unwrap().read(0, 1).unwrap();
     expect_failure("has written", || assert_eq!(byte, [0], "the guest has written"));
+}
+
+/// The cluster sees the same if it was the replaced guest that was saved.
+#[test]
+fn the_rightful_guest_of_a_disk_that_was_taken_over_is_restored() {
+    let rig = cluster();
+    let replaced = QemuIo::open(&rig, "g1", "vm", 3);
+    rig.run("disk take-over vm --yes");
+    drop(replaced);
+    run_qemu(&uri(&rig, "g2", "vm"), "").unwrap();
+    await_release(&rig);
+
+    let restore = run_qemu(&uri(&rig, "g2", "vm"), INCOMING);
+
+    expect_failure("may be one that has lost", || restore.unwrap());
+}
+
+#[test]
+fn a_replaced_guest_that_was_saved_is_not_restored_before_format_3() {
+    let rig = Rig::with(&Options { nodes: 3, gateways: 2, hold_format: Some(Format::FIRST), ..options() });
+    rig.run("disk create vm 4M");
+    let replaced = QemuIo::open(&rig, "g1", "vm", 3);
+    rig.run("disk take-over vm --yes");
+    drop(replaced);
+    rig.run("gateway readmit g1");
+
+    let restore = run_qemu(&uri(&rig, "g2", "vm"), INCOMING);
+
+    expect_failure("was let in", || assert!(restore.is_err(), "the guest was let in"));
 }

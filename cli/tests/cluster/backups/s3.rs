@@ -3,10 +3,13 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
+use paddock_known_issue::expect_failure;
+use paddock_load::Client;
+
 use super::{Guest, MIB, bash, contents};
 use crate::documents::blocks;
 use crate::nbd::small_cluster;
-use crate::rig::{Background, Rig, succeed, until};
+use crate::rig::{Background, Rig, WAIT_TIMEOUT, succeed, until};
 
 /// Where `cargo xtask ci` installs SeaweedFS and rclone.
 pub(super) const PROGRAMS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../target/s3/bin");
@@ -362,4 +365,27 @@ fn a_restore_that_fails_removes_no_other_disk_that_has_got_its_name() {
 
     assert_eq!(rig.admin().disk("copy-2").unwrap().size, MIB as u64);
     assert!(rig.run("disk list").contains("restoring-"), "the finished draft is gone");
+}
+
+#[test]
+fn a_restore_succeeds_although_its_draft_is_read_as_by_the_nightly_job() {
+    let rig = small_cluster(1);
+    let mut jobs = Jobs::new(&rig);
+    jobs.day_and_night();
+    jobs.day_and_night();
+    // The diff waits until the script's input is closed.
+    succeed(bash(&rig, r#"sed -i "1a $1" bin/rclone"#).arg("[[ $* != *.diff.zst ]] || cat"));
+    let restore = jobs.shell(&jobs.restore(2)).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut reader = None;
+    until("the draft's first night is open", || {
+        let list = rig.run("disk list");
+        let draft = list.split_whitespace().find(|word| word.starts_with("restoring-"));
+        reader = draft.and_then(|it| Client::open(&rig.uri(&format!("{it}@night-1")), WAIT_TIMEOUT).ok());
+        reader.is_some()
+    });
+
+    let answer = restore.wait_with_output().unwrap();
+
+    let said = String::from_utf8(answer.stderr).unwrap();
+    expect_failure("@night-1 is in use", || assert!(answer.status.success(), "{said}"));
 }

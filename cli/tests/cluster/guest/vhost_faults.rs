@@ -137,6 +137,22 @@ fn a_guest_that_may_have_wrong_memory_is_denied_its_disk_over_nbd_until_it_is_re
     until("the guest may write", || has_written_over_nbd(&rig, &mut destination, "g2"));
 }
 
+/// A paused guest starts no device, just like firmware that boots only from the disk over NBD.
+#[test]
+fn a_guest_that_was_denied_has_its_disk_over_nbd_after_a_reset_that_starts_no_device() {
+    let rig = cluster();
+    let mut destination = refused_beside_a_disk_over_nbd(&rig, "g2");
+    destination.reader.tell("stop");
+    destination.reader.tell("system_reset");
+    until("the guest is reset", || {
+        destination.reader.monitor.ask("query-status", &json!({}))["status"] == "prelaunch"
+    });
+
+    let has_written = has_written_over_nbd(&rig, &mut destination, "g2");
+
+    expect_failure("still denied", || assert!(has_written, "the guest is still denied"));
+}
+
 #[test]
 fn a_guest_that_was_denied_writes_nothing_over_nbd_after_its_gateway_s_restart() {
     let rig = cluster();

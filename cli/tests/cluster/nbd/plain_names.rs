@@ -160,3 +160,20 @@ fn a_killed_proxy_s_guest_stays_out_after_a_successor_on_its_own_host() {
 
     expect_failure("was let in", || assert!(!is_let_in, "the restarted proxy was let in"));
 }
+
+/// Proxmox's `qm enroll-efi-keys` runs it so.
+#[test]
+fn a_storage_daemon_that_serves_no_guest_opens_a_plain_name() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 4M");
+    let line = format!(
+        "qemu-storage-daemon --blockdev nbd,node-name=vm,export=vm,server.type=unix,server.path={} --object help",
+        rig.process("g1").socket.display()
+    );
+
+    // It takes its options in order, so the help ends it once the disk is open.
+    let answer = tool(&line).output().unwrap();
+
+    let said = String::from_utf8(answer.stderr).unwrap();
+    expect_failure("its program serves disks to others", || assert!(answer.status.success(), "{said}"));
+}
