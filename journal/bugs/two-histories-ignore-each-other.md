@@ -39,4 +39,4 @@ One event, which needs format 3.
 ## Test
 
 `a_history_that_was_given_up_stops_and_is_named_once_it_meets_its_nodes_in_the_forced_one`, `one_of_two_forced_histories_stops_once_they_meet` and `a_node_and_a_gateway_that_stop_for_another_history_are_named_until_the_operator_accepts_that`.
-`one_of_two_forced_histories_stops_although_their_terms_are_close` is expected to fail.
+`one_of_two_forced_histories_stops_although_their_terms_are_close` and `a_history_of_three_nodes_that_was_given_up_stops_once_it_meets_the_forced_one` are expected to fail.

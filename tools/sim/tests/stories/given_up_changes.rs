@@ -646,3 +646,12 @@ fn a_forced_quorum_may_give_up_a_flattening() {
     let guest = cluster.open(cluster.gateway(2), clone);
     assert_eq!(cluster.read(guest, clone), "monday");
 }
+
+#[test]
+fn status_names_a_block_of_a_revived_clone_that_fails_for_later_data() {
+    let (mut cluster, _, clone) = revived_clone();
+    assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
+    cluster.run_for(cluster.lease());
+    let is_named = !crate::damage::lost_blocks(&cluster).is_empty();
+    expect_failure("unnamed", || assert!(is_named, "it is unnamed"));
+}

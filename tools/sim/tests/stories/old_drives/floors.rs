@@ -468,3 +468,25 @@ fn a_lost_write_gives_an_error_elsewhere_although_its_gateway_is_fenced_just_aft
     let (mut cluster, guest, block) = part_beside_a_stalled_slot(fence, 0);
     expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
 }
+
+#[test]
+fn two_drives_do_not_lose_a_write_unnoticed_in_a_blackout_just_after_a_close() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let losers = two_losers(&mut cluster, block);
+    cluster.write_to(&losers.each_ref().map(|it| it.0), guest, block, "tuesday");
+    cluster.close(guest);
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    expect_failure("two drives of the slot went back unnoticed", move || {
+        for (node, backup) in losers {
+            cluster.restore(node, backup);
+        }
+        for host in cluster.everyone() {
+            cluster.launch(host);
+        }
+        cluster.run_for(minutes(1));
+        if !cluster.state().is_lost(cluster.slot_id(block)) {
+            let guest = cluster.take_over(cluster.gateway(2), block);
+            assert_fails(&mut cluster, guest, block);
+        }
+    });
+}
