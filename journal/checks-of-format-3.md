@@ -28,3 +28,15 @@ That is [the wait by design](whole-copies.md). The check plays the operator only
 
 The eleventh run at 303de550 was inconclusive: its request for a standby token was never answered. By the code, the refusal of a migration without `from` comes after three seconds, which is just when that check hangs up.
 Other seeds of the mixes with old drives and losses of power still end in `EIO` after `accept-loss`, when the gateway has died too. Without the port, most mixes wait for ever, since a plain `readmit` lets no program back in.
+
+## With bounds, exact floors and sealed event logs
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| 9,500 fresh seeds from 93000000 and 93100000 | up to 66548e4a | None failed, but none had `WatchLosses`, so none met the bounds or the rules for lost guests. |
+| 6,000 fresh seeds from 93200000 | 15973b88 | None failed. One lost a write from both drives, as is listed. |
+| The outside check of the promises, ported | 66548e4a | None of 320,894 reads was wrong, with or without losses of power. Only the run with many connections broke a promise, as is listed. |
+| The same | 15973b88 | All 11 runs with losses of power held. Of 40 others, 39 held, and that of many connections broke. Their summary was cut off. |
+| `cargo xtask platforms` | b285f9d8 | All passed but Tempest, [for its database](changed-tests/platform-tests.md). Cinder's and Proxmox's tests passed at 7b878f4e. |
+
+The port now also accepts whole copies while it waits for a guest, as an operator would.

@@ -71,4 +71,20 @@ All ranges overlap. The median peak of small writes is 3% lower. These runs do n
 
 All ranges overlap. A lone read's median is a fifth higher, although its reply never waits and so is not hashed again. That was not traced.
 
+## With sealed event logs and awaited heartbeats
+
+15973b88 also syncs each write of a voter's log twice, and awaits the drives' heartbeats before a seal. It ran in turn with f308db97. The commands were timed from a shell, on three nodes with a virtual disk.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| A lone write's median, µs | 191, 200, 208 | 196, 206, 196 |
+| A lone read's median, µs | 157, 185, 177 | 181, 167, 181 |
+| Peak of small writes, a second | 85,256, 80,765, 78,875 | 77,918, 80,961, 82,412 |
+| Peak of small reads, a second | 241,838, 245,596, 254,626 | 245,611, 240,285, 250,341 |
+| Writes of 1 MiB, a second | 1,282, 1,241, 1,325 | 1,317, 1,282, 1,157 |
+| `disk label`, mean of 100, ms | 21.6, 21.0, 18.3 | 22.3, 22.9, 22.4 |
+| `disk snapshot` under 200 writes a second, mean of 20, ms | 27.7, 26.3, 24.4 | 27.8, 26.6, 25.8 |
+
+Only the ranges of `disk label` do not overlap: it takes about 1.4 ms longer.
+
 [The benchmarks](../docs/benchmarks.md) were not run again, so their figures for writes are from before these fixes.
