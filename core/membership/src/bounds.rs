@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use paddock_types::{Epoch, Generation, LayerId, Position};
+use paddock_types::{DiskId, Epoch, Generation, LayerId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{Disk, Era, State};
@@ -23,8 +23,9 @@ pub enum Bound {
 }
 
 impl State {
-    /// Those that a read of this layer must check. There are none unless a forced quorum has cost its disk data.
-    pub fn bounds_of(&self, top: LayerId) -> Vec<Bound> {
+    /// Those that the `reader` must check in this layer, which is its own or a base. There are none unless a forced quorum
+    /// has cost the layer's disk data.
+    pub fn bounds_of(&self, top: LayerId, reader: DiskId) -> Vec<Bound> {
         let disk = (self.forced_at() != Epoch::default()).then(|| self.disk_of_layer(top)).flatten();
         let Some(disk) = disk.filter(|it| it.history.rewritten_at != Position::default()) else {
             return Vec::new();
@@ -37,6 +38,12 @@ impl State {
             }
             Bound::Size(..) => true,
         });
+        // A base was sealed before its clone's first layer began, even if the origin's records no longer show that.
+        let layers = self.disk(reader).into_iter().flat_map(|it| self.all_layers_under(it.top));
+        let above = layers.filter_map(|id| self.layer(id)).find(|it| it.parent == Some(top));
+        bounds.extend(
+            above.filter(|it| it.lineage != disk.lineage).map(|it| Bound::Seal(top, it.writable_since)),
+        );
         bounds
     }
 

@@ -3,14 +3,13 @@
 //! In a snapshot's layer, such a write has replaced the right data, so its block counts as damaged. Beyond a disk's end it
 //! has replaced nothing, and its block counts as unwritten.
 
-use paddock_membership::{Bound, State};
-use paddock_types::{BLOCK_BYTES, BlocksBuilder, LayerId, ObjectIndex, Version};
+use paddock_membership::Bound;
+use paddock_types::{BLOCK_BYTES, BlocksBuilder, ObjectIndex, Version};
 
 use crate::quorum::resolver::{ReadRepair, ReadResult};
 
-/// Takes such writes out of what was `found` in this object of the layer's chain.
-pub(super) fn hide(view: &State, layer: LayerId, index: ObjectIndex, found: &mut ReadResult) {
-    let bounds = view.bounds_of(layer);
+/// Takes such writes out of what was `found` in this object of a layer with these bounds.
+pub(super) fn hide(bounds: &[Bound], index: ObjectIndex, found: &mut ReadResult) {
     let shown = |(block, version, data): (u16, Version, Option<&[u8]>)| {
         let offset = index.offset() + u64::from(block) * BLOCK_BYTES as u64;
         bounds.iter().fold(version, |version, bound| within(bound, offset, version, data))

@@ -88,7 +88,7 @@ fn check_disk(both: [&State; 2], disk: &Disk, host: GatewayId) {
     for &layer in disk.history.sealed.iter().chain([&disk.top]) {
         same!(both, |it| (it.layer(layer), Vec::from_iter(it.aliases_of(layer))));
         same!(both, |it| (it.awaits_reconciliation(layer, host), it.is_withheld(host, layer)));
-        same!(both, |it| (Vec::from_iter(it.logged_floors(layer)), it.bounds_of(layer)));
+        same!(both, |it| (Vec::from_iter(it.logged_floors(layer)), it.bounds_of(layer, disk.id)));
         same!(both, |it| it.base(layer).map(|base| it.disk_of_layer(base)));
     }
     for slot in disk.slots() {

@@ -205,15 +205,21 @@ fn a_clone_whose_purge_was_given_up_shows_no_later_data_once_its_origin_is_purge
 }
 
 /// What a clone reads whose purge was given up, if the layer above its base had been coalesced before.
-fn read_beneath_a_coalesced_layer(is_watched: bool) -> Result<&'static str, IoError> {
-    let (mut cluster, guest, block) = monday(six_nodes());
+fn read_beneath_a_coalesced_layer(is_watched: bool, is_cloned_first: bool) -> Result<&'static str, IoError> {
+    let (mut cluster, mut guest, block) = monday(six_nodes());
     if is_watched {
         watch_losses(&mut cluster);
     }
     take_snapshot(&mut cluster, block, "first");
+    let early = is_cloned_first.then(|| cluster.clone_disk(block, "first", "web-2"));
+    if is_cloned_first {
+        cluster.close(guest);
+        cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+        guest = cluster.open(guest.gateway, block);
+    }
     cluster.write(guest, block, "tuesday");
     take_snapshot(&mut cluster, block, "second");
-    let clone = cluster.clone_disk(block, "first", "web-2");
+    let clone = early.unwrap_or_else(|| cluster.clone_disk(block, "first", "web-2"));
     for name in ["first", "second"] {
         remove_snapshot(&mut cluster, block, name);
     }
@@ -232,12 +238,19 @@ fn read_beneath_a_coalesced_layer(is_watched: bool) -> Result<&'static str, IoEr
 
 #[test]
 fn a_clone_whose_purge_was_given_up_shows_no_later_data_of_a_layer_that_was_coalesced_before() {
-    assert_eq!(read_beneath_a_coalesced_layer(true), Err(IoError::Damaged));
+    assert_eq!(read_beneath_a_coalesced_layer(true, false), Err(IoError::Damaged));
+}
+
+#[test]
+fn such_a_clone_shows_nothing_of_a_generation_that_began_after_it_was_made() {
+    assert_eq!(read_beneath_a_coalesced_layer(false, true), Err(IoError::Damaged));
 }
 
 #[test]
 fn a_clone_whose_purge_was_given_up_shows_no_later_data_although_an_earlier_release_lost_its_bound() {
-    expect_failure("tuesday", || assert_eq!(read_beneath_a_coalesced_layer(false), Err(IoError::Damaged)));
+    expect_failure("tuesday", || {
+        assert_eq!(read_beneath_a_coalesced_layer(false, false), Err(IoError::Damaged))
+    });
 }
 
 #[test]
