@@ -1,10 +1,11 @@
 //! Leaves a trace of a disk's last writes before the disk is sealed or detached (floor rule).
 //!
 //! Afterwards this gateway can log no floor for them, so a loss by both their drives would go unnoticed. It therefore
-//! waits until the voters have heard those drives' watermarks. If that fails, it logs the floors of the newest writes.
+//! waits until the voters have heard those drives' watermarks. If those are silent, it logs the floors of the newest
+//! writes. If that leaves any out, it keeps the disk until the drives are heard or their writes are checked.
 //!
-//! Scripts close disks faster than nodes may send heartbeats, and expect them to be free at once. So at a plain close it
-//! is enough that all three replicas have the writes.
+//! Scripts close disks faster than nodes may send heartbeats, and expect them to be free at once. So a plain close only
+//! asks for the heartbeats if all three replicas have the writes.
 
 use std::task::Poll;
 
@@ -19,53 +20,104 @@ use crate::quorum::floors;
 use crate::quorum::tracker::ReplicaTracker;
 
 /// Such floors are nearly always met, and must not crowd those of lost blocks.
-const MAX_FLOORS_AT_ONCE: usize = 48;
+const MAX_FLOORS_AT_ONCE: usize = 64;
 const MAX_FLOORS: usize = Floor::MAX_IN_A_LAYER * 7 / 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct LastWrites {
     since: Option<Time>,
     ask_at: Time,
+    unheard: Option<UnheardWrites>,
     proposals: Proposals,
 }
 
+/// The writes whose drives have not been heard in time.
+#[derive(Debug)]
+struct UnheardWrites {
+    /// They are from before this round of requests for heartbeats.
+    round: u64,
+    /// The floors to log.
+    newest: Vec<Floor>,
+    are_too_many: bool,
+}
+
 impl LastWrites {
-    /// Call this while nothing else keeps the disk from being sealed or detached, and again at the [deadline](Self::deadline).
+    /// Call this while nothing else keeps the disk from being sealed or detached, or this [is stalled](Self::is_stalled),
+    /// and again at the [deadline](Self::deadline).
     pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &ReplicaTracker, disk: &Disk) -> Poll<()> {
         if cx.view.format() < Format::THIRD {
             return Poll::Ready(());
         }
+        if self.unheard.as_ref().is_some_and(|it| !cx.floors.has_unheard_before(&cx.view, disk, it.round)) {
+            *self = Self::default();
+        }
+        if self.unheard.is_none() && self.await_heartbeats(cx, tracker, disk).is_pending() {
+            return Poll::Pending;
+        }
+        let unheard = self.unheard.get_or_insert_with(|| UnheardWrites::of(cx, disk));
+        unheard.newest.retain(|floor| !is_logged(cx, disk, floor));
+        let token = FencingToken { disk: disk.id, generation: disk.generation };
+        self.proposals.want(cx, floors::events(token, &unheard.newest));
+        if unheard.are_too_many && self.ask_at <= cx.now {
+            self.ask_at = cx.now + cx.tuning.resend;
+            ask_for_heartbeats(cx, disk);
+        }
+        if unheard.are_too_many || !unheard.newest.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    /// It is ready once the drives have been heard, or have taken too long.
+    fn await_heartbeats(&mut self, cx: &mut Context, tracker: &ReplicaTracker, disk: &Disk) -> Poll<()> {
         let is_plain_close =
             !cx.is_stopping && !disk.history.needs_seal() && disk.ownership.migration().is_none();
         if is_plain_close && !tracker.may_lack_writes(cx, &disk.slots()) {
+            ask_for_heartbeats(cx, disk);
             cx.floors.note_three_copies(&cx.view, disk.id);
         }
-        let drives = cx.floors.unheard_drives(&cx.view, disk);
         let waited = cx.now - *self.since.get_or_insert(cx.now);
-        if !drives.is_empty() && waited < cx.tuning.resend {
-            // The third answer to the last write is usually on its way.
-            if is_plain_close && waited < cx.tuning.catch_up_delay {
-                self.ask_at = cx.now + cx.tuning.hedge_min;
-            } else if self.ask_at <= cx.now {
-                self.ask_at = cx.now + cx.tuning.retry;
-                // The tracker must not know these requests, or it would take a drive that holds one for slow.
-                let ask = RequestBody::AwaitHeartbeat { round: cx.floors.next_round() };
-                let request = Request::new(RequestId(u64::MAX), &cx.view, ask);
-                cx.out.extend(drives.into_iter().map(|to| Output::Request { to, request: request.clone() }));
-            }
-            return Poll::Pending;
+        if cx.floors.unheard_drives(&cx.view, disk).is_empty() || waited >= cx.tuning.resend {
+            return Poll::Ready(());
         }
-        let logged = Vec::from_iter(cx.view.logged_floors(disk.top));
-        let mut new = cx.floors.newest_unheard(&cx.view, disk, MAX_FLOORS_AT_ONCE);
-        let end = disk.size.div_ceil(BLOCK_BYTES as u64);
-        new.retain(|floor| floor.blocks.end <= end && !logged.iter().any(|it| it.covers(floor)));
-        new.truncate(MAX_FLOORS.saturating_sub(logged.len()));
-        self.proposals
-            .want(cx, floors::events(FencingToken { disk: disk.id, generation: disk.generation }, &new));
-        if new.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+        // The third answer to the last write is usually on its way.
+        if is_plain_close && waited < cx.tuning.catch_up_delay {
+            self.ask_at = cx.now + cx.tuning.hedge_min;
+        } else if self.ask_at <= cx.now {
+            self.ask_at = cx.now + cx.tuning.retry;
+            ask_for_heartbeats(cx, disk);
+        }
+        Poll::Pending
+    }
+
+    /// Whether this waits for a fault to end, which may take hours.
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.unheard.as_ref().is_some_and(|it| it.are_too_many)
     }
 
     pub(crate) fn deadline(&self, now: Time) -> Option<Time> {
         Some(self.ask_at).filter(|&at| now < at).or(self.proposals.deadline())
     }
+}
+
+impl UnheardWrites {
+    fn of(cx: &mut Context, disk: &Disk) -> Self {
+        let mut newest = cx.floors.newest_unheard(&cx.view, disk, MAX_FLOORS_AT_ONCE + 1);
+        let (count, end) = (newest.len(), disk.size.div_ceil(BLOCK_BYTES as u64));
+        newest.truncate(MAX_FLOORS_AT_ONCE);
+        newest.retain(|floor| floor.blocks.end <= end && !is_logged(cx, disk, floor));
+        let room = MAX_FLOORS.saturating_sub(cx.view.logged_floors(disk.top).count());
+        let are_too_many = count > MAX_FLOORS_AT_ONCE || newest.len() > room;
+        newest.truncate(room);
+        Self { round: cx.floors.next_round(), newest, are_too_many }
+    }
+}
+
+fn is_logged(cx: &Context, disk: &Disk, floor: &Floor) -> bool {
+    cx.view.logged_floors(disk.top).any(|it| it.covers(floor))
+}
+
+/// The tracker must not know these requests, or it would take a drive that holds one for slow.
+fn ask_for_heartbeats(cx: &mut Context, disk: &Disk) {
+    let ask = RequestBody::AwaitHeartbeat { round: cx.floors.next_round() };
+    let request = Request::new(RequestId(u64::MAX), &cx.view, ask);
+    let drives = cx.floors.unheard_drives(&cx.view, disk);
+    cx.out.extend(drives.into_iter().map(|to| Output::Request { to, request: request.clone() }));
 }

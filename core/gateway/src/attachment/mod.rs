@@ -60,7 +60,7 @@ pub(crate) struct DiskAttachment {
     pub deferred: Vec<(Piece, Requester)>,
     pub background_jobs: BackgroundJobs,
     pub drain: Drain,
-    /// Set while nothing else keeps the disk from being sealed or detached.
+    /// Set while these keep the disk from being sealed or detached.
     last_writes: Option<LastWrites>,
     proposals: Proposals,
     /// The disk's count of probes that this owner has yet to confirm, and when it will.
@@ -109,8 +109,12 @@ impl DiskAttachment {
     /// Takes in whether one of the disk's operations is stalled. Returns whether that changes which I/O may
     /// start.
     pub(crate) fn postpone_quiesce(&mut self, has_stalled: bool) -> bool {
-        let is_postponed = has_stalled && self.is_quiescing();
+        let is_postponed = (has_stalled || self.awaits_silent_drives()) && self.is_quiescing();
         mem::replace(&mut self.is_quiesce_postponed, is_postponed) != is_postponed
+    }
+
+    fn awaits_silent_drives(&self) -> bool {
+        self.last_writes.as_ref().is_some_and(LastWrites::is_stalled)
     }
 
     pub(crate) fn is_detaching(&self, disk: &Disk) -> bool {
@@ -363,7 +367,7 @@ impl DiskAttachment {
         is_quiesced: bool,
     ) -> Option<Event> {
         let must_detach = self.must_detach(cx, disk);
-        let is_due = is_quiesced && (must_detach || may_seal(disk));
+        let is_due = (is_quiesced || self.awaits_silent_drives()) && (must_detach || may_seal(disk));
         let mut last_writes = self.last_writes.take().unwrap_or_default();
         if is_due && last_writes.advance(cx, tracker, disk).is_pending() {
             self.last_writes = Some(last_writes);

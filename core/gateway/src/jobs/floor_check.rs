@@ -17,8 +17,6 @@ const MAX_RUNNING_READS: usize = 8;
 pub(crate) struct FloorCheck {
     left: Vec<ObjectIndex>,
     running: Vec<ObjectIndex>,
-    /// A disk's seal and its detachment wait for the check until then. A fault can hold that up for any time.
-    awaited_until: Time,
     /// No write that it looks for has a later stamp.
     latest: Stamp,
     resume_at: Time,
@@ -38,7 +36,7 @@ impl FloorCheck {
             self.left.extend(objects);
             // A forced quorum may have undone a growth.
             self.left.retain(|index| index.offset() < disk.size);
-            (self.awaited_until, self.latest) = (cx.now + cx.view.settings().lease, latest.max(self.latest));
+            self.latest = latest.max(self.latest);
         }
         while self.running.len() < MAX_RUNNING_READS
             && self.resume_at <= cx.now
@@ -49,8 +47,7 @@ impl FloorCheck {
             operations.start(cx, io_target, piece, Requester::FloorCheck(index));
             self.running.push(index);
         }
-        let times = [self.resume_at, self.awaited_until].into_iter();
-        times.filter(|&at| cx.now < at && !self.is_done()).min()
+        Some(self.resume_at).filter(|&at| cx.now < at && !self.is_done())
     }
 
     pub(crate) fn read_ended(&mut self, cx: &Context, index: ObjectIndex, has_failed: bool) {
@@ -62,11 +59,8 @@ impl FloorCheck {
         }
     }
 
-    pub(crate) fn is_awaited(&self, now: Time) -> bool {
-        now < self.awaited_until && !self.is_done()
-    }
-
-    fn is_done(&self) -> bool {
+    /// The disk's seal and its detachment wait for this.
+    pub(crate) fn is_done(&self) -> bool {
         self.left.is_empty() && self.running.is_empty()
     }
 }

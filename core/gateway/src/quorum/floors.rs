@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 use std::ops::{Range, RangeInclusive};
 
-use paddock_membership::{Disk, DiskRecovery, Event, Floor, MemberState, ReplicaSet, Snapshot, State};
+use paddock_membership::{
+    Disk, DiskRecovery, Drive, Event, Floor, MemberState, ReplicaSet, Seat, Snapshot, Standing, State,
+};
 use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, DiskId, DriveId, Epoch, Generation, LayerId, OBJECT_BLOCKS,
     ObjectIndex, Position, SlotId, Stamp, Time, Version,
@@ -179,9 +181,15 @@ impl Floors {
         floors
     }
 
+    pub(crate) fn has_unheard_before(&self, view: &State, disk: &Disk, round: u64) -> bool {
+        self.unheard(view, disk).any(|it| it.round < round)
+    }
+
     fn unheard(&self, view: &State, disk: &Disk) -> impl Iterator<Item = &Batch> {
-        let batches = self.batches.range(slots_of(disk.id)).flat_map(|(_, batches)| batches);
-        batches.filter(|it| !it.is_checked && !it.is_heard() && it.origin.shows_in(view, disk.top))
+        let batches = self.batches.range(slots_of(disk.id)).flat_map(move |(&(_, slot), batches)| {
+            batches.iter().filter(move |it| !it.is_checked && !it.is_heard(view, slot))
+        });
+        batches.filter(|it| it.origin.shows_in(view, disk.top))
     }
 
     /// Notes that the running holders have all the disk's writes. A batch with three of those survives the loss of two.
@@ -193,9 +201,11 @@ impl Floors {
     }
 
     /// Spares the disk's next attachment the check of the writes that the voters have heard of.
-    pub(crate) fn note_detachment(&mut self, disk: DiskId) {
-        for batch in self.batches.range_mut(slots_of(disk)).flat_map(|(_, batches)| batches) {
-            batch.is_checked |= batch.is_heard();
+    pub(crate) fn note_detachment(&mut self, view: &State, disk: DiskId) {
+        for (&(_, slot), batches) in self.batches.range_mut(slots_of(disk)) {
+            for batch in batches {
+                batch.is_checked |= batch.is_heard(view, slot);
+            }
         }
     }
 
@@ -299,9 +309,21 @@ impl Floors {
 }
 
 impl Batch {
-    /// Each write is on two holders, so the voters have then heard one that has it.
-    fn is_heard(&self) -> bool {
-        self.unheard.len() < 2
+    /// Each write is on two holders, so the voters have then heard one that has it. One holder that has rejoined or has
+    /// been replaced counts as heard once its seat is whole again, since the log has a watermark from then.
+    fn is_heard(&self, view: &State, slot: SlotId) -> bool {
+        let seats = || view.slot(slot).into_iter().flat_map(|it| it.seats);
+        let is_successor = |seat: Seat| {
+            let is_new = |it: &Drive| !self.origin.holders.contains(&(seat.drive, it.rejoin_epoch));
+            (seat.standing, seat.stand_in) == (Standing::Verified, None)
+                && view.drive(seat.drive).is_some_and(|it| it.state == MemberState::Up && is_new(it))
+        };
+        let has_stayed = |&(drive, rejoin_epoch): &(DriveId, Epoch)| {
+            seats().any(|it| it.holder() == Some(drive))
+                && view.drive(drive).is_some_and(|it| it.rejoin_epoch == rejoin_epoch)
+        };
+        let has_successor = self.origin.stopped(view) < 2 && seats().any(is_successor);
+        self.unheard.iter().filter(|it| !has_successor || has_stayed(it)).count() < 2
     }
 
     fn needs_check(&self, view: &State, slot: SlotId) -> bool {

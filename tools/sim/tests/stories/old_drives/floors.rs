@@ -142,6 +142,12 @@ fn close(cluster: &mut Cluster, guest: Guest, block: Block) -> Block {
     block
 }
 
+fn close_without_waiting(cluster: &mut Cluster, guest: Guest, block: Block) -> Block {
+    cluster.close(guest);
+    cluster.run_for(cluster.lease() * 4);
+    block
+}
+
 fn seal(cluster: &mut Cluster, _: Guest, block: Block) -> Block {
     take_snapshot(cluster, block, "daily");
     cluster.clone_disk(block, "daily", "web-2")
@@ -197,7 +203,17 @@ fn three_drives_do_not_lose_a_write_unnoticed_just_after_a_snapshot_a_migration_
 
 #[test]
 fn three_drives_do_not_lose_a_write_unnoticed_just_after_a_plain_close() {
-    let is_noticed = notices_a_triple_loss_after(close);
+    assert!(notices_a_triple_loss_after(close), "the loss has gone unnoticed");
+}
+
+#[test]
+fn three_drives_do_not_lose_a_write_unnoticed_before_the_heartbeats_that_a_plain_close_asks_for() {
+    let is_noticed = notices_a_triple_loss_after(|cluster, guest, block| {
+        let heartbeats = cluster.intercept(Traffic::Heartbeats, &cluster.replicas(block), &cluster.nodes());
+        close(cluster, guest, block);
+        cluster.lose(heartbeats);
+        block
+    });
     expect_failure("unnoticed", || assert!(is_noticed, "the loss has gone unnoticed"));
 }
 
@@ -219,6 +235,7 @@ fn part_in(
     cluster.stop_all(&nodes, Ending::PowerLoss);
     let block = parting(&mut cluster, guest, block);
     go_back(&mut cluster, losers);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
     let guest = cluster.open(cluster.gateway(2), block);
     (cluster, guest, block)
 }
@@ -234,8 +251,77 @@ fn a_lost_write_gives_an_error_elsewhere_although_its_disk_was_closed_or_sealed_
 
 #[test]
 fn every_lost_write_of_a_busy_disk_gives_an_error_although_that_was_closed_while_both_drives_were_down() {
-    let (mut cluster, guest, block) = part_beside_a_stalled_slot(close, 48);
-    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
+    for later in [48, 300] {
+        let (mut cluster, guest, block) = part_beside_a_stalled_slot(close_without_waiting, later);
+        assert_fails(&mut cluster, guest, block);
+    }
+}
+
+/// The slot of the first block has stalled after more writes than a gateway logs, and that of the second has not.
+fn stall_after_many_writes() -> (Cluster, Guest, [Block; 2], [(HostId, Backup); 2]) {
+    let mut cluster = seven_nodes().start();
+    let block = cluster.create_disk_of("web-1", 8 * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), block);
+    cluster.write(guest, block, "monday");
+    let losers = two_losers(&mut cluster, block);
+    let nodes = losers.each_ref().map(|it| it.0);
+    for nth in 0..100 {
+        cluster.write_to(&nodes, guest, block.plus(nth), "tuesday");
+    }
+    let mut others = (1..8).map(|nth| block.plus(nth * u64::from(OBJECT_BLOCKS)));
+    let sound = others.find(|&it| !nodes.iter().all(|node| cluster.replicas(it).contains(node))).unwrap();
+    cluster.stop_all(&nodes, Ending::PowerLoss);
+    (cluster, guest, [block, sound], losers)
+}
+
+#[test]
+fn a_snapshot_waits_for_the_drives_of_many_writes_and_holds_up_no_write_to_another_slot() {
+    let (mut cluster, guest, [block, sound], losers) = stall_after_many_writes();
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    for _ in 0..5 {
+        cluster.run_for(cluster.lease());
+        cluster.write(guest, sound, "later");
+    }
+    assert_eq!(cluster.disk(block).history.snapshots.len(), 0);
+
+    go_back(&mut cluster, losers);
+    cluster.wait_until(|cluster| cluster.disk(block).history.snapshots.len() == 1);
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    let reader = cluster.open(cluster.gateway(2), clone);
+    assert_fails(&mut cluster, reader, clone);
+}
+
+#[test]
+fn a_close_waits_for_the_search_for_lost_writes_however_long_that_is_held_up() {
+    let (mut cluster, guest, [block, _], losers) = stall_after_many_writes();
+    let search = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
+    go_back(&mut cluster, losers);
+    cluster.wait_until(|cluster| !cluster.state().is_stalled(cluster.slot_id(block)));
+    close_without_waiting(&mut cluster, guest, block);
+    cluster.release(search);
+
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
+    let guest = cluster.open(cluster.gateway(2), block);
+    assert_fails(&mut cluster, guest, block);
+}
+
+#[test]
+fn one_silent_drive_holds_up_no_close_or_snapshot_although_another_has_restarted_since_many_writes() {
+    for parting in [close, seal] {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        for nth in 0..100 {
+            cluster.write(guest, block.plus(nth), "tuesday");
+        }
+        let [restarted, silent, _] = cluster.replicas(block);
+        cluster.stop(restarted, Ending::PowerLoss);
+        cluster.start(restarted);
+        cluster.settle();
+        cluster.intercept(Traffic::Io, &[guest.gateway], &[silent]);
+
+        let began = cluster.age();
+        parting(&mut cluster, guest, block);
+        assert!(cluster.age() - began < cluster.lease() * 2);
+    }
 }
 
 #[test]
@@ -453,8 +539,8 @@ fn a_lost_write_gives_an_error_elsewhere_although_earlier_stalls_have_used_up_it
         let floors = vec![Floor { blocks: number..number + 1, stamp: Stamp::default() }];
         cluster.propose_as(guest.gateway, Event::LogFloors { disk, generation, floors });
     }
-    let (mut cluster, guest, block) = part_in((cluster, guest, block), close, 0);
-    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
+    let (mut cluster, guest, block) = part_in((cluster, guest, block), close_without_waiting, 0);
+    assert_fails(&mut cluster, guest, block);
 }
 
 #[test]
