@@ -3,13 +3,10 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
-use paddock_known_issue::expect_failure;
-use paddock_load::Client;
-
 use super::{Guest, MIB, bash, contents};
 use crate::documents::blocks;
 use crate::nbd::small_cluster;
-use crate::rig::{Background, Rig, WAIT_TIMEOUT, succeed, until};
+use crate::rig::{Background, Rig, succeed, until};
 
 /// Where `cargo xtask ci` installs SeaweedFS and rclone.
 pub(super) const PROGRAMS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../target/s3/bin");
@@ -368,24 +365,24 @@ fn a_restore_that_fails_removes_no_other_disk_that_has_got_its_name() {
 }
 
 #[test]
-fn a_restore_succeeds_although_its_draft_is_read_as_by_the_nightly_job() {
+fn a_restore_and_the_nightly_job_succeed_side_by_side() {
     let rig = small_cluster(1);
     let mut jobs = Jobs::new(&rig);
     jobs.day_and_night();
     jobs.day_and_night();
     // The diff waits until the script's input is closed.
-    succeed(bash(&rig, r#"sed -i "1a $1" bin/rclone"#).arg("[[ $* != *.diff.zst ]] || cat"));
+    let pause = "[[ $* != cat*.diff.zst ]] || { touch paused; cat; }";
+    succeed(bash(&rig, r#"sed -i "1a $1" bin/rclone"#).arg(pause));
     let restore = jobs.shell(&jobs.restore(2)).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut reader = None;
-    until("the draft's first night is open", || {
-        let list = rig.run("disk list");
-        let draft = list.split_whitespace().find(|word| word.starts_with("restoring-"));
-        reader = draft.and_then(|it| Client::open(&rig.uri(&format!("{it}@night-1")), WAIT_TIMEOUT).ok());
-        reader.is_some()
-    });
+    until("the draft has its first night", || rig.dir().join("paused").exists());
 
+    succeed(&mut jobs.shell("BROKEN='*restoring-*' nightly night-2"));
+    let third = jobs.day();
+    succeed(&mut jobs.shell(&format!("BROKEN='*restoring-*' {third}")));
     let answer = restore.wait_with_output().unwrap();
 
-    let said = String::from_utf8(answer.stderr).unwrap();
-    expect_failure("@night-1 is in use", || assert!(answer.status.success(), "{said}"));
+    assert!(answer.status.success(), "{answer:?}");
+    assert!(contents(&rig, "copy-2") == jobs.images[1]);
+    let snapshots = rig.admin().disk("copy-2").unwrap().snapshots;
+    assert_eq!(Vec::from_iter(snapshots.iter().map(|it| &it.name)), ["night-1", "night-2"]);
 }
