@@ -19,7 +19,7 @@ use crate::format::{count, list, parse_time};
 Examples:
   paddock disk snapshot web-1 monday               Then web-1@monday opens read-only
   paddock disk snapshot db-data db-log before      Both disks at one moment
-  paddock disk snapshot --all night-0314 --keep 7 --group-by vm
+  paddock disk snapshot --all night-2027-03-14 --keep 7 --group-by vm
 
 With several disks, or with any option, the command can be run again: a disk that has the snapshot
 already keeps it."
