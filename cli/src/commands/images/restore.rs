@@ -305,9 +305,10 @@ impl Copier<'_> {
             finishing,
             &SnapshotName { disk: name.to_owned(), snapshot: snapshot.to_owned() },
         )?;
-        // While this copy has the disk, any new snapshot of it has the same contents.
+        // While this copy has the disk, any new snapshot of it has the same contents, but it may have been grown.
         if let (Some(checksum), Ok(disk)) = (checksum, self.admin.disk(name))
             && let (Some(snapshot), Ok(())) = (snapshot_of(&disk, snapshot), check_still_open(held))
+            && Checksum::survives_growth(held.export().size, snapshot.size)
         {
             self.note_checksum(name, snapshot, checksum);
         }

@@ -386,6 +386,32 @@ fn a_chain_goes_on_although_its_disk_ends_within_a_block_and_the_copy_has_grown(
 }
 
 #[test]
+fn a_disk_that_grows_during_a_restore_gets_no_wrong_checksum() {
+    let rig = small_cluster(1);
+    let mut guest = Guest::new(&rig, 4 * MIB + 512);
+    guest.write(0, 4 * MIB + 512);
+    let full = guest.back_up("0", "");
+    guest.write(0, 4 * MIB + 512);
+    let diff = guest.back_up("1", "--since 0");
+    feed(&rig, "import - old", &full).unwrap();
+
+    for (command, disk, night, backup) in [("apply", "old", 1, diff), ("import", "new", 0, full)] {
+        let (most, last) = backup.split_at(backup.len() - 1);
+        // That is more than a pipe holds, so the command has begun to write.
+        let restore = begin_feeding(&rig, &format!("{command} - {disk}"), most);
+        rig.run(&format!("disk grow {disk} 5M"));
+        restore.stdin.as_ref().unwrap().write_all(last).unwrap();
+        assert!(restore.wait_with_output().unwrap().status.success());
+
+        let checksum = || rig.admin().disk(disk).unwrap().snapshots[night].checksum.clone();
+        let recorded = checksum();
+        export(&rig, &format!("{disk}@{night} -"));
+        assert!(recorded.is_none() || recorded == checksum(), "{command} recorded a wrong checksum");
+    }
+    assert!(contents(&rig, "old").starts_with(&guest.image));
+}
+
+#[test]
 fn a_diff_that_is_killed_leaves_its_disk_at_the_old_size() {
     let rig = small_cluster(1);
     let (mut guest, file) = (Guest::new(&rig, MIB), rig.dir().join("diff"));
