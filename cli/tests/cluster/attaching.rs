@@ -153,18 +153,16 @@ fn a_gateway_that_hears_late_that_a_disk_was_attached_to_it_refuses_no_guest() {
 }
 
 #[test]
-fn an_attachment_that_cannot_wait_out_a_long_lease_says_that_it_has_taken_effect() {
-    let rig = Rig::with(&Options { nodes: 3, lease: Duration::from_secs(40), ..rig::options() });
+fn an_attachment_and_a_revocation_wait_out_a_lease_that_is_longer_than_a_request() {
+    let rig = Rig::with(&Options { nodes: 3, lease: Duration::from_secs(24), ..rig::options() });
     rig.run("disk create web-1 1G");
     rig.pause(&["n3"]).unwrap();
 
-    let say = |line: &str| String::from_utf8(rig.attempt(line).stderr).unwrap();
-    let revoke = format!("credential revoke gateway g1 --through {} --force --yes", 1_u64 << 52);
-
     thread::scope(|scope| {
-        let revocation = scope.spawn(|| say(&revoke));
-        for said in [say("disk attach web-1 --to n1"), revocation.join().unwrap()] {
-            assert!(said.contains("some nodes have not confirmed") && !said.contains("unknown"), "{said}");
-        }
+        scope.spawn(|| {
+            rig.run(&format!("credential revoke gateway g1 --through {} --force --yes", 1_u64 << 52))
+        });
+        rig.run("disk attach web-1 --to n1");
+        assert_eq!(rig.status().nodes.away, 1);
     });
 }

@@ -37,13 +37,13 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 use transport::{Answers, Request, Transport};
 
-use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
     Boot, Disk, DiskSize, EpochRecord, ForceQuorum, Health, Kind, KnownCredentials, Limits, ListedCredential,
     ListedToken, Location, Loss, MaintenancePlan, MaintenanceReservation, NewDisk, NewNode, NewToken, Node,
     NodeChange, Preview, Problem, Removal, Revocation, Revoked, Scrub, Settings, SettingsChange, StandIns,
     Status, Token, Wave,
 };
+use paddock_admin_types::{FENCE_TIMEOUT_LEASES, MAX_DISKS_PER_BATCH};
 
 /// Long enough for an election, and for voters to find each other after a restart.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -479,13 +479,23 @@ impl Client {
         self.seen.map_or_else(|| self.position(), Ok)
     }
 
+    /// A node waits for a fence only as long as one request may last, which a lease can exceed. So it is asked again.
     fn send_command<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
-        self.ask(&self.contacts, request, REQUEST_TIMEOUT).map_err(|problem| match problem.kind {
-            Kind::Unreachable if !matches!(&*problem.code, "no_issuer" | "unconfirmed") => {
-                problem.with_unknown_outcome()
+        let began = Instant::now();
+        let has_time = |settings: Settings| {
+            began.elapsed() < Duration::from_millis(settings.lease_ms) * FENCE_TIMEOUT_LEASES
+        };
+        loop {
+            let problem = match self.ask(&self.contacts, request, REQUEST_TIMEOUT) {
+                Err(problem) if problem.kind == Kind::Unreachable => problem,
+                answer => return answer,
+            };
+            match &*problem.code {
+                "unconfirmed" if self.settings().is_ok_and(has_time) => {}
+                "unconfirmed" | "no_issuer" => return Err(problem),
+                _ => return Err(problem.with_unknown_outcome()),
             }
-            _ => problem,
-        })
+        }
     }
 
     fn position(&self) -> Result<u64> {

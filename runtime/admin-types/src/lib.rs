@@ -60,6 +60,9 @@ pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// A request header, with the position that the client saw before it asked for a change. The change is refused if
 /// what it names has been opened or changed since.
 pub const SEEN_HEADER: &str = "paddock-seen";
+/// How many leases a command waits for the nodes to confirm a fence. A node that is cut off is reported gone after
+/// about one, and a new leader may be needed first.
+pub const FENCE_TIMEOUT_LEASES: u32 = 4;
 /// A request header that shows that the client can read a node's credential. Without a quorum, a node cannot know
 /// whether an admin was revoked, so it answers only requests that have this.
 pub const NODE_PROOF_HEADER: &str = "paddock-node-proof";

@@ -76,7 +76,7 @@ pub(super) async fn take_over(
 ) -> JsonResult<Disk> {
     let committed =
         cluster.command(key, |view| Ok(Command::TakeOver { disk: find_disk(view, &name)?.id })).await?;
-    cluster.await_fence(&committed).await?;
+    cluster.await_fence(key).await?;
     changed_disk(&committed)
 }
 
@@ -86,7 +86,7 @@ async fn set_access(cluster: &Cluster, key: IdempotencyKey, name: &str, access: 
         .command(key, |view| Ok(Command::SetAccess { disk: find_disk(view, name)?.id, access }))
         .await?;
     if access.is_restricted() {
-        cluster.await_closure(&committed).await?;
+        cluster.await_closure(key).await?;
     }
     changed_disk(&committed)
 }

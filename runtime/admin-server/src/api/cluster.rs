@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, SEEN_HEADER};
+use paddock_admin_types::{FENCE_TIMEOUT_LEASES, IDEMPOTENCY_KEY_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, Problem, VoterProcess, VoterState};
 use paddock_consensus::{self as consensus, QuorumStatus, fits_an_entry};
 use paddock_credentials::Identity;
@@ -29,12 +29,10 @@ use super::ApiError;
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a request for the last known state waits for this node to fetch the entries that the leader has.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
-/// A node that is cut off is reported gone after about one lease, and a new leader may be needed first.
-const FENCE_TIMEOUT_LEASES: u32 = 4;
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Caps the wait for heartbeats in a cluster with a long lease, so that the answer arrives before the client
-/// times out.
-const MAX_HEARTBEAT_WAIT: Duration = Duration::from_secs(14);
+/// times out. The client then asks again.
+pub(super) const MAX_HEARTBEAT_WAIT: Duration = Duration::from_secs(14);
 /// Bounds what a refusal adds to the state: each of its texts is cut to this length.
 const MAX_LOGGED_TEXT_BYTES: usize = 512;
 
@@ -193,25 +191,29 @@ impl Cluster {
         Ok(Committed { view: self.within_scope(self.handle.view()), id: key.id, scope: self.scope() })
     }
 
-    /// Waits until no quorum of replicas can serve a host that is fenced in this view. Replicas that are cut off
-    /// together with that host would otherwise go on doing so until their leases end.
-    pub(super) async fn await_fence(&self, committed: &View) -> Result<(), ApiError> {
-        self.await_nodes(committed, |view, reports| !view.may_ignore_fence(committed.position(), reports))
-            .await
+    /// Waits until no quorum of replicas can serve a host that this request, or an earlier one, has fenced. Replicas
+    /// that are cut off together with that host would otherwise go on doing so until their leases end.
+    pub(super) async fn await_fence(&self, key: IdempotencyKey) -> Result<(), ApiError> {
+        let position = self.position_of(key);
+        self.await_nodes(|view, reports| !view.may_ignore_fence(position, reports)).await
     }
 
-    /// Waits until no replica at all serves a host that may not read a disk in this view. A hostile one needs no quorum.
-    pub(super) async fn await_closure(&self, committed: &View) -> Result<(), ApiError> {
-        self.await_nodes(committed, |view, reports| {
-            view.nodes_serving_without(committed.position(), reports) == 0
-        })
-        .await
+    /// Waits until no replica at all serves a host that this request has shut out. A hostile one needs no quorum.
+    pub(super) async fn await_closure(&self, key: IdempotencyKey) -> Result<(), ApiError> {
+        let position = self.position_of(key);
+        self.await_nodes(|view, reports| view.nodes_serving_without(position, reports) == 0).await
+    }
+
+    /// Where the first copy of the request was logged, or else the latest position. A repeat must not wait for a later
+    /// one each time, since heartbeats can be further apart than one request may wait.
+    fn position_of(&self, key: IdempotencyKey) -> Position {
+        let view = self.handle.view();
+        view.position_of_command(key.id).unwrap_or(view.position())
     }
 
     /// Waits until the heartbeats confirm a command.
     pub(super) async fn await_nodes(
         &self,
-        committed: &View,
         have_heard: impl Fn(&View, &Reports) -> bool,
     ) -> Result<(), ApiError> {
         let wait = async {
@@ -223,7 +225,7 @@ impl Cluster {
                 sleep(FENCE_POLL_INTERVAL).await;
             }
         };
-        timeout(MAX_HEARTBEAT_WAIT.min(committed.settings().lease * FENCE_TIMEOUT_LEASES), wait)
+        timeout(MAX_HEARTBEAT_WAIT.min(self.handle.view().settings().lease * FENCE_TIMEOUT_LEASES), wait)
             .await
             .map_err(|_| {
                 Problem::new(Kind::Unreachable, "unconfirmed", "a host that was shut out may still be served")

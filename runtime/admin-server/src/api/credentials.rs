@@ -224,11 +224,7 @@ async fn await_departure(
                 .get(&peer)
                 .is_some_and(|it| it.greatest_age() < began.elapsed().saturating_sub(HANG_UP_TIME))
     };
-    if committed.runs_without_known_credential(host) {
-        cluster.await_nodes(committed, is_decided).await
-    } else {
-        Ok(())
-    }
+    if committed.runs_without_known_credential(host) { cluster.await_nodes(is_decided).await } else { Ok(()) }
 }
 
 /// Waits up to a lease for the running nodes to install the log up to `position`. Names all that have not, but `revoked`.

@@ -177,7 +177,7 @@ pub(super) async fn remove(
         cluster.command(key, |view| Ok(Command::RemoveDisk { disk: find_disk(view, &name)?.id, how })).await;
     // If the disk is gone, an earlier attempt may have removed it, and still wait for its host to be fenced.
     if force && committed.as_ref().err().is_none_or(|refusal| refusal.0.kind == Kind::NotFound) {
-        cluster.await_fence(&cluster.handle.view()).await?;
+        cluster.await_fence(key).await?;
     }
     let committed = committed?;
     let disk = committed.disk()?;

@@ -62,7 +62,7 @@ pub(super) async fn evict(
 ) -> JsonResult<Gateway> {
     let view =
         cluster.command(key, |view| Ok(Command::Evict { host: find_gateway(view, &name)?, force })).await?;
-    cluster.await_fence(&view).await?;
+    cluster.await_fence(key).await?;
     run_blocking(move || gateway_response(&view, &name)).await
 }
 

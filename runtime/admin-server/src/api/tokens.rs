@@ -13,7 +13,7 @@ use utoipa::IntoParams;
 
 use super::JsonResult;
 use super::attachments::await_gateway;
-use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
+use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, MAX_HEARTBEAT_WAIT, run_blocking};
 use super::disks::find_disk;
 use super::gateways::find_gateway;
 use super::migration_source::Source;
@@ -130,13 +130,14 @@ pub(super) async fn remove(
     Path(token): Path<String>,
     key: IdempotencyKey,
 ) -> JsonResult<RemovedAttachment> {
-    if token == NIL_TOKEN {
-        cluster.await_fence(&*cluster.view().await?).await?;
+    // This stays out of the audit log, unless it may need repeats, which must know where its first copy began to wait.
+    if token == NIL_TOKEN && cluster.view().await?.settings().lease <= MAX_HEARTBEAT_WAIT * 2 {
+        cluster.await_fence(key).await?;
         return Ok(Json(RemovedAttachment { token, was_unknown: true }));
     }
     let parsed = token.parse::<Token>().map_err(|error| Problem::new(Kind::Invalid, "bad_token", error))?;
     let committed = cluster.command(key, |_| Ok(Command::RemoveToken(parsed))).await?;
-    cluster.await_fence(&committed).await?;
+    cluster.await_fence(key).await?;
     Ok(Json(RemovedAttachment { token, was_unknown: committed.disk().is_err() }))
 }
 

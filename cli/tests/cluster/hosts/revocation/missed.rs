@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use paddock_admin_types::VoterState;
 use paddock_credentials::{Credential, RevokedNodes};
 use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
@@ -12,6 +13,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use super::{Impostor, Site, file_of};
+use crate::api::Api;
 use crate::isolation::in_own_process;
 use crate::rig::{self, Rig, until};
 
@@ -29,6 +31,21 @@ fn a_disk_is_attached_or_detached_only_once_a_node_that_missed_that_has_lost_its
         assert_eq!(site.status().nodes.away, 1, "{line}");
         site.signal(&["n3"], Signal::CONT);
     }
+}
+
+/// Under a long lease, heartbeats are further apart than one request may wait.
+#[test]
+fn a_repeated_detachment_waits_for_no_node_that_has_confirmed_the_first() {
+    let rig = Rig::with(&Options { nodes: 3, lease: Duration::from_secs(30), ..rig::options() });
+    rig.run("disk create web-1 1G");
+    let api = Api::new(&rig.dir().join("admin.pem"), rig.member("n1").address.parse().unwrap());
+    let detach = || api.call("POST /disks/web-1/detach", &["idempotency-key: 4f1c"], "").0;
+    until("it is confirmed", || detach() == 200);
+    let nodes = rig.admin().nodes().unwrap();
+    let follower = nodes.iter().find(|it| it.name != "n1" && it.voter != Some(VoterState::Leading)).unwrap();
+    rig.pause(&[&follower.name]).unwrap();
+
+    assert_eq!(detach(), 200);
 }
 
 #[test]
