@@ -17,7 +17,7 @@ from oslo_log import log
 
 from paddock_cinder.api import Api, Refused
 from paddock_cinder.disks import Disks, Json
-from paddock_cinder.records import Records
+from paddock_cinder.records import Records, placeholders, store_placeholders
 
 LOG = log.getLogger(__name__)
 GIB = 1 << 30
@@ -165,6 +165,10 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
         self._disks.remove_tokens(volume.name, None, IMAGE_COPY)
         self._apply_limits(volume)
         with lockutils.lock(f"paddock-{volume.id}"):
+            for placeholder in placeholders(volume):
+                if placeholder["host"] != connector["host"]:
+                    self._end(volume, placeholder)
+            store_placeholders(volume, connector["host"])
             # Cinder gives no mode if one call creates and connects the attachment, as for a migration.
             if _is_read_only(volume, connector) or self._disks.has_token(volume.name, READER):
                 issued = self._disks.attach_reader(volume.name, connector["host"], READER)
@@ -180,8 +184,12 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
         with lockutils.lock(f"paddock-{volume.id}"):
             if connector is None:
                 self._disks.detach(volume.name, None, CONNECTION, READER)
-            elif self._records.end(volume, connector):
-                self._disks.detach(volume.name, connector["host"], CONNECTION, READER)
+            else:
+                self._end(volume, connector)
+
+    def _end(self, volume: Volume, connector: Json) -> None:
+        if self._records.end(volume, connector):
+            self._disks.detach(volume.name, connector["host"], CONNECTION, READER)
 
     def validate_connector(self, connector: Json) -> None:
         if not connector.get("host"):
@@ -206,6 +214,8 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
             image_utils.fetch_to_raw(
                 context, image_service, image_id, raw, block_size, size=volume.size, run_as_root=False
             )
+            # A `qemu-img` that has outlived its service would share the token, and write its image into this one.
+            self._disks.detach(volume.name, None, IMAGE_COPY)
             try:
                 _copy("-n", raw, self._disks.attach(volume.name, self._gateway, IMAGE_COPY)["uri"])
             finally:

@@ -3,19 +3,25 @@
 An instance that is resized or rebuilt on its own host has two attachments there, which share a token. Cinder does not
 say which of them it ends, and deletes the record only afterwards. But it stores each one's connector, and passes that
 back. So the driver puts an id into the connector, and notes there that the attachment has ended.
+
+Cinder stores a connector only after the driver has made the token, and deletes a record that has none without telling
+the driver. So the driver first stores a *placeholder*: a connector that names the host, and counts as ended.
 """
 
 import time
 import uuid
 
 from cinder import context
+from cinder.objects.fields import VolumeAttachStatus
 from cinder.objects.volume import Volume
 from cinder.objects.volume_attachment import VolumeAttachment
+from oslo_serialization import jsonutils
 
 from paddock_cinder.disks import Json
 
 ID = "paddock_id"
 HAS_ENDED = "paddock_has_ended"
+IS_PLACEHOLDER = "paddock_is_placeholder"
 # How long Cinder may take to store a connector. It stores none for its own copies and backups.
 STORE_SECONDS = 2
 
@@ -52,6 +58,28 @@ class Records:
         return False
 
 
+def placeholders(volume: Volume) -> list[Json]:
+    return [it.connector for it in _of_volume(volume) if IS_PLACEHOLDER in (it.connector or {})]
+
+
+def store_placeholders(volume: Volume, host: str) -> None:
+    """Cinder does not say which attachment it connects, so each that has yet to be connected gets one."""
+    records = _of_volume(volume)
+    if any(it.attach_status == VolumeAttachStatus.ATTACHED and not it.connector for it in records):
+        # Cinder's older API stores no connector, so a placeholder's end could fence a running instance.
+        return
+    for record in records:
+        if record.attach_status == VolumeAttachStatus.RESERVED or IS_PLACEHOLDER in (record.connector or {}):
+            placeholder = {"host": host, ID: uuid.uuid4().hex, HAS_ENDED: True, IS_PLACEHOLDER: True}
+            values = {"attach_status": VolumeAttachStatus.ATTACHING, "connector": jsonutils.dumps(placeholder)}
+            # Cinder may have stored the true connector meanwhile.
+            expected = {"connector": jsonutils.dumps(record.connector) if record.connector else None}
+            record.conditional_update(values, expected, reflect_changes=False)
+
+
+def _of_volume(volume: Volume) -> list[VolumeAttachment]:
+    return list(Volume.get_by_id(context.get_admin_context(), volume.id).volume_attachment)
+
+
 def _of_host(volume: Volume, host: str) -> list[VolumeAttachment]:
-    records = Volume.get_by_id(context.get_admin_context(), volume.id).volume_attachment
-    return [it for it in records if (it.connector or {}).get("host") == host]
+    return [it for it in _of_volume(volume) if (it.connector or {}).get("host") == host]

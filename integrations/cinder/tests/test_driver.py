@@ -14,9 +14,9 @@ from oslo_config import cfg
 objects.register_all()
 
 from cinder.db import migration  # noqa: E402
-from cinder.volume import manager, qos_specs, volume_types, volume_utils  # noqa: E402
+from cinder.volume import api, manager, qos_specs, volume_types, volume_utils  # noqa: E402
 from paddock_cinder.api import Api  # noqa: E402
-from paddock_cinder.driver import GIB  # noqa: E402
+from paddock_cinder.driver import GIB, IMAGE_COPY, _copy  # noqa: E402
 
 
 class Backend:
@@ -65,6 +65,22 @@ class Backend:
         self.manager.attachment_delete(
             self.context, record.id, objects.Volume.get_by_id(self.context, record.volume_id)
         )
+
+    def reserve(self, volume):
+        record = objects.VolumeAttachment(self.context, volume_id=volume.id, attach_status="reserved")
+        record.create()
+        return record
+
+    def die_while_attaching(self, volume, record, host):
+        """The service ends just after the driver's call, and starts again."""
+        with mock.patch.object(self.manager, "_parse_connection_options", side_effect=SystemExit):
+            pytest.raises(SystemExit, self.manager.attachment_update, self.context, volume, {"host": host}, record.id)
+        self.driver.do_setup(self.context)
+
+    def delete(self, record):
+        """Has Cinder's own API delete an attachment. That decides whether the manager hears of it."""
+        front = mock.Mock(volume_rpcapi=self.manager)
+        api.API.attachment_delete(front, self.context, objects.VolumeAttachment.get_by_id(self.context, record.id))
 
     def use(self, volume, *commands):
         has_worked = works(self.attach(volume, "g1"), *commands)
@@ -297,11 +313,50 @@ def test_a_volume_whose_read_only_flag_was_cleared_can_be_written(backend, clust
     assert works(cluster.uri(volume.name, "g1"), "write 0 4k")
 
 
-@pytest.mark.xfail(raises=exception.VolumeIsBusy, strict=True, reason="the token outlasts its attachment")
-def test_a_volume_is_deleted_after_an_attachment_whose_connector_was_never_stored(backend):
+@pytest.mark.parametrize("hosts", [["g1"], ["g1", "g1"], ["g2", "g1"]])
+def test_a_volume_is_deleted_after_an_attachment_whose_connector_was_never_stored(backend, cluster, hosts):
     volume = backend.volume()
-    backend.attach(volume, "g1")
+    record = backend.reserve(volume)
+    for host in hosts:
+        backend.die_while_attaching(volume, record, host)
+    assert cluster.uri(volume.name, "g1")
+    backend.delete(record)
     backend.driver.delete_volume(volume)
+
+
+def test_deleting_attachments_that_were_never_connected_spares_the_instance_on_their_host(backend, cluster):
+    volume = backend.volume()
+    unused, failed = backend.reserve(volume), backend.reserve(volume)
+    running, uri = backend.attachment(volume, "g1"), cluster.uri(volume.name, "g1")
+    backend.die_while_attaching(volume, failed, "g1")
+    backend.delete(failed)
+    backend.delete(backend.attachment(volume, "g2"))
+    assert works(uri, "write 0 4k")
+    backend.delete(running)
+    assert not works(uri, "write 0 4k")
+    backend.delete(unused)
+
+
+def test_an_instance_that_has_its_volume_by_the_older_api_outlasts_a_reservation(backend):
+    volume = backend.volume()
+    objects.VolumeAttachment(backend.context, volume_id=volume.id, attach_status="attached").create()
+    unused, uri = backend.reserve(volume), backend.attach(volume, "g1")
+    backend.delete(unused)
+    assert works(uri, "write 0 4k")
+
+
+def test_an_image_copy_first_fences_one_that_has_outlived_its_service(backend, cluster):
+    source, volume, glance = backend.volume(pattern=1), backend.volume(), OneImage()
+    backend.driver.copy_volume_to_image(backend.context, source, glance, glance.meta)
+    survivor = backend.driver._disks.attach(volume.name, "g2", IMAGE_COPY)["uri"]
+
+    def copy_beside_the_survivor(*arguments):
+        _copy(*arguments)
+        works(survivor, "write -P 9 0 4k")
+
+    with mock.patch("paddock_cinder.driver._copy", copy_beside_the_survivor):
+        backend.driver.copy_image_to_volume(backend.context, volume, glance, "image")
+    assert backend.use(volume, "read -P 1 0 1M")
 
 
 def test_a_revoked_node_is_not_believed(backend, cluster):
