@@ -1,5 +1,7 @@
 //! The excerpt rule: a gateway holds only what it uses, gets only what has changed, and believes no other history.
 
+use std::time::Duration;
+
 use paddock_consensus::{Message, Tuning};
 use paddock_known_issue::expect_failure;
 use paddock_learner::log::LogId;
@@ -175,20 +177,41 @@ fn a_gateway_gets_no_entries_and_no_snapshot() {
     }
 }
 
-#[test]
-fn a_gateway_that_keeps_asking_for_everything_gets_a_bounded_share_and_delays_no_other() {
-    let (mut cluster, honest) = with_disks(2000, Tuning::default());
+/// Asks each node for 2,000 disks, as if it had none of them yet.
+fn ask_for_everything(cluster: &mut Cluster) {
     let subjects = Vec::from_iter((0..2000).map(|disk| name(&format!("d{disk}"))));
     let greedy = Request::Excerpt(Box::new(ExcerptRequest { subjects, ..ExcerptRequest::default() }));
     let thief = Peer::Gateway(GatewayId::of("thief"));
-    let flood = |cluster: &mut Cluster| {
-        for node in (0..3).cycle().take(600) {
-            cluster.tell(node, |process, now| process.control.receive(now, thief, greedy.clone().into()));
-        }
-    };
+    for node in 0..3 {
+        cluster.tell(node, |process, now| process.control.receive(now, thief, greedy.clone().into()));
+    }
+}
+
+#[test]
+fn a_gateway_that_keeps_asking_for_everything_gets_a_bounded_share_and_delays_no_other() {
+    let (mut cluster, honest) = with_disks(2000, Tuning::default());
+    let flood = |cluster: &mut Cluster| (0..200).for_each(|_| ask_for_everything(cluster));
     flood(&mut cluster);
     assert_eq!(bytes_sent(&mut cluster, flood), 0);
     hold(&mut cluster, honest, &name("d1"));
+}
+
+#[test]
+fn a_gateway_that_keeps_asking_for_everything_takes_under_a_twentieth_of_a_control_thread() {
+    /// About what it takes a node to encode and send a byte.
+    const TIME_PER_BYTE: Duration = Duration::from_nanos(13);
+    let (mut cluster, _) = with_disks(2000, Tuning::default());
+    (0..200).for_each(|_| ask_for_everything(&mut cluster));
+
+    let bytes = bytes_sent(&mut cluster, |cluster| {
+        for _ in 0..20 {
+            ask_for_everything(cluster);
+            cluster.run_for(millis(5));
+        }
+    });
+
+    let busy = TIME_PER_BYTE * u32::try_from(bytes / 3).unwrap();
+    expect_failure("it takes", || assert!(busy < millis(5), "it takes {busy:?} of 100 ms"));
 }
 
 #[test]
