@@ -3,9 +3,9 @@
 mod s3;
 
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::MetadataExt;
-use std::os::unix::net::UnixListener;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -444,4 +444,26 @@ fn an_import_that_is_killed_before_it_has_opened_its_disk_leaves_none() {
     assert!(rig.admin().disk("new").is_ok());
     rig.run("recovery grace 3s");
     until("it is removed", || rig.json::<Vec<Disk>>("disk list").is_empty());
+}
+
+#[test]
+fn an_export_whose_gateway_restarts_while_it_waits_for_its_snapshot_says_so() {
+    let rig = Rig::new();
+    Guest::new(&rig, MIB).write(0, 4096);
+    rig.settle();
+    let replicas = rig.replicas("vm", 0);
+    let absent = Vec::from_iter(replicas.iter().take(2).map(|it| &**it));
+    rig.stop(&absent).unwrap();
+    rig.run("disk snapshot vm monday");
+    let mut export = begin_feeding(&rig, "export vm@monday -", &[]);
+    let mut said = BufReader::new(export.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.contains("waiting to export")));
+
+    rig.stop(&["g1"]).and_then(|()| rig.start(&["g1"])).unwrap();
+    until("the gateway listens", || UnixStream::connect(rig.process("g1").socket).is_ok());
+    rig.start(&absent).unwrap();
+
+    let said = String::from_iter(said);
+    assert_eq!(export.wait().unwrap().code(), Some(1), "{said}");
+    assert!(said.contains("the gateway stopped during the copy"), "{said}");
 }
