@@ -130,6 +130,28 @@ pub(crate) struct Limits {
     project: Option<String>,
 }
 
+impl Limits {
+    /// Without either option an admin keeps its `earlier` limit, so that a new key gives a tenant no more power.
+    fn or_else(self, earlier: impl FnOnce() -> Outcome<Scope>) -> Outcome<Scope> {
+        let given = Scope { read_only: self.read_only, project: self.project };
+        if given.is_limited() {
+            return Ok(given);
+        }
+        let earlier = earlier()?;
+        if earlier.is_limited() {
+            remark!("this admin keeps its limit: {earlier}; for one without a limit, choose another name");
+        }
+        Ok(earlier)
+    }
+}
+
+/// The limit of the subject's latest credential that the cluster has seen.
+fn listed_limit(client: &Client, role: Role, name: Option<&str>) -> Outcome<Scope> {
+    let (Role::Admin, Some(name)) = (role, name) else { return Ok(Scope::default()) };
+    let listed = client.credentials()?.into_iter().find(|it| Role::from(it.role) == role && it.name == name);
+    Ok(listed.map(|it| Scope { read_only: it.read_only, project: it.project }).unwrap_or_default())
+}
+
 #[derive(clap::Args)]
 pub(crate) struct TokenSource {
     /// A file of mode 0600 that holds the token [default: standard input]
@@ -166,9 +188,12 @@ impl IssuedCredential {
 impl TokenCommand {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
-            Self::Create { role, name, expires, limits: Limits { read_only, project } } => {
+            Self::Create { role, name, expires, limits } => {
+                let client = context.client()?;
+                let Scope { read_only, project } =
+                    limits.or_else(|| listed_limit(&client, role, name.as_deref()))?;
                 let lasts_seconds = expires.as_secs().try_into().unwrap_or(u32::MAX);
-                let token = context.client()?.create_token(&NewToken {
+                let token = client.create_token(&NewToken {
                     role: role.into(),
                     name,
                     lasts_seconds,
@@ -267,14 +292,21 @@ impl Command {
                 let lines: String = revocations.iter().map(line).collect();
                 context.show(&revocations, if lines.is_empty() { "nobody has been revoked" } else { &lines });
             }
-            Self::Issue { role, name, file, authority, force, limits: Limits { read_only, project } } => {
+            Self::Issue { role, name, file, authority, force, limits } => {
                 let authority = Authority::load(&authority).map_err(failed("credential"))?;
-                let known = known_serials(context, &authority, &role.subject(&name));
+                let client = client_of(context, &authority);
+                let known = client.as_ref().and_then(|client| client.serials_for(&role.subject(&name)));
+                let scope = limits.or_else(|| match (Credential::load(&file), &client) {
+                    (Ok(old), _) if role == Role::Admin => Ok(old.identity().scope.clone()),
+                    (_, Some(client)) if role == Role::Admin && known.is_some() && has_quorum(client) => {
+                        listed_limit(client, role, Some(&name))
+                    }
+                    _ => Ok(Scope::default()),
+                })?;
                 let basis = known.map_or(Ok(0), |known| basis_from(known, force))?;
                 // A slow clock must not make the new credential look older than the subject's others.
                 let serial = Serial::now().max(Serial(known.map_or(0, |it| it.highest.saturating_add(1))));
-                let credential =
-                    authority.issue_after(role, &name, serial, Serial(basis), &Scope { read_only, project });
+                let credential = authority.issue_after(role, &name, serial, Serial(basis), &scope);
                 let credential = credential.map_err(failed("credential"))?;
                 check_replaceable(&file, &credential)?;
                 save(context, &credential, &file)?;
@@ -353,11 +385,14 @@ fn basis_from(known: KnownSerials, force: bool) -> Outcome<u64> {
     }
 }
 
-/// `None` if no node answers.
-fn known_serials(context: &Context, authority: &Authority, subject: &str) -> Option<KnownSerials> {
+fn has_quorum(client: &Client) -> bool {
+    client.status().is_ok_and(|status| status.quorum)
+}
+
+fn client_of(context: &Context, authority: &Authority) -> Option<Client> {
     // The configured admin may be the one who is locked out, and any fixed name may have been revoked.
     let credential = authority.issue(Role::Admin, &format!("authority-{}", Serial::now().0)).ok()?;
-    Client::new(AdminConfig::load(context.config()).ok()?, credential).ok()?.serials_for(subject)
+    Client::new(AdminConfig::load(context.config()).ok()?, credential).ok()
 }
 
 /// The file could otherwise be the authority's, which is the cluster's only signing key.

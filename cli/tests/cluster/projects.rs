@@ -1,7 +1,7 @@
 //! Read-only credentials, projects and quotas.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use paddock_admin_types::{
@@ -265,6 +265,47 @@ fn a_nightly_job_makes_room_in_a_full_quota_but_removes_nothing_in_vain() {
     shop.is_refused("over_quota", &["disk snapshot --all night-5 --keep 2"]);
 
     assert!(rig.admin().disk("web").unwrap().snapshots.iter().map(|it| &it.name).eq(["night-3", "night-4"]));
+}
+
+#[test]
+fn a_nightly_job_goes_on_in_a_full_quota_after_a_roll_back() {
+    let rig = small();
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    shop.run("disk create web 16M");
+    rig.run("project quota shop 64M");
+    let job = |night| format!("disk snapshot web night-{night} --keep 3");
+    (1..=3).for_each(|night| shop.run(&job(night)));
+    shop.run("disk roll-back web@night-2 --yes");
+    shop.run(&job(4));
+
+    let fifth = shop.command(&job(5)).arg("--json").output().unwrap();
+
+    expect_failure("over_quota", || assert!(fifth.status.success(), "{fifth:?}"));
+    shop.run("disk remove web@night-3 --yes");
+    (5..=7).for_each(|night| shop.run(&job(night)));
+}
+
+#[test]
+fn an_admin_keeps_its_limit_when_it_gets_a_new_key() {
+    let rig = small();
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    let (own, authority) = (shop.config.with_file_name("admin.pem"), rig.dir().join("authority.pem"));
+    let issue = |name: &str, file: &Path| {
+        let mut command = rig.command(&format!("--json credential issue admin {name}"));
+        command.arg(file).arg("--authority").arg(&authority);
+        command
+    };
+    let is_limited = |command: &mut Command| succeed(command).contains(r#""shop""#);
+
+    let mut maker =
+        rig.command("token create --role admin --name shop-script").stdout(Stdio::piped()).spawn().unwrap();
+    assert!(is_limited(
+        rig.command("--json credential replace").arg(&own).stdin(maker.stdout.take().unwrap())
+    ));
+    assert!(maker.wait().unwrap().success());
+    assert!(is_limited(&mut issue("shop-script", &rig.dir().join("new.pem"))));
+    assert!(is_limited(issue("shop-script", &own).env("PADDOCK_CONFIG", "/nonexistent")));
+    assert!(!is_limited(&mut issue("operator", &rig.dir().join("operator.pem"))));
 }
 
 #[test]
