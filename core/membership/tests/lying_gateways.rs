@@ -5,7 +5,7 @@ mod cluster;
 use std::time::Duration;
 
 use cluster::*;
-use paddock_health::reason_not_to_stop;
+use paddock_health::{Health, reason_not_to_stop};
 use paddock_known_issue::expect_failure;
 use paddock_membership::*;
 use paddock_types::Peer;
@@ -25,6 +25,25 @@ fn a_gateway_that_never_accounts_for_its_writes_does_not_hold_up_a_roll_for_ever
     let refusal = reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(1), waited);
 
     expect_failure("it is held up", || assert!(refusal.is_none(), "it is held up"));
+}
+
+#[test]
+fn a_gateway_that_never_accounts_for_its_writes_does_not_make_a_wait_fail() {
+    let [honest, lying] = [(Duration::ZERO, 0), (Duration::MAX, 1)].map(|claim| {
+        let mut cluster = Cluster::new(3, 3).with_disks(1);
+        let process = cluster.hello("g1", 1);
+        cluster.open(process).unwrap();
+        let report = &mut cluster.reports.entry(Peer::Gateway(process.gateway)).or_default().report.gateway;
+        (report.lag, report.hints_owed) = claim;
+        for node in ["n1", "n2", "n3"] {
+            cluster.store(node).compared_within = Some(seconds(1));
+        }
+        let waited = cluster.state.settings().grace * 100;
+        Health::after_waiting(&cluster.state, &cluster.reports, waited).cut_off_gateways
+    });
+
+    assert!(honest.is_empty());
+    expect_failure("it fails for g1", || assert!(lying.is_empty(), "it fails for {}", lying[0]));
 }
 
 #[test]
