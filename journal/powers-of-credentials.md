@@ -12,7 +12,7 @@ A case that only a promise's exception covers counts as a breach.
 | A newer node token admits a host under the name of a node that has never run. | That name has no data or vote yet, and any name makes the bearer a node. A `join` that failed is repeated in this way. |
 | Strangers read the metrics. | V58 gives them those. |
 | A gateway sees all names. A project can attach its own disks anywhere. | V60 is about data and orders, and V74 about other disks. |
-| A gateway holds `wait` up for the grace period, and then makes it fail. | V61 forbids only a wait without end. |
+| A gateway holds `wait` up for the grace period, and then makes it fail. | V61 forbids only a wait without end. An honest host that is cut off says the same, and `wait` must fail for that. It is a known issue all the same. |
 | A gateway keeps a plain eviction out of date. | A plain eviction must spare a client that has just opened the disk. Neither a forced one nor a revocation can be resisted. |
 | Root in a container on the host's network can connect to the NVMe port. | V75 admits root on that host, and the kernel says that this is the same user. In a user namespace it is another, and was refused when we tried. |
 

@@ -8,7 +8,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 - [A removed snapshot keeps its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
 - [Clients are refused or fail with nothing lost (open)](needless-refusals-of-clients.md)
-- [A Cinder attachment that fails half-way leaves its token](failed-cinder-attachment-leaves-its-token.md)
 - [A deleted Kubernetes volume keeps its nightly snapshots for good (open)](deleted-volume-keeps-its-nights.md)
 - [A request that is repeated long afterwards can take effect twice (open)](forgotten-request-takes-effect-twice.md)
 - [A report that the network has held up can get a running node reported gone (open)](late-report-gets-a-node-reported-gone.md)
@@ -105,6 +104,12 @@ These files still tell of an open case, whose test now passes.
 - [A crash and one bad page dropped commits that had been answered](bad-page-drops-answered-commits.md)
 - [Cinder's rebuild from a snapshot kept later data](cinder-rebuild-keeps-old-data.md)
 - [The Cinder driver believed a revoked node, and let read-only attachments write](cinder-trusts-too-much.md)
+- [A `cinder-volume` that died left its tokens](failed-cinder-attachment-leaves-its-token.md)
+- [The guide's restore failed beside its nightly job](nightly-job-disturbs-a-restore.md)
+- [Under a long lease, commands that wait for a fence failed beside a silent node](long-lease-outlasts-a-command.md)
+- [A disk that grew during a restore got a wrong checksum](growth-during-a-restore-spoils-its-checksum.md)
+- [A copy panicked if its gateway had stopped](copy-panics-when-its-gateway-stops.md)
+- [A new key lifted an admin's limit](new-key-lifts-an-admin-s-limit.md)
 - [The hold on the format lapses with its one node](hold-on-the-format-lapses.md)
 - [A forced copy of a cluster stopped the original](forced-copy-stops-the-original.md)
 - [Two zones were shut down cleanly, and the one that returned needed `force-quorum`](clean-shutdown-leaves-seven-voters.md)

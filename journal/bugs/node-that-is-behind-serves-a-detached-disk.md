@@ -21,4 +21,4 @@ Each command waits for a heartbeat of every node. That takes about an eighth of 
 
 ## Test
 
-*cluster* `a_disk_is_attached_or_detached_only_once_a_node_that_missed_that_has_lost_its_lease` fails without the fix. The long lease is in `an_attachment_that_cannot_wait_out_a_long_lease_says_that_it_has_taken_effect`.
+*cluster* `a_disk_is_attached_or_detached_only_once_a_node_that_missed_that_has_lost_its_lease` fails without the fix. A long lease has [a fix of its own](long-lease-outlasts-a-command.md).

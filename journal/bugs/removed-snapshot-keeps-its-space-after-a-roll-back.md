@@ -9,6 +9,9 @@ An independent test of snapshots took `a` and `b`, rolled back to `a`, overwrote
 A hidden layer is coalesced only into an only child. This one has two, `b` and the disk, and nothing frees the blocks that both have overwritten.
 The space returns once the snapshots of the abandoned branch are removed.
 
+An independent test of projects found that the layer also counts against a quota. If that is full, `--keep` can make no room, and each night is refused as `over_quota`.
+It could make room by removing the abandoned branch too, but those are snapshots that it was told to keep. Not counting the layer would let a project pass its quota. `a_nightly_job_goes_on_in_a_full_quota_after_a_roll_back` is expected to fail.
+
 ## The attempt
 
 Commits 9485ec12 and 695e0391 have this cure, which was taken out again.

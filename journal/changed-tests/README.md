@@ -9,6 +9,7 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [The audit and the outside checker](audit.md)
 - [Awaited hypervisors](awaited-hypervisors.md)
 - [False states, ceilings and deleted volumes](false-states-and-ceilings.md)
+- [Restores, long leases and Cinder's tokens](restores-leases-and-cinder.md)
 - [Backups, snapshots and migration](backups-and-migration.md)
 - [Tests that changed when backups began to go through pipes](backups-through-pipes.md)
 - [A blackout that raced with a levelling](blackout-beside-a-stopped-replica.md)

@@ -1,0 +1,22 @@
+# A new key lifted an admin's limit
+
+## How it showed
+
+An independent test of the operator's tools followed the guides for an expired credential and for a change of key, on a project's credential. Each made the tenant an admin without a limit.
+
+## Cause
+
+`credential issue` and `token create` knew of a limit only through their options.
+
+## Fix
+
+Without `--project` or `--read-only`, both keep the limit that the cluster lists for that admin's name, and say so. `issue` goes by the file that it replaces, if there is one.
+A refusal in `credential replace` would come too late, since the tenant has the token by then.
+
+## Cost
+
+An admin whose limit is to go needs a new name. `issue` for an admin takes 3 s more without a quorum. It then knows no limit unless it replaces the old file, so the runbook says to give it again. The API takes its request as it stands.
+
+## Test
+
+*cluster* `an_admin_keeps_its_limit_when_it_gets_a_new_key` fails without the fix.
