@@ -73,8 +73,9 @@ class Backend:
 
     def die_while_attaching(self, volume, record, host):
         """The service ends just after the driver's call, and starts again."""
-        with mock.patch.object(self.manager, "_parse_connection_options", side_effect=SystemExit):
-            pytest.raises(SystemExit, self.manager.attachment_update, self.context, volume, {"host": host}, record.id)
+        death = mock.patch.object(self.manager, "_parse_connection_options", side_effect=SystemExit)
+        with death, pytest.raises(SystemExit):
+            self.manager.attachment_update(self.context, volume, {"host": host}, record.id)
         self.driver.do_setup(self.context)
 
     def delete(self, record):
