@@ -8,6 +8,7 @@ Cinder stores a connector only after the driver has made the token, and deletes 
 the driver. So the driver first stores a *placeholder*: a connector that names the host, and counts as ended.
 """
 
+import json
 import time
 import uuid
 
@@ -15,7 +16,6 @@ from cinder import context
 from cinder.objects.fields import VolumeAttachStatus
 from cinder.objects.volume import Volume
 from cinder.objects.volume_attachment import VolumeAttachment
-from oslo_serialization import jsonutils
 
 from paddock_cinder.disks import Json
 
@@ -71,9 +71,9 @@ def store_placeholders(volume: Volume, host: str) -> None:
     for record in records:
         if record.attach_status == VolumeAttachStatus.RESERVED or IS_PLACEHOLDER in (record.connector or {}):
             placeholder = {"host": host, ID: uuid.uuid4().hex, HAS_ENDED: True, IS_PLACEHOLDER: True}
-            values = {"attach_status": VolumeAttachStatus.ATTACHING, "connector": jsonutils.dumps(placeholder)}
+            values = {"attach_status": VolumeAttachStatus.ATTACHING, "connector": json.dumps(placeholder)}
             # Cinder may have stored the true connector meanwhile.
-            expected = {"connector": jsonutils.dumps(record.connector) if record.connector else None}
+            expected = {"connector": json.dumps(record.connector) if record.connector else None}
             record.conditional_update(values, expected, reflect_changes=False)
 
 
