@@ -14,8 +14,9 @@ use crate::quorum::floors;
 use crate::quorum::read::ReadLevel;
 use crate::quorum::resolver::{ReadRepair, ReadResult};
 
-/// Damage that a quorum has is logged only so that status names it. That must not crowd the floors which reads need.
-const MAX_FLOORS_FOR_STATUS: usize = Floor::MAX_IN_A_LAYER / 2;
+/// Damage that a quorum has is logged only so that status names it. That must not crowd the floors which reads need, but
+/// has room beyond those that short stalls leave behind.
+const MAX_FLOORS_FOR_STATUS: usize = Floor::MAX_IN_A_LAYER * 15 / 16;
 
 impl Operation {
     /// Keeps later reads from returning older data for the damaged blocks. On an unclean disk, or one that another

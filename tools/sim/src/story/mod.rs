@@ -28,7 +28,9 @@ use clap::ValueEnum;
 use paddock_consensus::QuorumStatus;
 use paddock_gateway::{ClientId, IoError, OpenError};
 use paddock_health::Health;
-use paddock_membership::{Command, Disk, Drive, Member, ReceivedReport, Reports, Slot, Standing, State};
+use paddock_membership::{
+    Command, Disk, Drive, Format, Member, ReceivedReport, Reports, Slot, Standing, State,
+};
 use paddock_replica::{Counters, ScrubProgress};
 use paddock_store_api::BlockStore;
 use paddock_types::{
@@ -110,6 +112,13 @@ impl Sim {
     #[must_use]
     pub fn grace(mut self, grace: Duration) -> Self {
         self.0.settings.grace = grace;
+        self
+    }
+
+    /// The cluster stays in the format of release 0.2.0.
+    #[must_use]
+    pub fn before_format_3(mut self) -> Self {
+        self.0.settings.format = Format::FIRST;
         self
     }
 

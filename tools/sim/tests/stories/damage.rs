@@ -237,6 +237,36 @@ fn a_lost_block_is_named_although_every_replica_restarts_before_it_is_listed() {
 }
 
 #[test]
+fn such_a_block_is_named_although_stalls_have_left_its_disk_many_floors() {
+    assert!(is_named_after_restarts(3, |cluster, guest, block| {
+        cluster.command(Command::GrowDisk { disk: block.disk, size: 4 * OBJECT_BYTES });
+        cluster.run_for(MOMENT);
+        crate::old_drives::floors::use_up_floors(cluster, guest, block.plus(OBJECT_BLOCKS.into()));
+        cluster.begin_read(guest, block)
+    }));
+}
+
+/// Like a snapshot's reader, a migration's destination has not attached the disk, and so may log no floor.
+#[test]
+fn a_lost_block_that_fails_a_mere_reader_is_named_although_every_replica_restarts() {
+    let is_named = is_named_after_restarts(3, |cluster, _, block| {
+        let reader = crate::migrating::open_at_destination(cluster, block);
+        cluster.begin_read(reader, block)
+    });
+    expect_failure("is not named", || assert!(is_named, "the block is not named"));
+}
+
+#[test]
+fn a_lost_block_of_an_unclean_disk_is_named_although_every_replica_restarts() {
+    let is_named = is_named_after_restarts(3, |cluster, _, block| {
+        cluster.intercept_all(Traffic::ConsistencyChecks);
+        let guest = cluster.take_over(cluster.gateway(2), block);
+        cluster.begin_read(guest, block)
+    });
+    expect_failure("is not named", || assert!(is_named, "the block is not named"));
+}
+
+#[test]
 fn a_lost_block_that_fails_a_partial_write_is_named_although_every_replica_restarts() {
     let is_named =
         is_named_after_restarts(3, |cluster, guest, block| cluster.begin_write(guest, block, "tuesday"));

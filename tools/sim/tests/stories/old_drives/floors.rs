@@ -530,15 +530,19 @@ fn a_disk_with_many_earlier_writes_is_closed_or_sealed_although_two_of_its_nodes
     }
 }
 
-/// Five short stalls at snapshots leave such floors, which are all met.
-#[test]
-fn a_lost_write_gives_an_error_elsewhere_although_earlier_stalls_have_used_up_its_disk_s_floors() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+/// A few short stalls at snapshots leave such floors, which are all met. These follow the block.
+pub(crate) fn use_up_floors(cluster: &mut Cluster, guest: Guest, block: Block) {
     let (disk, generation) = (block.disk, cluster.disk(block).generation);
-    for number in 1..=224 {
+    for number in block.number + 1..=block.number + 224 {
         let floors = vec![Floor { blocks: number..number + 1, stamp: Stamp::default() }];
         cluster.propose_as(guest.gateway, Event::LogFloors { disk, generation, floors });
     }
+}
+
+#[test]
+fn a_lost_write_gives_an_error_elsewhere_although_earlier_stalls_have_used_up_its_disk_s_floors() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    use_up_floors(&mut cluster, guest, block);
     let (mut cluster, guest, block) = part_in((cluster, guest, block), close_without_waiting, 0);
     assert_fails(&mut cluster, guest, block);
 }
@@ -557,10 +561,26 @@ fn a_lost_write_gives_an_error_elsewhere_although_its_gateway_is_fenced_just_aft
 
 #[test]
 fn two_drives_do_not_lose_a_write_unnoticed_in_a_blackout_just_after_a_close() {
+    black_out_just_after(|cluster, guest, block| {
+        cluster.close(guest);
+        block
+    });
+}
+
+#[test]
+fn two_drives_do_not_lose_a_write_unnoticed_in_a_blackout_just_after_a_snapshot() {
+    black_out_just_after(|cluster, _, block| {
+        cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+        cluster.wait_until(|cluster| cluster.disk(block).history.snapshots.len() == 1);
+        block
+    });
+}
+
+fn black_out_just_after(parting: Parting) {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let losers = two_losers(&mut cluster, block);
     cluster.write_to(&losers.each_ref().map(|it| it.0), guest, block, "tuesday");
-    cluster.close(guest);
+    parting(&mut cluster, guest, block);
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     expect_failure("two drives of the slot went back unnoticed", move || {
         for (node, backup) in losers {
@@ -575,4 +595,28 @@ fn two_drives_do_not_lose_a_write_unnoticed_in_a_blackout_just_after_a_close() {
             assert_fails(&mut cluster, guest, block);
         }
     });
+}
+
+#[test]
+fn every_lost_write_gives_an_error_elsewhere_although_its_gateway_is_stopped_while_it_awaits_both_drives() {
+    let (mut cluster, guest, [block, _], losers) = stall_after_many_writes();
+    cluster.prepare_to_stop(guest.gateway);
+    close_without_waiting(&mut cluster, guest, block);
+    cluster.stop(guest.gateway, Ending::Goodbye);
+    go_back(&mut cluster, losers);
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    assert_fails(&mut cluster, guest, block.plus(99));
+    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
+}
+
+#[test]
+fn a_block_that_has_failed_gives_no_older_data_on_another_host_before_format_3() {
+    let (mut cluster, guest, block) = monday(seven_nodes().before_format_3());
+    lose_a_write_twice(&mut cluster, guest, block);
+    assert_fails(&mut cluster, guest, block);
+    close(&mut cluster, guest, block);
+
+    let guest = cluster.open(cluster.gateway(2), block);
+    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
 }
