@@ -220,20 +220,26 @@ fn read_beneath_a_coalesced_layer(is_watched: bool, is_cloned_first: bool) -> Re
     cluster.write(guest, block, "tuesday");
     take_snapshot(&mut cluster, block, "second");
     let clone = early.unwrap_or_else(|| cluster.clone_disk(block, "first", "web-2"));
+    give_up_a_merge_after(&mut cluster, block, Command::purge(clone.disk, true));
+    read_on_another_host(&mut cluster, clone)
+}
+
+/// Both snapshots are removed. The command then frees the clone's base, and is given up once the replicas have merged that.
+fn give_up_a_merge_after(cluster: &mut Cluster, block: Block, command: Command) {
     for name in ["first", "second"] {
-        remove_snapshot(&mut cluster, block, name);
+        remove_snapshot(cluster, block, name);
     }
-    finish_transfers(&mut cluster);
-    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
-    cluster.command(Command::purge(clone.disk, true));
+    finish_transfers(cluster);
+    let (stale, entries) = leave_a_voter_behind(cluster, block);
+    cluster.command(command);
+    cluster.wait_until(|cluster| cluster.disk(block).history.sealed.is_empty());
     cluster.run_for(MOMENT);
     for node in cluster.replicas(block) {
-        crate::layers::merge_on(&mut cluster, node);
+        crate::layers::merge_on(cluster, node);
     }
-    force_back_to(&mut cluster, stale, &[entries]);
+    force_back_to(cluster, stale, &[entries]);
     cluster.accept_loss();
     cluster.allow_errors(block);
-    read_on_another_host(&mut cluster, clone)
 }
 
 #[test]
@@ -251,6 +257,17 @@ fn a_clone_whose_purge_was_given_up_shows_no_later_data_although_an_earlier_rele
     expect_failure("tuesday", || {
         assert_eq!(read_beneath_a_coalesced_layer(false, false), Err(IoError::Damaged))
     });
+}
+
+#[test]
+fn a_clone_whose_flattening_was_given_up_shows_no_later_data_although_an_earlier_release_lost_its_bound() {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    take_snapshot(&mut cluster, block, "first");
+    cluster.write(guest, block.plus(1), "tuesday");
+    take_snapshot(&mut cluster, block, "second");
+    let clone = cluster.clone_disk(block, "first", "web-2");
+    give_up_a_merge_after(&mut cluster, block.plus(1), Command::Flatten { disk: clone.disk });
+    expect_failure("nobody wrote", || _ = read_on_another_host(&mut cluster, clone.plus(1)));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
-use paddock_sim::story::{Block, Cluster, Ending, Guest, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Traffic};
 use paddock_types::Version;
 
 use crate::damage::{lost_blocks, try_read};
@@ -193,4 +193,45 @@ fn a_fill_beside_a_lost_seat_keeps_the_older_data_beneath_a_corrupt_write() {
 fn a_write_beneath_a_corrupt_orphan_is_read_without_a_recovery_although_another_drive_was_wiped() {
     let (_, found) = read_after_a_fill_beside_a_corrupt_earlier_write(false);
     expect_failure("the read fails", || assert_eq!(found, Found::Read("monday"), "the read fails"));
+}
+
+/// Only a revert with the node's memory could have taken "tuesday" from the drive that the voters have heard.
+#[test]
+fn a_write_beneath_a_corrupt_orphan_is_read_beside_a_drive_that_was_heard_after_the_take_over() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [rotten, unverified, third] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.run_for(MOMENT);
+    cluster.intercept(Traffic::Writes, &[guest.gateway], &[unverified, third]);
+    for block in [block, block.plus(3)] {
+        cluster.begin_write(guest, block, "tuesday");
+        cluster.wait_for_copy(rotten, block, "tuesday");
+    }
+    let guest = rot_after_a_take_over(&mut cluster, guest, block, [rotten, unverified], resyncs);
+
+    let found = read_or_recover(&mut cluster, guest, block, true);
+    expect_failure(r#"Recovered("monday")"#, || assert_eq!(found, Found::Read("monday")));
+}
+
+/// The guest's gateway dies. The voters hear every drive after the take-over, and then one copy rots and another drive
+/// loses power. Returns the new guest.
+pub(crate) fn rot_after_a_take_over(
+    cluster: &mut Cluster,
+    guest: Guest,
+    block: Block,
+    [rotten, unverified]: [HostId; 2],
+    resyncs: Interception,
+) -> Guest {
+    cluster.stop(guest.gateway, Ending::Kill);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.run_for(cluster.lease() * 2);
+    cluster.stop(rotten, Ending::Goodbye);
+    cluster.corrupt_block_unnoticed(rotten, block);
+    cluster.stop(unverified, Ending::PowerLoss);
+    cluster.start(rotten);
+    cluster.start(unverified);
+    cluster.release(resyncs);
+    cluster.wait_until(|cluster| is_verified(cluster, unverified, block));
+    guest
 }

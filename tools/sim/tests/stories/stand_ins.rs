@@ -394,6 +394,27 @@ fn an_accepted_loss_of_both_other_drives_keeps_the_home_drive_s_writes_and_the_s
 }
 
 #[test]
+fn a_write_is_lost_with_its_stand_in_and_one_holder_although_the_home_drive_is_back() {
+    let mut wave = Wave::among(9);
+    let Wave { guest, block, home, others: [holder, behind], .. } = wave;
+    let wiped = [wave.begin(), holder];
+    wave.cluster.stop(home, Ending::Goodbye);
+    let fill = wave.return_up_to(Pass::First);
+    let cluster = &mut wave.cluster;
+    let lagging = cluster.intercept(Traffic::Resyncs, &[behind], &cluster.nodes());
+    cluster.write_to(&wiped, guest, block, "tuesday");
+    wiped.into_iter().for_each(|node| cluster.wipe(node));
+    wiped.into_iter().for_each(|node| cluster.start(node));
+    cluster.lose(fill);
+    cluster.lose(lagging);
+    cluster.accept_loss();
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let word = cluster.read(guest, block);
+    expect_failure("it reads monday", || assert_eq!(word, "tuesday", "it reads {word}"));
+}
+
+#[test]
 fn one_dead_drive_beside_a_stand_in_that_has_lost_power_cuts_no_guest_off() {
     let mut wave = Wave::among(9);
     let Wave { guest, block, others: [dead, _], .. } = wave;

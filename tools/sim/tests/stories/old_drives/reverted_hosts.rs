@@ -1,5 +1,6 @@
 //! Hosts that are reverted together with their memory, so that a running process forgets what it has done.
 
+use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Thread, Traffic};
@@ -8,6 +9,7 @@ use paddock_wire::RequestBody;
 use super::holds_seat;
 use super::proofs::awaits;
 use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
+use crate::rotten_writes::rot_after_a_take_over;
 use crate::{MOMENT, monday, seven_nodes};
 
 /// Reverts a replica, with its memory, to before a write that `behind` missed. `partner` then hangs.
@@ -195,6 +197,21 @@ fn a_revert_that_is_hidden_from_the_hardware_clock_and_that_no_voter_can_see_giv
     let (mut cluster, guest, block, [_, partner]) = revert_a_replica(|_, _| {});
     cluster.stop(guest.gateway, Ending::Kill);
     expect_failure("promise 2", || awaits(&mut cluster, block, |cluster| cluster.resume(partner)));
+}
+
+/// So a heartbeat from after a take-over does not show that a drive has all which it had acknowledged before.
+#[test]
+fn a_rotten_write_is_no_orphan_beside_a_reverted_drive_that_was_heard_after_the_take_over() {
+    let (mut cluster, guest, block, [reverted, partner], lagging) =
+        revert_a_replica_after(|_, guest, _| guest, |_, _| {});
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.lose(lagging);
+    cluster.resume(partner);
+    let guest = rot_after_a_take_over(&mut cluster, guest, block, [partner, reverted], resyncs);
+
+    let read = cluster.begin_read(guest, block);
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
 }
 
 /// The later writes carry its store past the watermark that the gateway has seen.
