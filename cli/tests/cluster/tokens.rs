@@ -1,7 +1,7 @@
 //! `paddock attachment`, and QEMU's own client with the tokens that it issues.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use paddock_admin_types::{
     AttachmentRole, Disk, DiskAttachment, IssuedAttachment, KeyKind, NewAttachment, NodeState, VoterState,
@@ -282,5 +282,31 @@ fn a_repeated_command_that_finds_nothing_to_remove_waits_for_the_nodes_that_coul
                 assert!(admin.nodes().unwrap().iter().any(|node| node.state != NodeState::Up), "{command}");
             });
         }
+    });
+}
+
+/// A gateway that is fenced can log no floor, and leaves the disk unclean.
+#[test]
+fn a_token_s_removal_lets_its_gateway_finish_a_close_beside_two_silent_replicas() {
+    let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
+    rig.run("disk create vm 4M");
+    let issued = rig.issue("vm --host g1");
+    let mut silent = rig.replicas("vm", 0);
+    silent.sort_by_cached_key(|name| rig.member(name).voter == Some(VoterState::Leading));
+    let admin = rig.admin_at(&silent.pop().unwrap());
+    let mut client = open(&issued).unwrap();
+    rig.pause(&silent[..1]).unwrap();
+    client.write(0, &[1]).unwrap();
+    rig.pause(&silent[1..]).unwrap();
+    drop(client);
+
+    let began = Instant::now();
+    thread::scope(|scope| {
+        let removal = scope.spawn(|| admin.remove_attachment(issued.attachment.token.as_ref().unwrap()));
+        until("the token is removed", || admin.disk("vm").is_ok_and(|disk| !disk.needs_token));
+        let (has_given_up, disk) = (began.elapsed() >= Duration::from_secs(2), admin.disk("vm"));
+        rig.resume(&silent).unwrap();
+        assert!(has_given_up || !disk.unwrap().unclean, "the gateway was fenced at once");
+        removal.join().unwrap().unwrap();
     });
 }

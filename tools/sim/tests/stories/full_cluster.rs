@@ -612,8 +612,11 @@ fn an_unwritten_block_stays_readable_after_resyncs_that_do_not_fit_and_the_loss_
 }
 
 /// The operator gives up a holder that is `Out` with the last data of a block. The rest of its zone is `Out` too, unless
-/// the holder `is_replaced`. Returns what the block reads as before it is back, and afterwards.
-fn read_after_a_given_up_holder_returns(is_replaced: bool, is_drive_old: bool) -> [&'static str; 2] {
+/// the holder `is_replaced`. Returns what the block reads as before it is back, and afterwards, and the holder's copy then.
+fn read_after_a_given_up_holder_returns(
+    is_replaced: bool,
+    is_drive_old: bool,
+) -> ([&'static str; 2], Option<&'static str>) {
     let (mut cluster, only, [last, small @ ..]) =
         leave_the_data_on_one_replica(seven_nodes().zones(3).grace(minutes(1)));
     let first = Block { number: 0, ..only };
@@ -644,21 +647,31 @@ fn read_after_a_given_up_holder_returns(is_replaced: bool, is_drive_old: bool) -
         cluster.set_capacity(node, 1 << 30);
     }
     cluster.run_for(minutes(1));
-    [before, cluster.read(guest, block)]
+    let after = cluster.read(guest, block);
+    cluster.run_for(minutes(2));
+    ([before, after], cluster.copy_on(last, block))
 }
 
 #[test]
 fn a_holder_that_was_given_up_changes_no_block_when_it_returns() {
     for (is_replaced, is_drive_old) in [(false, false), (false, true), (true, false)] {
-        assert_eq!(read_after_a_given_up_holder_returns(is_replaced, is_drive_old), [""; 2]);
+        assert_eq!(read_after_a_given_up_holder_returns(is_replaced, is_drive_old).0, [""; 2]);
     }
 }
 
 #[test]
 fn a_holder_that_was_given_up_brings_the_last_data_of_a_block_back() {
     for is_drive_old in [false, true] {
-        let [_, found] = read_after_a_given_up_holder_returns(false, is_drive_old);
+        let ([_, found], _) = read_after_a_given_up_holder_returns(false, is_drive_old);
         expect_failure(r#"it reads """#, || assert_eq!(found, "tuesday", "it reads {found:?}"));
+    }
+}
+
+#[test]
+fn a_holder_that_was_given_up_keeps_the_last_data_of_a_block_when_it_returns() {
+    for is_replaced in [true, false] {
+        let (_, copy) = read_after_a_given_up_holder_returns(is_replaced, false);
+        expect_failure("is erased", || assert_eq!(copy, Some("tuesday"), "the copy is erased"));
     }
 }
 
