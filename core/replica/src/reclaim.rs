@@ -125,7 +125,7 @@ impl Reclaim {
             }
             _ => {}
         }
-        if let Some(since) = is_held_by_others_since(cx, slot).filter(|_| !is_given_up(cx, slot)) {
+        if let Some(since) = is_held_by_others_since(cx, slot) {
             resync.offer(cx, slot, since);
         }
         if cx.late_writes().any(|object| object.slot == slot) {
@@ -139,11 +139,6 @@ impl Reclaim {
             }
         }
     }
-}
-
-/// Whether the drive's copy is from before an operator gave the slot's data up. It may have the last copy of a write.
-pub(crate) fn is_given_up(cx: &Context<impl BlockStore>, slot: SlotId) -> bool {
-    cx.store.assignment(slot).is_some_and(|since| Some(since) < cx.view.data_given_up_at(slot))
 }
 
 /// If three other drives hold the slot as an old copy's deletion needs, the epoch in which the last was assigned.
