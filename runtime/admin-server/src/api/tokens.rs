@@ -1,5 +1,7 @@
 //! Listing attachments, and creating and removing those with tokens.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use paddock_admin_types::{
@@ -9,14 +11,18 @@ use paddock_admin_types::{
 use paddock_membership::{Attachment, Command, Disk, Key, KeyState, NewToken, Role, Token, View};
 use paddock_types::GatewayId;
 use serde::Deserialize;
+use tokio::time::timeout;
 use utoipa::IntoParams;
 
-use super::JsonResult;
 use super::attachments::await_gateway;
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, MAX_HEARTBEAT_WAIT, run_blocking};
 use super::disks::find_disk;
 use super::gateways::find_gateway;
 use super::migration_source::Source;
+use super::{ApiError, JsonResult};
+
+/// A gateway awaits silent drives for half a second, and repeats a lost proposal after one more.
+const DETACHMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -136,9 +142,30 @@ pub(super) async fn remove(
         return Ok(Json(RemovedAttachment { token, was_unknown: true }));
     }
     let parsed = token.parse::<Token>().map_err(|error| Problem::new(Kind::Invalid, "bad_token", error))?;
+    await_detachment(&cluster, parsed).await?;
     let committed = cluster.command(key, |_| Ok(Command::RemoveToken(parsed))).await?;
     cluster.await_fence(key).await?;
     Ok(Json(RemovedAttachment { token, was_unknown: committed.disk().is_err() }))
+}
+
+/// Waits briefly while a running gateway has the disk attached for the token. Its client may just have closed, and a
+/// gateway that is fenced can leave no trace of the last writes (floor rule).
+async fn await_detachment(cluster: &Cluster, token: Token) -> Result<(), ApiError> {
+    let is_attached = |view: &View| {
+        let disk = view.owners().token(token).and_then(|it| view.disk(it.disk));
+        disk.and_then(|disk| disk.ownership.writer().zip(disk.attachment)).is_some_and(|(writer, process)| {
+            (writer.key, writer.host) == (Key::Token(token), process.gateway)
+                && view.gateway(writer.host).is_some_and(|it| it.live && it.session == process.session)
+        })
+    };
+    let mut view = cluster.view().await?;
+    let wait = async {
+        while is_attached(&view) {
+            view = cluster.view_after(&view).await;
+        }
+    };
+    _ = timeout(DETACHMENT_TIMEOUT, wait).await;
+    Ok(())
 }
 
 fn attachments_of(view: &View, disk: &Disk) -> Vec<DiskAttachment> {
