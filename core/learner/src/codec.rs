@@ -2,8 +2,8 @@
 //! size.
 
 use paddock_membership::Event;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// No encoded [`Message`](crate::Message) or [`LivenessMessage`](crate::LivenessMessage) is longer.
@@ -30,6 +30,13 @@ pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, FormatError
         [version, ..] => Err(FormatError::Version(*version)),
         [] => Err(FormatError::Malformed),
     }
+}
+
+/// Reads a field that was added at the very end of a message. Release 0.2.0 ignores it, and does not send it.
+pub(crate) fn appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
+    T::deserialize(rest).or_else(|_| Ok(T::default()))
 }
 
 /// For what is kept in a file, and may be torn there.

@@ -74,9 +74,11 @@ impl Learner {
             return None;
         }
         if let Peer::Node(node) = from {
-            self.ask_at_recorded_address(now, node, fetch);
+            self.ask_at_recorded_address(now, node, fetch.clone());
         }
-        Some(self.stranger(None))
+        // A peer counts as a witness only once it has compared the logs. To answer more than its probes would never end.
+        let is_probe = matches!(message.body, Body::Request(Request::Fetch { .. }));
+        Some(self.stranger(is_probe.then(|| fetch.into())))
     }
 
     fn ask_at_recorded_address(&mut self, now: Time, node: NodeId, fetch: Request) {

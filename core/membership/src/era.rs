@@ -66,6 +66,11 @@ impl State {
         self.era_at(self.position)
     }
 
+    /// The term that began this era, or zero in the first. Two forced histories differ in it.
+    pub fn era_term(&self) -> u64 {
+        self.eras.last().map_or(0, |start| start.term)
+    }
+
     /// The highest term that a node with this state takes from a message. A revoked node could otherwise use up all
     /// terms, by way of a voter that has not heard of the revocation.
     ///

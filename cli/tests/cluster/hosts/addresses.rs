@@ -7,7 +7,7 @@ use std::process::Command;
 use paddock_admin_types::Node;
 use paddock_known_issue::expect_failure;
 
-use super::{Site, free_address, join_gateway, node_arguments};
+use super::{Site, enter_a_network, free_address, join_gateway, node_arguments};
 use crate::rig::{PADDOCK, succeed, until};
 
 #[test]
@@ -153,11 +153,8 @@ fn has_host_that_spans_zones(site: &Site) -> bool {
 }
 
 fn enter_a_network_of_three_addresses() {
-    #[expect(unsafe_code, reason = "a thread may also unshare its descriptors with this call")]
-    // SAFETY: the table of descriptors stays shared.
-    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNET) }
-        .expect("this test needs root");
-    let script = "ip link set lo up; for host in 1 2 3; do ip address add 10.0.0.$host/32 dev lo; done";
+    enter_a_network();
+    let script = "for host in 1 2 3; do ip address add 10.0.0.$host/32 dev lo; done";
     succeed(Command::new("sh").args(["-ec", script]));
 }
 

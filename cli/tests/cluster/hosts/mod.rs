@@ -227,6 +227,15 @@ fn join_gateway(name: &str) -> String {
     format!("join gateway --name {name} --dir {name} --socket {name}/nbd.sock")
 }
 
+/// Gives this thread, and all that it starts, a network of their own.
+fn enter_a_network() {
+    #[expect(unsafe_code, reason = "a thread may also unshare its descriptors with this call")]
+    // SAFETY: the table of descriptors stays shared.
+    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNET) }
+        .expect("this test needs root");
+    succeed(Command::new("ip").args(["link", "set", "lo", "up"]));
+}
+
 /// On a loopback address of its own, so that nobody takes the port before the node does.
 fn free_address() -> SocketAddr {
     // Two nodes on one address would share a zone.

@@ -1,15 +1,17 @@
 //! Copies of a cluster's nodes, which are restored at other addresses and can reach the original.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::process::Command;
 
+use paddock_admin_types::{Status, VoterState};
 use paddock_daemon::Config;
 use paddock_known_issue::expect_failure;
 use paddock_membership::Format;
 use rustix::process::{Signal, kill_process};
 
-use super::{Site, free_address};
-use crate::rig::{succeed, until};
+use super::{Site, enter_a_network, free_address};
+use crate::rig::{send_signal, succeed, until};
 use crate::scratch::Scratch;
 
 const NODES: [&str; 5] = ["n1", "n2", "n3", "n4", "n5"];
@@ -35,6 +37,70 @@ fn a_node_without_a_quorum_does_not_join_a_forced_copy_whose_log_continues_its_o
     let has_joined = || copy.status().nodes.up > COPIED.len();
     until("it has joined or stopped", || has_joined() || site.log("n5").contains("another history"));
     expect_failure("it has joined", || assert!(!has_joined(), "it has joined"));
+}
+
+#[test]
+fn as_root_one_history_of_three_nodes_stops_once_it_meets_another_that_was_forced_beside_a_copy() {
+    let_histories_of_three_nodes_meet(|site| {
+        site.start("node", "n2");
+        site.start("node", "n3");
+    });
+}
+
+#[test]
+fn as_root_one_of_two_forced_histories_of_three_nodes_stops_once_they_meet() {
+    let_histories_of_three_nodes_meet(|site| {
+        site.power_off("n2");
+        site.power_off("n3");
+        force(site, &["n2", "n3"]);
+    });
+}
+
+/// `n1` is forced beside a copy of `n3`, behind a firewall. `start_others` gives `n2` and `n3` a quorum too.
+fn let_histories_of_three_nodes_meet(start_others: fn(&mut Site)) {
+    enter_a_network();
+    let mut site = Site::with_nodes(3);
+    until("all vote", || {
+        let states = site.status().voters.into_iter().map(|it| it.state);
+        states.filter(|it| matches!(it, VoterState::Voting | VoterState::Leading)).count() == 3
+    });
+    site.run("disk create vm 4M");
+    for node in ["n1", "n2", "n3"] {
+        send_signal(site.pid(node), Signal::STOP);
+    }
+    for node in ["n1", "n2", "n3"] {
+        kill_process(site.pid(node), Signal::KILL).unwrap();
+        site.await_exit(node);
+    }
+    let mut forced = copy_of(&site, &["n1", "n3"], &["n3"]);
+    let [one, other] = [(&forced, ["n1", "n3"]), (&site, ["n2", "n3"])].map(|(site, nodes)| {
+        let [first, second] = nodes.map(|node| address_of(site, node));
+        let admin = format!("credential = 'admin.pem'\nnodes = ['{first}', '{second}']");
+        fs::write(site.path("n1/admin.toml"), admin).unwrap();
+        format!("{{ {}, {} }}", first.ip(), second.ip())
+    });
+    succeed(Command::new("nft").arg(format!(
+        "table ip wall {{ chain input {{ type filter hook input priority 0; \
+         ip saddr {one} ip daddr {other} drop; ip saddr {other} ip daddr {one} drop; }}; }}"
+    )));
+    forced.power_off("n1");
+    forced.power_off("n3");
+    // A node removes the notes in its former folder, which a copy on a host of its own would not find.
+    let hidden = forced.memory.path().join("hidden");
+    fs::rename(site.memory.path(), &hidden).unwrap();
+    force(&mut forced, &["n1", "n3"]);
+    fs::rename(hidden, site.memory.path()).unwrap();
+    start_others(&mut site);
+    until("both sides have a quorum", || {
+        let output = site.command("status --json").output().unwrap();
+        serde_json::from_slice::<Status>(&output.stdout).is_ok_and(|status| status.quorum)
+    });
+    site.run("disk create other 4M");
+
+    succeed(Command::new("nft").arg("delete table ip wall"));
+
+    // On a busy machine the forced side may be without a quorum just then, and is the one to stop.
+    until("one side has stopped", || (site.log("n2") + &forced.log("n1")).contains("another history"));
 }
 
 fn stop_and_copy(founded: Site) -> (Site, Site) {
@@ -75,33 +141,45 @@ fn reboot_each_node_beside_a_copy(founded: Site) {
 }
 
 fn force_a_copy_of(site: &Site) -> Site {
-    let addresses = COPIED.map(|node| {
-        (
-            Config::load(&site.path(&format!("{node}/node.toml"))).unwrap().node.unwrap().address,
-            free_address(),
-        )
-    });
+    let mut copy = copy_of(site, &COPIED, &COPIED);
+    force(&mut copy, &COPIED);
+    copy
+}
+
+fn force(site: &mut Site, nodes: &[&str]) {
+    for node in nodes {
+        site.start("node", node);
+    }
+    site.until_voters_wait(nodes.len());
+    site.run("force-quorum --yes");
+    site.run("disk create forced 4M");
+}
+
+fn address_of(site: &Site, node: &str) -> SocketAddr {
+    Config::load(&site.path(&format!("{node}/node.toml"))).unwrap().node.unwrap().address
+}
+
+/// Copies `nodes`, of which `n1` must be one. Those that are `moved` get new addresses.
+fn copy_of(site: &Site, nodes: &[&str], moved: &[&str]) -> Site {
     let (scratch, memory) = (Scratch::new(), Scratch::under("/dev/shm".as_ref()));
-    let mut copy = Site { running: Vec::new(), founder: addresses[0].1, scratch, memory };
+    let mut copy = Site { running: Vec::new(), founder: site.founder, scratch, memory };
     let folders = [(&site.scratch, &copy.scratch), (&site.memory, &copy.memory)];
     let mut changes =
         Vec::from(folders.map(|(old, new)| [old, new].map(|it| it.path().display().to_string())));
-    for (old, new) in addresses {
+    for node in moved {
+        let (old, new) = (address_of(site, node), free_address());
         changes.extend([[old, new].map(|it| it.to_string()), [old, new].map(|it| format!("{}:", it.ip()))]);
     }
-    succeed(Command::new("cp").arg("-a").args(COPIED.map(|node| site.path(node))).arg(copy.path("")));
-    for file in ["n1/admin.toml", "n1/node.toml", "n2/node.toml", "n3/node.toml"].map(|it| copy.path(it)) {
-        let text = fs::read_to_string(&file).unwrap();
+    succeed(Command::new("cp").arg("-a").args(nodes.iter().map(|node| site.path(node))).arg(copy.path("")));
+    let files = Vec::from_iter(nodes.iter().map(|node| copy.path(&format!("{node}/node.toml"))));
+    for file in files.iter().chain([&copy.path("n1/admin.toml")]) {
+        let text = fs::read_to_string(file).unwrap();
         fs::write(file, changes.iter().fold(text, |text, [old, new]| text.replace(old, new))).unwrap();
     }
-    for node in COPIED {
-        let file = copy.path(&format!("{node}/node.toml"));
-        let contacts = addresses.map(|(_, new)| new).into();
-        Config { contacts, ..Config::load(&file).unwrap() }.save(&file).unwrap();
-        copy.start("node", node);
+    for file in &files {
+        let contacts = nodes.iter().map(|node| address_of(&copy, node)).collect();
+        Config { contacts, ..Config::load(file).unwrap() }.save(file).unwrap();
     }
-    copy.until_voters_wait(COPIED.len());
-    copy.run("force-quorum --yes");
-    copy.run("disk create rehearsal 4M");
+    copy.founder = address_of(&copy, "n1");
     copy
 }

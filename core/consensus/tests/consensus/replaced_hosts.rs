@@ -774,7 +774,7 @@ fn one_of_two_forced_histories_stops_once_they_meet() {
 #[test]
 fn one_of_two_forced_histories_stops_although_their_terms_are_close() {
     let runs = let_two_forced_histories_meet(1000);
-    expect_failure("both go on", || assert_ne!(runs, [true, true], "both go on"));
+    assert_eq!(runs, [true, false]);
 }
 
 /// Returns whether each side still runs, the one with the later term first. The hosts' sessions lie `spacing` apart.
@@ -872,26 +872,4 @@ fn return_three_voters_of_five(is_forced_meanwhile: bool) -> Cluster {
     cluster.cuts.clear();
     cluster.start([4]);
     cluster
-}
-
-/// The forced side's follower speaks only to its leader, so the other side hears one successor, and needs two.
-#[test]
-fn a_history_of_three_nodes_that_was_given_up_stops_once_it_meets_the_forced_one() {
-    let mut cluster = Cluster::of(3, 3);
-    cluster.run_for(seconds(1));
-    let copy = cluster.add_copy(2);
-    cluster.may_fork = true;
-    cluster.cut_off(&[0, copy]);
-    cluster.start([copy]);
-    cluster.run_for(seconds(3));
-    cluster.force_quorum(0);
-    cluster.create_disk(0, "one");
-    // With the shorter log, this side's leader would yield to the later terms.
-    (0..30).for_each(|disk| cluster.create_disk(1, &format!("other-{disk}")));
-
-    cluster.cuts.retain(|&(from, to)| from >= 2 || to >= 2);
-    cluster.run_for(LEASE * 2);
-    assert!(cluster.forked_peers(0).contains(&Peer::Node(cluster.id(1))), "the two have not met");
-    let runs = [0, 1].map(|host| cluster.runs(host));
-    expect_failure("both go on", || assert_ne!(runs, [true, true], "both go on"));
 }
