@@ -74,3 +74,23 @@ fn no_figure_changes_while_a_zone_is_silent_or_away() {
     let after = rig.status();
     assert_eq!((after.writable_bytes, after.provisioned_bytes), (before.writable_bytes, 10 << 30));
 }
+
+#[test]
+fn a_replica_that_has_not_caught_up_gives_no_figure() {
+    let rig = Rig::with(&Options { nodes: 9, ..options() });
+    rig.run("disk create vm 4M");
+    rig.settle();
+    let replicas = rig.replicas("vm", 0);
+    let (behind, others) = replicas.split_at(1);
+    let (mut guest, rejoined) = (rig.client("vm"), rig.member(&behind[0]).rejoin_epoch);
+    rig.kill(behind).unwrap();
+    guest.write(0, &vec![1; 1 << 20]).unwrap();
+
+    rig.kill(others).unwrap();
+    rig.start(behind).unwrap();
+    until("it has rejoined", || rig.member(&behind[0]).rejoin_epoch > rejoined);
+    assert_eq!(info(&rig, "vm"), None);
+
+    rig.start(others).unwrap();
+    until("it is counted", || info(&rig, "vm").inspect(|used| assert_eq!(used, &[1])).is_some());
+}

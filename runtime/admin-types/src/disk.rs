@@ -10,7 +10,7 @@ super::json! {
         /// In bytes.
         pub size: u64,
         /// One copy of the data of the disk and its snapshots, without what a clone shares with its origin. It is given only
-        /// with `usage=true`, and only if a replica of each of the disk's slots answers.
+        /// with `usage=true`, and only if a current replica of each of the disk's slots answers.
         pub used_bytes: Option<u64>,
         /// In seconds since 1970.
         #[serde(default)]

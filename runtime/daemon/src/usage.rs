@@ -110,11 +110,12 @@ impl Counter {
     }
 }
 
-/// A running home drive that holds its seat, and if possible one that has caught up.
+/// A running home drive that has caught up, and whose seat is verified. Any other may lack data.
 fn best_drive(view: &View, slot: SlotId, silent: &BTreeSet<DriveId>) -> Option<DriveId> {
-    let drives =
-        view.replicas_of(slot)?.into_iter().filter(|it| !silent.contains(it) && view.is_source(*it, slot));
-    drives.min_by_key(|&drive| view.drive(drive).is_none_or(|it| it.state != MemberState::Up))
+    let is_up = |drive| view.drive(drive).is_some_and(|it| it.state == MemberState::Up);
+    view.replicas_of(slot)?
+        .into_iter()
+        .find(|&it| !silent.contains(&it) && is_up(it) && view.is_verified(it, slot))
 }
 
 fn ask_all(

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Disk, IssuedAttachment, NewAttachment, Problem, REPLACED_VM_MAY_RUN};
+use paddock_admin_types::{IssuedAttachment, Kind, NewAttachment, Problem, REPLACED_VM_MAY_RUN};
 
 use super::Controller;
 use super::class::Class;
@@ -23,10 +23,7 @@ impl Controller {
         let token = issued.attachment.token.unwrap_or_default();
         let mut attachment = HashMap::from([(TOKEN.into(), token), (PORTAL.into(), issued.portal)]);
         // The token comes first, since it keeps every other writer out.
-        let is_empty = |disk: Disk| disk.used_bytes == Some(0);
-        if self.ask(|client| {
-            Ok(client.disk(&wanted.volume)?.unwritten && is_empty(client.measure_disk(&wanted.volume)?))
-        })? {
+        if self.ask(|client| is_unwritten(client, &wanted.volume))? {
             attachment.insert(UNWRITTEN.into(), "true".into());
         }
         Ok(Attached { attachment })
@@ -46,6 +43,23 @@ impl Controller {
             self.ask(|client| client.remove_attachment(&token))?;
         }
         Ok(Empty {})
+    }
+}
+
+/// Kubernetes keeps this answer for as long as the attachment lasts, and asks again only after an error.
+fn is_unwritten(client: &Client, volume: &str) -> Result<bool, Problem> {
+    if !client.disk(volume)?.unwritten {
+        return Ok(false);
+    }
+    match client.measure_disk(volume)?.used_bytes {
+        Some(bytes) => Ok(bytes == 0),
+        None => Err(Problem::new(
+            Kind::TimedOut,
+            "timed_out",
+            format!("cannot tell yet whether {volume} is blank"),
+        )
+        .because("some of its slots have no current replica that answers")
+        .next("paddock status")),
     }
 }
 
