@@ -31,7 +31,7 @@ pub(crate) enum Command {
     ReplaceDrive(host::ReplaceDrive),
     /// Move all data off a node, which stays a member
     Drain(Change),
-    /// Put a drained node back in service, or cancel its removal
+    /// Put a drained node back in service, or cancel a removal that is not complete
     Undrain(Change),
     /// Move all data off a node, then take it out for good; an absent node's grace ends at once
     Remove {
@@ -40,7 +40,7 @@ pub(crate) enum Command {
         // Off by default, because the slots of an absent node are copied from the others, damage and all. It lets a
         // node go that will never return. Use it only for such a node. The gain was not measured. See
         // journal/bugs/last-good-copy-is-given-up.md.
-        /// Remove an absent node although it may have the last good copy of damaged blocks
+        /// Remove a node although its gateway serves VMs, or it is absent and may have the last good copy of damaged blocks
         #[arg(long)]
         force: bool,
         #[command(flatten)]

@@ -6,9 +6,9 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
-use paddock_admin_types::{NewDisk, NodeState, Status, VoterState};
+use paddock_admin_types::{Intent, NewDisk, NodeState, Status, VoterState};
 use paddock_dev::Options;
-use paddock_load::Client;
+use paddock_load::{Client, Uri};
 use serde_json::Value;
 
 use crate::rig::{
@@ -128,6 +128,35 @@ fn a_node_is_drained_only_while_recovery_runs_and_is_then_removed_for_good() {
     rig.start(&rig.manifest().unwrap().names()).unwrap();
     rig.await_service().unwrap();
     disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn a_node_is_not_removed_while_its_gateway_serves_a_guest() {
+    let rig = Rig::new();
+    rig.run("disk create web 16M");
+    rig.run("disk snapshot web monday");
+    for export in ["web@monday", "web"] {
+        let uri = Uri::unix(rig.process("n2").socket, export);
+        let _guest = Client::open(&uri, WAIT_TIMEOUT).unwrap();
+
+        let refusal = rig.attempt("node remove n2 --yes");
+
+        assert_eq!(refusal.status.code(), Some(3));
+        assert!(String::from_utf8_lossy(&refusal.stderr).contains("web"));
+    }
+    until("the node is removed", || rig.attempt("node remove n2 --yes").status.success());
+}
+
+#[test]
+fn a_removal_that_is_complete_cannot_be_cancelled() {
+    let rig = Rig::new();
+    rig.run("node remove n2 --yes");
+    until("the node is out", || rig.member("n2").state == NodeState::Out);
+
+    for line in ["node undrain n2", "node drain n2", "node undrain n2 --preview"] {
+        assert!(String::from_utf8_lossy(&rig.attempt(line).stderr).contains("paddock node add n2"), "{line}");
+    }
+    assert_eq!(rig.member("n2").intent, Intent::Remove);
 }
 
 #[test]

@@ -4,9 +4,9 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use paddock_admin_types::{Intent, Kind, NewNode, Node, NodeChange, NodeState, Preview, Problem};
 use paddock_credentials::Serial;
-use paddock_membership::words::natural;
-use paddock_membership::{self as membership, Command, Member, MemberState, StoreReport, View};
-use paddock_types::{NodeId, Peer};
+use paddock_membership::words::{self, natural};
+use paddock_membership::{self as membership, Command, Disk, Member, MemberState, StoreReport, View};
+use paddock_types::{GatewayId, NodeId, Peer};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -54,9 +54,10 @@ pub(super) async fn change(
 ) -> Result<(), ApiError> {
     let key = key.with(&change);
     let make = |view: &View| {
-        let command = command(find_node(view, &name)?, change, force);
+        let command = command(view, &name, change, force)?;
         if let Command::RemoveNode { node, force: false, .. } = command {
             check_removal(view, node)?;
+            check_guests(view, node)?;
         }
         Ok(command)
     };
@@ -75,6 +76,30 @@ fn check_removal(view: &View, node: NodeId) -> Result<(), Problem> {
     Ok(())
 }
 
+/// A removed node exits, and the guests of its gateway would then wait for good.
+fn check_guests(view: &View, node: NodeId) -> Result<(), Problem> {
+    let name = view.name_of(node);
+    let host = GatewayId::of(&name);
+    let is_used = |disk: &&Disk| {
+        let readers = disk.history.snapshots.iter().flat_map(|it| view.owners().readers_of(it.id));
+        disk.ownership.attachments().chain(readers).any(|it| it.host == host && it.protects())
+    };
+    let used = Vec::from_iter(view.disks().filter(is_used).map(|disk| disk.name.to_string()));
+    if used.is_empty() || !view.is_host_present(node) {
+        return Ok(());
+    }
+    Err(Problem::new(Kind::Unsafe, "unsafe_to_remove", format!("cannot remove {name}"))
+        .because(format!("its gateway would end with it, and serves {}", words::list(&used)))
+        .next(format!("migrate or stop those VMs, and remove their tokens; paddock node drain {name} moves its data meanwhile")))
+}
+
+/// Whether the node's removal is complete.
+fn is_removed(view: &View, node: NodeId) -> bool {
+    view.member(node)
+        .is_some_and(|it| it.intent == membership::Intent::Remove && it.state == MemberState::Out)
+        && view.host_slot_count(node) == 0
+}
+
 /// Show how much a change would move, without making it
 #[utoipa::path(
     post, path = "/nodes/{name}/previews", request_body = NodeChange,
@@ -86,7 +111,7 @@ pub(super) async fn preview(
     Json(change): Json<NodeChange>,
 ) -> JsonResult<Preview> {
     let report = cluster.report(Freshness::default()).await?;
-    let command = command(find_node(&report.view, &name)?, change, false);
+    let command = command(&report.view, &name, change, false)?;
     let preview =
         run_blocking(move || paddock_health::Preview::of(&report.view, &report.reports, &command)).await?;
     Ok(Json(describe_preview(preview)))
@@ -100,12 +125,7 @@ pub(super) async fn preview_join(
 ) -> JsonResult<Preview> {
     let ClusterReport { view, reports, .. } = cluster.report(Freshness::default()).await?;
     let NewNode { name, zone, weight } = node;
-    let is_removed = |node, member: &Member| {
-        member.intent == membership::Intent::Remove
-            && member.state == MemberState::Out
-            && view.host_slot_count(node) == 0
-    };
-    if view.member_named(&name).is_some_and(|(node, member)| !is_removed(node, member)) {
+    if view.member_named(&name).is_some_and(|(node, _)| !is_removed(&view, node)) {
         let problem =
             Problem::new(Kind::Conflict, "node_exists", format!("there is a node named {name} already"));
         return Err(problem
@@ -136,14 +156,23 @@ pub(super) fn find_node(view: &View, name: &str) -> Result<NodeId, Problem> {
     view.member_named(name).map(|(node, _)| node).ok_or_else(|| Problem::no_such_node(name))
 }
 
-fn command(node: NodeId, change: NodeChange, force: bool) -> Command {
-    match change {
+fn command(view: &View, name: &str, change: NodeChange, force: bool) -> Result<Command, Problem> {
+    let node = find_node(view, name)?;
+    if matches!(change, NodeChange::Intent(Intent::Serve | Intent::Drain)) && is_removed(view, node) {
+        return Err(Problem::new(
+            Kind::Conflict,
+            "node_removed",
+            format!("{name} has been removed for good"),
+        )
+        .next(format!("to let it join anew with an empty folder, paddock node add {name}")));
+    }
+    Ok(match change {
         NodeChange::Intent(Intent::Serve) => Command::SetIntent { node, intent: membership::Intent::Serve },
         NodeChange::Intent(Intent::Drain) => Command::SetIntent { node, intent: membership::Intent::Drain },
         NodeChange::Intent(Intent::Remove) => Command::RemoveNode { node, force, clock: Serial::now().0 },
         NodeChange::Weight(weight) => Command::SetWeight { node, weight },
         NodeChange::Zone(zone) => Command::SetZone { node, zone },
-    }
+    })
 }
 
 fn describe(report: &ClusterReport, node: NodeId, member: &Member) -> Node {
