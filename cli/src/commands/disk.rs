@@ -257,9 +257,7 @@ impl Remove {
         let risk = if purge || client.settings()?.trash_ms == 0 {
             format!("This deletes all data on {name}, for good.")
         } else {
-            format!(
-                "This moves {name} to the trash, which deletes it when its time is over or its space is needed."
-            )
+            format!("This moves {name} to the trash, which deletes it when its time is over.")
         };
         confirmation.ask(risk, &name)?;
         let snapshots =
@@ -331,9 +329,11 @@ fn attachment(disk: &Disk) -> String {
     }
 }
 
-fn who_may_open(Disk { name, restricted, .. }: &Disk) -> String {
+fn who_may_open(Disk { name, restricted, private, .. }: &Disk) -> String {
     if *restricted {
         format!("detached {name}; no gateway may open it until `paddock disk attach`")
+    } else if *private {
+        format!("{name} may now be opened with a token, or at a gateway that its project trusts")
     } else {
         format!("any gateway may now open {name}")
     }

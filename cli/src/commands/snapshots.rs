@@ -278,7 +278,13 @@ fn poll_while(client: &Client, mut disk: Disk, is_busy: impl Fn(&Disk) -> bool) 
     while is_busy(&disk) {
         // Most waits are over within milliseconds.
         thread::sleep(began.elapsed().clamp(POLL_INTERVAL / 20, POLL_INTERVAL));
-        disk = client.disk(&disk.exact_name())?;
+        disk = match client.disk(&disk.exact_name()) {
+            // It may only have been renamed.
+            Err(problem) if problem.kind == Kind::NotFound => {
+                client.disks()?.into_iter().find(|it| it.id == disk.id).ok_or(problem)?
+            }
+            answer => answer?,
+        };
     }
     Ok(disk)
 }

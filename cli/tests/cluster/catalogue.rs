@@ -9,7 +9,7 @@ use paddock_dev::Options;
 use paddock_load::Client;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::rig::{Rig, USED_BYTES, WAIT_TIMEOUT, options, until};
+use crate::rig::{Background, Rig, USED_BYTES, WAIT_TIMEOUT, options, until};
 use crate::snapshots_and_clones::{contents, noise, refusal};
 
 const MIB: u64 = 1 << 20;
@@ -141,6 +141,26 @@ fn a_flattening_that_a_removal_has_cancelled_does_not_pass_for_done() {
 
     let output = flatten.wait_with_output().unwrap();
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("base@clean"));
+}
+
+#[test]
+fn a_command_that_waits_for_a_flattening_follows_its_disk_through_a_rename() {
+    // The copy fits only once the ballast is gone.
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 64 * MIB, ..options() });
+    for (name, mebibytes) in [("base", 20), ("ballast", 32)] {
+        rig.run(&format!("disk create {name} {mebibytes}M"));
+        rig.client(name).write(0, &vec![1; mebibytes << 20]).unwrap();
+    }
+    rig.run("disk snapshot base clean");
+    rig.run("disk clone base@clean vm");
+    let flatten = Background::spawn(&mut rig.command("disk flatten vm"));
+    until("it is being flattened", || rig.admin().disk("vm").unwrap().flattening);
+
+    until("it is renamed", || rig.attempt("disk rename vm web").status.success());
+    rig.run("disk remove ballast --force --purge --yes");
+
+    assert!(flatten.finish().success());
+    assert_eq!(rig.admin().disk("web").unwrap().clone_of, None);
 }
 
 #[test]
