@@ -15,6 +15,8 @@ pub(crate) struct Network {
     pub(crate) link_faults: Vec<LinkFault>,
     /// The links of limited rate, each by the host and the lane whose data it carries.
     pub(crate) slow_links: BTreeMap<(HostId, Lane), SlowLink>,
+    /// The nodes that can handle only so much data in a second, whether they take it in or give it out.
+    pub(crate) slow_nodes: BTreeMap<HostId, Bottleneck>,
 }
 
 /// The two directions of a link of limited rate.
@@ -33,6 +35,10 @@ pub(crate) struct Bottleneck {
 }
 
 impl Bottleneck {
+    pub(crate) fn new(bytes_per_second: u64) -> Self {
+        Self { bytes_per_second, free_at: Time::ZERO, carried_bytes: 0 }
+    }
+
     /// Queues a message, and returns how long it takes to get through.
     pub(crate) fn carry(&mut self, now: Time, bytes: usize) -> Duration {
         let sending = Duration::from_micros(bytes as u64 * 1_000_000 / self.bytes_per_second);
@@ -116,7 +122,7 @@ impl Network {
 
     /// Limits the rate of a gateway's requests and their replies, or of the replies to a node's resyncs.
     pub(crate) fn limit(&mut self, host: HostId, lane: Lane, bytes_per_second: u64) {
-        let bottleneck = Bottleneck { bytes_per_second, free_at: Time::ZERO, carried_bytes: 0 };
+        let bottleneck = Bottleneck::new(bytes_per_second);
         self.slow_links.insert((host, lane), SlowLink { requests: bottleneck, replies: bottleneck });
     }
 

@@ -5,7 +5,7 @@ use paddock_types::{BLOCK_BYTES, ObjectId, Time};
 
 use super::{Block, Cluster, Ending, HostId, Thread, Traffic};
 use crate::host::{Media, blocks_on, locate};
-use crate::network::Lane;
+use crate::network::{Bottleneck, Lane};
 use crate::totals::Fault;
 use crate::world::Interceptor;
 
@@ -86,6 +86,11 @@ impl Cluster {
     /// Makes all of the gateway's requests share one link of this rate, and their replies its other direction.
     pub fn limit_link_of(&mut self, gateway: HostId, bytes_per_second: u64) {
         self.world.network.limit(gateway, Lane::Guest, bytes_per_second);
+    }
+
+    /// Lets the node handle only so many bytes a second, for guests and resyncs together.
+    pub fn limit_speed_of(&mut self, node: HostId, bytes_per_second: u64) {
+        self.world.network.slow_nodes.insert(node, Bottleneck::new(bytes_per_second));
     }
 
     pub fn pause(&mut self, host: HostId, threads: &[Thread]) {

@@ -18,6 +18,13 @@ use crate::trace::trace;
 /// About how long a request is without its data.
 const REQUEST_HEAD_BYTES: usize = 32;
 
+fn request_bytes(request: &Request) -> usize {
+    match &request.body {
+        RequestBody::Write { blocks, .. } => REQUEST_HEAD_BYTES + blocks.data.len(),
+        _ => REQUEST_HEAD_BYTES,
+    }
+}
+
 impl World {
     /// Sends to a peer if there is an open link to it, or an address to dial.
     pub(super) fn send(&mut self, from: HostId, peer: Peer, packet: Packet) {
@@ -71,7 +78,8 @@ impl World {
                 delay
             }
         };
-        let due = self.now() + self.pass_bottleneck(from, to, &packet).unwrap_or(delay);
+        let delay = self.pass_bottleneck(from, to, &packet).unwrap_or(delay);
+        let due = self.now() + self.occupy_nodes([from, to], &packet).unwrap_or(delay);
         if self.last_due.insert((from, to), due).is_some_and(|last| due < last) {
             self.totals.add_fault(Fault::MessageReordered);
         }
@@ -83,17 +91,24 @@ impl World {
         let (now, slow_links) = (self.queue.now(), &mut self.network.slow_links);
         match packet {
             Packet::Request(link, request) if link.lane == Lane::Guest => {
-                let data = match &request.body {
-                    RequestBody::Write { blocks, .. } => blocks.data.len(),
-                    _ => 0,
-                };
-                Some(slow_links.get_mut(&(from, link.lane))?.requests.carry(now, REQUEST_HEAD_BYTES + data))
+                Some(slow_links.get_mut(&(from, link.lane))?.requests.carry(now, request_bytes(request)))
             }
             Packet::Reply(link, reply) => {
                 Some(slow_links.get_mut(&(to, link.lane))?.replies.carry(now, reply.frame_bytes()))
             }
             _ => None,
         }
+    }
+
+    /// Queues the packet at each of its ends that is a node of limited speed, and returns how long the slower needs.
+    fn occupy_nodes(&mut self, ends: [HostId; 2], packet: &Packet) -> Option<Duration> {
+        let (now, slow_nodes) = (self.queue.now(), &mut self.network.slow_nodes);
+        let bytes = || match packet {
+            Packet::Request(_, request) => Some(request_bytes(request)),
+            Packet::Reply(_, reply) => Some(reply.frame_bytes()),
+            _ => None,
+        };
+        ends.into_iter().filter_map(|end| Some(slow_nodes.get_mut(&end)?.carry(now, bytes()?))).max()
     }
 
     /// Hands a packet to its thread. A host that has power but no process refuses the connection, and one without
