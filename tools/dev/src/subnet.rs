@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::Ipv4Addr;
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixListener};
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use crate::Error;
 
@@ -17,11 +17,11 @@ const NODE_HOSTS: usize = HOSTS - 256;
 pub(crate) struct Subnet(u32);
 
 /// Keeps other clusters from choosing a subnet on which nothing listens yet. It is an abstract unix socket,
-/// so the kernel releases it when the process that holds it ends.
+/// so the kernel releases it when the process that holds it ends. A listener would make that process look like a proxy.
 #[derive(Debug)]
 pub(crate) struct SubnetLock {
     pub(crate) subnet: Subnet,
-    _name: UnixListener,
+    _name: UnixDatagram,
 }
 
 impl Subnet {
@@ -42,7 +42,7 @@ impl Subnet {
     fn lock(self) -> Option<SubnetLock> {
         let name =
             SocketAddr::from_abstract_name(format!("paddock-dev/{}", Ipv4Addr::from_bits(self.0))).ok()?;
-        Some(SubnetLock { subnet: self, _name: UnixListener::bind_addr(&name).ok()? })
+        Some(SubnetLock { subnet: self, _name: UnixDatagram::bind_addr(&name).ok()? })
     }
 
     /// Nodes are numbered from 1.

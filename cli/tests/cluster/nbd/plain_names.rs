@@ -113,6 +113,7 @@ fn an_unlisted_program_that_listens_or_may_reach_another_machine_needs_a_name() 
     for socket in [
         "own = socket.create_server(('127.0.0.1', 0))",
         &on_path,
+        "own = socket.socket(socket.AF_UNIX); own.bind(''); own.listen()",
         "own = socket.socket(type=socket.SOCK_DGRAM)",
     ] {
         let mut proxy = Script::start(socket, &[]);

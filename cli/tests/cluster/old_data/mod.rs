@@ -6,7 +6,7 @@ mod real_drives;
 mod second_attempts;
 
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixListener};
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -30,10 +30,10 @@ fn unpack(archive: &str) -> Scratch {
 }
 
 /// An archive's addresses are in its event log, so the tests that start its nodes take turns.
-fn reserve_addresses(archive: &str) -> UnixListener {
+fn reserve_addresses(archive: &str) -> UnixDatagram {
     let name = SocketAddr::from_abstract_name(format!("paddock-old-data-{archive}")).unwrap();
     loop {
-        match UnixListener::bind_addr(&name) {
+        match UnixDatagram::bind_addr(&name) {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
                 thread::sleep(Duration::from_millis(100))
             }

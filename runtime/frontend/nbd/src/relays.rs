@@ -29,7 +29,7 @@ pub(crate) enum Sign {
     None,
     /// It holds a connection that it has accepted.
     Accepted,
-    /// It listens on a port or a path, and so may get a client later.
+    /// It listens, and so may get a client later.
     Listening,
     /// It has dialed an address that may be another machine's.
     Remote,
@@ -143,7 +143,7 @@ fn protocol_of(inode: u64, link: &Path) -> Option<String> {
 }
 
 /// Takes a line of `/proc/net/unix`, and returns the socket's inode and its sign. One that was accepted is a connected
-/// stream with a name, namely its listener's. A listener with an abstract name does not count, since that is a usual lock.
+/// stream with a name, namely its listener's.
 fn unix_socket(line: &str) -> Option<(u64, Sign)> {
     const LISTENS: &str = "00010000";
     const STREAM: &str = "0001";
@@ -154,7 +154,7 @@ fn unix_socket(line: &str) -> Option<(u64, Sign)> {
     };
     let sign = match name.first() {
         Some(_) if (kind, state) == (STREAM, CONNECTED) => Sign::Accepted,
-        Some(name) if flags == LISTENS && !name.starts_with('@') => Sign::Listening,
+        Some(_) if flags == LISTENS => Sign::Listening,
         _ => Sign::None,
     };
     Some((inode.parse().ok()?, sign))
