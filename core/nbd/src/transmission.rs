@@ -173,14 +173,14 @@ impl Transmission {
     }
 
     /// Queues one more byte of the next reply's magic number, unless something else is unsent. A server can ask its client
-    /// nothing, but the fate of that byte shows whether the client's socket is open.
-    pub fn begin_reply(&mut self) {
-        if let Some(&byte) = reply::magic_of_begun(self.terms).get(self.begun_bytes)
-            && self.unsent().next().is_none()
-        {
+    /// nothing, but the fate of that byte shows whether the client's socket is open. Returns false if none is left.
+    pub fn begin_reply(&mut self) -> bool {
+        if self.unsent().next().is_none() {
+            let Some(&byte) = reply::magic_of_begun(self.terms).get(self.begun_bytes) else { return false };
             self.outbox.head().put_u8(byte);
             self.begun_bytes += 1;
         }
+        true
     }
 
     /// The bytes to send, as pieces for a vectored write.

@@ -81,7 +81,7 @@ pub trait Frontend: Send {
 
     /// Says that a snapshot, or the other side of a migration, has read the disk. A write that the client gave up before
     /// that must not land any more, even if its close is still in the network.
-    fn announce_outside_read(&mut self) {}
+    fn announce_outside_read(&mut self, _is_snapshot: bool) {}
 
     /// Whether the connection's end has reached this host, even if the event that says so has not been seen.
     /// A client that opens the disk next then does not count as a second one.
@@ -131,6 +131,10 @@ pub enum Disconnect {
     Orphaned,
     #[error("its data has changed in the gateway's memory; test this host's memory")]
     FlippedBit,
+    #[error(
+        "it may have given its write up before a snapshot or a migration's read; it must reconnect and repeat that"
+    )]
+    MayHaveGivenUp,
 }
 
 impl Disconnect {

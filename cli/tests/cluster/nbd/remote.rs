@@ -7,9 +7,14 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread;
 
+use paddock_load::{Client, Uri};
+
+use super::proxy::Proxy;
+use super::qemu_io::QemuIo;
 use super::transports::{authority, certify, round_trip_with, serve_tls};
 use super::{reconfigure, small_cluster, tool};
-use crate::rig::{Rig, succeed, until};
+use crate::isolation::in_own_process;
+use crate::rig::{Rig, WAIT_TIMEOUT, succeed, until};
 
 const CLIENTS: &str = r#"paddock_gateway_clients{worker="0"}"#;
 
@@ -81,6 +86,73 @@ fn a_write_whose_client_closed_before_a_snapshot_does_not_land_after_it_though_t
         reader.read(0, 1).unwrap() == [2] || rig.metric("g1", CLIENTS) == 1
     });
     assert_eq!(reader.read(0, 1).unwrap(), [1], "the write has landed");
+}
+
+/// The gateway sees the same of a client that has closed its socket since it acknowledged the last byte.
+#[test]
+fn a_write_that_has_waited_through_five_snapshots_does_not_land_unprobed() {
+    let (rig, host) = (small_cluster(1), OtherHost::new());
+    reconfigure(&rig, "workers = 1");
+    let mut guest = host.tool(&format!("stdbuf -oL qemu-io {}", host.qemu_options(&rig)));
+    rig.run("disk create vm 4M");
+    let mut reader = rig.reader("vm");
+    let mut guest = Reaped(guest.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+    BufReader::new(guest.0.stdout.as_mut().unwrap()).read_until(b'>', &mut Vec::new()).unwrap();
+    let socket = || succeed(&mut tool(&format!("ss --tcp --info --no-header src {}", host.gateway)));
+    let acknowledged =
+        || socket().split_whitespace().find(|it| it.starts_with("bytes_acked")).map(str::to_owned);
+    let drop_data = |which: &str| {
+        succeed(host.tool("nft").arg(format!(
+            "add table ip lossy; add chain ip lossy in {{ type filter hook input priority 0; }}; \
+             flush chain ip lossy in; add rule ip lossy in tcp flags & psh != 0 {which} drop"
+        )));
+    };
+    until("the handshake is acknowledged", || !socket().contains("unacked"));
+    drop_data("");
+
+    for snapshot in 0..5 {
+        rig.run(&format!("disk snapshot vm s{snapshot}"));
+        // An open shows that the worker has seen the snapshot.
+        drop(rig.reader("vm"));
+        let before = acknowledged();
+        if snapshot == 0 {
+            guest.0.stdin.as_ref().unwrap().write_all(b"write -q -P 2 0 512\n").unwrap();
+        } else {
+            drop_data("numgen inc mod 1000 != 0");
+            until("one probe has passed", || acknowledged() != before);
+        }
+        until("the next probe is sent", || snapshot == 4 || socket().contains("unacked"));
+    }
+
+    until("the write lands, or its connection ends", || {
+        reader.read(0, 1).unwrap() == [2] || rig.metric("g1", CLIENTS) == 1
+    });
+    assert_eq!(reader.read(0, 1).unwrap(), [0], "the write has landed");
+}
+
+#[test]
+fn a_write_that_a_proxy_delivers_after_a_snapshot_lands_only_if_its_client_repeats_it() {
+    in_own_process(|| {
+        let rig = small_cluster(1);
+        rig.run("disk create vm 4M");
+        let mut reader = rig.reader("vm");
+        let proxy = Proxy::start(rig.dir().join("proxy"), rig.process("g1").socket);
+        let mut gone = Client::open(&Uri::unix(proxy.path(), "vm/guest"), WAIT_TIMEOUT).unwrap();
+        gone.write(0, &[1]).unwrap();
+        let snapshot = |name: &str| {
+            rig.run(&format!("disk snapshot vm {name}"));
+            drop(rig.reader("vm"));
+        };
+        snapshot("first");
+
+        assert!(gone.write(0, &[2]).is_err(), "the write was answered");
+
+        assert_eq!(reader.read(0, 1).unwrap(), [1]);
+        let mut guest = QemuIo::open_through(proxy.path(), "vm/guest", 60);
+        snapshot("second");
+        guest.run("write -q -P 3 0 4k");
+        assert_eq!(reader.read(0, 1).unwrap(), [3]);
+    });
 }
 
 #[test]

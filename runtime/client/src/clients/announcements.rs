@@ -12,10 +12,10 @@ impl Clients {
         for (_, client) in self.clients.iter_mut().filter(|(_, it)| it.shown.may_be_remote()) {
             let Some(disk) = state.disk_named(&self.disks.by_key[client.usage.disk].name) else { continue };
             let latest = (state.oldest_writable_generation(disk), disk.drain.as_ref().map(|it| it.since));
-            if client.outside_reads.replace(latest).is_some_and(|earlier| earlier != latest)
+            if let Some((sealed, _)) = client.outside_reads.replace(latest).filter(|&it| it != latest)
                 && let Stage::Open(frontend) = &mut client.stage
             {
-                frontend.announce_outside_read();
+                frontend.announce_outside_read(sealed != latest.0);
             }
         }
     }

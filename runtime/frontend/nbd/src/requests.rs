@@ -16,6 +16,8 @@ pub(crate) struct Requests {
     pub(crate) must_disconnect: bool,
     /// The client is known only as this process, which may be a relay. Its end then says nothing of the guest behind it.
     pub(crate) possible_relay: Option<Process>,
+    /// The peer has read ahead, as a proxy does that copies bytes.
+    pub(crate) is_relayed: bool,
     /// The client shows a token, and is this very process. Its end therefore closes the disk.
     pub(crate) token_s_client: Option<Process>,
 }
@@ -52,8 +54,12 @@ impl Protocol for Requests {
         self.transmission.sent(bytes)
     }
 
-    fn begin_reply(&mut self) {
-        self.transmission.begin_reply();
+    fn begin_reply(&mut self) -> bool {
+        !self.is_relayed && self.transmission.begin_reply()
+    }
+
+    fn is_relayed(&self) -> bool {
+        self.is_relayed
     }
 
     fn is_idle(&self) -> bool {

@@ -106,9 +106,12 @@ impl<P: Protocol> Connection<P> {
         Ok(())
     }
 
-    fn probe_before(&mut self, tag: usize, write: Io) {
-        self.protocol.begin_reply();
+    fn probe_before(&mut self, tag: usize, write: Io) -> Result<(), Disconnect> {
+        if !self.protocol.begin_reply() {
+            return Err(Disconnect::MayHaveGivenUp);
+        }
         (self.must_probe, self.held_write, self.input) = (false, Some((tag, write)), Input::Deferred);
+        Ok(())
     }
 
     fn decode(&mut self, input: &mut &[u8], context: &mut ClientContext<'_>) -> Result<(), Disconnect> {
@@ -120,8 +123,7 @@ impl<P: Protocol> Connection<P> {
                 Step::Io(tag, io) => {
                     self.payload_awaited_since = None;
                     if self.must_probe && io.writes() {
-                        self.probe_before(tag, io);
-                        return Ok(());
+                        return self.probe_before(tag, io);
                     }
                     context.submit(tag, io);
                 }
@@ -154,7 +156,7 @@ impl<P: Protocol> Frontend for Connection<P> {
         if let Some((tag, io)) = self.held_write.take() {
             // A closed socket still acknowledges a byte that it had got before.
             if self.must_probe {
-                self.probe_before(tag, io);
+                self.probe_before(tag, io)?;
                 return Ok(ReceiveStatus::Soon);
             }
             context.submit(tag, io);
@@ -229,8 +231,9 @@ impl<P: Protocol> Frontend for Connection<P> {
         self.protocol.announce_growth(export)
     }
 
-    fn announce_outside_read(&mut self) {
-        self.must_probe = self.socket.is_tcp();
+    fn announce_outside_read(&mut self, is_snapshot: bool) {
+        // A destination reads often, and a source that was hung up on each time might never finish a write.
+        self.must_probe |= self.socket.is_tcp() || (is_snapshot && self.protocol.is_relayed());
     }
 
     fn has_hung_up(&self) -> bool {

@@ -24,7 +24,15 @@ pub trait Protocol: Send {
     fn sent(&mut self, bytes: usize) -> usize;
 
     /// Makes sure that some byte is [unsent](Self::unsent), if the protocol allows that. A request must be unanswered.
-    fn begin_reply(&mut self) {}
+    /// Returns false if the client must be hung up on instead, since no byte can show that it is still there.
+    fn begin_reply(&mut self) -> bool {
+        true
+    }
+
+    /// Whether the socket's peer is known to be a proxy, which can keep its client's close back.
+    fn is_relayed(&self) -> bool {
+        false
+    }
 
     /// Whether a client that sends no more is owed no reply.
     fn is_idle(&self) -> bool;
