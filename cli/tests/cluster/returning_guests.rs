@@ -59,9 +59,9 @@ fn migrate(rig: &Rig, export: &str) -> (QemuIo, QemuIo) {
     (source, destination)
 }
 
-fn restart_g1(rig: &Rig) {
-    rig.kill(&["g1"]).unwrap();
-    rig.start(&["g1"]).unwrap();
+fn restart(rig: &Rig, gateway: &str) {
+    rig.kill(&[gateway]).unwrap();
+    rig.start(&[gateway]).unwrap();
     rig.await_service().unwrap();
 }
 
@@ -165,7 +165,7 @@ fn a_source_with_a_token_that_was_left_behind_still_counts_after_its_gateway_s_r
     let rig = cluster();
     let _guests = migrate(&rig, &rig.issue("vm --host g1").export);
 
-    restart_g1(&rig);
+    restart(&rig, "g1");
 
     assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
     rig.run("disk migrate vm --to n1 --from g2");
@@ -206,7 +206,7 @@ fn a_disk_is_not_migrated_from_a_host_with_a_guest_that_has_lost_its_token_and_i
     let rig = cluster();
     let token = rig.issue("vm --host g1");
     let _replaced = QemuIo::open(&rig, "g1", &token.export, 3);
-    restart_g1(&rig);
+    restart(&rig, "g1");
     rig.withdraw(&token);
     let _successor = rig.client("vm");
 
@@ -264,9 +264,51 @@ fn a_replaced_guest_does_not_arrive_under_the_name_of_a_successor_that_was_kille
     rig.run("disk take-over vm --yes");
     drop(QemuIo::open(&rig, "g2", "vm/successor", 3));
 
-    let arrival = run_qemu(&uri(&rig, "g2", "vm/successor"), INCOMING);
+    refusal_of_arrival(&uri(&rig, "g2", "vm/successor"));
+}
 
-    expect_failure("was let in", || assert!(arrival.is_err(), "the destination was let in"));
+/// A guest loses the disk on g1, and its successor migrates to g2 with a token.
+fn successor_that_has_arrived(rig: &Rig) -> (Script, String) {
+    let _replaced = QemuIo::open(rig, "g1", "vm", 3);
+    rig.run("disk take-over vm --yes");
+    let source = rig.issue("vm --host n1");
+    let export = rig.issue("vm --host g2 --standby --from n1").export;
+    let mut successor = Script::start("", &["-incoming"]);
+    assert!(successor.opens(rig, "g2", &export));
+    rig.withdraw(&source);
+    successor.write();
+    (successor, export)
+}
+
+#[test]
+fn a_token_that_is_awaited_lets_its_own_hypervisor_back_in_and_no_other_that_receives_a_guest() {
+    let rig = cluster();
+    let (mut successor, export) = successor_that_has_arrived(&rig);
+
+    restart(&rig, "g2");
+
+    refusal_of_arrival(&uri(&rig, "g2", &export));
+    assert!(successor.opens(&rig, "g2", &export));
+}
+
+/// Nothing that is left says which of the two processes has had the disk.
+#[test]
+fn a_host_without_its_notes_lets_only_an_awaited_token_s_own_hypervisor_back_in() {
+    let is_let_in = |is_rightful: bool| {
+        let rig = cluster();
+        let other = Script::start("", &["-incoming"]);
+        let (successor, export) = successor_that_has_arrived(&rig);
+        rig.kill(&["g2"]).unwrap();
+        succeed(tool("find g2 -name admissions-* -delete").current_dir(rig.dir()));
+        rig.start(&["g2"]).unwrap();
+        rig.await_service().unwrap();
+        if is_rightful { successor } else { other }.opens(&rig, "g2", &export)
+    };
+    assert!(is_let_in(true), "the rightful guest is cut off");
+
+    let is_let_in = is_let_in(false);
+
+    expect_failure("was let in", || assert!(!is_let_in, "the destination was let in"));
 }
 
 /// The gateway gets the same bytes from a hypervisor that starts a new guest.
@@ -282,9 +324,7 @@ fn a_replaced_guest_that_is_loaded_from_a_snapshot_of_qemu_s_writes_nothing() {
         );
         let qemu = Background::spawn(tool(&line).current_dir(rig.dir()));
         let mut monitor = Monitor::connect(&rig.dir().join(job));
-        monitor.ask(job, &json!({ "job-id": "j", "tag": "t", "vmstate": "state", "devices": ["state"] }));
-        until("the job ends", || monitor.ask("query-jobs", &json!({}))[0]["status"] == "concluded");
-        assert_eq!(monitor.ask("query-jobs", &json!({}))[0].get("error"), None);
+        monitor.run_snapshot_job(job);
         (qemu, monitor)
     };
     let replaced = start_and("g1", "snapshot-save");
@@ -313,16 +353,100 @@ fn the_rightful_guest_of_a_disk_that_was_taken_over_is_restored() {
     expect_failure("may be one that has lost", || restore.unwrap());
 }
 
+/// The cluster sees the same if the guest was saved at the destination.
 #[test]
-fn a_replaced_guest_that_was_saved_is_not_restored_before_format_3() {
-    let rig = Rig::with(&Options { nodes: 3, gateways: 2, hold_format: Some(Format::FIRST), ..options() });
-    rig.run("disk create vm 4M");
-    let replaced = QemuIo::open(&rig, "g1", "vm", 3);
-    rig.run("disk take-over vm --yes");
-    drop(replaced);
-    rig.run("gateway readmit g1");
+fn the_rightful_guest_of_a_disk_whose_migration_was_cancelled_is_restored() {
+    let rig = cluster();
+    let source = QemuIo::open(&rig, "g2", "vm", 3);
+    rig.run("disk migrate vm --to g1");
+    let destination = QemuIo::open(&rig, "g1", "vm", 3);
+    rig.run("disk migrate vm --cancel");
+    drop((source, destination));
+    await_release(&rig);
 
     let restore = run_qemu(&uri(&rig, "g2", "vm"), INCOMING);
 
-    expect_failure("was let in", || assert!(restore.is_err(), "the guest was let in"));
+    expect_failure("may be one that has lost", || restore.unwrap());
+}
+
+#[test]
+fn the_readmission_that_a_refusal_names_lets_a_renamed_disk_migrate() {
+    let rig = cluster();
+    let replaced = QemuIo::open(&rig, "g1", "vm/name", 3);
+    rig.run("disk take-over vm --yes");
+    drop(replaced);
+    rig.run("disk rename vm new");
+    let _successor = QemuIo::open(&rig, "g1", "new", 3);
+    let migrate = "disk migrate new --from g1 --to g2";
+
+    let refusal = String::from_utf8(rig.attempt(migrate).stderr).unwrap();
+
+    assert!(refusal.contains("paddock gateway readmit g1 --disk vm"), "{refusal}");
+    rig.run("gateway readmit g1 --disk vm");
+    rig.run(migrate);
+}
+
+fn cluster_before_format_3() -> Rig {
+    let rig = Rig::with(&Options { nodes: 3, gateways: 2, hold_format: Some(Format::FIRST), ..options() });
+    rig.run("disk create vm 4M");
+    rig
+}
+
+/// Returns once g1 has seen the guest's end, which it looks for at each open.
+fn replace_and_end_guest(rig: &Rig) {
+    let replaced = QemuIo::open(rig, "g1", "vm", 3);
+    rig.run("disk take-over vm --yes");
+    drop(replaced);
+    run_qemu(&uri(rig, "g1", "vm"), "").expect_err("the host is barred");
+}
+
+#[test]
+fn a_replaced_guest_that_was_saved_is_not_restored_before_format_3() {
+    let rig = cluster_before_format_3();
+    replace_and_end_guest(&rig);
+
+    let refusal = refusal_of_arrival(&uri(&rig, "g2", "vm"));
+    assert!(!rig.attempt("disk rename vm new").status.success(), "the new name hides the loss");
+    rig.run("disk remove vm --yes");
+    assert!(!rig.attempt("trash restore vm --as new").status.success(), "the new name hides the loss");
+    rig.run("trash restore vm");
+    refusal_of_arrival(&uri(&rig, "g2", "vm"));
+
+    rig.run(refusal.split('`').nth(1).and_then(|line| line.strip_prefix("paddock ")).expect(&refusal));
+    until("a saved guest is restored", || run_qemu(&uri(&rig, "g2", "vm"), INCOMING).is_ok());
+    rig.run("disk rename vm new");
+}
+
+#[test]
+fn a_loss_from_before_format_3_still_counts_after_the_rise_and_a_readmission() {
+    let rig = cluster_before_format_3();
+    replace_and_end_guest(&rig);
+
+    for name in ["n1", "n2", "n3", "g1", "g2"] {
+        crate::upgrades::release(&rig, name);
+    }
+    until("the format rises", || rig.status().format >= Format::THIRD.0);
+    rig.run("gateway readmit g1");
+
+    refusal_of_arrival(&uri(&rig, "g2", "vm"));
+}
+
+/// The state of format 2 is then the same as if the guest had closed its disk.
+#[test]
+fn a_loss_before_format_3_counts_although_it_was_a_token_s_or_its_host_was_readmitted() {
+    for has_token in [false, true] {
+        let rig = cluster_before_format_3();
+        if has_token {
+            let token = rig.issue("vm --host g1");
+            let _replaced = QemuIo::open(&rig, "g1", &token.export, 3);
+            rig.withdraw(&token);
+        } else {
+            replace_and_end_guest(&rig);
+            rig.run("gateway readmit g1");
+        }
+
+        let restore = run_qemu(&uri(&rig, "g2", "vm"), INCOMING);
+
+        expect_failure("was let in", || assert!(restore.is_err(), "the guest was let in"));
+    }
 }

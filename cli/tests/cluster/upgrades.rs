@@ -110,7 +110,7 @@ fn assert_snapshots_wait(rig: &Rig, awaited: &[&str]) {
     assert_eq!(rig.status().format, Format::REHEARSAL.0);
 }
 
-fn release(rig: &Rig, name: &str) {
+pub(crate) fn release(rig: &Rig, name: &str) {
     let file = rig.process(name).command.pop().unwrap();
     fs::write(&file, fs::read_to_string(&file).unwrap().replace("hold_format", "# hold_format")).unwrap();
     rig.stop(&[name]).and_then(|()| rig.start(&[name])).unwrap();

@@ -237,8 +237,8 @@ pub enum OpenError {
     AnotherDisk { name: String },
     #[error(
         "this hypervisor receives a running guest, which may be one that has lost {name} on {host}; \
-         if it is not, have an admin run `paddock gateway readmit {host} --disk {name}{}`",
-        if *.needs_force { " --force" } else { "" }
+         if it is not, have an admin run `paddock gateway readmit {host} --disk {name}{}",
+        if *.needs_force { " --force`" } else { "`, and finish the upgrade if that is not enough" }
     )]
     MayBeReplaced { name: String, host: String, needs_force: bool },
     #[error("this gateway has too many clients to open {name}; close some")]

@@ -10,7 +10,7 @@ use slab::Slab;
 use crate::budget::{Budgets, ClientBudget, WorkerBudget};
 use crate::open_disks::OpenDisk;
 use crate::stats::{IoKind, WorkerStats};
-use crate::{Guest, Io, RequestCost, Time};
+use crate::{Guest, Io, OpenError, RequestCost, Time};
 
 /// The worker, as one client's [`Frontend`](crate::Frontend) sees it during one call.
 pub struct ClientContext<'a> {
@@ -132,14 +132,17 @@ impl ClientContext<'_> {
         self.usage.in_flight += 1;
         self.usage.in_flight_bytes += memory_bytes;
         self.worker.poll_until = self.worker.poll_until.max(self.disk.rhythm.begin(self.now));
-        // A request that waited instead would hold up the guest's reset, or land after it.
-        if self.usage.guest.is_suspect() {
+        // A write that waited instead would hold up the guest's reset, or land after it. Reads go on, since the guest
+        // may have to boot before its reset shows.
+        if io.writes() && !self.usage.guest.begin_write() {
             return self.core.deny(client, ticket as u64);
         }
-        if io.writes() {
-            self.usage.guest.note_write();
-        }
         self.core.submit(self.now, client, ticket as u64, io);
+    }
+
+    /// See [`Gateway::objection_to_loaded_guest`].
+    pub fn objection_to_loaded_guest(&self, is_first: bool) -> Option<OpenError> {
+        self.core.objection_to_loaded_guest(self.usage.id, is_first)
     }
 
     /// Says that the client no longer waits for the I/O with these tags. That still gets a result, but may not be done.

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use tokio::sync::watch;
 
-use crate::{Notes, Process, keys};
+use crate::{Notes, Process, denial_marks, keys};
 
 static GUESTS: Mutex<BTreeMap<Process, Arc<Guest>>> = Mutex::new(BTreeMap::new());
 
@@ -16,7 +16,7 @@ pub struct Guest {
     process: Option<Process>,
     has_written: AtomicBool,
     has_begun_to_leave: AtomicBool,
-    /// It has been denied, and has not been seen to reset a device since. Its requests fail meanwhile.
+    /// It has been denied, and has not been seen to reset a device since. Its writes fail meanwhile.
     is_suspect: AtomicBool,
     /// The host's notes have yet to say one of those two.
     is_note_due: AtomicBool,
@@ -40,7 +40,12 @@ impl Guest {
     /// The process, if it may have yet to receive a running guest. QEMU keeps its arguments once that has arrived, so
     /// only a write tells a disk that is plugged in later from one that the guest has had.
     pub fn incoming(&self) -> Option<Process> {
-        self.process.filter(|&it| !self.has_written.load(Ordering::Relaxed) && keys::is_incoming(it))
+        self.receiver().filter(|_| !self.has_written.load(Ordering::Relaxed))
+    }
+
+    /// The process, if it was started to receive a running guest.
+    pub fn receiver(&self) -> Option<Process> {
+        self.process.filter(|&it| keys::is_incoming(it))
     }
 
     /// Says that the guest runs in this process, and is being migrated from it. The host's next gateway will know that too.
@@ -73,17 +78,20 @@ impl Guest {
         });
     }
 
-    /// Says that the guest has started a device, and that none denies it.
+    /// Says that the guest has started or reset a device, and that none denies it.
     pub fn acquit(&self) {
         self.set_suspect(false);
     }
 
-    pub(crate) fn is_suspect(&self) -> bool {
+    fn is_suspect(&self) -> bool {
         self.is_suspect.load(Ordering::Acquire) || self.is_denied()
     }
 
     fn set_suspect(&self, is_suspect: bool) {
         if self.is_suspect.swap(is_suspect, Ordering::AcqRel) != is_suspect {
+            if let Some(process) = self.process {
+                denial_marks::set(process, is_suspect);
+            }
             self.is_note_due.store(true, Ordering::Release);
         }
     }
@@ -98,11 +106,20 @@ impl Guest {
         self.denials.load(Ordering::Acquire) > 0
     }
 
-    pub(crate) fn note_write(&self) {
+    /// Returns false if the write must fail. A gateway denies a guest as that arrives, and before it runs. So only a
+    /// first write need look for another gateway's denial.
+    pub(crate) fn begin_write(&self) -> bool {
+        if self.is_suspect() {
+            return false;
+        }
         // A store for each write would have the workers contend for the cache line.
         if !self.has_written.load(Ordering::Relaxed) {
+            if self.process.is_some_and(denial_marks::is_set) {
+                return false;
+            }
             self.has_written.store(true, Ordering::Relaxed);
         }
+        true
     }
 }
 

@@ -17,6 +17,7 @@
 mod budget;
 mod clients;
 mod context;
+mod denial_marks;
 mod environment;
 mod exits;
 mod frontend;

@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
-use paddock_gateway::{AdmissionNotes, Admitted};
+use paddock_gateway::{AdmissionNotes, Admitted, Past};
 
-use crate::{Key, Time};
+use crate::{Key, Process, Time};
 
 /// A host's own drive may hang while its guests are well.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -40,8 +40,9 @@ impl Notes {
         self.written = self.written.max(Some(version));
     }
 
-    pub(crate) fn get(&self, export: &str, key: Key) -> Option<Admitted> {
-        self.all.get(export, key)
+    pub(crate) fn past_of(&self, export: &str, key: Key, incoming: Option<Process>) -> Past {
+        let admitted_process = incoming.and_then(|it| self.all.get(export, Key::Vm(it)));
+        Past { incoming, admitted: self.all.get(export, key), admitted_process }
     }
 
     pub(crate) fn all(&self) -> &AdmissionNotes {
@@ -54,15 +55,21 @@ impl Notes {
         &mut self.all
     }
 
+    /// `receiver` is the client's process, if that was started to receive a guest. Its note is the later of the two, so
+    /// the key's never outlasts it.
     pub(crate) fn insert(
         &mut self,
         now: Time,
         export: &str,
         key: Key,
+        receiver: Option<Process>,
         admitted: Admitted,
     ) -> Option<AwaitedNote> {
-        let is_known = self.written == Some(self.version) && self.all.has_target_of(export, key, admitted);
-        self.all.insert(export, key, admitted);
+        let mut is_known = self.written == Some(self.version);
+        for key in [key].into_iter().chain(receiver.map(Key::Vm)) {
+            is_known &= self.all.has_target_of(export, key, admitted);
+            self.all.insert(export, key, admitted);
+        }
         self.version += 1;
         (!is_known).then_some(AwaitedNote { version: self.version, until: now + LONGEST_WAIT })
     }

@@ -37,6 +37,15 @@ impl Monitor {
         monitor
     }
 
+    /// Saves the guest in the node `state`, or loads it from there.
+    #[track_caller]
+    pub(crate) fn run_snapshot_job(&mut self, job: &str) {
+        self.ask(job, &json!({ "job-id": "j", "tag": "t", "vmstate": "state", "devices": ["state"] }));
+        until("the job ends", || self.ask("query-jobs", &json!({}))[0]["status"] == "concluded");
+        assert_eq!(self.ask("query-jobs", &json!({}))[0].get("error"), None);
+        self.ask("job-dismiss", &json!({ "id": "j" }));
+    }
+
     /// Skips the greeting and any events before the answer.
     #[track_caller]
     pub(crate) fn ask(&mut self, command: &str, arguments: &Value) -> Value {

@@ -8,10 +8,12 @@ use serde_json::json;
 
 use super::reader::Reader;
 use crate::nbd::{small_cluster, tool};
-use crate::rig::{Background, Rig, until};
+use crate::rig::{Background, Rig, succeed, until};
 
 /// The guest reads the first. The second shares its log.
 const DISKS: [&str; 2] = ["vm", "idle"];
+/// Where QEMU keeps its own snapshots.
+const STATE: &str = "-blockdev qcow2,node-name=state,file.driver=file,file.filename=state";
 
 #[test]
 fn a_migrating_guest_goes_on_reading_during_the_copy() {
@@ -67,6 +69,39 @@ fn a_guest_that_migrates_without_a_keeper_has_all_that_it_has_read_although_its_
     source.reader.arrives_intact_at(&mut destination.reader);
     destination.reader.tell("cont");
     destination.reader.keeps_reading();
+}
+
+/// A proxy stands in for the gateway's death. It ends with the message unread that follows the sharing of the log.
+#[test]
+fn qemu_runs_on_without_a_keeper_although_its_gateway_ends_as_a_migration_begins() {
+    const PROXY: &str = "import os, select, socket, struct, sys
+SET_LOG_BASE, last = 6, None
+listener = socket.create_server('draft', family=socket.AF_UNIX)
+os.rename('draft', 'proxy')
+qemu, gateway = listener.accept()[0], socket.socket(socket.AF_UNIX)
+gateway.connect(sys.argv[1])
+while (source := select.select([qemu, gateway], [], [])[0][0]) is gateway or last != SET_LOG_BASE:
+    header, files, _, _ = socket.recv_fds(source, 12, 8)
+    last, _, length = struct.unpack('III', header)
+    body = source.recv(length, socket.MSG_WAITALL) if length else b''
+    socket.send_fds(gateway if source is qemu else qemu, [header + body], files)";
+    let rig = cluster();
+    rig.kill(&["keeper"]).unwrap();
+    let mut proxy = tool("python3 -c");
+    let _proxy = Background::spawn(proxy.arg(PROXY).arg(rig.vhost_socket("g1", "vm")).current_dir(rig.dir()));
+    until("the proxy listens", || rig.dir().join("proxy").exists());
+    let line = format!("prlimit --core=0 {}", Reader::command_line("g1", &["proxy".into()]));
+    let _qemu = Background::spawn(tool(&line).current_dir(rig.dir()));
+    let mut source = Reader::connect(rig.dir(), "g1");
+    source.keeps_reading();
+
+    expect_failure("QEMU did not answer", || {
+        source.monitor.ask("migrate", &json!({ "uri": "exec:cat >/dev/null" }));
+        until("the migration ends", || {
+            let migration = source.tell("query-migrate");
+            migration["status"] == "completed" || migration["status"] == "failed"
+        });
+    });
 }
 
 #[test]
@@ -148,9 +183,21 @@ fn a_guest_that_was_denied_has_its_disk_over_nbd_after_a_reset_that_starts_no_de
         destination.reader.monitor.ask("query-status", &json!({}))["status"] == "prelaunch"
     });
 
-    let has_written = has_written_over_nbd(&rig, &mut destination, "g2");
+    until("the guest may write", || has_written_over_nbd(&rig, &mut destination, "g2"));
+}
 
-    expect_failure("still denied", || assert!(has_written, "the guest is still denied"));
+/// An older QEMU does not report a reset, so the guest must boot before it starts a device.
+#[test]
+fn a_guest_that_is_denied_reads_its_disk_over_nbd() {
+    let rig = cluster();
+    let mut destination = refused_beside_a_disk_over_nbd(&rig, "g2");
+    let read_bytes = || rig.metric("g2", r#"paddock_gateway_bytes_total{kind="read"}"#);
+    let before = read_bytes();
+
+    let command = json!({ "command-line": r#"qemu-io other "read -q 0 1M""# });
+    destination.reader.monitor.ask("human-monitor-command", &command);
+
+    assert_eq!(read_bytes() - before, 1 << 20);
 }
 
 #[test]
@@ -169,9 +216,60 @@ fn a_guest_that_may_have_wrong_memory_writes_nothing_at_another_gateway() {
     let rig = cluster();
     let mut destination = refused_beside_a_disk_over_nbd(&rig, "n1");
 
-    let has_written = has_written_over_nbd(&rig, &mut destination, "n1");
+    rig.stop(&["g2"]).unwrap();
 
-    expect_failure("has written", || assert!(!has_written, "the guest has written with wrong memory"));
+    assert!(!has_written_over_nbd(&rig, &mut destination, "n1"), "the guest has written with wrong memory");
+
+    rig.start(&["g2"]).unwrap();
+    destination.reader.tell("system_reset");
+    until("the guest may write", || has_written_over_nbd(&rig, &mut destination, "n1"));
+}
+
+#[test]
+fn a_guest_that_is_loaded_from_a_snapshot_of_qemu_s_is_served_only_if_none_has_lost_its_disk() {
+    let rig = cluster();
+    succeed(tool("qemu-img create -q -f qcow2 state 1M").current_dir(rig.dir()));
+    let mut replaced = Vm::start(&rig, "g1", &DISKS[..1], STATE);
+    for job in ["snapshot-save", "snapshot-load"] {
+        replaced.reader.keeps_reading();
+        replaced.reader.monitor.run_snapshot_job(job);
+    }
+    replaced.reader.keeps_reading();
+    rig.run("disk take-over vm --yes");
+    drop(replaced);
+    let mut loaded = Vm::start(&rig, "g2", &DISKS[..1], &format!("-S {STATE}"));
+
+    loaded.reader.monitor.run_snapshot_job("snapshot-load");
+
+    assert_is_refused_once_it_runs(&rig, &mut loaded);
+    rig.run("gateway readmit g1 --force");
+    loaded.reader.monitor.run_snapshot_job("snapshot-load");
+    loaded.reader.keeps_reading();
+}
+
+#[test]
+fn a_successor_is_served_through_pauses_restarts_and_resets_but_not_once_a_snapshot_is_loaded_over_it() {
+    let rig = cluster();
+    succeed(tool("qemu-img create -q -f qcow2 state 1M").current_dir(rig.dir()));
+    let _replaced = rig.client("vm");
+    rig.run("disk take-over vm --yes");
+    let mut vm = Vm::start(&rig, "g2", &DISKS[..1], STATE);
+    vm.reader.keeps_reading();
+    rig.kill(&["g2"]).unwrap();
+    rig.start(&["g2"]).unwrap();
+    for command in ["stop", "system_reset"] {
+        vm.reader.keeps_reading();
+        vm.reader.tell(command);
+        vm.reader.tell("cont");
+    }
+    vm.reader.keeps_reading();
+    vm.reader.monitor.run_snapshot_job("snapshot-save");
+    vm.reader.keeps_reading();
+    vm.reader.tell("stop");
+
+    vm.reader.monitor.run_snapshot_job("snapshot-load");
+
+    assert_is_refused_once_it_runs(&rig, &mut vm);
 }
 
 #[test]
@@ -320,6 +418,11 @@ fn migrate(disks: &[&str], fault: impl FnOnce(&Rig, &mut Reader)) {
 #[track_caller]
 fn assert_is_refused_on_arrival(rig: &Rig, source: &mut Vm, destination: &mut Vm) {
     source.reader.arrives_at(&mut destination.reader);
+    assert_is_refused_once_it_runs(rig, destination);
+}
+
+#[track_caller]
+fn assert_is_refused_once_it_runs(rig: &Rig, destination: &mut Vm) {
     // One read may have been answered at the source, and not been counted yet.
     let reads = destination.reader.reads() + 1;
     destination.reader.tell("cont");
@@ -386,6 +489,14 @@ fn await_pause(rig: &Rig) {
 struct Vm {
     reader: Reader,
     qemu: Background,
+}
+
+impl Drop for Vm {
+    /// A gateway removes the mark of a guest that has ended only at its next denial.
+    fn drop(&mut self) {
+        _ = tool(&format!("find /dev/shm -maxdepth 1 -name paddock-denied-{}-* -delete", self.qemu.id()))
+            .output();
+    }
 }
 
 impl Vm {

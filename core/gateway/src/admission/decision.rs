@@ -19,7 +19,7 @@ pub(crate) type ExportId = (DiskId, Option<SnapshotId>);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Admission {
     pub target: ExportId,
-    pub may_write: bool,
+    pub role: Role,
     base: Option<BitmapBase>,
 }
 
@@ -173,8 +173,7 @@ impl Admissions {
                 Some(_) => return Decision::Refuse(OpenError::NewerBase { name, since }),
             }
         }
-        let may_write = record.role != Role::Reader;
-        Decision::Admit(Admission { target: (disk.id, snapshot), may_write, base }, record.since)
+        Decision::Admit(Admission { target: (disk.id, snapshot), role: record.role, base }, record.since)
     }
 
     /// What keeps the key out, apart from a writer on this host that is about to be reported gone.

@@ -19,6 +19,7 @@ use paddock_types::{DiskId, Generation, Position, Time};
 
 use self::decision::Opening;
 pub(crate) use self::decision::{Admission, ExportId};
+pub(crate) use self::past::objection_to_arrival;
 pub use self::past::{AdmissionNotes, Admitted, Past};
 use crate::attachment::proposals::Proposals;
 use crate::context::Context;

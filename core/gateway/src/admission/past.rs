@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use paddock_membership::{Era, ExportStatus, Format, Key, Process, View};
+use paddock_membership::{Era, ExportStatus, Format, Key, KeyState, Process, Role, View};
 use paddock_types::{DiskId, Generation};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,8 @@ pub struct Past {
     pub incoming: Option<Process>,
     /// What its key was last let in to under this name.
     pub admitted: Option<Admitted>,
+    /// What the `incoming` process was last let in to under this name, with any key.
+    pub admitted_process: Option<Admitted>,
 }
 
 /// The disk or snapshot that a client has got, and the state's latest generation at that time.
@@ -45,11 +47,33 @@ impl Past {
         if self.admitted.is_some_and(is_another) {
             return Some(OpenError::AnotherDisk { name: name.to_owned() });
         }
-        let has_had_it = self.admitted.is_some() && key.process().is_some();
-        let host = status.replaced_guest_for(key, self.incoming.filter(|_| !has_had_it)?)?;
-        let needs_force = view.format() >= Format::THIRD;
-        Some(OpenError::MayBeReplaced { name: name.to_owned(), host: view.host_name(host), needs_force })
+        let hypervisor = self.incoming.filter(|_| !self.has_had_it(status, key))?;
+        if status.snapshot.is_some() || matches!(status.admission(key), Ok(Role::Standby | Role::Reader)) {
+            return None;
+        }
+        objection_to_arrival(view, status, Some(hypervisor))
     }
+
+    /// Whether the client reconnects. Any process can show a name or a token whose client is awaited. If the host has no
+    /// note of that client, as after an upgrade, a refusal could cut a rightful guest off.
+    fn has_had_it(&self, status: ExportStatus, key: Key) -> bool {
+        let is_awaited = status.record(key).is_some_and(|it| it.state != KeyState::Idle);
+        match key.process() {
+            Some(_) => is_awaited || self.admitted.is_some(),
+            None => is_awaited && (self.admitted_process.is_some() || self.admitted.is_none()),
+        }
+    }
+}
+
+/// Why a guest that has run before must not get the disk outside a migration.
+pub(crate) fn objection_to_arrival(
+    view: &View,
+    status: ExportStatus,
+    hypervisor: Option<Process>,
+) -> Option<OpenError> {
+    let host = view.host_name(status.replaced_guest_for(hypervisor)?);
+    let needs_force = view.format() >= Format::THIRD;
+    Some(OpenError::MayBeReplaced { name: status.disk.name.clone(), host, needs_force })
 }
 
 impl AdmissionNotes {

@@ -133,7 +133,8 @@ impl Admissions {
             let is_fenced = self.connections_of(key).any(|it| matches!(it.state, ConnectionState::Fenced));
             self.clients.get(&key).is_some_and(|it| it.fate == Fate::Ended || !(it.has_lost || is_fenced))
         };
-        let ended = self.revocations(cx).filter(move |it| has_ended(it.key));
+        let ended = (self.revocations(cx))
+            .filter(move |it| has_ended(it.key) && !cx.view.is_only_trace_of_loss(&self.name, it));
         ended.map(|it| {
             OwnerEvent::RevokedEnded {
                 export: self.name.clone(),

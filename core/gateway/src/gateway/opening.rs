@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use paddock_membership::{Key, Subject};
+use paddock_membership::{Key, Role, Subject};
 use paddock_types::{Generation, Time};
 
 use super::reconnection::ReconnectGuard;
 use super::{Gateway, Output, limits_of};
-use crate::admission::{Admission, Admissions, Demand, ExportId};
+use crate::admission::{Admission, Admissions, Demand, ExportId, objection_to_arrival};
 use crate::context::Context;
 use crate::{Admitted, ClientId, Ending, Export, Fate, OpenError, Past};
 
@@ -19,6 +19,8 @@ pub(super) struct Client {
     pub(super) target: Option<ExportId>,
     pub(super) key: Key,
     pub(super) may_write: bool,
+    /// It was admitted as a migration's destination.
+    was_standby: bool,
     pub(super) has_written: bool,
     /// One side has hung up on the connection, which still has requests.
     pub(super) has_left: bool,
@@ -54,6 +56,7 @@ impl Gateway {
                 target: None,
                 key,
                 may_write: false,
+                was_standby: false,
                 has_written: false,
                 has_left: false,
                 admitted_in: Generation::default(),
@@ -71,15 +74,22 @@ impl Gateway {
         self.admissions.get(&self.clients.get(&client)?.export)?.changes_since(client)
     }
 
-    /// What the host must [note](crate::AdmissionNotes) of a client that has just been admitted. A token needs no note,
-    /// since it is for one disk.
+    /// What the host must [note](crate::AdmissionNotes) of a client that has just been admitted.
     pub fn admitted(&self, client: ClientId) -> Option<(&str, Key, Admitted)> {
-        let client = self.clients.get(&client).filter(|it| it.key.may_reconnect() && !it.key.is_token())?;
+        let client = self.clients.get(&client).filter(|it| it.key.may_reconnect())?;
         Some((
             &client.export,
             client.key,
             Admitted { target: client.target?, at: self.cx.view.latest_generation() },
         ))
+    }
+
+    /// Why an admitted client must not be served, now that its hypervisor has loaded a guest that has run before. A
+    /// migration's destination may load one, as its `is_first`.
+    pub fn objection_to_loaded_guest(&self, client: ClientId, is_first: bool) -> Option<OpenError> {
+        let client = self.clients.get(&client).filter(|it| it.may_write && !(it.was_standby && is_first))?;
+        let status = self.cx.view.export_status(&client.export, self.cx.me.gateway)?;
+        objection_to_arrival(&self.cx.view, status, client.key.process())
     }
 
     /// Says that either side has hung up, although requests may still be read from the connection. During a
@@ -215,8 +225,10 @@ impl Gateway {
 
     fn answer_open(&mut self, client: ClientId, admission: Result<Admission, OpenError>) {
         let record = self.clients.get_mut(&client).expect("only clients open");
-        let result = admission.map(|Admission { target, may_write, .. }| {
+        let result = admission.map(|Admission { target, role, .. }| {
+            let may_write = role != Role::Reader;
             (record.target, record.may_write) = (Some(target), may_write);
+            record.was_standby = role == Role::Standby;
             record.admitted_in =
                 self.cx.view.disk(target.0).expect("it was just found in this view").generation;
             let export = Export::of(&self.cx.view, &record.export).expect("it was just found in this view");

@@ -2,12 +2,33 @@
 //!
 //! Nothing here has an effect before [`Event::WatchLosses`](crate::Event::WatchLosses).
 
+use imbl::{OrdMap, OrdSet};
 use paddock_types::{DiskId, GatewayId};
 
 use super::Change;
 use crate::{Attachment, KeyState, Revocation, Role};
 
 impl Change<'_> {
+    /// Of the losses before this, only bars are left. They go by name, so a renamed disk counts any that could be its own.
+    pub(super) fn watch_losses(&mut self) {
+        self.state.additions.lost_tokens.get_or_insert_default();
+        if self.state.additions.lost_guests.is_some() {
+            return;
+        }
+        let renamed = Vec::from_iter(self.state.disks().filter(|disk| disk.named > disk.created));
+        let mut lost = OrdMap::<DiskId, OrdSet<GatewayId>>::new();
+        for (name, host, since) in self.state.owners.dated_bars() {
+            let namesake = self.state.disk_named(name).filter(|disk| disk.created <= since);
+            let is_known = namesake.is_some_and(|disk| disk.named < since);
+            let others =
+                renamed.iter().filter(|disk| !is_known && (disk.created..=disk.named).contains(&since));
+            for disk in others.copied().chain(namesake) {
+                lost.entry(disk.id).or_default().insert(host);
+            }
+        }
+        self.state.additions.lost_guests = Some(lost);
+    }
+
     /// Call it for an attachment that loses the disk against its client's will.
     pub(super) fn note_loser(&mut self, id: DiskId, loser: &Attachment) {
         if loser.role != Role::Reader && loser.state != KeyState::Idle && loser.key.may_reconnect() {

@@ -106,11 +106,8 @@ impl<'a> ExportStatus<'a> {
     }
 
     /// The host at which a guest has lost the disk, if that may be the guest which this hypervisor is to receive.
-    pub fn replaced_guest_for(&self, key: Key, hypervisor: Process) -> Option<GatewayId> {
-        let is_unannounced = self.snapshot.is_none()
-            && self.record(key).is_none_or(|it| it.state == KeyState::Idle)
-            && !matches!(self.admission(key), Ok(Role::Standby | Role::Reader));
-        self.state.guest_that_has_lost(self.disk, self.host, hypervisor).filter(|_| is_unannounced)
+    pub fn replaced_guest_for(&self, hypervisor: Option<Process>) -> Option<GatewayId> {
+        self.state.guest_that_has_lost(self.disk, self.host, hypervisor)
     }
 
     /// Whether the host's reports count, which they do if any of its keys could connect. Any other host could keep
@@ -278,7 +275,8 @@ impl State {
             }
         }
         for (export, revocations) in &self.owners.revocations {
-            for it in revocations.iter().filter(|it| it.host == host && it.key.has_visible_end()) {
+            let own = revocations.iter().filter(|it| it.host == host && it.key.has_visible_end());
+            for it in own.filter(|it| !self.is_only_trace_of_loss(export, it)) {
                 watched.push(WatchedKey { export: export.clone(), key: it.key, is_attached: false });
             }
         }

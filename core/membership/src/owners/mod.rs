@@ -135,7 +135,11 @@ impl Owners {
 
     /// Every disk name with a host that is barred from it. The disk may have been removed.
     pub fn bars(&self) -> impl Iterator<Item = (&str, GatewayId)> {
-        self.bars.iter().flat_map(|(name, hosts)| hosts.keys().map(move |&host| (name.as_str(), host)))
+        self.dated_bars().map(|(name, host, _)| (name, host))
+    }
+
+    pub(crate) fn dated_bars(&self) -> impl Iterator<Item = (&str, GatewayId, Position)> {
+        self.bars.iter().flat_map(|(name, all)| all.iter().map(move |(&host, &at)| (name.as_str(), host, at)))
     }
 
     /// When each running hold began, and how much of it is known to have passed.

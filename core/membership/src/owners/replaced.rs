@@ -9,7 +9,7 @@
 use imbl::{OrdMap, OrdSet};
 use paddock_types::{DiskId, GatewayId};
 
-use crate::{Disk, Event, Format, KeyState, Process, Revocation, State};
+use crate::{Disk, Event, Format, Key, KeyState, Process, Revocation, State};
 
 /// The hosts at which a client has lost each disk. `None` until an event has the state watch for that.
 pub(crate) type LossesByDisk = Option<OrdMap<DiskId, OrdSet<GatewayId>>>;
@@ -18,7 +18,7 @@ impl State {
     /// The host of a client that stands in the way of this migration.
     pub fn replaced_guest(&self, disk: &Disk, from: Option<GatewayId>, to: GatewayId) -> Option<GatewayId> {
         let writer = disk.ownership.writer().map(|it| it.key);
-        let mut losers = self.losers_of(disk).filter(|it| Some(it.key) != writer);
+        let mut losers = self.losers_of(disk).map(|(_, it)| it).filter(|it| Some(it.key) != writer);
         let Some(from) = from else {
             let with_tokens = self.additions.lost_tokens.as_ref().and_then(|it| it.get(&disk.id));
             let running = losers.map(|it| it.host).chain(with_tokens.into_iter().flatten().copied());
@@ -34,21 +34,43 @@ impl State {
         losers.any(|it| it.host == from && may_run(it)).then_some(from)
     }
 
+    /// The name for which the host must be readmitted before a guest migrates from it. The disk may since have been renamed.
+    pub fn name_of_loss<'a>(&'a self, disk: &'a Disk, host: GatewayId) -> &'a str {
+        let own =
+            self.losers_of(disk).find(|(name, it)| it.host == host && self.awaits_readmission(name, it));
+        own.map_or(&disk.name, |(name, _)| name)
+    }
+
+    /// A host whose loss of the disk a new name would hide. Before format 3, losses go only by name.
+    pub fn loss_hidden_by_renaming(&self, disk: &Disk, new_name: &str) -> Option<GatewayId> {
+        let is_hidden = self.format() < Format::THIRD && new_name != disk.plain_name();
+        self.owners.barred_hosts(disk.plain_name()).next().filter(|_| is_hidden)
+    }
+
     /// The host of a guest that this hypervisor at `host` may receive, although no migration has begun. The end of a
     /// replaced guest's process says nothing, since the guest may have been saved.
     pub(super) fn guest_that_has_lost(
         &self,
         disk: &Disk,
         host: GatewayId,
-        hypervisor: Process,
+        hypervisor: Option<Process>,
     ) -> Option<GatewayId> {
         let has_rebooted = |it: &Revocation| {
             let loser = it.key.process().filter(|&loser| loser != loser.shortened());
-            it.host == host && loser.is_some_and(|loser| loser.boot != hypervisor.boot)
+            it.host == host && loser.zip(hypervisor).is_some_and(|(loser, own)| loser.boot != own.boot)
         };
         let revoked = self.owners.revocations(&disk.name).iter();
-        let may_run = revoked.filter(|it| self.awaits_readmission(&disk.name, it) && !has_rebooted(it));
+        // A gateway is told only its own bars, so before format 3 it cannot see another host's readmission.
+        let may_run = revoked.filter(|it| it.state == KeyState::Revoked && !has_rebooted(it));
         self.lost_guests(disk.id).into_iter().flatten().copied().chain(may_run.map(|it| it.host)).next()
+    }
+
+    /// Whether a revocation must outlast its process, whose guest may have been saved. Before format 3, nothing else tells
+    /// other hosts of the loss.
+    pub fn is_only_trace_of_loss(&self, name: &str, revocation: &Revocation) -> bool {
+        self.format() < Format::THIRD
+            && matches!(revocation.key, Key::Vm(_))
+            && self.owners.is_barred(name, revocation.host)
     }
 
     pub(crate) fn lost_guests(&self, disk: DiskId) -> Option<&OrdSet<GatewayId>> {
@@ -62,14 +84,16 @@ impl State {
     }
 
     /// Revocations go by name, and the state keeps no former names. So any that could be from under one counts.
-    fn losers_of<'a>(&'a self, disk: &'a Disk) -> impl Iterator<Item = &'a Revocation> {
+    fn losers_of<'a>(&'a self, disk: &'a Disk) -> impl Iterator<Item = (&'a str, &'a Revocation)> {
         let others = (disk.named > disk.created).then_some(&self.owners.revocations).into_iter().flatten();
         let others = others.filter(|(name, _)| !name.contains('@')).flat_map(move |(name, all)| {
             let is_another_s =
                 move |it: &Revocation| self.disk_named(name).is_some_and(|other| other.named < it.since);
-            all.iter().filter(move |it| (disk.created..=disk.named).contains(&it.since) && !is_another_s(it))
+            all.iter()
+                .filter(move |it| (disk.created..=disk.named).contains(&it.since) && !is_another_s(it))
+                .map(move |it| (name.as_str(), it))
         });
-        self.owners.revocations(&disk.name).iter().chain(others)
+        self.owners.revocations(&disk.name).iter().map(|it| (disk.name.as_str(), it)).chain(others)
     }
 
     /// An event that changes nothing for clients, for whoever needs a current view before a command.

@@ -17,6 +17,7 @@ use paddock_types::{DiskId, ObjectIndex};
 
 use super::attachments::await_gateway;
 use super::cluster::{Cluster, Committed, IdempotencyKey, IdempotencyKeyHeader};
+use super::migration_source::check_new_name;
 use super::usage::{Used, WithUsage};
 use super::{ApiError, JsonResult};
 
@@ -152,8 +153,11 @@ pub(super) async fn rename(
         Ok(find_disk(view, &old)?.ownership.protector().is_some_and(|it| it.may_be_released()))
     })
     .await;
-    let committed = cluster
-        .command(key.with(&name), |view| Ok(Command::RenameDisk { disk: find_disk(view, &old)?.id, name }));
+    let committed = cluster.command(key.with(&name), |view| {
+        let disk = find_disk(view, &old)?;
+        check_new_name(view, disk, &name)?;
+        Ok(Command::RenameDisk { disk: disk.id, name })
+    });
     changed_disk(&committed.await?)
 }
 

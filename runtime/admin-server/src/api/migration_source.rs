@@ -1,4 +1,4 @@
-//! Refuses a migration whose guest may not be the one that has the disk.
+//! Refuses a migration whose guest may not be the one that has the disk, and a renaming that would hide such a guest.
 
 use paddock_admin_types::{Kind, Problem, REPLACED_VM_MAY_RUN};
 use paddock_membership::{Disk, View};
@@ -47,14 +47,13 @@ impl Source<'_> {
                 .next(format!("stop any VM of it there, and see paddock attachment list {name}"))
                 .into());
         }
-        let Some(host) = self.replaced_guest(view, disk, to).map(|it| view.host_name(it)) else {
-            return Ok(());
-        };
+        let Some(host) = self.replaced_guest(view, disk, to) else { return Ok(()) };
+        let (lost_as, host) = (view.name_of_loss(disk, host), view.host_name(host));
         let message = format!(
             "cannot migrate {name}, because a VM that has lost it may still run on {host} or have been saved, and migrating that one would ruin it"
         );
         let next = match self.0 {
-            Some(_) => format!("stop that VM, then paddock gateway readmit {host}"),
+            Some(_) => format!("stop that VM, then paddock gateway readmit {host} --disk {lost_as}"),
             None => "name the host that your VM leaves, with --from".to_owned(),
         };
         Err(Problem::new(Kind::Conflict, REPLACED_VM_MAY_RUN, message).next(next).into())
@@ -65,4 +64,15 @@ impl Source<'_> {
         let is_new = !disk.ownership.is_destination(to) && disk.attached_to() != Some(to);
         view.replaced_guest(disk, self.0.map(GatewayId::of), to).filter(|_| is_new)
     }
+}
+
+pub(super) fn check_new_name(view: &View, disk: &Disk, new_name: &str) -> Result<(), ApiError> {
+    let Some(host) = view.loss_hidden_by_renaming(disk, new_name) else { return Ok(()) };
+    let (name, host) = (disk.plain_name(), view.host_name(host));
+    let message = format!(
+        "cannot rename {name} before the format has risen to 3, because a VM that has lost it on {host} could then get it back"
+    );
+    let next =
+        format!("finish the upgrade, or stop that VM, then paddock gateway readmit {host} --disk {name}");
+    Err(Problem::new(Kind::Conflict, REPLACED_VM_MAY_RUN, message).next(next).into())
 }

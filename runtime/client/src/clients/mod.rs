@@ -160,7 +160,7 @@ impl Clients {
         }
         self.arrivals += 1;
         let id = ClientId((self.arrivals << u32::BITS) | key as u64);
-        let past = Past { incoming: guest.incoming(), admitted: self.notes.borrow().get(&name, shown) };
+        let past = self.notes.borrow().past_of(&name, shown, guest.incoming());
         core.open(now, id, &name, shown, pending.base(), past);
         let usage = ClientUsage::new(id, self.disks.add_client(name, key), guest);
         self.clients.insert(Client {
@@ -257,7 +257,8 @@ impl Clients {
             pending.show_changes_since(generation);
         }
         if let Some((export, shown, admitted)) = core.admitted(id) {
-            self.notes.send_modify(|notes| client.note = notes.insert(now, export, shown, admitted));
+            let receiver = client.usage.guest.receiver();
+            self.notes.send_modify(|it| client.note = it.insert(now, export, shown, receiver, admitted));
         }
         match result {
             Ok(export) => match pending.accept(name, export) {

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use paddock_client::{Disconnect, Export, Guest, keys, secondary_token};
+use paddock_client::{ClientContext, Disconnect, Export, Guest, keys, secondary_token};
 use vhost::vhost_user::message::FrontendReq;
 use vm_memory::GuestMemoryBackend;
 
@@ -27,7 +27,7 @@ use crate::custody::Custody;
 use crate::device::Device;
 use crate::flag::Flag;
 use crate::messages::Messages;
-use crate::queue::Queue;
+use crate::queue::{Jump, Queue};
 
 /// How long the stop of a device waits for its requests in flight. The rest are repeated when it is started again.
 const DRAIN_WAIT: Duration = Duration::from_millis(200);
@@ -59,6 +59,8 @@ pub(crate) struct Control {
     /// The guest comes from another hypervisor, and may have brought a flag to a device that has yet to be started. QEMU
     /// starts all devices before it heeds an announcement.
     awaits_other_devices: bool,
+    /// The hypervisor's arguments have shown that it receives a guest, which was therefore judged at its admission.
+    is_receiver: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +84,7 @@ impl Control {
         let guess = Export { size: 0, read_only: disk.contains('@') };
         let device = Arc::new(Mutex::new(Device::new(guess, registry.clone(), secondary_token(token))));
         let guest = Guest::of(keys::peer_of(&stream)?);
+        let is_receiver = guest.receiver().is_some();
         let (awaits_other_devices, flag) = (guest.incoming().is_some(), Flag::new(guest));
         let messages = Messages::new(stream, device.clone())?;
         let alarm = Alarm::new(&registry, secondary_token(token))?;
@@ -101,6 +104,7 @@ impl Control {
             has_stopped_rings: false,
             has_announced: false,
             awaits_other_devices,
+            is_receiver,
         })
     }
 
@@ -124,7 +128,7 @@ impl Control {
             return Ok(());
         }
         for _ in 0..MAX_MESSAGES_PER_EVENT {
-            if self.step(false)? == Progress::Idle {
+            if self.step(false, None)? == Progress::Idle {
                 return Ok(());
             }
         }
@@ -141,8 +145,12 @@ impl Control {
         Ok(())
     }
 
-    /// Answers one message at most, and then lets the rings run or pauses them.
-    pub(crate) fn step(&mut self, has_io_in_flight: bool) -> Result<Progress, Disconnect> {
+    /// Answers one message at most, and then lets the rings run or pauses them. An open disk has a `context`.
+    pub(crate) fn step(
+        &mut self,
+        has_io_in_flight: bool,
+        context: Option<&ClientContext<'_>>,
+    ) -> Result<Progress, Disconnect> {
         let had_message = self.has_message;
         let progress = if self.is_open && lock(&self.device).log.catch_up() {
             Progress::More
@@ -152,6 +160,9 @@ impl Control {
             Progress::Idle
         };
         self.has_message = progress != Progress::Idle;
+        if let Some(context) = context.filter(|_| had_message) {
+            self.judge_loaded_guest(context);
+        }
         let is_logging = lock(&self.device).is_logging();
         if had_message || is_logging || self.custody.flag.is_refused_anywhere() {
             self.run_or_pause_rings()?;
@@ -191,6 +202,10 @@ impl Control {
                 self.awaits_other_devices &= !self.has_announced;
             }
             Some(FrontendReq::RESET_OWNER) => self.custody.flag.clear(&lock(&self.device))?,
+            Some(FrontendReq::RESET_DEVICE) => {
+                self.custody.flag.clear(&lock(&self.device))?;
+                self.custody.flag.note_reset();
+            }
             Some(FrontendReq::GET_VRING_BASE) => {
                 let is_busy =
                     has_io_in_flight || lock(&self.device).queues.iter().any(|it| !it.ring.is_idle());
@@ -213,6 +228,19 @@ impl Control {
         self.messages.handle(message)?;
         self.custody.flag.set_between_messages(true)?;
         Ok(Progress::More)
+    }
+
+    /// QEMU's `snapshot-load` shows only in the rings. The guest that it loads may be one that has lost the disk.
+    fn judge_loaded_guest(&mut self, context: &ClientContext<'_>) {
+        let device = &mut *lock(&self.device);
+        let Some(jump) = device.queues.iter_mut().filter_map(|it| it.jump.take()).max() else { return };
+        let is_first = jump == Jump::AtFirstStart;
+        if is_first && (self.is_receiver || !self.custody.flag.is_hypervisor_new) {
+            return;
+        }
+        if let Some(reason) = context.objection_to_loaded_guest(is_first) {
+            self.custody.refuse_loaded_guest(device, &reason);
+        }
     }
 
     fn run_or_pause_rings(&mut self) -> Result<(), VhostError> {

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use paddock_client::OpenError;
 use paddock_keeper::{Link, LogId};
 
 use crate::device::Device;
@@ -74,6 +75,16 @@ impl Custody {
             );
         }
         is_refused
+    }
+
+    /// Keeps a guest that its hypervisor has loaded from its disks, until it is reset.
+    pub(crate) fn refuse_loaded_guest(&mut self, device: &Device, reason: &OpenError) {
+        tracing::error!(
+            disk = self.disk,
+            "the guest is not served until it is reset or loaded again: {reason}"
+        );
+        self.has_refused = true;
+        Flag::impose(device);
     }
 
     fn keep(&mut self, socket: &UnixStream, log: &File, device: &Device) -> io::Result<bool> {

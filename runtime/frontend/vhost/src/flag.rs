@@ -77,15 +77,29 @@ impl Flag {
 
     /// Whether the guest has brought a flag to this device or to another. It then stays out until it resets this one.
     pub(crate) fn refuses_guest(&mut self, device: &Device) -> bool {
-        if let Some(address) = address(device).filter(|_| self.denial.is_none() && self.is_refused_anywhere())
-        {
-            write(device, address, HAS_ARRIVED);
+        if self.denial.is_none() && self.is_refused_anywhere() {
+            Self::impose(device);
         }
         self.denial = self.was_brought(device).then(|| self.guest.deny());
         if address(device).is_some() && !self.is_refused_anywhere() {
             self.guest.acquit();
         }
         self.denial.is_some()
+    }
+
+    /// Has the guest refused as if it had brought a flag.
+    pub(crate) fn impose(device: &Device) {
+        if let Some(address) = address(device) {
+            write(device, address, HAS_ARRIVED);
+        }
+    }
+
+    /// The hypervisor says that the device is reset. One that does not shows it only when the guest starts that again.
+    pub(crate) fn note_reset(&mut self) {
+        self.denial = None;
+        if !self.is_refused_anywhere() {
+            self.guest.acquit();
+        }
     }
 
     /// Whether the guest has brought a flag from another hypervisor. One that it has from this hypervisor is cleared,

@@ -22,6 +22,18 @@ pub(crate) struct Queue {
     kick: Option<Kick>,
     /// The hypervisor has asked for the ring's own pages to be logged, which is its last step in turning the log on.
     pub(crate) is_logged: bool,
+    /// The ring's index when the hypervisor last stopped the queue.
+    stopped_at: Option<u16>,
+    /// Set at a start, until the guest has been judged.
+    pub(crate) jump: Option<Jump>,
+}
+
+/// A ring has started neither at zero, as after a reset, nor where it had stopped. Unless the hypervisor has merely
+/// reconnected, it has therefore loaded a guest that has run before.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Jump {
+    AtFirstStart,
+    AfterStop,
 }
 
 /// The eventfd that the guest signals when it has queued requests. It is never read: every signal raises a new
@@ -38,7 +50,11 @@ impl Queue {
         if self.kick.replace(kick).is_none() {
             // A ring that is stopped before it has run must still know its index.
             self.ring.start(memory)?;
-            self.ring.stop();
+            let index = self.ring.stop();
+            if index != 0 && Some(index) != self.stopped_at {
+                self.jump =
+                    Some(if self.stopped_at.is_some() { Jump::AfterStop } else { Jump::AtFirstStart });
+            }
         }
         Ok(())
     }
@@ -66,8 +82,11 @@ impl Queue {
 
     /// Stops one of a device's queues. Returns the ring's index from which to start again.
     pub(crate) fn stop(queues: &mut [Self], index: usize) -> u16 {
-        queues[index].kick = None;
-        stop_ring(queues, index)
+        let (was_started, stopped_at) = (queues[index].kick.take().is_some(), stop_ring(queues, index));
+        if was_started {
+            queues[index].stopped_at = Some(stopped_at);
+        }
+        stopped_at
     }
 
     /// Hands up to `limit` answered requests back to the guest, with one interrupt at most. Returns how many.
