@@ -1,6 +1,7 @@
 //! A guest that has lost its disk does not come back to it in another process, by a migration or a restore.
 
 use std::io::Write;
+use std::time::{Duration, Instant};
 
 use paddock_admin_types::{Disk, DiskAttachment};
 use paddock_dev::Options;
@@ -384,6 +385,85 @@ fn the_readmission_that_a_refusal_names_lets_a_renamed_disk_migrate() {
     assert!(refusal.contains("paddock gateway readmit g1 --disk vm"), "{refusal}");
     rig.run("gateway readmit g1 --disk vm");
     rig.run(migrate);
+}
+
+#[test]
+fn a_replaced_guest_that_was_saved_is_not_restored_on_a_later_disk_of_the_same_name() {
+    let rig = cluster();
+    for line in ["disk rename vm broken", "disk remove vm --purge --yes"] {
+        replace_and_end_guest(&rig);
+        rig.run(line);
+        rig.run("disk create vm 4M");
+        rig.run("gateway readmit g1");
+
+        refusal_of_arrival(&uri(&rig, "g2", "vm"));
+
+        rig.run("gateway readmit g1 --disk vm --force");
+        run_qemu(&uri(&rig, "g2", "vm"), INCOMING).unwrap();
+    }
+}
+
+#[test]
+fn a_guest_whose_snapshot_was_removed_does_not_arrive_at_a_later_one_of_the_same_name() {
+    let rig = cluster();
+    rig.run("disk snapshot vm latest");
+    let reader = QemuIo::open(&rig, "g1", "vm@latest", 3);
+    rig.run("disk remove vm@latest --yes");
+    rig.run("disk snapshot vm latest");
+    let arrives = || Script::start("", &["-incoming"]).opens(&rig, "g2", "vm@latest");
+
+    assert!(!arrives(), "it has migrated");
+    drop(reader);
+    rig.run("gateway readmit g1");
+    assert!(!arrives(), "it was restored");
+
+    rig.run("gateway readmit g1 --disk vm@latest --force");
+    assert!(arrives());
+}
+
+#[test]
+fn a_client_that_has_closed_its_disk_after_a_reconnection_does_not_count_as_replaced() {
+    let rig = cluster();
+    let mut first = QemuIo::open(&rig, "g1", "vm/first", 60);
+    restart(&rig, "g1");
+    first.run("write -q 0 4k");
+    first.quit();
+    let mut second = QemuIo::open(&rig, "g1", "vm/second", 3);
+    second.run("write -q 0 4k");
+
+    rig.run("disk migrate vm --to g2");
+
+    rig.run("disk migrate vm --cancel");
+    second.quit();
+    run_qemu(&uri(&rig, "g1", "vm/third"), INCOMING).unwrap();
+    run_qemu(&uri(&rig, "g1", "vm/first"), "").expect_err("the old name was let in");
+}
+
+#[test]
+fn a_renamed_disk_migrates_although_a_guest_has_lost_another_that_is_gone() {
+    let rig = cluster();
+    rig.run("disk create other 4M");
+    let _stranger = QemuIo::open(&rig, "g1", "other/name", 3);
+    rig.run("disk remove other --force --yes");
+    rig.run("disk rename vm new");
+    let _guest = QemuIo::open(&rig, "g1", "new", 3);
+
+    rig.run("disk migrate new --to g2");
+}
+
+#[test]
+fn a_source_that_was_left_behind_quits_although_its_gateway_has_restarted() {
+    let rig = cluster();
+    let mut source = QemuIo::open(&rig, "g1", "vm", 20);
+    source.run("write -q 0 4k");
+    rig.run("disk migrate vm --to g2");
+    QemuIo::open(&rig, "g2", "vm", 3).run("write -q 0 4k");
+    restart(&rig, "g1");
+
+    let began = Instant::now();
+    source.quit();
+
+    assert!(began.elapsed() < Duration::from_secs(19), "it has tried to reconnect");
 }
 
 fn cluster_before_format_3() -> Rig {

@@ -54,6 +54,7 @@ pub struct Balancer {
     all_watermarks_checked: Option<Time>,
     watermarks_due: Time,
     raise_not_before: Time,
+    has_raised_format: bool,
 }
 
 /// Bounds and timers, which a simulation may shrink. None bears on safety.
@@ -111,6 +112,7 @@ impl Balancer {
             all_watermarks_checked: None,
             watermarks_due: Time::ZERO,
             raise_not_before: Time::ZERO,
+            has_raised_format: false,
         }
     }
 
@@ -234,7 +236,12 @@ impl Balancer {
         }
         self.raise_not_before = now + self.tuning.tick;
         let understood = state.log_readers(reports).map(|(_, format)| format).min()?;
-        (understood > state.format()).then_some(Event::RaiseFormat(understood))
+        if understood > state.format() {
+            self.has_raised_format = true;
+            return Some(Event::RaiseFormat(understood));
+        }
+        // Until this, the guests that lose a disk go unnoted. The next command would also bring it.
+        Some(state.barrier()).filter(|it| self.has_raised_format && matches!(it, Event::WatchLosses))
     }
 
     /// Proposes to log the watermarks that have advanced.

@@ -37,6 +37,8 @@ pub(crate) struct Additions {
     pub(crate) state_digests: StateDigests,
     /// No list is empty.
     pub(crate) bounds: OrdMap<DiskId, Vec<Bound>>,
+    /// The hosts at which a guest has lost an earlier disk or snapshot of each name. A guest comes back by name.
+    pub(crate) lost_names: OrdMap<String, OrdSet<GatewayId>>,
 }
 
 /// One field of [`Additions`], as it is encoded. A new kind goes last.
@@ -52,6 +54,7 @@ enum Table {
     LostGuests(LossesByDisk),
     StateDigests(StateDigests),
     Bounds(OrdMap<DiskId, Vec<Bound>>),
+    LostNames(OrdMap<String, OrdSet<GatewayId>>),
 }
 
 impl Additions {
@@ -67,6 +70,7 @@ impl Additions {
             boot_ids,
             state_digests,
             bounds,
+            lost_names,
         } = self.clone();
         vec![
             Table::LostEntries(lost_entries),
@@ -79,6 +83,7 @@ impl Additions {
             Table::LostGuests(lost_guests),
             Table::StateDigests(state_digests),
             Table::Bounds(bounds),
+            Table::LostNames(lost_names),
         ]
     }
 
@@ -94,6 +99,7 @@ impl Additions {
             Table::BootIds(table) => self.boot_ids = table,
             Table::StateDigests(table) => self.state_digests = table,
             Table::Bounds(table) => self.bounds = table,
+            Table::LostNames(table) => self.lost_names = table,
         }
         self
     }

@@ -563,3 +563,39 @@ fn a_readmitted_host_s_guest_migrates_although_a_name_or_a_process_of_another_na
         assert_eq!(obstacle, None, "{loser:?}");
     }
 }
+
+#[test]
+fn a_client_from_before_an_upgrade_that_reconnects_during_its_migration_displaces_nobody() {
+    let mut cluster = Cluster::founded_with(Settings::default(), 3, 3).with_disks(1);
+    cluster.order(Event::WatchLosses).unwrap();
+    let (disk, source, to) = (cluster.disk("d1").id, cluster.hello("g1", 1), cluster.hello("g2", 1));
+    let (guest, standby) = (Key::Name([1; 16]), Key::Name([2; 16]));
+    cluster.connect(source, guest.shortened()).unwrap();
+    cluster.command(Command::Migrate { disk, to: Some(to.gateway) }).unwrap();
+    cluster.connect(to, standby).unwrap();
+
+    cluster.connect(source, guest).unwrap();
+
+    let disk = cluster.disk("d1");
+    assert_eq!(disk.ownership.writer().map(|it| it.key), Some(guest));
+    assert_eq!(disk.ownership.standby().map(|it| it.key), Some(standby));
+    assert_eq!(cluster.state.replaced_guest(disk, None, GatewayId::of("g3")), None);
+}
+
+#[test]
+fn a_readmission_from_before_format_3_still_counts_after_the_rise() {
+    let mut cluster =
+        Cluster::founded_with(Settings { format: Format::FIRST, ..Settings::default() }, 3, 3).with_disks(1);
+    let (disk, host) = (cluster.disk("d1").id, cluster.hello("g1", 1));
+    cluster.connect(host, Key::Name([1; 16])).unwrap();
+    cluster.command(Command::TakeOver { disk }).unwrap();
+    cluster.command(Command::readmit(&cluster.state, host.gateway, None, false)).unwrap();
+    cluster.connect(host, Key::Name([2; 16])).unwrap();
+
+    cluster.order(Event::RaiseFormat(Format::THIRD)).unwrap();
+
+    assert_eq!(
+        cluster.state.replaced_guest(cluster.disk("d1"), Some(host.gateway), GatewayId::of("g2")),
+        None
+    );
+}

@@ -322,6 +322,18 @@ fn a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_kill
     expect_failure("have other data", || source.reader.arrives_intact_at(&mut destination.reader));
 }
 
+/// Such a client closes only by ending, which its gateway notices a moment later.
+#[test]
+fn a_destination_that_has_ended_just_before_the_cancellation_does_not_count_as_replaced() {
+    let rig = cluster();
+    let _source = rig.client("vm");
+    for _ in 0..5 {
+        rig.run("disk migrate vm --to g2");
+        drop(Vm::start(&rig, "g2", &DISKS[..1], "-incoming defer"));
+        rig.run("disk migrate vm --cancel");
+    }
+}
+
 /// QEMU never collects the log of such a migration.
 #[test]
 fn a_guest_whose_migration_is_cancelled_after_its_gateway_was_killed_is_served_again() {

@@ -48,7 +48,9 @@ impl Past {
             return Some(OpenError::AnotherDisk { name: name.to_owned() });
         }
         let hypervisor = self.incoming.filter(|_| !self.has_had_it(status, key))?;
-        if status.snapshot.is_some() || matches!(status.admission(key), Ok(Role::Standby | Role::Reader)) {
+        let role = status.admission(key).ok();
+        // An admin has chosen what a token reads.
+        if role == Some(Role::Standby) || (role == Some(Role::Reader) && key.is_token()) {
             return None;
         }
         objection_to_arrival(view, status, Some(hypervisor))
@@ -65,7 +67,7 @@ impl Past {
     }
 }
 
-/// Why a guest that has run before must not get the disk outside a migration.
+/// Why a guest that has run before must not get the export outside a migration.
 pub(crate) fn objection_to_arrival(
     view: &View,
     status: ExportStatus,
@@ -73,7 +75,7 @@ pub(crate) fn objection_to_arrival(
 ) -> Option<OpenError> {
     let host = view.host_name(status.replaced_guest_for(hypervisor)?);
     let needs_force = view.format() >= Format::THIRD;
-    Some(OpenError::MayBeReplaced { name: status.disk.name.clone(), host, needs_force })
+    Some(OpenError::MayBeReplaced { name: status.name.to_owned(), host, needs_force })
 }
 
 impl AdmissionNotes {

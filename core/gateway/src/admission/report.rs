@@ -74,7 +74,12 @@ impl Admissions {
     /// One step for each key with a connection that may be admitted once the state knows of it.
     fn arrivals(&self, cx: &Context, status: ExportStatus) -> Vec<KeyStep> {
         let mut steps = Vec::<KeyStep>::new();
+        let is_registered = cx.view.gateway(cx.me.gateway).is_some_and(|it| it.live);
         for connection @ &Connection { key, .. } in self.entrants(cx) {
+            // Before format 3, a shortened key makes way for its own client's, which would bar a host that is absent.
+            if !is_registered && status.record(key).is_some_and(|it| it.key != key) {
+                continue;
+            }
             if self.reported(cx, status, connection).is_none() && steps.iter().all(|it| it.key != key) {
                 steps.push(KeyStep { key, step: Step::Connect, bases: self.bases(cx, status, key) });
             }

@@ -75,6 +75,7 @@ impl Change<'_> {
         let status = self.state.export_status(export.name, host).expect("the report was checked to name it");
         let Ok(role) = status.admission(key) else { return };
         if export.snapshot.is_none() {
+            self.complete_key(export.disk, host, key);
             self.make_way(export.disk, host, key, role);
         }
         self.state.owners.step_revoked(export.name, host, Step::Forget, Some(key));
@@ -99,6 +100,23 @@ impl Change<'_> {
         if export.snapshot.is_none() {
             self.displace_lapsed(export.disk);
         }
+    }
+
+    /// Replaces a client's [shortened](Key::shortened) key, which would otherwise have to make way for the whole one. It
+    /// still does in the entries from before the state notes losses, since those must replay as they first did.
+    fn complete_key(&mut self, id: DiskId, host: GatewayId, key: Key) {
+        let is_own = |it: &Attachment| it.host == host && it.key != key && it.key.stands_for(key);
+        if self.state.additions.lost_guests.is_none()
+            || !self.disk_mut(id).ownership.records().iter().any(is_own)
+        {
+            return;
+        }
+        self.change_ownership(id, |ownership| {
+            for record in ownership.records_mut().iter_mut().filter(|it| is_own(it)) {
+                record.key = key;
+            }
+        });
+        self.change_migration(id, |it| it.of = it.of.map(|of| if of.stands_for(key) { key } else { of }));
     }
 
     /// Revokes the lapsed keys of a disk that its writer can change at any moment.
@@ -192,10 +210,14 @@ impl Change<'_> {
         if step == Step::Revoke {
             self.keep_used_tokens(id, &which);
         }
+        let closed = self.closed_keys(id);
         let ended = self.change_ownership(id, |ownership| step_each(ownership.records_mut(), step, which));
         let name = self.disk_mut(id).name.clone();
         for ended in ended {
             self.state.owners.note_end(&name, &ended, self.state.position);
+            if closed.contains(&(ended.host, ended.key)) {
+                self.state.owners.call_closed(&name, |it| (it.host, it.key) == (ended.host, ended.key));
+            }
             if let Key::Copy(copy) = ended.key {
                 self.ended_copies.push((id, copy));
             }

@@ -51,7 +51,7 @@ impl Change<'_> {
     pub(super) fn vacate_name(&mut self, id: DiskId) {
         self.revoke_all_keys(id);
         let disk = self.state.disks.share(id).expect("the event was checked to name a disk");
-        self.note_revoked_guests(&disk.name, |_| true);
+        self.leave_losses_with_name(id, &disk.name);
         for snapshot in &disk.history.snapshots {
             self.revoke_readers(&format!("{}@{}", disk.name, snapshot.name), snapshot.id);
         }

@@ -195,6 +195,7 @@ impl Change<'_> {
 
     /// Revokes the readers of a snapshot that is being removed, or has lost data.
     pub(super) fn revoke_readers(&mut self, name: &str, snapshot: SnapshotId) {
+        self.note_lost_readers(name, snapshot);
         for host in Vec::from_iter(self.state.owners.readers_of(snapshot).map(|reader| reader.host)) {
             self.step_readers((snapshot, name), host, Step::Revoke, |_| true);
         }

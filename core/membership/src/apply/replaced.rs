@@ -6,7 +6,7 @@ use imbl::{OrdMap, OrdSet};
 use paddock_types::{DiskId, GatewayId};
 
 use super::Change;
-use crate::{Attachment, KeyState, Revocation, Role};
+use crate::{Attachment, Key, KeyState, Revocation, Role, SnapshotId};
 
 impl Change<'_> {
     /// Of the losses before this, only bars are left. They go by name, so a renamed disk counts any that could be its own.
@@ -27,6 +27,7 @@ impl Change<'_> {
             }
         }
         self.state.additions.lost_guests = Some(lost);
+        self.state.owners.stop_readmitted_names();
     }
 
     /// Call it for an attachment that loses the disk against its client's will.
@@ -46,10 +47,40 @@ impl Change<'_> {
     /// Call it before a renaming or a readmission makes the revoked keys of the chosen hosts count no more.
     pub(super) fn note_revoked_guests(&mut self, name: &str, is_meant: impl Fn(GatewayId) -> bool) {
         let Some(id) = self.state.disk_named(name).map(|disk| disk.id) else { return };
-        let revoked = self.state.owners.revocations(name).iter().filter(|it| it.state == KeyState::Revoked);
+        let revoked = self.state.owners.revocations(name).iter().filter(|it| it.may_be_replaced());
         for host in Vec::from_iter(revoked.map(|it| it.host).filter(|&host| is_meant(host))) {
             self.note_lost_guest(id, host);
         }
+    }
+
+    /// Call it before a disk gives its name up. A guest that has lost it would come back to the next disk of that name.
+    pub(super) fn leave_losses_with_name(&mut self, id: DiskId, name: &str) {
+        self.note_revoked_guests(name, |_| true);
+        self.note_lost_name(name, self.state.lost_guests(id).cloned().unwrap_or_default());
+    }
+
+    /// Call it before a snapshot is taken from its readers. A token cannot come back to another.
+    pub(super) fn note_lost_readers(&mut self, name: &str, snapshot: SnapshotId) {
+        let readers = self.state.owners.readers_of(snapshot).filter(|it| it.state.is_attached());
+        let guests = readers.filter(|it| matches!(it.key, Key::Vm(_) | Key::Name(_)));
+        self.note_lost_name(name, guests.map(|it| it.host).collect());
+    }
+
+    fn note_lost_name(&mut self, name: &str, hosts: OrdSet<GatewayId>) {
+        if !hosts.is_empty() && self.state.additions.lost_guests.is_some() {
+            self.state.additions.lost_names.entry(name.to_owned()).or_default().extend(hosts);
+        }
+    }
+
+    /// The keys that have lapsed by themselves. One that had to make way has left a loss at its host.
+    pub(super) fn closed_keys(&self, id: DiskId) -> Vec<(GatewayId, Key)> {
+        let disk = self.state.disk(id).filter(|_| self.state.additions.lost_guests.is_some());
+        let has_lost = |host| self.state.lost_guests(id).is_some_and(|hosts| hosts.contains(&host));
+        let records = disk.into_iter().flat_map(|disk| disk.ownership.records());
+        records
+            .filter(|it| it.state == KeyState::Lapsed && !has_lost(it.host))
+            .map(|it| (it.host, it.key))
+            .collect()
     }
 
     /// Call it before the chosen keys are revoked. A token that has a client then stays on record like any other key.
@@ -85,6 +116,10 @@ impl Change<'_> {
 
     /// An operator says that no guest which has lost these disks at the host will run again.
     pub(super) fn forget_lost_guests(&mut self, host: GatewayId, is_meant: impl Fn(&str) -> bool) {
+        let names = self.state.additions.lost_names.clone().into_iter();
+        let rest = names
+            .map(|(name, hosts)| if is_meant(&name) { (name, hosts.without(&host)) } else { (name, hosts) });
+        self.state.additions.lost_names = rest.filter(|(_, hosts)| !hosts.is_empty()).collect();
         let Some(all) = self.state.additions.lost_guests.take() else { return };
         let rest = all.into_iter().map(|(id, hosts)| match self.state.disk(id) {
             Some(disk) if is_meant(&disk.name) => (id, hosts.without(&host)),

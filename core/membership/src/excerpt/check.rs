@@ -63,6 +63,7 @@ impl State {
 
 fn check_name(both: [&State; 2], name: &str, host: GatewayId) {
     same!(both, |it| it.disk_named(name));
+    same!(both, |it| Vec::from_iter(it.lost_names_of(name)));
     let snapshots = both[1].disk_named(name).into_iter().flat_map(|disk| &disk.history.snapshots);
     let lost = both.into_iter().flat_map(|it| it.owners.names_lost_by(host));
     let exports = iter::once(name.to_owned())

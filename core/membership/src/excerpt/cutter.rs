@@ -107,7 +107,8 @@ impl Cutter {
         self.gather_common();
         hosts.extend(changed_keys(&earlier.additions.trust, &state.additions.trust));
 
-        let lost = state.owners.exports_with_new_losses(&earlier.owners);
+        let mut lost = state.owners.exports_with_new_losses(&earlier.owners);
+        lost.extend(changed_keys(&earlier.additions.lost_names, &state.additions.lost_names));
         if !lost.is_empty() {
             self.revoked_processes = None;
         }
@@ -297,6 +298,10 @@ impl NameParts {
         {
             mentioned.extend(hosts);
             named.push(encode_counting(&Part::LostGuests(disk.id, hosts.clone()), work));
+        }
+        for (export, hosts) in state.lost_names_of(name) {
+            mentioned.extend(hosts);
+            named.push(encode_counting(&Part::LostName(export.clone(), hosts.clone()), work));
         }
         if let Some(disk) = state.disk_named(name)
             && let Some(bounds) = state.additions.bounds.get(&disk.id)

@@ -78,6 +78,8 @@ pub(super) enum Part {
     StateDigests(StateDigests),
     /// Only a disk that has some has this part.
     Bounds(DiskId, Vec<Bound>),
+    /// The hosts at which a guest has lost an earlier export of this name, if there are any.
+    LostName(String, OrdSet<GatewayId>),
 }
 
 /// A node's drives with these numbers, which look the same to a gateway.

@@ -140,7 +140,10 @@ fn remove_all<K: Clone + Ord, V: Clone, T>(map: &mut OrdMap<K, V>, entries: &[(K
 }
 
 /// The entries of `DISK` and of every `DISK@SNAPSHOT`. `A` is the character after `@`.
-fn exports_of<'a, V>(map: &'a OrdMap<String, V>, disk: &str) -> impl Iterator<Item = (&'a String, &'a V)> {
+pub(super) fn exports_of<'a, V>(
+    map: &'a OrdMap<String, V>,
+    disk: &str,
+) -> impl Iterator<Item = (&'a String, &'a V)> {
     map.get_key_value(disk).into_iter().chain(map.range(format!("{disk}@")..format!("{disk}A")))
 }
 

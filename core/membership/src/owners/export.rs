@@ -13,7 +13,7 @@ use crate::{
 #[derive(Clone, Copy, Debug)]
 pub struct ExportStatus<'a> {
     state: &'a State,
-    name: &'a str,
+    pub name: &'a str,
     host: GatewayId,
     pub disk: &'a Disk,
     pub snapshot: Option<SnapshotId>,
@@ -105,9 +105,10 @@ impl<'a> ExportStatus<'a> {
         own.map(|it| Obstacle::Revoked(it.host))
     }
 
-    /// The host at which a guest has lost the disk, if that may be the guest which this hypervisor is to receive.
+    /// The host at which a guest has lost the export, if that may be the guest which this hypervisor is to receive.
     pub fn replaced_guest_for(&self, hypervisor: Option<Process>) -> Option<GatewayId> {
-        self.state.guest_that_has_lost(self.disk, self.host, hypervisor)
+        let disk = Some(self.disk.id).filter(|_| self.snapshot.is_none());
+        self.state.guest_that_has_lost(self.name, disk, self.host, hypervisor)
     }
 
     /// Whether the host's reports count, which they do if any of its keys could connect. Any other host could keep

@@ -29,7 +29,10 @@ impl State {
         assert!(self.owners.tokens.keys().eq(&tokens), "a token has outlasted its attachment");
         for it in self.owners.revocations.values().flatten() {
             assert!(
-                matches!(it.state, KeyState::Revoked | KeyState::Readmitted | KeyState::Stopped),
+                matches!(
+                    it.state,
+                    KeyState::Revoked | KeyState::Readmitted | KeyState::Stopped | KeyState::Closed
+                ),
                 "{it:?} is no revocation"
             );
         }

@@ -77,7 +77,7 @@ pub struct IssuedToken {
 pub struct Revocation {
     pub key: Key,
     pub host: GatewayId,
-    /// `Revoked`, `Readmitted` or `Stopped`.
+    /// `Revoked`, `Readmitted`, `Stopped` or `Closed`.
     pub state: KeyState,
     pub since: Position,
     /// The gateway process that last had the client connected.
@@ -245,6 +245,24 @@ impl Owners {
         all.retain(|it| it.state != KeyState::Unknown);
         if !all.is_empty() {
             self.revocations.insert(name.to_owned(), all);
+        }
+    }
+
+    /// Notes that the chosen revoked keys of this name have had nothing taken from them.
+    pub(crate) fn call_closed(&mut self, name: &str, which: impl Fn(&Revocation) -> bool) {
+        for it in self.revocations.get_mut(name).into_iter().flatten().filter(|it| which(it)) {
+            it.state = KeyState::Closed;
+        }
+    }
+
+    /// Before format 3, a readmission leaves no trace on a revoked name but the lifted bar. This gives it today's.
+    pub(crate) fn stop_readmitted_names(&mut self) {
+        for (name, all) in self.revocations.clone() {
+            for it in all {
+                if it.key.is_name() && !self.is_barred(&name, it.host) {
+                    self.step_revoked(&name, it.host, Step::CallStopped, Some(it.key));
+                }
+            }
         }
     }
 

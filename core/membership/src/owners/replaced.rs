@@ -9,10 +9,19 @@
 use imbl::{OrdMap, OrdSet};
 use paddock_types::{DiskId, GatewayId};
 
+use super::excerpt::exports_of;
 use crate::{Disk, Event, Format, Key, KeyState, Process, Revocation, State};
 
 /// The hosts at which a client has lost each disk. `None` until an event has the state watch for that.
 pub(crate) type LossesByDisk = Option<OrdMap<DiskId, OrdSet<GatewayId>>>;
+
+impl Revocation {
+    /// Whether its guest may have lost the export while it ran. A process also lapses when another boot gets its host's
+    /// name, so only a name is known to have closed.
+    pub(crate) fn may_be_replaced(&self) -> bool {
+        self.state == KeyState::Revoked || (self.state == KeyState::Closed && !self.key.is_name())
+    }
+}
 
 impl State {
     /// The host of a client that stands in the way of this migration.
@@ -21,14 +30,18 @@ impl State {
         let mut losers = self.losers_of(disk).map(|(_, it)| it).filter(|it| Some(it.key) != writer);
         let Some(from) = from else {
             let with_tokens = self.additions.lost_tokens.as_ref().and_then(|it| it.get(&disk.id));
+            let losers = losers.filter(|it| it.state != KeyState::Closed || it.may_be_replaced());
             let running = losers.map(|it| it.host).chain(with_tokens.into_iter().flatten().copied());
             // No guest migrates to its own host, but a saved one can be restored there.
-            let saved = self.lost_guests(disk.id).into_iter().flatten().copied();
+            let saved = [self.lost_guests(disk.id), self.additions.lost_names.get(&disk.name)];
+            let saved = saved.into_iter().flatten().flatten().copied();
             return running.filter(|&host| host != to).chain(saved).next();
         };
         // A gateway reports the end of each process of its boot. Of other clients, only an operator can say that.
         let may_run = |it: &Revocation| match (it.key.process(), writer.and_then(|key| key.process())) {
-            (Some(loser), Some(writer)) if loser != loser.shortened() => loser.boot == writer.boot,
+            (Some(loser), Some(writer)) if loser != loser.shortened() => {
+                loser.boot == writer.boot && it.state != KeyState::Closed
+            }
             _ => self.awaits_readmission(&disk.name, it),
         };
         losers.any(|it| it.host == from && may_run(it)).then_some(from)
@@ -51,7 +64,8 @@ impl State {
     /// replaced guest's process says nothing, since the guest may have been saved.
     pub(super) fn guest_that_has_lost(
         &self,
-        disk: &Disk,
+        export: &str,
+        disk: Option<DiskId>,
         host: GatewayId,
         hypervisor: Option<Process>,
     ) -> Option<GatewayId> {
@@ -59,10 +73,16 @@ impl State {
             let loser = it.key.process().filter(|&loser| loser != loser.shortened());
             it.host == host && loser.zip(hypervisor).is_some_and(|(loser, own)| loser.boot != own.boot)
         };
-        let revoked = self.owners.revocations(&disk.name).iter();
+        let revoked = self.owners.revocations(export).iter();
         // A gateway is told only its own bars, so before format 3 it cannot see another host's readmission.
-        let may_run = revoked.filter(|it| it.state == KeyState::Revoked && !has_rebooted(it));
-        self.lost_guests(disk.id).into_iter().flatten().copied().chain(may_run.map(|it| it.host)).next()
+        let may_run = revoked.filter(|it| it.may_be_replaced() && !has_rebooted(it));
+        let noted = [disk.and_then(|disk| self.lost_guests(disk)), self.additions.lost_names.get(export)];
+        noted.into_iter().flatten().flatten().copied().chain(may_run.map(|it| it.host)).next()
+    }
+
+    /// The losses under a disk's name, and under the names of its snapshots.
+    pub(crate) fn lost_names_of(&self, disk: &str) -> impl Iterator<Item = (&String, &OrdSet<GatewayId>)> {
+        exports_of(&self.additions.lost_names, disk)
     }
 
     /// Whether a revocation must outlast its process, whose guest may have been saved. Before format 3, nothing else tells
@@ -83,7 +103,8 @@ impl State {
             && (self.format() >= Format::THIRD || self.owners.is_barred(name, revocation.host))
     }
 
-    /// Revocations go by name, and the state keeps no former names. So any that could be from under one counts.
+    /// Revocations go by name, and the state keeps no former names. So any that could be from under one counts,
+    /// unless the state would have noted a loss of this disk at its host.
     fn losers_of<'a>(&'a self, disk: &'a Disk) -> impl Iterator<Item = (&'a str, &'a Revocation)> {
         let others = (disk.named > disk.created).then_some(&self.owners.revocations).into_iter().flatten();
         let others = others.filter(|(name, _)| !name.contains('@')).flat_map(move |(name, all)| {
@@ -93,6 +114,8 @@ impl State {
                 .filter(move |it| (disk.created..=disk.named).contains(&it.since) && !is_another_s(it))
                 .map(move |it| (name.as_str(), it))
         });
+        let is_noted = |host| self.lost_guests(disk.id).is_some_and(|hosts| hosts.contains(&host));
+        let others = others.filter(move |(_, it)| self.additions.lost_guests.is_none() || is_noted(it.host));
         self.owners.revocations(&disk.name).iter().map(|it| (disk.name.as_str(), it)).chain(others)
     }
 

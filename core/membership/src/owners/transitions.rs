@@ -25,6 +25,8 @@ pub enum KeyState {
     Readmitted,
     /// A revoked client that has stopped, as an operator says. It is refused all the same, but holds nothing else up.
     Stopped,
+    /// A revoked client that had lapsed by itself, and so has had nothing taken from it. It is refused all the same.
+    Closed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,17 +66,21 @@ impl KeyState {
             (_, Lapse | End) if key.is_token() => Idle,
             (_, Await | Break | Lapse | Revoke) if !key.may_reconnect() => Unknown,
 
-            (Revoked | Stopped, Connect) => self,
+            (Revoked | Stopped | Closed, Connect) => self,
             (_, Connect) => Connected,
             (Connected | Unreachable, Await) => Awaited,
             (Connected | Awaited, Break) => Unreachable,
             (Connected | Awaited | Unreachable, Lapse) => Lapsed,
             (Connected | Awaited | Unreachable | Lapsed, Revoke) => Revoked,
             (Revoked, Readmit) if key.may_be_program() => Readmitted,
-            (Revoked | Readmitted | Stopped, ForgetProgram) if matches!(key, Key::Program(..)) => Unknown,
-            (Revoked | Readmitted, CallStopped | ForgetProgram) => Stopped,
+            (Revoked | Readmitted | Stopped | Closed, ForgetProgram) if matches!(key, Key::Program(..)) => {
+                Unknown
+            }
+            (Revoked | Readmitted | Closed, CallStopped | ForgetProgram) => Stopped,
             (_, Forget) if key.is_token() => self,
-            (_, End) | (Awaited | Unreachable | Lapsed | Revoked | Readmitted | Stopped, Forget) => Unknown,
+            (_, End) | (Awaited | Unreachable | Lapsed | Revoked | Readmitted | Stopped | Closed, Forget) => {
+                Unknown
+            }
             _ => self,
         }
     }
@@ -109,7 +115,7 @@ mod tests {
     #[test]
     fn a_client_that_may_reconnect_is_forgotten_only_on_proof_or_by_force() {
         for key in SELF_ATTACHED {
-            for from in [Connected, Awaited, Unreachable, Lapsed, Revoked, Readmitted, Stopped] {
+            for from in [Connected, Awaited, Unreachable, Lapsed, Revoked, Readmitted, Stopped, Closed] {
                 for step in STEPS.into_iter().filter(|&step| from.after(step, key) == Unknown) {
                     assert!(
                         matches!((step, key), (End | Forget, _) | (ForgetProgram, Key::Program(..))),
@@ -125,6 +131,7 @@ mod tests {
         for key in SELF_ATTACHED {
             assert!(STEPS.iter().all(|&step| !Revoked.after(step, key).is_attached()));
             assert!(STEPS.iter().all(|&step| !Stopped.after(step, key).is_attached()));
+            assert!(STEPS.iter().all(|&step| !Closed.after(step, key).is_attached()));
             assert_eq!(Revoked.after(Readmit, key) == Readmitted, matches!(key, Key::Program(..)));
         }
     }

@@ -178,6 +178,14 @@ pub(super) async fn migrate(
     let to = gateway.as_deref().map(GatewayId::of);
     let source = Source(from.as_deref());
     source.await_replaced_guest(&cluster, &disk, |_| to).await;
+    if to.is_none() {
+        // A destination that has only just ended must not count as a guest that has lost the disk.
+        await_gateway(&cluster, |view| {
+            let standby = find_disk(view, &disk)?.ownership.standby();
+            Ok(standby.is_some_and(|it| it.may_be_released()))
+        })
+        .await;
+    }
     let committed = cluster.command(key.with(&gateway), |view| {
         let disk = find_disk(view, &disk)?;
         source.check(view, disk, to)?;

@@ -160,7 +160,7 @@ impl Step<'_> {
                 let mut later =
                     self.later.disk(disk.id).into_iter().flat_map(|disk| disk.ownership.records());
                 let may_become = |it: &Attachment| {
-                    !matches!(state, KeyState::Revoked | KeyState::Stopped)
+                    !matches!(state, KeyState::Revoked | KeyState::Stopped | KeyState::Closed)
                         || (key.is_name() && it.state.is_attached())
                         || (self.is_unwritten(disk.id) && undisturbed.contains(&(disk.id, host, key)))
                 };
