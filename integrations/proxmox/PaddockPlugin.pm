@@ -307,6 +307,20 @@ my sub may_run_on ($scfg, $disk, $host) {
     return 0;
 }
 
+# A second guest would find the disk changing under it, and then take it from the first. One that has just stopped may
+# still be listed for a moment.
+my sub refuse_second_guest ($scfg, $disk) {
+    return if $ENV{PVE_MIGRATED_FROM} || $disk =~ /@/ || is_always_mapped($disk);
+    my $writer;
+    for (1 .. 10) {
+        $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@* or return;
+        return if $writer->{host} eq PVE::INotify::nodename();
+        return if $writer->{token} ? !$writer->{connected} : !may_run_on($scfg, $disk, $writer->{host});
+        sleep(0.2);
+    }
+    die "$disk is in use on $writer->{host}; stop its guest there, or run `paddock disk take-over $disk`\n";
+}
+
 # Runs a command that may begin a migration. Proxmox names the source when it starts a VM that migrates. Anything else,
 # such as a copy, brings no guest's memory.
 my sub paddock_from_source ($scfg, $disk, @command) {
@@ -330,6 +344,7 @@ sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     }
     end_old_migration($scfg, $disk);
     return $class->map_volume($storeid, $scfg, $volname) if is_always_mapped($disk);
+    refuse_second_guest($scfg, $disk);
     my $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@* or return 1;
     if ($writer->{host} ne $host) {
         return 1 if !$writer->{token} && !may_run_on($scfg, $disk, $writer->{host});
@@ -353,6 +368,7 @@ sub deactivate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) 
 
 sub map_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my $export = export_of($storeid, $volname, $snapshot);
+    refuse_second_guest($scfg, $export);
     my $mapped = paddock_from_source($scfg, $export, qw(disk map --standby --host), PVE::INotify::nodename());
     # The link leads through the UUID, since the kernel gives a removed device's name to the next.
     my $stable = "/dev/disk/by-id/nvme-uuid.$mapped->{uuid}";

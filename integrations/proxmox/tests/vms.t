@@ -17,7 +17,9 @@ my ($plugin, $scfg) = ('PVE::Storage::Custom::PaddockPlugin', { type => 'paddock
 
 sub on ($host) { ($Proxmox::HOST, $scfg->{'paddock-socket'}) = ($host, { g1 => $g1, g2 => $g2 }->{$host}) }
 
+# Proxmox sets this variable at every start, to nothing unless the VM migrates.
 sub start ($volume, @more) {
+    local $ENV{PVE_MIGRATED_FROM} = @more ? 'g1' : '';
     $plugin->activate_volume('pool', $scfg, $volume);
     return Vm->start($plugin->qemu_blockdev_options($scfg, 'pool', $volume), @more);
 }
@@ -61,6 +63,19 @@ subtest "a running VM's disk is snapshotted and grown, and only then rolled back
     $plugin->volume_snapshot_rollback($scfg, 'pool', $volume, 'monday');
     $plugin->volume_snapshot_delete($scfg, 'pool', $volume, 'monday');
     holds(1, $volume);
+};
+
+subtest 'neither a VM nor a container starts on a disk that a VM uses on another host' => sub {
+    my $first = start($volume);
+    on('g2');
+    like(refusal(sub { start($volume) }), qr/in use on g1/);
+    like(refusal(sub { $plugin->map_volume('pool', $scfg, $volume) }), qr/in use on g1/);
+    on('g1');
+    $first->io('write -q -P 1 0 4k');
+    undef $first;
+    on('g2');
+    start($volume)->io('read -q -P 1 0 4k');
+    on('g1');
 };
 
 subtest 'a VM survives a failed migration, and then migrates' => sub {
