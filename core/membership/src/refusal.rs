@@ -121,7 +121,7 @@ pub enum Refusal {
     SnapshotPending { name: String },
     #[error(
         "{name} has {max} snapshots and other states that clones need, which is the limit\n  \
-         next:  remove a snapshot, or flatten a clone"
+         next:  remove a snapshot, flatten a clone, or purge a removed one; paddock trash list shows those"
     )]
     TooManySnapshots { name: String, max: usize },
     #[error(

@@ -4,6 +4,7 @@ mod cluster;
 
 use cluster::{Cluster, GIB, seconds, vm_on};
 use fastrand::Rng;
+use paddock_known_issue::expect_failure;
 use paddock_membership::*;
 use paddock_types::{DiskId, Position};
 
@@ -54,6 +55,25 @@ fn a_request_from_before_a_rename_does_not_hit_the_disk_that_has_got_its_name() 
     trash(&mut cluster, "d1");
     cluster.command(Command::RenameDisk { disk, name: "d1".into() }).unwrap();
     assert_eq!(cluster.order(Event::command(Command::purge(disk, true), seen)), Err(Refusal::Overtaken));
+}
+
+#[test]
+fn clones_in_the_trash_do_not_keep_their_origin_from_a_snapshot() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let disk = cluster.disk("d1").id;
+    let snapshot = || Command::Snapshot { disk, name: "backup".into() };
+    let clones = [(); 256].map(|()| {
+        cluster.command(snapshot()).unwrap();
+        cluster.command(Command::clone_disk(disk, "copy")).unwrap();
+        cluster.command(Command::RemoveSnapshot { disk, name: "backup".into() }).unwrap();
+        trash(&mut cluster, "copy")
+    });
+
+    let refusal = cluster.command(snapshot()).err().map(|it| it.to_string()).unwrap_or_default();
+
+    expect_failure("paddock trash list", || assert!(refusal.is_empty(), "{refusal}"));
+    cluster.command(Command::PurgeDisk { disk: clones[0] }).unwrap();
+    cluster.command(snapshot()).unwrap();
 }
 
 #[test]
