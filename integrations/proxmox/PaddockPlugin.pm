@@ -344,7 +344,8 @@ sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     }
     end_old_migration($scfg, $disk);
     return $class->map_volume($storeid, $scfg, $volname) if is_always_mapped($disk);
-    refuse_second_guest($scfg, $disk);
+    # Proxmox sets this at each start of a VM, to nothing unless that migrates.
+    refuse_second_guest($scfg, $disk) if exists $ENV{PVE_MIGRATED_FROM};
     my $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@* or return 1;
     if ($writer->{host} ne $host) {
         return 1 if !$writer->{token} && !may_run_on($scfg, $disk, $writer->{host});

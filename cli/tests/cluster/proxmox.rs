@@ -5,14 +5,14 @@ use std::path::Path;
 use std::process::Command;
 
 use paddock_admin_client::AdminConfig;
+use paddock_known_issue::expect_failure;
+use paddock_load::{Client, Uri};
 
 use crate::nbd::{reconfigure, small_cluster};
-use crate::rig::{PADDOCK, succeed};
+use crate::rig::{PADDOCK, Rig, WAIT_TIMEOUT, succeed};
 
-#[test]
-fn the_plugin_serves_real_qemus_on_two_hosts() {
-    let rig = small_cluster(2);
-    reconfigure(&rig, "reconnect_on_growth = true");
+/// Perl with the plugin at hand. After `program` it gets the arguments that `vms.t` describes.
+fn perl(rig: &Rig, program: &[&str]) -> Command {
     let [config, credential, bin] = ["proxmox.toml", "proxmox.pem", "bin"].map(|name| rig.dir().join(name));
     let authority = rig.dir().join("authority.pem");
     rig.run(&format!(
@@ -25,6 +25,28 @@ fn the_plugin_serves_real_qemus_on_two_hosts() {
 
     let mut perl = Command::new("perl");
     perl.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../integrations/proxmox"));
-    perl.args(["-T", "-I.", "-Itests", "tests/vms.t"]);
-    succeed(perl.args([bin, config, rig.process("g1").socket, rig.process("g2").socket]).arg(rig.dir()));
+    perl.args(["-T", "-I.", "-Itests"]).args(program);
+    perl.args([bin, config, rig.process("g1").socket, rig.process("g2").socket]).arg(rig.dir());
+    perl
+}
+
+#[test]
+fn the_plugin_serves_real_qemus_on_two_hosts() {
+    let rig = small_cluster(2);
+    reconfigure(&rig, "reconnect_on_growth = true");
+    succeed(&mut perl(&rig, &["tests/vms.t"]));
+}
+
+#[test]
+fn a_volume_that_a_vm_uses_is_not_hot_plugged_on_another_host() {
+    const ACTIVATION: &str = "my ($bin, $config) = map {/(.*)/} @ARGV; %ENV = (PATH => $bin); $Proxmox::HOST = 'g2';
+        eval { PVE::Storage::Custom::PaddockPlugin->activate_volume('pool', {'paddock-config' => $config}, 'vm-1-a') }";
+    let rig = small_cluster(2);
+    rig.run("disk create pool.vm-1-a 1M --label project=proxmox");
+    let _first = rig.client("pool.vm-1-a");
+
+    succeed(&mut perl(&rig, &["-MProxmox", "-MPaddockPlugin", "-e", ACTIVATION]));
+
+    let second = Client::open(&Uri::unix(rig.process("g2").socket, "pool.vm-1-a/second"), WAIT_TIMEOUT);
+    expect_failure("both have it", || assert!(second.is_err(), "both have it"));
 }
