@@ -8,7 +8,7 @@ Proxmox needs a Perl plugin for each kind of storage. Debian does not have its l
 
 - **It runs the `paddock` command.** That already finds a node with a quorum, and repeats requests safely. A Perl client of the API would have to do both again.
 - **VMs open plain names.** Proxmox asks for a volume's path without activating it, and passes that to `qemu-img` too. A token in the path would need a request to the cluster each time, and somebody to remove it.
-- **Activating a disk that another host has opens a standby's place.** The plugin is not told whether this is a migration, a restart after a death, or a copy. A standby suits all three, since only a write takes the disk.
+- **Activating a disk that another host has opens a standby's place.** The plugin is not told whether this is a migration, a restart after a death, or a copy. A standby suits all three, since only a write takes the disk. That was wrong for [a second start](bugs/proxmox-starts-a-second-guest.md).
 - **A template is read through a snapshot,** because a disk admits one client and Proxmox makes several full clones at once.
 - **A mapped disk's path is its device.** Proxmox backs a TPM's state up through QEMU while swtpm has it, and rewrites a cloud-init image while QEMU has it. Two programs can share a disk only as a device.
 - **A running VM's growth** needs QEMU to reconnect before Proxmox's `block_resize`. The plugin makes QEMU read until it accepts the size.

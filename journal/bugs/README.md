@@ -6,6 +6,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open
 
+- [Clones in the trash keep their origin from a snapshot](clones-in-the-trash-block-snapshots.md)
 - [A removed snapshot keeps its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
 - [Clients are refused or fail with nothing lost (open)](needless-refusals-of-clients.md)
 - [A deleted Kubernetes volume keeps its nightly snapshots for good (open)](deleted-volume-keeps-its-nights.md)
@@ -23,6 +24,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [After a stall, a guest's backlog grows for as long as a neighbour is in use](backlog-never-drains.md)
 - [One hypervisor could hang the gateway of all its host's guests](hypervisor-hangs-its-gateway.md)
 - [Cinder left a host its token when it had two attachments](cinder-leaves-a-shared-token.md)
+- [The Proxmox plugin let a second guest start on a disk in use](proxmox-starts-a-second-guest.md)
 - [`accept-loss` cut guests off although nothing was lost](accept-loss-cuts-off-with-nothing-lost.md)
 - [A corrupt log needed `force-quorum` if the blackout came just after an event](corrupt-log-just-after-an-event.md)
 - [A bit that flipped between two checks reached the guest](flipped-bit-reaches-the-guest.md)
