@@ -130,6 +130,8 @@ impl Budgets<'_> {
 
 #[cfg(test)]
 mod tests {
+    use paddock_known_issue::expect_failure;
+
     use super::*;
 
     fn exhausted_worker() -> WorkerBudget {
@@ -155,6 +157,18 @@ mod tests {
             assert!(!same_disk.can_afford(), "only one at a time");
             healthy.release_all_but(0);
         }
+    }
+
+    #[test]
+    fn one_long_request_that_stalls_does_not_hold_up_the_others_of_its_connection() {
+        let (mut worker, mut disk, mut client) = Default::default();
+        let mut budgets = Budgets { worker: &mut worker, disk: &mut disk, client: &mut client };
+        budgets.charge(RequestCost::of_data(16 << 20));
+        budgets.worker.begin_turn();
+
+        let is_taken = budgets.can_afford();
+
+        expect_failure("it waits", || assert!(is_taken, "it waits"));
     }
 
     #[test]
