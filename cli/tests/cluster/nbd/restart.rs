@@ -74,6 +74,25 @@ fn a_gateway_that_stops_finishes_a_reply_that_its_socket_cannot_hold() {
 }
 
 #[test]
+fn a_gateway_that_stops_finishes_every_part_of_a_long_request_on_a_limited_disk() {
+    const WRITE_ZEROES: u16 = 6;
+    const NO_HOLE: u8 = 2;
+    let rig = small_cluster(1);
+    rig.run("disk create vm 16M");
+    rig.run("disk limit vm --bytes 64K");
+    let mut zeroing = raw::request(WRITE_ZEROES, 0, LARGE_BYTES);
+    zeroing[5] = NO_HOLE;
+    let mut client = raw::open(&rig, "vm");
+    // The flush's answer shows that the gateway has taken the zeroing.
+    client.write_all(&[zeroing, raw::request(raw::FLUSH, 0, 0)].concat()).unwrap();
+    raw::await_replies(&mut client, 1);
+
+    rig.stop(&["g1"]).unwrap();
+
+    raw::await_replies(&mut client, 1);
+}
+
+#[test]
 fn a_client_that_does_not_read_its_reply_is_still_hung_up_on_when_its_disk_grows() {
     let rig = small_cluster(1);
     reconfigure_gateway(&rig, "g1", "reconnect_on_growth = true");

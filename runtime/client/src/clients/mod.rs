@@ -357,6 +357,9 @@ impl Clients {
         let Stage::Open(frontend) = stage else { return self.remove_if_finished(now, core, key) };
         if let Some(next) = frontend.complete(tag, result) {
             context.submit(tag, next);
+            if self.stopping {
+                core.hurry(now, self.clients[key].usage.id);
+            }
         }
         self.to_send.push(key);
     }
