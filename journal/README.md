@@ -157,5 +157,6 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Security in detail](security-in-detail.md) | What bounds a hostile gateway, and how does a revocation spread? |
 | [What credentials can still do](powers-of-credentials.md) | Which powers of a limited or stolen credential break no promise, and which are open? |
 | [The promises in detail](promises-in-detail.md) | Exactly where do the promises about full and old drives end? |
+| [Clients, drivers and the store](leads-about-clients-and-drivers.md) | What became of the leads that the tests of 0.2.0 left? |
 | [Voters, eras and upgrades](leads-about-voters.md) | What became of the open leads about the event log? |
 | [Waits](waits.md) | Where does Paddock wait by design, and which test shows each case? |

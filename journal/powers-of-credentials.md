@@ -10,6 +10,7 @@ A case that only a promise's exception covers counts as a breach.
 | A stolen node credential reads or destroys any disk. Data is not encrypted at rest, and the authority cannot be changed. | That is a node's role. V58 is about traffic, and V63 begins with the revocation. |
 | A join token without a name admits many hosts, which can squat on names, and stay when its maker is revoked. | V59 binds a token to its role, name and time, and V143 promises that those hosts stay. |
 | A newer node token admits a host under the name of a node that has never run. | That name has no data or vote yet, and any name makes the bearer a node. A `join` that failed is repeated in this way. |
+| Two Cinder attachments of one host share a token. | Cinder allows a second only for the same instance. V76 is about hosts, and [the last one's end fences that](bugs/cinder-leaves-a-shared-token.md). |
 | Strangers read the metrics. | V58 gives them those. |
 | A gateway sees all names. A project can attach its own disks anywhere. | V60 is about data and orders, and V74 about other disks. |
 | A gateway holds `wait` up for the grace period, and then makes it fail. | V61 forbids only a wait without end. An honest host that is cut off says the same, and `wait` must fail for that. It is a known issue all the same. |

@@ -106,6 +106,7 @@ These files still tell of an open case, whose test now passes.
 - [A crash and one bad page dropped commits that had been answered](bad-page-drops-answered-commits.md)
 - [Cinder's rebuild from a snapshot kept later data](cinder-rebuild-keeps-old-data.md)
 - [The Cinder driver believed a revoked node, and let read-only attachments write](cinder-trusts-too-much.md)
+- [A gateway that stopped left a long request on a limited disk unanswered](stop-leaves-a-long-request-unanswered.md)
 - [A `cinder-volume` that died left its tokens](failed-cinder-attachment-leaves-its-token.md)
 - [The guide's restore failed beside its nightly job](nightly-job-disturbs-a-restore.md)
 - [Under a long lease, commands that wait for a fence failed beside a silent node](long-lease-outlasts-a-command.md)

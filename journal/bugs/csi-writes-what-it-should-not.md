@@ -43,6 +43,11 @@ The plugin then reads only the first 64 MiB, since the kubelet repeats that atta
 A later independent test restarted the plugin in a mount namespace of its own, as its pod has. The plugin then missed its loop devices: a reader did not grow, and a repeated publication gave its number to another volume.
 It had gone by the path in sysfs, which reads `/nvme0n1` once that namespace has ended. It now asks the kernel for the device's number, and so does `disk unmap`.
 
+## The script that found it
+
+That script no longer reaches its verdict, for three reasons of its own. Its guest cannot load the module `loop`, which a kubelet needs for every raw volume too. It leaves the device open when its write fails, so the unmount is refused.
+And its control expects a blank read-only volume to be formatted. A copy with those three mended passes, and so does its control: both writes fail, and neither disk changes.
+
 ## Cost
 
 A first staging reads 64 MiB, or all of a blank disk that was ever opened. An ext4 with errors that `e2fsck -p` cannot mend is no longer mounted.

@@ -30,7 +30,7 @@ A revocation that was never committed also keeps its subject from forcing a quor
 
 `a_node_that_is_behind_and_alone_starts_no_scrub_for_a_revoked_admin`, `a_node_that_is_behind_and_can_reach_a_voter_tells_a_revoked_admin_nothing`,
 `a_node_that_is_behind_and_can_reach_a_voter_shows_a_revoked_admin_no_list_of_revocations`, `voters_that_know_of_a_revocation_let_its_subject_force_no_quorum` and
-`voters_that_have_a_revocation_but_forgot_that_it_was_committed_let_its_subject_force_no_quorum`. What remains is in `a_node_that_is_behind_refuses_a_revoked_admin_what_needs_no_quorum`, which is expected to fail.
+`voters_that_have_a_revocation_but_forgot_that_it_was_committed_let_its_subject_force_no_quorum`. The rest was [cured later](../admins-without-a-quorum.md) after all, as `a_node_that_is_behind_refuses_a_revoked_admin_what_needs_no_quorum` shows.
 
 ## Attack
 

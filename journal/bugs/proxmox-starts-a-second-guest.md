@@ -15,7 +15,7 @@ If it is empty, the plugin refuses a disk that another host uses. It also refuse
 
 ## What remains
 
-A hot-plug does not set the variable, and still gets a standby's place. The commit "Refuse a Proxmox guest a disk that another host uses, unless it migrates" refused every activation that named no source, which cured that too.
+A hot-plug does not set the variable, and still gets a standby's place. Commit 7c4735d6 refused every activation that named no source, which cured that too.
 But an outside check of the plugin migrates without setting the variable, and that migration was then refused. The variable is meant for network scripts, and is no part of the storage API. So the plugin now refuses only where it knows of a start.
 The test that found the bug does not set the variable either. Unchanged, it still shows the bug.
 
