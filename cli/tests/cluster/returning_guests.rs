@@ -11,6 +11,8 @@ use paddock_membership::Format;
 use serde_json::json;
 
 use crate::guest::monitor::Monitor;
+use crate::isolation::in_own_process;
+use crate::nbd::proxy::Proxy;
 use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::script::Script;
 use crate::nbd::{listen, small_cluster, tool};
@@ -228,6 +230,40 @@ fn a_hypervisor_over_tcp_that_receives_a_guest_gets_no_disk_that_one_has_lost() 
     expect_failure("was let in", || assert!(arrival.is_err(), "the destination was let in"));
 }
 
+/// The gateway gets the same bytes from a hypervisor that starts a new guest.
+#[test]
+fn a_hypervisor_behind_a_proxy_that_receives_a_guest_gets_no_disk_that_one_has_lost() {
+    in_own_process(|| {
+        let rig = cluster();
+        replace_and_end_guest(&rig);
+        let proxy = Proxy::start(rig.dir().join("proxy"), rig.process("g2").socket);
+
+        let arrival = run_qemu(&Uri::unix(proxy.path(), "vm/name").to_string(), INCOMING);
+
+        expect_failure("was let in", || assert!(arrival.is_err(), "the destination was let in"));
+    });
+}
+
+/// The cluster sees the same if it was the successor that was saved.
+#[test]
+fn a_replaced_guest_that_was_saved_stays_out_although_an_operator_vouches_for_it() {
+    let rig = cluster();
+    replace_and_end_guest(&rig);
+    let stays_out = || {
+        let restore = run_qemu(&uri(&rig, "n1", "vm"), INCOMING);
+        expect_failure("was let in", || assert!(restore.is_err(), "the guest was let in"));
+    };
+    let successor = QemuIo::open(&rig, "g2", "vm", 3);
+
+    rig.run("disk migrate vm --from g2 --to n1");
+    stays_out();
+
+    rig.run("disk migrate vm --cancel");
+    successor.quit();
+    rig.run("gateway readmit g1 --force");
+    stays_out();
+}
+
 /// The gateway gets the same bytes from a program that has done with its old guest.
 #[test]
 fn a_replaced_guest_in_an_unlisted_program_stays_out_after_a_forced_readmission() {
@@ -437,6 +473,18 @@ fn a_client_that_has_closed_its_disk_after_a_reconnection_does_not_count_as_repl
     second.quit();
     run_qemu(&uri(&rig, "g1", "vm/third"), INCOMING).unwrap();
     run_qemu(&uri(&rig, "g1", "vm/first"), "").expect_err("the old name was let in");
+}
+
+#[test]
+fn a_process_that_has_closed_its_disk_after_a_reconnection_does_not_keep_the_next_from_migrating() {
+    let rig = cluster();
+    let _lost = rig.client("vm");
+    restart(&rig, "g1");
+    drop(rig.client("vm"));
+    let mut next = QemuIo::open(&rig, "g1", "vm", 3);
+    next.run("write -q 0 4k");
+
+    rig.run("disk migrate vm --from g1 --to g2");
 }
 
 #[test]

@@ -225,6 +225,25 @@ fn a_guest_that_may_have_wrong_memory_writes_nothing_at_another_gateway() {
     until("the guest may write", || has_written_over_nbd(&rig, &mut destination, "n1"));
 }
 
+/// The gateway gets the same bytes from a sound VM beside it.
+#[test]
+fn a_guest_that_may_have_wrong_memory_writes_nothing_over_tcp() {
+    let rig = cluster();
+    let address = crate::nbd::listen(&rig);
+    let mut destination = refused_beside_a_disk_over_nbd(&rig, "g2");
+    rig.start(&["g1"]).unwrap();
+    rig.run("disk create remote 4M");
+    let reader = rig.issue("remote --host g1 --read-only");
+
+    let plug = format!("drive_add 0 if=none,id=tcp,format=raw,file=nbd://{address}/remote/guest");
+    for line in [&plug, r#"qemu-io tcp "write -q -P 1 0 4k""#] {
+        destination.reader.monitor.ask("human-monitor-command", &json!({ "command-line": line }));
+    }
+
+    let byte = crate::tokens::open(&reader).unwrap().read(0, 1).unwrap();
+    expect_failure("has written", || assert_eq!(byte, [0], "the guest has written with wrong memory"));
+}
+
 #[test]
 fn a_guest_that_is_loaded_from_a_snapshot_of_qemu_s_is_served_only_if_none_has_lost_its_disk() {
     let rig = cluster();
@@ -245,6 +264,25 @@ fn a_guest_that_is_loaded_from_a_snapshot_of_qemu_s_is_served_only_if_none_has_l
     rig.run("gateway readmit g1 --force");
     loaded.reader.monitor.run_snapshot_job("snapshot-load");
     loaded.reader.keeps_reading();
+}
+
+/// The gateway gets the same messages from a hypervisor that was paused with a guest of its own.
+#[test]
+fn a_replaced_guest_is_refused_although_its_gateway_restarts_just_before_it_is_loaded() {
+    let rig = cluster();
+    succeed(tool("qemu-img create -q -f qcow2 state 1M").current_dir(rig.dir()));
+    let mut replaced = Vm::start(&rig, "g1", &DISKS[..1], STATE);
+    replaced.reader.keeps_reading();
+    replaced.reader.monitor.run_snapshot_job("snapshot-save");
+    rig.run("disk take-over vm --yes");
+    drop(replaced);
+    let mut loaded = Vm::start(&rig, "g2", &DISKS[..1], &format!("-S {STATE}"));
+    rig.stop(&["g2"]).unwrap();
+    rig.start(&["g2"]).unwrap();
+
+    loaded.reader.monitor.run_snapshot_job("snapshot-load");
+
+    expect_failure("the guest is served", || assert_is_refused_once_it_runs(&rig, &mut loaded));
 }
 
 #[test]

@@ -162,6 +162,26 @@ fn a_killed_proxy_s_guest_stays_out_after_a_successor_on_its_own_host() {
     expect_failure("was let in", || assert!(!is_let_in, "the restarted proxy was let in"));
 }
 
+/// The gateway sees the same of a script that has failed at the restart, and is run again later.
+#[test]
+fn the_guest_of_a_proxy_that_has_ended_without_a_connection_stays_out_after_a_successor() {
+    let rig = small_cluster(2);
+    rig.run("disk create vm 4M");
+    let mut proxy = Script::start("", &[]);
+    assert!(proxy.opens(&rig, "g1", "vm"));
+    rig.stop(&["g1"]).unwrap();
+    drop(proxy);
+    rig.start(&["g1"]).unwrap();
+    until("the disk is free", || !rig.json::<Disk>("disk info vm").in_use);
+    let mut successor = QemuIo::open(&rig, "g2", "vm", 3);
+    successor.run("write -q 0 4k");
+    successor.quit();
+
+    let is_let_in = Script::start("", &[]).opens(&rig, "g1", "vm");
+
+    expect_failure("was let in", || assert!(!is_let_in, "the restarted proxy was let in"));
+}
+
 /// Proxmox's `qm enroll-efi-keys` runs it so.
 #[test]
 fn a_storage_daemon_that_serves_no_guest_opens_a_plain_name() {
