@@ -1,7 +1,8 @@
 //! What QEMU makes of a gateway, a keeper or a quorum that goes away while its guest reads over vhost-user-blk.
 
-use std::fs;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
+use std::{fs, thread};
 
 use paddock_known_issue::expect_failure;
 use serde_json::json;
@@ -363,13 +364,21 @@ fn a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_kill
 /// Such a client closes only by ending, which its gateway notices a moment later.
 #[test]
 fn a_destination_that_has_ended_just_before_the_cancellation_does_not_count_as_replaced() {
+    const MOMENT: Duration = Duration::from_millis(300);
     let rig = cluster();
     let _source = rig.client("vm");
-    for _ in 0..5 {
-        rig.run("disk migrate vm --to g2");
-        drop(Vm::start(&rig, "g2", &DISKS[..1], "-incoming defer"));
-        rig.run("disk migrate vm --cancel");
-    }
+    rig.run("disk migrate vm --to g2");
+    let destination = Vm::start(&rig, "g2", &DISKS[..1], "-incoming defer");
+    rig.pause(&["g2"]).unwrap();
+    drop(destination);
+
+    thread::scope(|scope| {
+        scope.spawn(|| rig.run("disk migrate vm --cancel"));
+        thread::sleep(MOMENT);
+        rig.resume(&["g2"]).unwrap();
+    });
+
+    rig.run("disk migrate vm --to g2");
 }
 
 /// QEMU never collects the log of such a migration.
