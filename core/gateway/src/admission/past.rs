@@ -62,7 +62,7 @@ impl Past {
         let is_awaited = status.record(key).is_some_and(|it| it.state != KeyState::Idle);
         match key.process() {
             Some(_) => is_awaited || self.admitted.is_some(),
-            None => is_awaited && self.admitted_process.is_some(),
+            None => is_awaited && (self.admitted_process.is_some() || self.admitted.is_none()),
         }
     }
 }

@@ -120,7 +120,6 @@ impl Change<'_> {
         });
         if let Some(writer) = writer {
             self.bar_if_absent(id, &writer);
-            self.note_loser(id, &writer);
             self.step_keys(id, Step::Revoke, |it| (it.host, it.key) == (writer.host, writer.key));
         }
         self.step_keys(id, Step::Lapse, |it| it.role == Role::Reader && it.host != to);

@@ -77,14 +77,7 @@ impl State {
         // A gateway is told only its own bars, so before format 3 it cannot see another host's readmission.
         let may_run = revoked.filter(|it| it.may_be_replaced() && !has_rebooted(it));
         let noted = [disk.and_then(|disk| self.lost_guests(disk)), self.additions.lost_names.get(export)];
-        noted
-            .into_iter()
-            .flatten()
-            .flatten()
-            .copied()
-            .chain(may_run.map(|it| it.host))
-            .next()
-            .or((self.format() < Format::THIRD).then_some(host))
+        noted.into_iter().flatten().flatten().copied().chain(may_run.map(|it| it.host)).next()
     }
 
     /// The losses under a disk's name, and under the names of its snapshots.
