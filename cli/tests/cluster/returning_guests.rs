@@ -502,7 +502,7 @@ fn a_renamed_disk_migrates_although_a_guest_has_lost_another_that_is_gone() {
 #[test]
 fn a_source_that_was_left_behind_quits_although_its_gateway_has_restarted() {
     let rig = cluster();
-    let mut source = QemuIo::open(&rig, "g1", "vm", 20);
+    let mut source = QemuIo::open(&rig, "g1", "vm", 5);
     source.run("write -q 0 4k");
     rig.run("disk migrate vm --to g2");
     QemuIo::open(&rig, "g2", "vm", 3).run("write -q 0 4k");
@@ -511,7 +511,35 @@ fn a_source_that_was_left_behind_quits_although_its_gateway_has_restarted() {
     let began = Instant::now();
     source.quit();
 
-    assert!(began.elapsed() < Duration::from_secs(19), "it has tried to reconnect");
+    let is_prompt = began.elapsed() < Duration::from_secs(4);
+    expect_failure("has tried to reconnect", || assert!(is_prompt, "it has tried to reconnect"));
+}
+
+/// It reconnects for the flush that QEMU sends as it ends.
+#[test]
+fn a_named_guest_that_has_been_idle_since_its_gateway_s_restart_frees_its_disk_as_it_quits() {
+    let rig = cluster();
+    let mut guest = QemuIo::open(&rig, "g1", "vm/first", 60);
+    guest.run("write -q 0 4k");
+    restart(&rig, "g1");
+
+    guest.quit();
+
+    run_qemu(&uri(&rig, "g1", "vm/second"), "").unwrap();
+}
+
+/// The cluster sees the same if the reader that was killed was a proxy, and its guest arrives.
+#[test]
+fn a_guest_that_reads_a_snapshot_migrates_although_a_named_reader_has_lost_an_earlier_one() {
+    let rig = cluster();
+    rig.run("disk snapshot vm latest");
+    drop(QemuIo::open(&rig, "g1", "vm@latest/backup", 3));
+    rig.run("disk remove vm@latest --yes");
+    rig.run("disk snapshot vm latest");
+
+    let arrives = Script::start("", &["-incoming"]).opens(&rig, "g2", "vm@latest");
+
+    expect_failure("is refused", || assert!(arrives, "the destination is refused"));
 }
 
 fn cluster_before_format_3() -> Rig {

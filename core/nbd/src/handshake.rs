@@ -36,7 +36,6 @@ pub struct Handshake {
     context: Option<(String, String)>,
     /// The first byte of the next answer has been put out already.
     has_begun_answer: bool,
-    offers_flush: bool,
 }
 
 /// Where a connection stands with TLS.
@@ -88,13 +87,7 @@ impl Handshake {
             structured_replies: false,
             context: None,
             has_begun_answer: false,
-            offers_flush: true,
         }
-    }
-
-    /// Tells the client that it need never flush. QEMU flushes as it ends, and would wait to reconnect for that.
-    pub fn omit_flush(&mut self) {
-        self.offers_flush = false;
     }
 
     /// Puts out the first byte of the next answer before the client has asked. It is zero whatever the question.
@@ -302,8 +295,7 @@ impl Handshake {
         let writing = SEND_FUA | SEND_TRIM | SEND_WRITE_ZEROES | SEND_FAST_ZERO;
         let access = if export.read_only { READ_ONLY | CAN_MULTI_CONN } else { writing };
         let whole_reads = if self.structured_replies { SEND_DF } else { 0 };
-        let flush = if self.offers_flush { SEND_FLUSH } else { 0 };
-        HAS_FLAGS | flush | access | whole_reads
+        HAS_FLAGS | SEND_FLUSH | access | whole_reads
     }
 
     fn reject_or_hang_up(&mut self, error: u32, message: &str) -> Result<(), Violation> {

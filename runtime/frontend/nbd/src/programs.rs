@@ -86,10 +86,6 @@ impl PlainNames {
         Ok((is_special && !self.programs.is_server(&names)) || self.programs.is_direct(&names))
     }
 
-    pub(crate) fn is_hypervisor(&self, peer: Process) -> io::Result<bool> {
-        Ok(matches!(self.programs.special_key(peer, &keys::names_of(peer)?), Some(Key::Vm(_))))
-    }
-
     /// Refuses a process that may be a proxy. All the VMs behind one would pass for one client, which ends with it.
     /// Ask only once the client has named its disk. Until then a proxy may have had no client.
     ///
