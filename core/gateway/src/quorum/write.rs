@@ -113,11 +113,6 @@ impl QuorumWrite {
         tracker: &mut ReplicaTracker,
         reserve_access: ReserveAccess,
     ) -> Option<Written> {
-        if self.call.slot.all_replicas().any(|drive| self.call.is_full(drive)) {
-            for drive in self.call.slot.holders().filter(|&drive| self.call.has_answered(drive)) {
-                tracker.note_room(drive);
-            }
-        }
         // For a guest's write, a silent replica's earlier word is good enough. A read repair does not count
         // on such a replica, or the read would wait for it although the third could use its reserve.
         let is_awaited = |drive| self.write.cause == WriteCause::Guest || tracker.may_answer(cx, drive);

@@ -775,6 +775,30 @@ fn a_write_waits_for_a_rebooting_replica_that_was_once_full_and_has_had_room_sin
 }
 
 #[test]
+fn a_write_does_not_wait_for_a_full_replica_that_has_only_taken_overwrites_since() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [full, absent, _] = cluster.replicas(block);
+    for (node, bytes) in [(full, SMALL_BYTES), (absent, 2 * SMALL_BYTES)] {
+        cluster.set_capacity(node, bytes);
+        cluster.settle();
+    }
+    let refused = (1..200).find(|&number| {
+        let write = cluster.begin_write(guest, block.plus(number), "tuesday");
+        cluster.finish(write).is_err()
+    });
+    // The smallest replica has missed these blocks, so it alone would need space for them.
+    for number in 80..100 {
+        cluster.write(guest, block.plus(number), "wednesday");
+    }
+    cluster.stop(absent, Ending::Kill);
+
+    let write = cluster.begin_write(guest, block.plus(refused.unwrap()), "wednesday");
+
+    assert!(!cluster.stalls(write));
+    assert_eq!(cluster.finish(write), Err(IoError::NoSpace));
+}
+
+#[test]
 fn a_write_waits_for_the_home_drive_of_a_vacant_seat_if_another_holder_is_full() {
     for capacity in [1 << 40, 4 * SMALL_BYTES] {
         let (mut cluster, guest, block) = monday(Sim::new());

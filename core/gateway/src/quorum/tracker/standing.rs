@@ -81,13 +81,6 @@ impl ReplicaTracker {
         self.replicas.get(&drive).is_some_and(|replica| replica.space.0 == Space::Ample)
     }
 
-    /// Notes that the drive has reserved space which another had not, so that the write was no mere overwrite.
-    pub(crate) fn note_room(&mut self, drive: DriveId) {
-        if let Some(replica) = self.replicas.get_mut(&drive).filter(|it| it.space.0 == Space::Full) {
-            replica.space.0 = Space::Unknown;
-        }
-    }
-
     pub(crate) fn was_full(&self, drive: DriveId) -> bool {
         self.replicas.get(&drive).is_some_and(|replica| replica.space.0 == Space::Full)
     }
