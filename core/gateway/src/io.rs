@@ -236,6 +236,11 @@ pub enum OpenError {
     )]
     AnotherDisk { name: String },
     #[error(
+        "this VM may have had another disk as {name}, before a forced quorum undid some changes; \
+         start it again, or open that disk once with another client"
+    )]
+    MayHaveHadAnother { name: String },
+    #[error(
         "this hypervisor receives a running guest, which may be one that has lost {name} on {host}; \
          if it is not, have an admin run `paddock gateway readmit {host} --disk {name}{}",
         if *.needs_force { " --force`" } else { "`, and finish the upgrade if that is not enough" }

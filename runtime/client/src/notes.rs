@@ -2,14 +2,18 @@
 //!
 //! A client is served only once its note would outlast this process. It could otherwise come back to another disk.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use paddock_gateway::{AdmissionNotes, Admitted, Past};
 
-use crate::{Key, Process, Time};
+use crate::{Key, Process, Time, keys};
 
 /// A host's own drive may hang while its guests are well.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// When this process began, as in [`Process::started`].
+static STARTED: LazyLock<u64> =
+    LazyLock::new(|| keys::this_process().ok().flatten().map_or(0, |it| it.started));
 
 #[derive(Debug, Default)]
 pub struct Notes {
@@ -42,7 +46,9 @@ impl Notes {
 
     pub(crate) fn past_of(&self, export: &str, key: Key, incoming: Option<Process>) -> Past {
         let admitted_process = incoming.and_then(|it| self.all.get(export, Key::Vm(it)));
-        Past { incoming, admitted: self.all.get(export, key), admitted_process }
+        let is_older_vm = matches!(key, Key::Vm(vm) if (1..*STARTED).contains(&vm.started));
+        let (admitted, first_admitted) = (self.all.get(export, key), self.all.first_admitted(key));
+        Past { incoming, admitted, admitted_process, is_older_vm, first_admitted }
     }
 
     pub(crate) fn all(&self) -> &AdmissionNotes {

@@ -261,17 +261,28 @@ fn old_event_logs_beside_current_stores_lose_no_disk_without_the_operator() {
 
 #[test]
 fn a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has_given_its_disk_s_name() {
-    assert_client_stays_out_once_undone(["disk rename vm former", "disk rename next vm"]);
+    assert_client_stays_out_once_undone(["disk rename vm former", "disk rename next vm"], true);
 }
 
 #[test]
 fn a_restarted_gateway_keeps_a_client_from_a_removed_disk_that_a_forced_quorum_has_brought_back() {
-    assert_client_stays_out_once_undone(["disk remove vm --yes", "disk create vm 4M"]);
+    assert_client_stays_out_once_undone(["disk remove vm --yes", "disk create vm 4M"], true);
 }
 
-fn assert_client_stays_out_once_undone(passing: [&str; 2]) {
+#[test]
+fn a_guest_reaches_no_other_disk_after_a_forced_quorum_although_its_host_has_lost_its_notes() {
+    assert_client_stays_out_once_undone(["disk rename vm former", "disk rename next vm"], false);
+}
+
+fn assert_client_stays_out_once_undone(passing: [&str; 2], keeps_notes: bool) {
     const NODES: [&str; 3] = ["n1", "n2", "n3"];
-    let mut site = Site::with_nodes(3);
+    let site = Site::founded();
+    if !keeps_notes {
+        let mut config = Config::load(&site.path("n1/node.toml")).unwrap();
+        config.nbd.hypervisors = Some(vec![env!("CARGO_CRATE_NAME").to_owned()]);
+        config.save(&site.path("n1/node.toml")).unwrap();
+    }
+    let mut site = Site::grow(site, 3);
     for command in ["disk create vm 4M", "disk create next 4M", "wait --timeout 120s"] {
         site.run(command);
     }
@@ -290,6 +301,9 @@ fn assert_client_stays_out_once_undone(passing: [&str; 2]) {
     for (log, backup) in logs.iter().zip(backups) {
         restore_log(log, &backup);
     }
+    if !keeps_notes {
+        fs::remove_file(site.path("n1/admissions-n1.latest")).unwrap();
+    }
     for node in NODES {
         site.start("node", node);
     }
@@ -299,7 +313,8 @@ fn assert_client_stays_out_once_undone(passing: [&str; 2]) {
     let again = paddock_load::Client::open(&site.uri("n1", "vm"), crate::rig::WAIT_TIMEOUT);
 
     let refusal = again.err().expect("the client has reached another disk").to_string();
-    assert!(refusal.contains("has had another disk"), "{refusal}");
+    let reason = if keeps_notes { "has had another disk" } else { "may have had another disk" };
+    assert!(refusal.contains(reason), "{refusal}");
 }
 
 #[test]

@@ -17,6 +17,10 @@ pub struct Past {
     pub admitted: Option<Admitted>,
     /// What the `incoming` process was last let in to under this name, with any key.
     pub admitted_process: Option<Admitted>,
+    /// The client is a VM that began before this gateway's process, and so may have been served by an earlier one.
+    pub is_older_vm: bool,
+    /// When its key was first let in to any export, as far as the host has notes of that.
+    pub first_admitted: Option<Generation>,
 }
 
 /// The disk or snapshot that a client has got, and the state's latest generation at that time.
@@ -47,6 +51,9 @@ impl Past {
         if self.admitted.is_some_and(is_another) {
             return Some(OpenError::AnotherDisk { name: name.to_owned() });
         }
+        if self.may_be_forgotten(view, status, key) {
+            return Some(OpenError::MayHaveHadAnother { name: name.to_owned() });
+        }
         let hypervisor = self.incoming.filter(|_| !self.has_had_it(status, key))?;
         let role = status.admission(key).ok();
         // An admin has chosen what a token reads.
@@ -54,6 +61,14 @@ impl Past {
             return None;
         }
         objection_to_arrival(view, status, Some(hypervisor))
+    }
+
+    /// Whether the host may have lost its notes of a VM, whose disk's name a forced quorum has given back to this disk.
+    fn may_be_forgotten(&self, view: &View, status: ExportStatus, key: Key) -> bool {
+        let is_known = self.admitted.is_some()
+            || status.record(key).is_some()
+            || self.first_admitted.is_some_and(|at| Era::and_position(at).0 < view.era());
+        self.is_older_vm && !is_known && view.era_at(status.disk.named.max(status.disk.opened)) < view.era()
     }
 
     /// Whether the client reconnects. Any process can show a name or a token whose client is awaited. If the host has no
@@ -87,6 +102,11 @@ impl AdmissionNotes {
 
     pub fn get(&self, export: &str, key: Key) -> Option<Admitted> {
         self.0.iter().find(|(other, name, _)| *other == key && name == export).map(|&(.., admitted)| admitted)
+    }
+
+    pub fn first_admitted(&self, key: Key) -> Option<Generation> {
+        let is_export = |name: &str| ![Self::RUN, Self::DENIAL].contains(&name);
+        self.0.iter().filter(|(other, name, _)| *other == key && is_export(name)).map(|(.., it)| it.at).min()
     }
 
     /// Whether a gateway that had lost this admission's note would still know its disk.
