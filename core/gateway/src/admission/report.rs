@@ -74,10 +74,14 @@ impl Admissions {
     /// One step for each key with a connection that may be admitted once the state knows of it.
     fn arrivals(&self, cx: &Context, status: ExportStatus) -> Vec<KeyStep> {
         let mut steps = Vec::<KeyStep>::new();
-        let is_registered = cx.view.gateway(cx.me.gateway).is_some_and(|it| it.live);
+        let is_registered =
+            cx.view.gateway(cx.me.gateway).is_some_and(|it| it.live || it.session == cx.me.session);
         for connection @ &Connection { key, .. } in self.entrants(cx) {
-            // Before format 3, a shortened key makes way for its own client's, which would bar a host that is absent.
-            if !is_registered && status.record(key).is_some_and(|it| it.key != key) {
+            // Until its hello this gateway counts as absent, so a client that made way would get the host barred.
+            let may_make_way = |it: &Attachment| {
+                it.key != key && it.state.is_attached() && !it.key.is_token() && !it.key.is_copy()
+            };
+            if !is_registered && status.own_records().any(may_make_way) {
                 continue;
             }
             if self.reported(cx, status, connection).is_none() && steps.iter().all(|it| it.key != key) {

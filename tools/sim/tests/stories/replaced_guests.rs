@@ -50,6 +50,23 @@ fn a_write_that_a_closed_connection_has_left_does_not_land_after_its_token_s_rem
     assert_eq!(cluster.read(reader, block), "monday");
 }
 
+/// A gateway says hello only once its heartbeats are answered.
+#[test]
+fn a_returning_host_is_not_barred_by_its_own_client_that_comes_before_its_hello() {
+    let (mut cluster, old, _) = monday(Sim::new());
+    cluster.stop(old.gateway, Ending::Kill);
+    cluster.run_for(minutes(3));
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[old.gateway], &cluster.nodes());
+    cluster.launch(old.gateway);
+    cluster.run_for(cluster.lease() / 5);
+    let early = cluster.begin_open_as(2, old.gateway, "web-1");
+    cluster.run_for(cluster.lease() / 5);
+    cluster.release(heartbeats);
+
+    assert!(matches!(cluster.finish_open(early), Err(OpenError::Held { .. })), "it has displaced the guest");
+    cluster.reconnect(old, "web-1").unwrap();
+}
+
 #[test]
 fn a_replaced_program_stays_out_after_a_readmission_of_either_format() {
     for format in [Format::FIRST, Format::THIRD] {
