@@ -4,7 +4,7 @@
 use paddock_gateway::IoError;
 use paddock_health::Code;
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Event, Intent, Removal, Role, SnapshotsFate};
+use paddock_membership::{Command, Event, Format, Intent, Removal, Role, SnapshotsFate};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Interception, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::RequestBody;
@@ -26,7 +26,9 @@ pub(crate) fn watch_losses(cluster: &mut Cluster) {
 
 /// A voter that is not one of the block's replicas, and gets no entries from now on.
 fn leave_a_voter_behind(cluster: &mut Cluster, block: Block) -> (HostId, Interception) {
-    watch_losses(cluster);
+    if cluster.state().format() >= Format::THIRD {
+        watch_losses(cluster);
+    }
     cluster.settle();
     let others = cluster.nodes_but(&cluster.replicas(block));
     let stale = others.into_iter().find(|&node| Some(node) != cluster.leader()).unwrap();
@@ -398,8 +400,8 @@ fn writes_after_a_snapshot_whose_creation_was_given_up_are_reported_lost() {
 
 /// A disk is created and written in the entries that are given up. Its replicas are those of an older disk, if
 /// `is_beside`, and the other nodes otherwise.
-fn report_and_keep_a_vanished_disk(is_beside: bool) -> Cluster {
-    let (mut cluster, guest, block) = monday(Sim::new().nodes(6));
+fn report_and_keep_a_vanished_disk(format: Format, is_beside: bool) -> Cluster {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(6).format(format));
     let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
     let old = cluster.replicas(block);
     let vanishing = (2..).find_map(|number| {
@@ -433,15 +435,20 @@ fn shows_lost_data(cluster: &mut Cluster) -> bool {
 
 #[test]
 fn a_written_disk_whose_creation_was_given_up_shows_as_lost_data() {
-    let mut cluster = report_and_keep_a_vanished_disk(true);
+    let mut cluster = report_and_keep_a_vanished_disk(Format::THIRD, true);
     assert!(shows_lost_data(&mut cluster), "the drives have kept their seats");
 }
 
 #[test]
 fn a_disk_whose_creation_was_given_up_is_reported_and_kept_although_its_drives_hold_no_other() {
-    let mut cluster = report_and_keep_a_vanished_disk(false);
+    let mut cluster = report_and_keep_a_vanished_disk(Format::THIRD, false);
     cluster.settle();
     assert!(!shows_lost_data(&mut cluster));
+}
+
+#[test]
+fn a_disk_whose_creation_was_given_up_is_reported_and_kept_before_format_3() {
+    expect_failure("in silence", || drop(report_and_keep_a_vanished_disk(Format::FIRST, false)));
 }
 
 #[test]
