@@ -68,9 +68,7 @@ impl Past {
         let is_known = self.admitted.is_some()
             || status.record(key).is_some()
             || self.first_admitted.is_some_and(|at| Era::and_position(at).0 < view.era());
-        (self.is_older_vm || key.is_name())
-            && !is_known
-            && view.era_at(status.disk.named.max(status.disk.opened)) < view.era()
+        self.is_older_vm && !is_known && view.era_at(status.disk.named.max(status.disk.opened)) < view.era()
     }
 
     /// Whether the client reconnects. Any process can show a name or a token whose client is awaited. If the host has no
