@@ -140,7 +140,14 @@ fn stage(staging: &Path, attachment: &HashMap<String, String>, access: &Access) 
     if device.is_at(staging) {
         return Ok(device);
     }
-    unstage(staging, Some(token))?;
+    let is_recorded = fs::read_to_string(staging.join(TOKEN)).is_ok_and(|it| it == *token);
+    if let Err(refusal) = unstage(staging, Some(token)) {
+        // No later unstaging would know of this token.
+        if let Some(mapping) = Mapping::of_token(token).filter(|_| !is_recorded) {
+            _ = mapping.unmap();
+        }
+        return Err(refusal);
+    }
     fs::write(staging.join(TOKEN), token).map_err(failed)?;
     if let (Some(kind), Some(wanted)) = (kind, &access.file_system)
         && let Err(refusal) = mount(

@@ -36,6 +36,7 @@ fn the_node_plugin_changes_only_what_it_may() {
     neither_data_nor_a_volume_for_reading_is_formatted(plugin);
     an_interrupted_formatting_is_repeated(plugin);
     a_volume_that_cannot_grow_is_not_left_mounted_and_recorded_errors_are_repaired(plugin);
+    a_staging_that_an_old_mount_holds_up_leaves_no_device(plugin);
 }
 
 fn a_raw_volume_that_is_published_read_only_refuses_writes(plugin: &Plugin) {
@@ -110,6 +111,18 @@ fn a_volume_that_cannot_grow_is_not_left_mounted_and_recorded_errors_are_repaire
 
     // Linux refuses to grow a file system that has recorded errors.
     stage().unwrap();
+}
+
+fn a_staging_that_an_old_mount_holds_up_leaves_no_device(plugin: &Plugin) {
+    let [(old, _), (new, device)] =
+        ["old", "new"].map(|name| plugin.volume(name, access(Mode::OneNode, Some("ext4"))));
+    let new = Stage { staging_path: old.staging_path.clone(), ..new };
+    plugin.call(async |it| it.node_stage_volume(old).await).unwrap();
+    plugin.host.run("mkdir /pod; mount --bind /old /pod");
+
+    plugin.call(async |it| it.node_stage_volume(new).await).unwrap_err();
+
+    plugin.host.until(&format!("test ! -e {device}"));
 }
 
 struct Plugin {
