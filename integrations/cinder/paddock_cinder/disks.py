@@ -85,6 +85,9 @@ class Disks:
                 raise Refused({"code": "in_use", "message": message, "next": "detach it there first"})
         return self.attach(disk, host, label, read_only=True)
 
+    def connected_hosts(self, disk: str, label: str) -> list[str]:
+        return [it["host"] for it in self._attachments(disk) if it["label"] == label and it["connected"]]
+
     def has_token(self, disk: str, label: str) -> bool:
         return any(it["label"] == label for it in self._attachments(disk))
 

@@ -17,7 +17,7 @@ from oslo_log import log
 
 from paddock_cinder.api import Api, Refused
 from paddock_cinder.disks import Disks, Json
-from paddock_cinder.records import Records, placeholders, store_placeholders
+from paddock_cinder.records import Records, has_forgotten, placeholders, store_placeholders
 
 LOG = log.getLogger(__name__)
 GIB = 1 << 30
@@ -168,6 +168,11 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
             for placeholder in placeholders(volume):
                 if placeholder["host"] != connector["host"]:
                     self._end(volume, placeholder)
+            for host in self._disks.connected_hosts(volume.name, CONNECTION):
+                # An admin can reset the records under a running instance. A second must not pass for its migration.
+                if host != connector["host"] and has_forgotten(volume, host):
+                    message = f"{volume.name} is in use on {host}, of which Cinder has no record"
+                    raise Refused({"code": "in_use", "message": message, "next": "force a detachment first"})
             store_placeholders(volume, connector["host"])
             # Cinder gives no mode if one call creates and connects the attachment, as for a migration.
             if _is_read_only(volume, connector) or self._disks.has_token(volume.name, READER):

@@ -65,8 +65,8 @@ def placeholders(volume: Volume) -> list[Json]:
 def store_placeholders(volume: Volume, host: str) -> None:
     """Cinder does not say which attachment it connects, so each that has yet to be connected gets one."""
     records = _of_volume(volume)
-    if any(it.attach_status == VolumeAttachStatus.ATTACHED and not it.connector for it in records):
-        # Cinder's older API stores no connector, so a placeholder's end could fence a running instance.
+    if any(map(_is_of_older_api, records)):
+        # A placeholder's end could fence a running instance.
         return
     for record in records:
         if record.attach_status == VolumeAttachStatus.RESERVED or IS_PLACEHOLDER in (record.connector or {}):
@@ -75,6 +75,16 @@ def store_placeholders(volume: Volume, host: str) -> None:
             # Cinder may have stored the true connector meanwhile.
             expected = {"connector": json.dumps(record.connector) if record.connector else None}
             record.conditional_update(values, expected, reflect_changes=False)
+
+
+def has_forgotten(volume: Volume, host: str) -> bool:
+    """Whether Cinder has attachments of the volume, and none of them can be this host's."""
+    records = _of_volume(volume)
+    return bool(records) and not any(_is_of_older_api(it) or (it.connector or {}).get("host") == host for it in records)
+
+
+def _is_of_older_api(record: VolumeAttachment) -> bool:
+    return record.attach_status == VolumeAttachStatus.ATTACHED and not record.connector
 
 
 def _of_volume(volume: Volume) -> list[VolumeAttachment]:

@@ -346,6 +346,27 @@ def test_an_instance_that_has_its_volume_by_the_older_api_outlasts_a_reservation
     assert works(uri, "write 0 4k")
 
 
+def test_a_volume_whose_records_were_reset_under_an_instance_is_not_attached_to_a_second(backend, cluster):
+    volume = backend.volume()
+    backend.attachment(volume, "g1").destroy()
+    command = ["qemu-io", "-f", "raw", cluster.uri(volume.name, "g1")]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as guest:
+        assert guest.stdout.read(7) == b"qemu-io"
+        with pytest.raises(exception.VolumeBackendAPIException, match="in use on g1"):
+            backend.attachment(volume, "g2")
+        backend.driver.terminate_connection(volume, None)
+        backend.attachment(volume, "g2")
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="nothing shows the first instance")
+@pytest.mark.parametrize("host", ["g1", "g2"])
+def test_a_forgotten_instance_keeps_its_volume_on_its_own_host_and_while_it_is_not_connected(backend, host):
+    volume = backend.volume()
+    backend.attachment(volume, "g1").destroy()
+    with pytest.raises(exception.VolumeBackendAPIException):
+        backend.attachment(volume, host)
+
+
 def test_an_image_copy_first_fences_one_that_has_outlived_its_service(backend, cluster):
     source, volume, glance = backend.volume(pattern=1), backend.volume(), OneImage()
     backend.driver.copy_volume_to_image(backend.context, source, glance, glance.meta)
