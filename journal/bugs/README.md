@@ -106,6 +106,8 @@ These files still tell of an open case, whose test now passes.
 - [A crash and one bad page dropped commits that had been answered](bad-page-drops-answered-commits.md)
 - [Cinder's rebuild from a snapshot kept later data](cinder-rebuild-keeps-old-data.md)
 - [The Cinder driver believed a revoked node, and let read-only attachments write](cinder-trusts-too-much.md)
+- [A staging that failed left its NVMe controller](failed-staging-leaves-its-device.md)
+- [Cinder gave a second instance a volume whose records were reset under the first](cinder-attaches-a-forgotten-instance-s-volume.md)
 - [A gateway that stopped left a long request on a limited disk unanswered](stop-leaves-a-long-request-unanswered.md)
 - [A `cinder-volume` that died left its tokens](failed-cinder-attachment-leaves-its-token.md)
 - [The guide's restore failed beside its nightly job](nightly-job-disturbs-a-restore.md)

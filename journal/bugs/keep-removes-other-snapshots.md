@@ -15,6 +15,12 @@ The command rule already refuses that if the snapshot has got a reader or was ta
 
 A new command with the new rule would have needed one event for 256 disks. But a cluster could not use it before its format has risen, and would need this way too.
 
+## During an upgrade
+
+An independent test of the upgrade lost `n2-golden` to `disk snapshot e n3 --keep 1`, since a node of 0.2.0 had answered the new command. Before format 3, the command now looks for such a snapshot first.
+It takes that disk's new snapshot without `keep`, and says so. That disk so keeps all its snapshots until the format rises, and each such command asks for the status. The old command and other callers of the API still meet the old rule at an old node.
+`before_format_3_no_node_is_asked_to_prune_a_disk_whose_other_snapshot_begins_like_the_series` fails without this.
+
 ## Cost
 
 Each removal is a command. A nightly job of 40,000 disks so adds 40,000 of the 250,000 records that the audit log keeps.

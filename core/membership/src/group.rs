@@ -46,7 +46,7 @@ pub struct Retention {
 }
 
 impl Retention {
-    pub(crate) fn is_of_series(&self, name: &str, newest: &str) -> bool {
+    pub fn is_of_series(&self, name: &str, newest: &str) -> bool {
         fn stem(name: &str) -> Option<&str> {
             name.split_once(|c: char| c.is_ascii_digit()).map(|(stem, _)| stem)
         }

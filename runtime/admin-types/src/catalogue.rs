@@ -135,4 +135,15 @@ super::json! {
 
 impl SnapshotBatch {
     pub const MAX_DISKS: usize = 256;
+
+    /// Whether two snapshots are of one series, if no prefix is given.
+    pub fn differ_only_in_numbers(one: &str, other: &str) -> bool {
+        let pattern = |name: &str| {
+            let mut pattern =
+                Vec::from_iter(name.bytes().map(|it| if it.is_ascii_digit() { b'0' } else { it }));
+            pattern.dedup_by(|one, other| [*one, *other] == [b'0'; 2]);
+            pattern
+        };
+        pattern(one) == pattern(other)
+    }
 }

@@ -110,13 +110,9 @@ impl<'a> Retention<'a> {
     }
 
     fn is_of_series(&self, name: &str) -> bool {
-        self.prefix.map_or_else(|| pattern(name) == pattern(self.newest), |prefix| name.starts_with(prefix))
+        self.prefix.map_or_else(
+            || SnapshotBatch::differ_only_in_numbers(name, self.newest),
+            |prefix| name.starts_with(prefix),
+        )
     }
-}
-
-/// The name with a single zero for each of its numbers.
-fn pattern(name: &str) -> Vec<u8> {
-    let mut pattern = Vec::from_iter(name.bytes().map(|it| if it.is_ascii_digit() { b'0' } else { it }));
-    pattern.dedup_by(|one, other| [*one, *other] == [b'0'; 2]);
-    pattern
 }
