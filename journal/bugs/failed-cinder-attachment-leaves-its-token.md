@@ -14,6 +14,9 @@ Cinder deletes an attachment that is only reserved without calling the driver. A
 Before it makes a token, the driver gives each reserved attachment of the volume a placeholder connector for that host, and the state `attaching`. Cinder then calls the driver when it deletes one.
 A placeholder counts as ended, so it keeps no token alive, and fences no host that has a true attachment. An attempt on another host first ends the placeholders of the last.
 
+An independent test of the first version found that deleting a reservation fenced an instance which the older API had attached since. A placeholder's end now fences nobody beside such an attachment.
+That version also left other reservations `attaching`. Each fence now clears its host's placeholders.
+
 An image copy first removes any earlier one's token, and waits for that fence.
 
 | Other cure | Why not |
@@ -23,7 +26,7 @@ An image copy first removes any earlier one's token, and waits for that fence.
 
 ## Cost
 
-A failed attachment can be deleted only once `cinder-volume` runs again. Other reserved attachments of the volume show as `attaching` too. An image copy takes about a heartbeat more.
+A failed attachment can be deleted only once `cinder-volume` runs again. Other reserved attachments of the volume show as `attaching` while a host has its token. An image copy takes about a heartbeat more.
 Cinder's own copies and its older API have no such record. Their callers must end the connection, as with any driver.
 
 ## Tests

@@ -17,7 +17,7 @@ from oslo_log import log
 
 from paddock_cinder.api import Api, Refused
 from paddock_cinder.disks import Disks, Json
-from paddock_cinder.records import Records, has_forgotten, placeholders, store_placeholders
+from paddock_cinder.records import Records, clear_placeholders, has_forgotten, placeholders, store_placeholders
 
 LOG = log.getLogger(__name__)
 GIB = 1 << 30
@@ -195,6 +195,7 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
     def _end(self, volume: Volume, connector: Json) -> None:
         if self._records.end(volume, connector):
             self._disks.detach(volume.name, connector["host"], CONNECTION, READER)
+            clear_placeholders(volume, connector["host"])
 
     def validate_connector(self, connector: Json) -> None:
         if not connector.get("host"):

@@ -45,6 +45,9 @@ class Records:
         while own and latest not in (own, *(it.connector.get(ID) for it in records)) and time.monotonic() < deadline:
             time.sleep(0.02)
             records = _of_host(volume, host)
+        if IS_PLACEHOLDER in connector and any(map(_is_of_older_api, _of_volume(volume))):
+            # That attachment names no host, so it may use this token.
+            return False
         meant = [it for it in records if it.connector.get(ID) == own]
         if own is None and len(meant) != 1:
             # A forced detachment has no record. Two records are from before the driver gave ids, and one goes on.
@@ -64,17 +67,23 @@ def placeholders(volume: Volume) -> list[Json]:
 
 def store_placeholders(volume: Volume, host: str) -> None:
     """Cinder does not say which attachment it connects, so each that has yet to be connected gets one."""
-    records = _of_volume(volume)
-    if any(map(_is_of_older_api, records)):
-        # A placeholder's end could fence a running instance.
-        return
-    for record in records:
+    for record in _of_volume(volume):
         if record.attach_status == VolumeAttachStatus.RESERVED or IS_PLACEHOLDER in (record.connector or {}):
             placeholder = {"host": host, ID: uuid.uuid4().hex, HAS_ENDED: True, IS_PLACEHOLDER: True}
-            values = {"attach_status": VolumeAttachStatus.ATTACHING, "connector": json.dumps(placeholder)}
-            # Cinder may have stored the true connector meanwhile.
-            expected = {"connector": json.dumps(record.connector) if record.connector else None}
-            record.conditional_update(values, expected, reflect_changes=False)
+            _replace_connector(record, json.dumps(placeholder), VolumeAttachStatus.ATTACHING)
+
+
+def clear_placeholders(volume: Volume, host: str) -> None:
+    """The host must have no token any more."""
+    for record in _of_host(volume, host):
+        if IS_PLACEHOLDER in record.connector:
+            _replace_connector(record, None, VolumeAttachStatus.RESERVED)
+
+
+def _replace_connector(record: VolumeAttachment, connector: str | None, status: str) -> None:
+    """Does nothing if Cinder has stored the true connector meanwhile."""
+    expected = {"connector": json.dumps(record.connector) if record.connector else None}
+    record.conditional_update({"attach_status": status, "connector": connector}, expected, reflect_changes=False)
 
 
 def has_forgotten(volume: Volume, host: str) -> bool:

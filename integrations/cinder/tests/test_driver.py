@@ -340,10 +340,19 @@ def test_deleting_attachments_that_were_never_connected_spares_the_instance_on_t
 
 def test_an_instance_that_has_its_volume_by_the_older_api_outlasts_a_reservation(backend):
     volume = backend.volume()
-    objects.VolumeAttachment(backend.context, volume_id=volume.id, attach_status="attached").create()
-    unused, uri = backend.reserve(volume), backend.attach(volume, "g1")
-    backend.delete(unused)
-    assert works(uri, "write 0 4k")
+    for _ in range(2):
+        unused, uri = backend.reserve(volume), backend.attach(volume, "g1")
+        objects.VolumeAttachment(backend.context, volume_id=volume.id, attach_status="attached").create()
+        backend.delete(unused)
+        assert works(uri, "write 0 4k")
+
+
+def test_a_reservation_is_as_before_once_another_attachment_has_come_and_gone(backend):
+    volume = backend.volume()
+    unused = backend.reserve(volume)
+    backend.delete(backend.attachment(volume, "g1"))
+    unused.refresh()
+    assert (unused.attach_status, unused.connector) == ("reserved", None)
 
 
 def test_a_volume_whose_records_were_reset_under_an_instance_is_not_attached_to_a_second(backend, cluster):
