@@ -10,12 +10,14 @@ An independent test of the operator's tools followed the guides for an expired c
 
 ## Fix
 
-Without `--project` or `--read-only`, both keep the limit that the cluster lists for that admin's name, and say so. `issue` goes by the file that it replaces, if there is one.
+Both now keep what their options leave out of the limit that the cluster lists for that admin's name, and say so. `issue` goes by the file that it replaces, if there is one.
 A refusal in `credential replace` would come too late, since the tenant has the token by then.
+
+An independent test of the first version found that each `issue` left its own passing credential in `credential list`, since it had asked for that list. It now gets the limit with the serials, which records nobody and needs no quorum.
 
 ## Cost
 
-An admin whose limit is to go needs a new name. `issue` for an admin takes 3 s more without a quorum. It then knows no limit unless it replaces the old file, so the runbook says to give it again. The API takes its request as it stands.
+An admin whose limit is to go needs a new name. If no node that answers has seen the admin, `issue` knows no limit unless it replaces the old file, so the runbook says to give it again. The API takes its request as it stands.
 
 ## Test
 
