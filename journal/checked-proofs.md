@@ -16,10 +16,10 @@ A pair of runs shows only that Paddock cannot both be right and go on in each. I
 | [A forced quorum without the current log](bugs/vanished-disk-leaves-no-sign.md) | The entries, also for `upgrade --without`. The writes that followed can be exported. | |
 | [A name reaches another disk](bugs/guest-reconnects-to-another-disk.md) | A named client whose first host is dead, cut off or without its note. The rest, by the attempt 7c691dbd, which was blunter than a cure need be. | |
 | [A second cluster](bugs/unreached-voters-elect-a-replaced-host.md) | Sides that are apart. Six voters also have the attempt 19f038cb. | Two forced sides that have met, if their terms happen to be close, or if there are only three nodes. |
-| [An unknown proxy](bugs/unseen-proxy-passes-for-its-guests.md) | All. A listener with an abstract name is outside the proof, but within the attempt e3bc8b58. | |
-| [A replaced VM in a new process](bugs/replaced-guest-migrates-back-in.md) | The five pairs. | An arrival under a name or token that is still awaited. A load on vhost-user-blk that only the rings show. Losses from before format 3. A saved VM at the host where it lost the disk, once a migration leads there. |
-| [Wrong memory](bugs/vhost-migration-loses-reads.md) | The memory, and disks over TCP or through the kernel. | A second gateway on the same host. |
-| [A delayed write](bugs/unanswered-write-lands-after-a-snapshot.md) | A proxy, or a client that keeps its socket, with the attempt cf3d4ccb. | A closed client's write that is held through five snapshots. 66548e4a cured two other ways past the probe. |
+| [An unknown proxy](bugs/unseen-proxy-passes-for-its-guests.md) | All. A listener with an abstract name has since been cured. | |
+| [A replaced VM in a new process](bugs/replaced-guest-migrates-back-in.md) | The five pairs. [A later fix](bugs/replaced-guest-migrates-back-in.md#the-fourth-fix), which the review has not read, cured or attempted the other variants. | A load on vhost-user-blk just after the gateway has restarted. |
+| [Wrong memory](bugs/vhost-migration-loses-reads.md) | The memory, and disks over TCP or through the kernel. A second gateway on the same host has since been cured. | |
+| [A delayed write](bugs/unanswered-write-lands-after-a-snapshot.md) | A proxy, or a client that keeps its socket, with the attempt cf3d4ccb. 66548e4a and 7cac4c2a cured three ways past the probe. | |
 | [A rotten orphan](bugs/corrupt-orphan-fails-a-read.md) | The other drive may have acknowledged the write. | The voters have heard that drive since the gateway was fenced. |
 | [An orphan after `accept-loss`](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The reader's host has restarted, or a snapshot changes. A reader that still runs, by ca8a06bb. | |
 | [A clone without a bound](bugs/given-up-removal-changes-a-snapshot.md#what-remains) | A write from before the clone was made, once every replica has merged the layers and no log has the old entries. | The other writes, as [explained below](#the-clone-without-a-bound). |

@@ -9,6 +9,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [Clones in the trash keep their origin from a snapshot](clones-in-the-trash-block-snapshots.md)
 - [A removed snapshot keeps its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
 - [Clients are refused or fail with nothing lost (open)](needless-refusals-of-clients.md)
+- [A migration's old QEMU cannot quit after its gateway has restarted](old-source-cannot-quit.md)
 - [A deleted Kubernetes volume keeps its nightly snapshots for good (open)](deleted-volume-keeps-its-nights.md)
 - [A request that is repeated long afterwards can take effect twice (open)](forgotten-request-takes-effect-twice.md)
 - [A report that the network has held up can get a running node reported gone (open)](late-report-gets-a-node-reported-gone.md)
@@ -38,6 +39,8 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [After `force-quorum`, a VM reconnected to another disk](guest-reconnects-to-another-disk.md)
 - [A readmission let a replaced VM write again](readmission-lets-a-replaced-guest-in.md)
 - [A VM that had lost its disk got it back by migrating](replaced-guest-migrates-back-in.md)
+- [A guest came back to a later disk or snapshot of the same name](saved-guest-gets-a-namesake.md)
+- [Clients that had lost nothing counted as replaced guests](innocent-guests-count-as-replaced.md)
 - [A revoked admin kept the proof for `force-quorum`](revoked-admin-keeps-the-node-proof.md)
 - [The seeds excused more than the fault model does](seeds-excuse-too-much.md)
 - [A fill behind a silent link kept another drive from being filled](silent-link-holds-up-a-fill.md)

@@ -75,18 +75,16 @@ In each of these pairs, every process of Paddock gets the same messages, and the
 - An operator forces a readmission. Then the replaced guest is restored, or its successor is.
 - A migration's source ends, and later its destination ends. One of them was saved before that, and is restored.
 
-No pair covers a guest that arrives under a name or a token whose client is still awaited. It passes for that client, which may once have arrived too. The host could note each such client's process, which was not built.
-
-Losses from before format 3 count only while their revocations do.
+[The fourth fix](#the-fourth-fix) deals with the variants that no pair covered.
 
 ## Test
 
-*cluster* `returning_guests.rs`, whose last six tests are expected to fail, like *sim* `a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free`.
+*cluster* `returning_guests.rs`, of which the known issues name those that are expected to fail, and *sim* `a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free`.
 Also in `ownership.rs`, the tests from `a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run` to `a_renamed_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run`, and the last case of the Proxmox plugin's `vms.t`.
 
 ## Check of the proof
 
-An independent review (model-labelled, by reading) has checked the first three pairs as they stood before the third fix, and they hold over NBD. It noted that on vhost-user-blk, the rings would also show a hypervisor with unknown arguments that its guest has run before. That was not built.
+An independent review (model-labelled, by reading) has checked the first three pairs as they stood before the third fix, and they hold over NBD. It noted that on vhost-user-blk, the rings would also show a hypervisor with unknown arguments that its guest has run before. The fourth fix uses that.
 
 ## A saved guest at its own host
 
@@ -98,3 +96,39 @@ An independent test of the fixes saved a replaced VM, migrated the disk to the h
 
 No seed had proposed `WatchLosses`, so none met these rules. Once they did, one in twelve broke an invariant: a revoked token whose client ended became `Idle`, like a valid one, and stayed on record for ever.
 It is now forgotten. The seeds' own tests fail without that.
+
+## The fourth fix
+
+[A review of the proofs](../checked-proofs.md) listed the variants with neither a proof nor an attempt. Each test below failed without its cure.
+
+| Variant | Cure | Test |
+| --- | --- | --- |
+| An arrival under a name or token that is awaited | The host notes the process beside the key, and only that one may come back. | `a_token_that_is_awaited_lets_its_own_hypervisor_back_in_and_no_other_that_receives_a_guest` |
+| `snapshot-load` on vhost-user-blk | A ring that starts neither at zero nor where it had stopped shows a loaded guest. On a lost disk, that gets [the flag](vhost-migration-loses-reads.md) of wrong memory. | `a_guest_that_is_loaded_from_a_snapshot_of_qemu_s_is_served_only_if_none_has_lost_its_disk` |
+| Before format 3, the process ends or the disk is renamed | A barred host does not report that end, and the renaming is refused. A gateway no longer asks for another host's bar, which its excerpt never had. | `a_replaced_guest_that_was_saved_is_not_restored_before_format_3` |
+| The format rises | `WatchLosses` turns each bar into a noted loss. The leader proposes it right after the rise. | `a_loss_from_before_format_3_still_counts_after_the_rise_and_a_readmission` |
+
+Having the rise itself note the losses would close the moment between the two events. But that changed the digest of a stored state, which a test forbids.
+
+**Cost.** A token's first request now waits for its note. Before format 3, a revoked name, or a process of a host that has crashed, keeps saved VMs from its disk until the rise.
+
+Three more cures were built, and 9aedbe29 took them out. Each refuses rightful guests where a promise says that they are served.
+
+| Variant | Attempt | What it broke |
+| --- | --- | --- |
+| A migration's old source is saved and restored. | 1d42ef79 noted each source as a loss. | "A VM can migrate back with no further command", in three tests. No VM that had ever migrated could be restored either. |
+| The host has no note of an awaited key. | b3694b93 refused every such arrival. | A gateway's restart is only a pause. The rightful guest was cut off, and 0.2.0 wrote no notes, so its upgrade would do that too. |
+| Before format 3, a token is lost, or the host is readmitted. | 12c4b3e1 refused every restore in that format. | A program that follows 0.2.0's manual keeps working. No VM could be restored, with no fault and no command to lift that. |
+
+The rings miss a load if the gateway has restarted since its QEMU started paused. The gateway then gets the same messages as from a QEMU that reconnects with a guest of its own, though the host could have noted which of the two had started a device.
+They also miss one that leaves every ring at zero or where it had stopped, which is what a reset or a pause shows. No test has that case, nor a destination on a mapped device.
+
+## The rightful guest
+
+Its restore needs `readmit --force` once the disk has been lost. In one run, A loses the disk and is saved, and B runs and is shut down. In another, A loses the disk and is killed, and B runs and is saved.
+A save shows nothing to a gateway that a pause and an end do not. So a hypervisor with `-incoming` then meets the same cluster in both, and must be refused in the first. A cancelled migration's two sides give the same pair.
+
+## A readmission under the disk's new name
+
+A revocation stays under the name that it was made with, so `readmit HOST --disk NEW` did not lift the refusal of `--from`. Lifting those of other names could lift another disk's.
+The refusal now names the old name, where it had asked for the whole host. Test: `the_readmission_that_a_refusal_names_lets_a_renamed_disk_migrate`.

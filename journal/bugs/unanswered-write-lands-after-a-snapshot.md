@@ -32,10 +32,19 @@ So over TCP, the first write after a snapshot or a drain is held until that byte
 An urgent byte would need no help from the protocol, but a firewall that clears the flag would put it into the stream, so that was not tried.
 
 An independent test passed that probe in two ways. A byte that could not leave the host counted as acknowledged, which was meant only for a closed window. And a write that was held across a second snapshot was not probed again.
-Both are mended, and the test below has only the first. A magic number has four bytes, so a fifth snapshot with no reply in between gets no probe.
+Both are mended, and the test below has only the first. A magic number has four bytes, so a fifth snapshot with no reply in between gets no probe. The gateway then hangs up.
 
 With libnbd on the loopback interface, the first write after a snapshot took 43 to 50 ms in 16 trials.
 That write, and the requests behind it, wait for a round trip and for the client's delayed acknowledgement. If the client sends it and closes without waiting, it is dropped. Each request tests one more boolean.
+
+## Where no probe can vouch
+
+A review noted that cf3d4ccb, below, had been dropped only for its cost. It is back for a peer that has read ahead on the Unix socket, and so is a proxy that copies bytes. The gateway hangs up at its first write after a snapshot.
+QEMU with a `reconnect-delay` repeats that write. A client that cannot reconnect gets an error, as an independent test showed with fio behind socat.
+
+The rest of that attempt stays out, since it breaks two promises for direct clients with a name or a token: that a snapshot "can be taken while the guest runs", and that a live migration causes no error. Every platform uses tokens, and libvirt before 9.2 does not reconnect.
+
+`a_write_that_a_proxy_delivers_after_a_snapshot_lands_only_if_its_client_repeats_it` and `a_write_that_has_waited_through_five_snapshots_does_not_land_unprobed` failed without this.
 
 ## What remains
 

@@ -53,9 +53,15 @@ The bar answers the first objection to this cure. A successor on the same host s
 
 Holding the disk at every close without `NBD_CMD_DISC` would also cover a proxy that lives on. It was not built, since libnbd closes in that way by default, and so do the project's own load generators. Their next open on another host would wait for two minutes with no fault at all.
 
+## The fourth fix: any listener counts
+
+A listener with an abstract name had been exempt, since that is a usual lock. No proof covered it, so such a program now needs a name. A lock that only binds, as those of `paddock dev` now do, still passes.
+That is the part of e3bc8b58 that could be kept. The rest refuses the manual's script on libnbd, and listing `python3` for its sake would admit more proxies than get in today.
+`an_unlisted_program_that_listens_or_may_reach_another_machine_needs_a_name` failed without it.
+
 ## What remains
 
-A proxy that speaks NBD itself, or whose client answers a greeting that it has not read, if it has only pipes, local connections that it has dialed, or a listener with an abstract name.
+A proxy that speaks NBD itself, or whose client answers a greeting that it has not read, if it has only pipes, or local connections that it has dialed.
 It must also close its connection while it lives, end while it has none, or have its guest replaced on its own host. A script does each of those. In one run, a program reads the greeting, opens the disk, and writes what a pipe brings from a replaced VM.
 In another, the same program writes what the pipe brings from a new VM. The gateway gets the same bytes from the same program, and no other process of Paddock has any contact with either. So it can only refuse both, and with them every script. That was tried in e3bc8b58. QEMU went on working, but a script on libnbd was refused on `paddock dev`, and the only way to admit it, listing `python3`, would also admit every proxy in Python that is caught today.
 

@@ -81,12 +81,24 @@ An independent test of the clients restarted the destination's gateway before th
 A flag now counts as a hypervisor's own only if its host has noted setting one there. The note lies among those of admissions. Without it, as for a hypervisor that the gateway cannot see, an intact guest must be reset at its source too.
 A hash of the hypervisor in the flag was rejected, since only five bits are free.
 
-**What remains.** The guest runs with its wrong memory, and can write that to a disk that it reaches over TCP, through the kernel or at another gateway. Such a client is this guest in one run, and a sound VM beside it in another. Over TCP and through the kernel, every process gets the same messages in both. A second gateway on the same host could be told the process, which was not built. With both processes dead, no process of Paddock takes any step at the source,
+**What remains.** The guest runs with its wrong memory, and can write that to a disk that it reaches over TCP or through the kernel. Such a client is this guest in one run, and a sound VM beside it in another. Over TCP and through the kernel, every process gets the same messages in both. With both processes dead, no process of Paddock takes any step at the source,
 so the stream that QEMU sends can differ only by what they wrote beforehand. Holding each read back until its mark is collected [was tried](#what-remains), and freezes every migrating guest.
 
 **Tests.** With QEMU, `a_guest_whose_socket_closes_during_its_migration_is_served_only_at_its_source`, `a_guest_whose_keeper_is_killed_after_its_gateway_is_served_only_at_its_source`
-and `a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset`, with the five tests after it, of which the third is expected to fail. `a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed` is expected to fail.
+and `a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset`, with the tests after it. `a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed` is expected to fail.
 
 ## Check of the proof
 
 An independent review (model-labelled, by reading) has checked the argument, and it holds for the guest's memory.
+
+## A second gateway, and a reset that starts no device
+
+A gateway that denies a guest now leaves an empty file for its process in `/dev/shm`. Every gateway looks for that before a guest's first write, which comes after the denial, since QEMU starts the devices before the guest.
+An abstract socket would leave no file, but would end with its gateway. A gateway with another user, PID namespace or `/dev/shm` misses the mark. The mark of a VM that has ended stays until the next denial.
+
+737327fe had kept the denial until a device started again, so a guest that boots only from its disk on NBD never got that far. An independent test of that fix found it. There are two cures:
+
+- Only writes fail now. A read gives the right data, whoever asks.
+- The device offers `RESET_DEVICE`, so QEMU 10.0 reports the reset itself. Only that version was run.
+
+`a_guest_that_may_have_wrong_memory_writes_nothing_at_another_gateway`, `a_guest_that_is_denied_reads_its_disk_over_nbd` and `a_guest_that_was_denied_has_its_disk_over_nbd_after_a_reset_that_starts_no_device` failed without these. A guest's first write costs one more system call.

@@ -36,6 +36,24 @@ fn a_migrating_guest_has_all_that_it_has_read_although_its_gateway_is_restarted_
     });
 }
 
+#[test]
+fn a_migrating_guest_reads_on_soon_after_its_gateway_s_restart() {
+    const SOON: Duration = Duration::from_secs(3);
+    let rig = cluster();
+    let (mut source, _destination) = begin_migration(&rig, &DISKS[..1]);
+    source.reader.keeps_reading();
+    rig.stop(&["g1"]).unwrap();
+    // One read may have been answered, and not been counted yet.
+    let reads = source.reader.reads() + 1;
+
+    rig.start(&["g1"]).unwrap();
+    rig.await_service().unwrap();
+    thread::sleep(SOON);
+
+    let reads_on = source.reader.reads() > reads;
+    expect_failure("still waits", || assert!(reads_on, "the guest still waits"));
+}
+
 /// QEMU stops the guest in the same way at the switch-over. Here no pass can end before that.
 #[test]
 fn a_migrating_guest_has_all_that_it_has_read_although_its_gateway_is_killed_at_the_switch_over() {
