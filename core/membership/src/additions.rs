@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::logged_floors::LoggedFloors;
 use crate::lost_entries::LostEntries;
 use crate::node_revocations::StateDigests;
-use crate::owners::LossesByDisk;
+use crate::owners::{LossesByDisk, LossesByName};
 use crate::{Bound, Format, Limits, Session, State};
 
 /// Only events of [`Format::THIRD`] or later add to these, so they are empty in an earlier format.
@@ -38,7 +38,7 @@ pub(crate) struct Additions {
     /// No list is empty.
     pub(crate) bounds: OrdMap<DiskId, Vec<Bound>>,
     /// The hosts at which a guest has lost an earlier disk or snapshot of each name. A guest comes back by name.
-    pub(crate) lost_names: OrdMap<String, OrdSet<GatewayId>>,
+    pub(crate) lost_names: LossesByName,
 }
 
 /// One field of [`Additions`], as it is encoded. A new kind goes last.
@@ -54,7 +54,7 @@ enum Table {
     LostGuests(LossesByDisk),
     StateDigests(StateDigests),
     Bounds(OrdMap<DiskId, Vec<Bound>>),
-    LostNames(OrdMap<String, OrdSet<GatewayId>>),
+    LostNames(LossesByName),
 }
 
 impl Additions {

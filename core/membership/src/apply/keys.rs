@@ -106,7 +106,7 @@ impl Change<'_> {
     /// still does in the entries from before the state notes losses, since those must replay as they first did.
     fn complete_key(&mut self, id: DiskId, host: GatewayId, key: Key) {
         let is_own = |it: &Attachment| it.host == host && it.key != key && it.key.stands_for(key);
-        if self.state.additions.lost_guests.is_none()
+        if self.state.additions.lost_names.is_none()
             || !self.disk_mut(id).ownership.records().iter().any(is_own)
         {
             return;

@@ -1,6 +1,6 @@
 //! Notes the guests that have lost a disk, and could come back with a new key. `owners/replaced.rs` has the rules.
 //!
-//! Nothing here has an effect before [`Event::WatchLosses`](crate::Event::WatchLosses).
+//! Nothing here has an effect before [`Event::WatchLosses`](crate::Event::WatchLosses), or its earlier form.
 
 use imbl::{OrdMap, OrdSet};
 use paddock_types::{DiskId, GatewayId};
@@ -12,6 +12,7 @@ impl Change<'_> {
     /// Of the losses before this, only bars are left. They go by name, so a renamed disk counts any that could be its own.
     pub(super) fn watch_losses(&mut self) {
         self.state.additions.lost_tokens.get_or_insert_default();
+        self.state.additions.lost_names.get_or_insert_default();
         if self.state.additions.lost_guests.is_some() {
             return;
         }
@@ -67,14 +68,14 @@ impl Change<'_> {
     }
 
     fn note_lost_name(&mut self, name: &str, hosts: OrdSet<GatewayId>) {
-        if !hosts.is_empty() && self.state.additions.lost_guests.is_some() {
-            self.state.additions.lost_names.entry(name.to_owned()).or_default().extend(hosts);
+        if let Some(lost) = self.state.additions.lost_names.as_mut().filter(|_| !hosts.is_empty()) {
+            lost.entry(name.to_owned()).or_default().extend(hosts);
         }
     }
 
     /// The keys that have lapsed by themselves. One that had to make way has left a loss at its host.
     pub(super) fn closed_keys(&self, id: DiskId) -> Vec<(GatewayId, Key)> {
-        let disk = self.state.disk(id).filter(|_| self.state.additions.lost_guests.is_some());
+        let disk = self.state.disk(id).filter(|_| self.state.additions.lost_names.is_some());
         let has_lost = |host| self.state.lost_guests(id).is_some_and(|hosts| hosts.contains(&host));
         let records = disk.into_iter().flat_map(|disk| disk.ownership.records());
         records
@@ -116,10 +117,12 @@ impl Change<'_> {
 
     /// An operator says that no guest which has lost these disks at the host will run again.
     pub(super) fn forget_lost_guests(&mut self, host: GatewayId, is_meant: impl Fn(&str) -> bool) {
-        let names = self.state.additions.lost_names.clone().into_iter();
-        let rest = names
-            .map(|(name, hosts)| if is_meant(&name) { (name, hosts.without(&host)) } else { (name, hosts) });
-        self.state.additions.lost_names = rest.filter(|(_, hosts)| !hosts.is_empty()).collect();
+        if let Some(names) = &mut self.state.additions.lost_names {
+            let rest = names.clone().into_iter().map(|(name, hosts)| {
+                if is_meant(&name) { (name, hosts.without(&host)) } else { (name, hosts) }
+            });
+            *names = rest.filter(|(_, hosts)| !hosts.is_empty()).collect();
+        }
         let Some(all) = self.state.additions.lost_guests.take() else { return };
         let rest = all.into_iter().map(|(id, hosts)| match self.state.disk(id) {
             Some(disk) if is_meant(&disk.name) => (id, hosts.without(&host)),

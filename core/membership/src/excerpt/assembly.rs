@@ -94,7 +94,9 @@ impl State {
             Part::LostGuests(disk, hosts) => {
                 _ = self.additions.lost_guests.get_or_insert_default().insert(disk, hosts)
             }
-            Part::LostName(export, hosts) => _ = self.additions.lost_names.insert(export, hosts),
+            Part::LostName(export, hosts) => {
+                _ = self.additions.lost_names.get_or_insert_default().insert(export, hosts)
+            }
             Part::RevokedKeys(keys) => keys.put_in(&mut self.owners),
             Part::Trust(host, projects) => _ = self.additions.trust.insert(host, projects),
         }
@@ -127,7 +129,9 @@ impl State {
             Part::Bounds(disk, _) => _ = self.additions.bounds.remove(&disk),
             Part::Floors(disk, _) => _ = self.additions.floors.remove(&disk),
             Part::LostGuests(disk, _) => _ = self.additions.lost_guests.get_or_insert_default().remove(&disk),
-            Part::LostName(export, _) => _ = self.additions.lost_names.remove(&export),
+            Part::LostName(export, _) => {
+                _ = self.additions.lost_names.get_or_insert_default().remove(&export)
+            }
             Part::RevokedKeys(keys) => keys.take_out(&mut self.owners),
             Part::StateDigests(_) => self.additions.state_digests.clear(),
             Part::Trust(host, _) => _ = self.additions.trust.remove(&host),

@@ -108,7 +108,8 @@ impl Cutter {
         hosts.extend(changed_keys(&earlier.additions.trust, &state.additions.trust));
 
         let mut lost = state.owners.exports_with_new_losses(&earlier.owners);
-        lost.extend(changed_keys(&earlier.additions.lost_names, &state.additions.lost_names));
+        let [before, after] = [&earlier, state].map(|it| it.additions.lost_names.clone().unwrap_or_default());
+        lost.extend(changed_keys(&before, &after));
         if !lost.is_empty() {
             self.revoked_processes = None;
         }

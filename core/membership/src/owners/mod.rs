@@ -45,7 +45,7 @@ pub use self::export::{ExportStatus, Obstacle, WatchedKey};
 use self::index::Index;
 pub use self::key::{BadToken, Key, Process, Token};
 pub use self::ownership::{Attachment, BitmapBase, Hold, Migration, OwnerChange, Ownership, Role};
-pub(crate) use self::replaced::LossesByDisk;
+pub(crate) use self::replaced::{LossesByDisk, LossesByName};
 pub use self::transitions::{KeyState, Step};
 use crate::{Session, SnapshotId};
 

@@ -14,6 +14,8 @@ use crate::{Disk, Event, Format, Key, KeyState, Process, Revocation, State};
 
 /// The hosts at which a client has lost each disk. `None` until an event has the state watch for that.
 pub(crate) type LossesByDisk = Option<OrdMap<DiskId, OrdSet<GatewayId>>>;
+/// The same for each name that an export has given up.
+pub(crate) type LossesByName = Option<OrdMap<String, OrdSet<GatewayId>>>;
 
 impl Revocation {
     /// Whether its guest may have lost the export while it ran. A process also lapses when another boot gets its host's
@@ -33,7 +35,7 @@ impl State {
             let losers = losers.filter(|it| it.state != KeyState::Closed || it.may_be_replaced());
             let running = losers.map(|it| it.host).chain(with_tokens.into_iter().flatten().copied());
             // No guest migrates to its own host, but a saved one can be restored there.
-            let saved = [self.lost_guests(disk.id), self.additions.lost_names.get(&disk.name)];
+            let saved = [self.lost_guests(disk.id), self.lost_name(&disk.name)];
             let saved = saved.into_iter().flatten().flatten().copied();
             return running.filter(|&host| host != to).chain(saved).next();
         };
@@ -76,13 +78,17 @@ impl State {
         let revoked = self.owners.revocations(export).iter();
         // A gateway is told only its own bars, so before format 3 it cannot see another host's readmission.
         let may_run = revoked.filter(|it| it.may_be_replaced() && !has_rebooted(it));
-        let noted = [disk.and_then(|disk| self.lost_guests(disk)), self.additions.lost_names.get(export)];
+        let noted = [disk.and_then(|disk| self.lost_guests(disk)), self.lost_name(export)];
         noted.into_iter().flatten().flatten().copied().chain(may_run.map(|it| it.host)).next()
     }
 
     /// The losses under a disk's name, and under the names of its snapshots.
     pub(crate) fn lost_names_of(&self, disk: &str) -> impl Iterator<Item = (&String, &OrdSet<GatewayId>)> {
-        exports_of(&self.additions.lost_names, disk)
+        self.additions.lost_names.iter().flat_map(move |all| exports_of(all, disk))
+    }
+
+    fn lost_name(&self, export: &str) -> Option<&OrdSet<GatewayId>> {
+        self.additions.lost_names.as_ref()?.get(export)
     }
 
     /// Whether a revocation must outlast its process, whose guest may have been saved. Before format 3, nothing else tells
@@ -121,7 +127,7 @@ impl State {
 
     /// An event that changes nothing for clients, for whoever needs a current view before a command.
     pub fn barrier(&self) -> Event {
-        let is_due = self.format() >= Format::THIRD && self.additions.lost_guests.is_none();
+        let is_due = self.format() >= Format::THIRD && self.additions.lost_names.is_none();
         if is_due { Event::WatchLosses } else { Event::Barrier }
     }
 }
