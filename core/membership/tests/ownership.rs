@@ -593,6 +593,7 @@ fn a_readmission_from_before_format_3_still_counts_after_the_rise() {
     cluster.connect(host, Key::Name([2; 16])).unwrap();
 
     cluster.order(Event::RaiseFormat(Format::THIRD)).unwrap();
+    cluster.order(Event::WatchLosses).unwrap();
 
     assert_eq!(
         cluster.state.replaced_guest(cluster.disk("d1"), Some(host.gateway), GatewayId::of("g2")),
