@@ -96,9 +96,9 @@ An independent review (model-labelled, by reading) has checked the argument, and
 A gateway that denies a guest now leaves an empty file for its process in `/dev/shm`. Every gateway looks for that before a guest's first write, which comes after the denial, since QEMU starts the devices before the guest.
 An abstract socket would leave no file, but would end with its gateway. A gateway with another user, PID namespace or `/dev/shm` misses the mark. The mark of a VM that has ended stays until the next denial.
 
-737327fe had kept the denial until a device started again, so a guest that boots only from its disk on NBD never got that far. An independent test of that fix found it. There are two cures:
+737327fe had kept the denial until a device started again, so a guest that boots only from its disk on NBD never got that far. An independent test of that fix found it.
+Only writes fail now, since a read gives the right data whoever asks. They still fail until the guest starts a device.
 
-- Only writes fail now. A read gives the right data, whoever asks.
-- The device offers `RESET_DEVICE`, so QEMU 10.0 reports the reset itself. Only that version was run.
+66b6aa80 also offered `RESET_DEVICE`, and ended the denial at that message. But QEMU sends it too when a driver merely lets go of its device, and an independent test then wrote with the same memory. So that was taken out.
 
-`a_guest_that_may_have_wrong_memory_writes_nothing_at_another_gateway`, `a_guest_that_is_denied_reads_its_disk_over_nbd` and `a_guest_that_was_denied_has_its_disk_over_nbd_after_a_reset_that_starts_no_device` failed without these. A guest's first write costs one more system call.
+`a_guest_that_may_have_wrong_memory_writes_nothing_at_another_gateway` and `a_guest_that_is_denied_reads_its_disk_over_nbd` failed without the two cures. A guest's first write costs one more system call.

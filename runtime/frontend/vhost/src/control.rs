@@ -202,10 +202,6 @@ impl Control {
                 self.awaits_other_devices &= !self.has_announced;
             }
             Some(FrontendReq::RESET_OWNER) => self.custody.flag.clear(&lock(&self.device))?,
-            Some(FrontendReq::RESET_DEVICE) => {
-                self.custody.flag.clear(&lock(&self.device))?;
-                self.custody.flag.note_reset();
-            }
             Some(FrontendReq::GET_VRING_BASE) => {
                 let is_busy =
                     has_io_in_flight || lock(&self.device).queues.iter().any(|it| !it.ring.is_idle());

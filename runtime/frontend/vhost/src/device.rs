@@ -159,10 +159,6 @@ impl VhostUserBackendReqHandlerMut for Device {
         Ok(())
     }
 
-    fn reset_device(&mut self) -> Result<()> {
-        self.reset_owner()
-    }
-
     /// Without `VIRTIO_BLK_F_FLUSH` the guest knows that there is no cache, and sends no flushes.
     fn get_features(&mut self) -> Result<u64> {
         self.has_offered_features = true;
@@ -190,7 +186,6 @@ impl VhostUserBackendReqHandlerMut for Device {
             | Features::CONFIG
             | Features::CONFIGURE_MEM_SLOTS
             | Features::BACKEND_REQ
-            | Features::RESET_DEVICE
             | Features::LOG_SHMFD)
     }
 
@@ -327,6 +322,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     refuse! {
+        reset_device() -> ();
         set_config(u32, &[u8], VhostUserConfigFlags) -> ();
         set_gpu_socket(GpuBackend) -> ();
         get_shared_object(VhostUserSharedMsg) -> File;

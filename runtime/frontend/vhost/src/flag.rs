@@ -94,14 +94,6 @@ impl Flag {
         }
     }
 
-    /// The hypervisor says that the device is reset. One that does not shows it only when the guest starts that again.
-    pub(crate) fn note_reset(&mut self) {
-        self.denial = None;
-        if !self.is_refused_anywhere() {
-            self.guest.acquit();
-        }
-    }
-
     /// Whether the guest has brought a flag from another hypervisor. One that it has from this hypervisor is cleared,
     /// since a device that is started during a migration has all of the memory sent again.
     fn was_brought(&self, device: &Device) -> bool {
