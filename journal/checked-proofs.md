@@ -10,7 +10,7 @@ A pair of runs shows only that Paddock cannot both be right and go on in each. I
 | Bug | Covered | Neither a proof nor an attempt |
 | --- | --- | --- |
 | [Both drives lose a write](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The loss, since no copy is left. The silence after `accept-loss`, by the attempts ae4978eb and ca8a06bb. That command promises not to use a given-up drive that returns. | |
-| [Both go back unnoticed](bugs/both-drives-lose-a-write.md) | A gateway that is dead, cut off or taken over. Three drives after a plain close, by c952937e, and over 48 writes, by 8e4a3e68. | A token's removal just after a close. A disk whose room for floors is used up by ones that were met. |
+| [Both go back unnoticed](bugs/both-drives-lose-a-write.md) | A gateway that is dead, cut off or taken over. Three drives after a plain close, by c952937e, and over 48 writes, by 8e4a3e68. | [Since cured](bugs/last-writes-leave-no-trace.md), as are over 48 writes: a token's removal just after a close, and a disk whose room for floors is used up. |
 | [A revert with the memory](bugs/reverted-host-serves-older-data.md) | All: a pause that stops the same clocks looks the same. | |
 | [Two old voters](bugs/two-old-voters-undo-events.md) | All: whatever remembers the entry is silent for a lease, or is a gateway, which could lie. | |
 | [A forced quorum without the current log](bugs/vanished-disk-leaves-no-sign.md) | The entries, also for `upgrade --without`. The writes that followed can be exported. | |
@@ -20,9 +20,9 @@ A pair of runs shows only that Paddock cannot both be right and go on in each. I
 | [A replaced VM in a new process](bugs/replaced-guest-migrates-back-in.md) | The five pairs. [A later fix](bugs/replaced-guest-migrates-back-in.md#the-fourth-fix), which the review has not read, cured or attempted the other variants. | A load on vhost-user-blk just after the gateway has restarted. |
 | [Wrong memory](bugs/vhost-migration-loses-reads.md) | The memory, and disks over TCP or through the kernel. A second gateway on the same host has since been cured. | |
 | [A delayed write](bugs/unanswered-write-lands-after-a-snapshot.md) | A proxy, or a client that keeps its socket, with the attempt cf3d4ccb. 66548e4a and 7cac4c2a cured three ways past the probe. | |
-| [A rotten orphan](bugs/corrupt-orphan-fails-a-read.md) | The other drive may have acknowledged the write. | The voters have heard that drive since the gateway was fenced. |
+| [A rotten orphan](bugs/corrupt-orphan-fails-a-read.md) | The other drive may have acknowledged the write. | The voters have heard that drive since the gateway was fenced. That now has [a pair](bugs/corrupt-orphan-fails-a-read.md#a-drive-that-was-heard-after-the-fence), which this review has not seen. |
 | [An orphan after `accept-loss`](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The reader's host has restarted, or a snapshot changes. A reader that still runs, by ca8a06bb. | |
-| [A clone without a bound](bugs/given-up-removal-changes-a-snapshot.md#what-remains) | A write from before the clone was made, once every replica has merged the layers and no log has the old entries. | The other writes, as [explained below](#the-clone-without-a-bound). |
+| [A clone without a bound](bugs/given-up-removal-changes-a-snapshot.md#what-remains) | A write from before the clone was made, once every replica has merged the layers and no log has the old entries. | The other writes, as [explained below](#the-clone-without-a-bound). Those of a later generation are [since cured](bugs/clone-shows-writes-from-after-it-was-made.md). |
 | [A request that takes effect twice](bugs/forgotten-request-takes-effect-twice.md) | All, while the state is bounded. It also has the attempt 3b85d870. | |
 | [A node joins a forced copy](bugs/forced-copy-stops-the-original.md#what-remains) | A node without a quorum: a true restore looks the same. | A copied node that is no voter, before format 3. |
 | Cures that wait for format 3 | | All. Their events would close the way back to 0.2.0, but no other cure was tried. |

@@ -42,9 +42,9 @@ A floor in memory ends with its process, and no other host has it. So a block [g
 | It logs the floor, and every gateway enforces it. | Chosen, and the only one built. No node goes by a floor, and it holds only for the layer that its gateway could have overwritten. |
 
 A read that finds a lost block proposes `LogFloors`, and fails only once its view has that. Nodes take the floors as suspects, which also [names the block after a restart](bugs/restart-hides-a-lost-block.md).
-Once two holders of a batch have stopped and its slot serves again, a *floor check* reads the versions of the batch's objects. It takes no lock, so that a stalled slot holds up no guest. A seal or a detachment waits for it for up to a lease.
+Once two holders of a batch have stopped and its slot serves again, a *floor check* reads the versions of the batch's objects. It takes no lock, so that a stalled slot holds up no guest. A seal or a detachment [waits for it](bugs/last-writes-leave-no-trace.md).
 
 A layer has room for 256 floors, and all share [room for more](bugs/floors-at-their-limits.md). Beyond that the nearest are joined, so sound blocks between them fail too, until `disk recover` writes them again. Forgetting the oldest would have given older data.
-Damage that a quorum has is logged only while there are under 128. Floors end with their layer, or with an `accept-loss` that cuts guests off.
+Damage that a quorum has is logged only while there are under 240. Floors end with their layer, or with an `accept-loss` that cuts guests off.
 
 The first failed read of a block takes at least 100 ms longer, and needs the voters. Each read makes one more search of a table, which is nearly always empty.

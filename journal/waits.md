@@ -95,3 +95,6 @@ Some answers also wait for another host:
 
 - **`take-over`, `evict` and `remove --force` wait for about a lease** if two nodes have just fallen silent.
   Test: `a_host_that_is_cut_off_with_two_replicas_is_served_nothing_once_its_disk_has_been_taken`.
+
+- **A disk's snapshot, migration or release waits while two drives of its last writes are silent,** if those writes are [too many to log](bugs/last-writes-leave-no-trace.md). Its guest goes on in other slots, unless it has just migrated.
+  Start either node, or run `paddock disk take-over`. Test: `a_snapshot_waits_for_the_drives_of_many_writes_and_holds_up_no_write_to_another_slot`.

@@ -60,6 +60,9 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
 - [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
 - [Floors were dropped by the voters, failed sound blocks, and held up a close](floors-at-their-limits.md)
+- [A disk's last writes left no trace if they were many, or its token was removed at once](last-writes-leave-no-trace.md)
+- [A clone showed its origin's writes from after the clone was made](clone-shows-writes-from-after-it-was-made.md)
+- [After three short stalls, status could miss a disk's lost block](stalls-crowd-out-the-floors-for-status.md)
 - [If both drives that acknowledged a write lose it, the older data is read](both-drives-lose-a-write.md)
 - [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
 - [A gateway that kept opening a disk for new clients kept its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)

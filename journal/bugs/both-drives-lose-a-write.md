@@ -85,16 +85,7 @@ A forced quorum no longer voids floors. Whatever it gives up takes an `accept-lo
 
 The stories that end with `just_after_its_disk_was_closed`, `just_after_a_snapshot`, `a_migration_or_its_gateway_s_stop` and `sealed_while_both_drives_were_down` show this, and so does `the_floor_of_such_a_write_outlasts_a_forced_quorum`.
 
-Two cases stay open, each with an expected failure:
-
-- All three drives lose a write just after a plain close: `three_drives_do_not_lose_a_write_unnoticed_just_after_a_plain_close`. The first trial cured it, at the price above.
-- Both drives are down at the parting, and have lost more than the last 48 writes, or the disk has 224 floors already: `every_lost_write_of_a_busy_disk_gives_an_error_although_that_was_closed_while_both_drives_were_down`.
-  Those floors stay in every node's state, and follow any outage of two nodes, so they need a bound.
-
-An independent test of this fix found two more, for which nothing was tried:
-
-- No floor is retired once it is met, so five stalls of 0.9 s at snapshots fill those 224: `a_lost_write_gives_an_error_elsewhere_although_earlier_stalls_have_used_up_its_disk_s_floors`. A cure needs an event that retires floors.
-- A detachment or a token's removal fences the gateway while it still awaits the heartbeats: `a_lost_write_gives_an_error_elsewhere_although_its_gateway_is_fenced_just_after_the_close`. Those commands could wait for a closed disk's release.
+That left five cases open. [A later fix](last-writes-leave-no-trace.md) has brought the third trial back, and a part of the first.
 
 A take-over gives the former gateway no time for any of this. Afterwards an honest one and one that is broken into send the same floors, and the drives look the same.
 To believe them would let an evicted host spoil the disk, so neither counts.
@@ -129,6 +120,20 @@ An error is right in all those runs. We built it in two forms, as a floor over a
 
 Nothing says which blocks are lost, so the second form fails an eighth or more of each 64 GiB that uses the slot, and of all its snapshots and clones. That includes a whole last copy, which `accept-loss` promises to serve.
 The only way on is `disk recover`, after which the very same data is read. So it adds a second confirmation of what the operator has just confirmed for a list of disks, and breaks every script that follows the runbook.
+
+We weighed both again under the rule that a cost in availability is accepted, and ran nothing new. Neither comes back:
+
+- The first form does not cure the wiped write.
+- Both break the documented use. Step 4 of `DATA_LOST` in release 0.2.0 has the operator check the file systems, restart the guests and make full backups, and each of those would fail on sound blocks.
+- The second also breaks the promise that `force-quorum` with sound drives loses nothing, since its `accept-loss` can count a whole slot as lost.
+
+### Keeping a given-up copy
+
+A given-up drive that returns erases its copy, or is filled over it. In the trial 13abb847, a drive neither deleted nor filled a copy from before the slot's accepted loss. It then kept the only copy of a write.
+But 22 of 237 seeds failed: moves into such a drive never ended, removed nodes never left, and copies stayed for good. The state does not say which drives were given up, so those that had stayed kept theirs too.
+
+A store has one copy of a slot, so it cannot both keep that and take the seat, and in a cluster of three the slot would stay at two copies. A cure needs that record and a command that ends the wait, which we did not build.
+`a_holder_that_was_given_up_keeps_the_last_data_of_a_block_when_it_returns` is expected to fail.
 
 ## Check of the proof
 

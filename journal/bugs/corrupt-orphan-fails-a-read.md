@@ -60,3 +60,15 @@ A review suggested recovering such blocks automatically, since a drive must keep
 ## Check of the proof
 
 An independent review (model-labelled, by reading) has checked the proof, and it holds, also if B was wiped. It does not cover a B of which the voters heard a heartbeat from after the gateway was fenced, which rules the second run out, although that read fails too.
+
+## A drive that was heard after the fence
+
+Such a heartbeat rules the second run out only if B's process has run throughout. Nobody else has checked this pair yet:
+
+1. Only A stores a write, and its gateway dies. B's host is paused for a moment. The disk is taken over, and the voters hear B. That sector of A goes bad, and B loses power.
+2. A and B acknowledge the write, and its gateway dies. B's host is [reverted unnoticed](reverted-host-serves-older-data.md) by that moment, before its next heartbeat. The rest is as in the first run.
+
+B's memory, drive and messages are the same from then on. The older version is right in the first run, and stale in the second.
+`a_write_beneath_a_corrupt_orphan_is_read_beside_a_drive_that_was_heard_after_the_take_over` is the first, and is expected to fail. `a_rotten_write_is_no_orphan_beside_a_reverted_drive_that_was_heard_after_the_take_over` is the second, and demands the error.
+
+This pair is weaker than the first: without the loss of power, Paddock trusts B in both runs. No cure was tried, since it would trade an error for a wrong answer.

@@ -12,3 +12,4 @@ A gateway now [fails a read that is older than its own write](../floors.md).
 | `a_write_is_lost_with_both_drives_that_acknowledged_it` | It passed on the older data. | It is an expected failure, which names that very data. |
 | The seeds' trial beside a silent node | That only rot leaves a block whose read waits for every replica. In seed 266, one drive lost a write, the other was given up, and the floor rightly failed the block. | It also excuses a read of a block that has a logged floor, if the record of harms shows such a double loss since the block's last write. A review (model-labelled) found the first form too wide, which took any block of the slot. |
 | `another_host_does_not_read_the_data_before_a_write_that_is_lost_just_after_its_disk_was_closed` | As an expected failure, that the drives stop while the close is under way. | It waits for the release, and demands a lost slot. The story that ends with `sealed_while_both_drives_were_down` demands the error. |
+| `every_lost_write_of_a_busy_disk_gives_an_error_although_that_was_closed_while_both_drives_were_down`, and the story that ends with `used_up_its_disk_s_floors` | As expected failures, that the disk is released while both drives are down. | The disk [now waits](../bugs/last-writes-leave-no-trace.md). They let four leases pass, start the drives, wait for the release, and demand the error. |

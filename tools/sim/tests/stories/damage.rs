@@ -238,12 +238,22 @@ fn a_lost_block_is_named_although_every_replica_restarts_before_it_is_listed() {
 
 #[test]
 fn such_a_block_is_named_although_stalls_have_left_its_disk_many_floors() {
-    assert!(is_named_after_restarts(3, |cluster, guest, block| {
+    assert!(is_named_beside_floors::<224>());
+}
+
+#[test]
+fn such_a_block_is_named_however_many_floors_its_disk_has() {
+    let is_named = is_named_beside_floors::<240>();
+    expect_failure("is not named", || assert!(is_named, "the block is not named"));
+}
+
+fn is_named_beside_floors<const COUNT: u64>() -> bool {
+    is_named_after_restarts(3, |cluster, guest, block| {
         cluster.command(Command::GrowDisk { disk: block.disk, size: 4 * OBJECT_BYTES });
         cluster.run_for(MOMENT);
-        crate::old_drives::floors::use_up_floors(cluster, guest, block.plus(OBJECT_BLOCKS.into()));
+        crate::old_drives::floors::use_up_floors(cluster, guest, block.plus(OBJECT_BLOCKS.into()), COUNT);
         cluster.begin_read(guest, block)
-    }));
+    })
 }
 
 /// Like a snapshot's reader, a migration's destination has not attached the disk, and so may log no floor.

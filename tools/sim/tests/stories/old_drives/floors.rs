@@ -531,9 +531,9 @@ fn a_disk_with_many_earlier_writes_is_closed_or_sealed_although_two_of_its_nodes
 }
 
 /// A few short stalls at snapshots leave such floors, which are all met. These follow the block.
-pub(crate) fn use_up_floors(cluster: &mut Cluster, guest: Guest, block: Block) {
+pub(crate) fn use_up_floors(cluster: &mut Cluster, guest: Guest, block: Block, count: u64) {
     let (disk, generation) = (block.disk, cluster.disk(block).generation);
-    for number in block.number + 1..=block.number + 224 {
+    for number in block.number + 1..=block.number + count {
         let floors = vec![Floor { blocks: number..number + 1, stamp: Stamp::default() }];
         cluster.propose_as(guest.gateway, Event::LogFloors { disk, generation, floors });
     }
@@ -542,7 +542,7 @@ pub(crate) fn use_up_floors(cluster: &mut Cluster, guest: Guest, block: Block) {
 #[test]
 fn a_lost_write_gives_an_error_elsewhere_although_earlier_stalls_have_used_up_its_disk_s_floors() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    use_up_floors(&mut cluster, guest, block);
+    use_up_floors(&mut cluster, guest, block, 224);
     let (mut cluster, guest, block) = part_in((cluster, guest, block), close_without_waiting, 0);
     assert_fails(&mut cluster, guest, block);
 }
