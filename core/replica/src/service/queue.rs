@@ -64,6 +64,7 @@ impl Ticket {
                 | RequestBody::Probe
                 | RequestBody::Hint { .. }
                 | RequestBody::CheckOffers { .. }
+                | RequestBody::AwaitHeartbeat { .. }
                 | RequestBody::Vouch { .. },
             ) => return None,
             (Class::Bulk, _) => LaneId::Bulk,
