@@ -5,7 +5,7 @@
 //! and stamps as a guest's do, so the guest may go on meanwhile.
 
 use paddock_membership::{Disk, Event, Recovered};
-use paddock_types::{BlockRange, Content, ObjectIndex, Position, Time};
+use paddock_types::{BlockRange, Content, Generation, ObjectIndex, Position, Time};
 use paddock_wire::{FencingToken, MAX_DATA_BLOCKS};
 
 use crate::IoError;
@@ -24,12 +24,15 @@ pub(crate) struct Recovery {
     steps: Vec<Step>,
     running: usize,
     outcome: Recovered,
-    resume_at: Time,
+    /// A failed step pauses the work until then, unless its generation has ended.
+    pause: (Generation, Time),
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Step {
     asked_at: Position,
+    /// The one in which it was last started.
+    generation: Generation,
     index: ObjectIndex,
     /// The blocks to recover. Without these, the step searches the object.
     damaged: Option<BlockRange>,
@@ -37,14 +40,15 @@ pub(crate) struct Step {
 
 impl Recovery {
     pub(crate) fn new(asked_at: Position) -> Self {
-        let (next, steps, running, outcome) = Default::default();
-        Self { asked_at, next, steps, running, outcome, resume_at: Time::ZERO }
+        let (next, steps, running, outcome, pause) = Default::default();
+        Self { asked_at, next, steps, running, outcome, pause }
     }
 
     /// Starts what can be started. Returns when to call this again if no step ends.
     pub(crate) fn advance(&mut self, cx: &Context, operations: &mut Operations, disk: &Disk) -> Option<Time> {
-        if cx.now < self.resume_at {
-            return Some(self.resume_at);
+        let (generation, resume_at) = self.pause;
+        if generation == disk.generation && cx.now < resume_at {
+            return Some(resume_at);
         }
         // The disk must become idle for a seal, whose new generation lets the work go on.
         while self.running < MAX_RUNNING_STEPS && (disk.unclean || !disk.history.needs_seal()) {
@@ -56,7 +60,7 @@ impl Recovery {
                 cx,
                 io_target,
                 Piece::new(step.index, range, purpose),
-                Requester::Recovery(step),
+                Requester::Recovery(Step { generation: disk.generation, ..step }),
             );
             self.running += 1;
         }
@@ -84,7 +88,7 @@ impl Recovery {
             (Ok(_), _) => {}
             (Err(_), _) => {
                 self.steps.push(step);
-                self.resume_at = cx.now + cx.tuning.repropose;
+                self.pause = (step.generation, cx.now + cx.tuning.repropose);
             }
         }
     }
@@ -99,6 +103,6 @@ impl Recovery {
     fn next_search(&mut self, disk: &Disk) -> Option<Step> {
         let index = Some(self.next).filter(|index| index.offset() < disk.size)?;
         self.next.0 += 1;
-        Some(Step { asked_at: self.asked_at, index, damaged: None })
+        Some(Step { asked_at: self.asked_at, generation: disk.generation, index, damaged: None })
     }
 }

@@ -1,7 +1,8 @@
 //! Damage hides data, and never destroys it. An operator can bring back what lies beneath a lost block (damage rule).
 
 use paddock_gateway::IoError;
-use paddock_membership::{Command, Recovered};
+use paddock_known_issue::expect_failure;
+use paddock_membership::{Command, Event, Recovered};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 
 use crate::damage::{corrupt, corrupt_everywhere, lost_blocks, try_read};
@@ -186,4 +187,37 @@ fn a_recovery_does_not_overwrite_what_the_guest_writes_meanwhile() {
     cluster.finish(write).unwrap();
     cluster.wait_until(|cluster| cluster.disk(block).history.pending_recovery().is_none());
     assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+/// Each reconnection of a client can begin a generation, which ends the recovery's running steps.
+#[test]
+fn a_recovery_goes_on_while_its_disk_is_attached_again_and_again() {
+    let mut cluster = Sim::new().start();
+    let block = cluster.create_disk_of("web-1", 20 << 30);
+    let guest = cluster.open(cluster.gateway(1), block);
+    let began = cluster.age();
+    recover(&mut cluster, block);
+    let (usual, earlier) = (cluster.age() - began, cluster.disk(block).history.recovery);
+
+    cluster.command(Command::Recover { disk: block.disk });
+    cluster.wait_until(|cluster| cluster.disk(block).history.recovery != earlier);
+    for _ in 0..12 {
+        cluster.run_for(usual / 4);
+        let (to, replaces) = (cluster.disk(block).attachment.unwrap(), cluster.disk(block).generation);
+        cluster.propose_as(guest.gateway, Event::Attach { disk: block.disk, to, replaces });
+        cluster.wait_until(|cluster| cluster.disk(block).generation > replaces);
+    }
+    assert_eq!(cluster.disk(block).history.pending_recovery(), None, "it usually takes {usual:?}");
+}
+
+#[test]
+fn a_recovery_takes_a_snapshot_s_data_for_a_block_that_has_rotted_everywhere() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block, "daily");
+    cluster.write(guest, block, "tuesday");
+    corrupt_everywhere(&mut cluster, block);
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+
+    let outcome = recover(&mut cluster, block);
+    expect_failure("left: 1", || assert_eq!(outcome, ONE_RESTORED));
 }
