@@ -11,9 +11,8 @@ use std::task::Poll;
 
 use paddock_membership::{Disk, Floor, Format};
 use paddock_types::{BLOCK_BYTES, Time};
-use paddock_wire::{FencingToken, Request, RequestBody, RequestId};
+use paddock_wire::{Class, FencingToken};
 
-use crate::Output;
 use crate::attachment::proposals::Proposals;
 use crate::context::Context;
 use crate::quorum::floors;
@@ -60,7 +59,7 @@ impl LastWrites {
         self.proposals.want(cx, floors::events(token, &unheard.newest));
         if unheard.are_too_many && self.ask_at <= cx.now {
             self.ask_at = cx.now + cx.tuning.resend;
-            ask_for_heartbeats(cx, disk);
+            cx.ask_for_heartbeats([disk], Class::Ordinary);
         }
         if unheard.are_too_many || !unheard.newest.is_empty() { Poll::Pending } else { Poll::Ready(()) }
     }
@@ -70,7 +69,7 @@ impl LastWrites {
         let is_plain_close =
             !cx.is_stopping && !disk.history.needs_seal() && disk.ownership.migration().is_none();
         if is_plain_close && !tracker.may_lack_writes(cx, &disk.slots()) {
-            ask_for_heartbeats(cx, disk);
+            cx.ask_for_heartbeats([disk], Class::Ordinary);
             cx.floors.note_three_copies(&cx.view, disk.id);
         }
         let waited = cx.now - *self.since.get_or_insert(cx.now);
@@ -82,7 +81,7 @@ impl LastWrites {
             self.ask_at = cx.now + cx.tuning.hedge_min;
         } else if self.ask_at <= cx.now {
             self.ask_at = cx.now + cx.tuning.retry;
-            ask_for_heartbeats(cx, disk);
+            cx.ask_for_heartbeats([disk], Class::Ordinary);
         }
         Poll::Pending
     }
@@ -112,12 +111,4 @@ impl UnheardWrites {
 
 fn is_logged(cx: &Context, disk: &Disk, floor: &Floor) -> bool {
     cx.view.logged_floors(disk.top).any(|it| it.covers(floor))
-}
-
-/// The tracker must not know these requests, or it would take a drive that holds one for slow.
-fn ask_for_heartbeats(cx: &mut Context, disk: &Disk) {
-    let ask = RequestBody::AwaitHeartbeat { round: cx.floors.next_round() };
-    let request = Request::new(RequestId(u64::MAX), &cx.view, ask);
-    let drives = cx.floors.unheard_drives(&cx.view, disk);
-    cx.out.extend(drives.into_iter().map(|to| Output::Request { to, request: request.clone() }));
 }

@@ -16,7 +16,7 @@ use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, DiskId, DriveId, Epoch, Generation, LayerId, OBJECT_BLOCKS,
     ObjectIndex, Position, SlotId, Stamp, Time, Version,
 };
-use paddock_wire::FencingToken;
+use paddock_wire::{Class, FencingToken};
 use rangemap::RangeMap;
 use smallvec::SmallVec;
 
@@ -39,6 +39,8 @@ pub(crate) struct Floors {
     sweep_at: Time,
     /// How often drives have been asked for a heartbeat.
     round: u64,
+    /// When and how to [ask](super::heartbeats) next, if no write comes first.
+    pub(super) next_ask: Option<(Time, Class)>,
 }
 
 /// Floors that are forgotten together.
@@ -99,6 +101,7 @@ impl Floors {
         let holders = slot.into_iter().flat_map(|slot| slot.holders());
         let holders = holders.filter_map(|drive| Some((drive, view.drive(drive)?.rejoin_epoch))).collect();
         let round = self.round;
+        self.next_ask = Some((now + view.settings().lease, Class::Background));
         if let Some(batch) = self.open_batch(view, now, (layer, index), holders) {
             (batch.is_checked, batch.round) = (false, round);
             batch.unheard.clone_from(&batch.origin.holders);

@@ -10,6 +10,7 @@ pub(crate) mod call;
 pub(crate) mod chain;
 pub(crate) mod floors;
 mod health;
+mod heartbeats;
 mod late_stamps;
 pub(crate) mod listing;
 mod ranking;

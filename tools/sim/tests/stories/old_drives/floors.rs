@@ -620,3 +620,18 @@ fn a_block_that_has_failed_gives_no_older_data_on_another_host_before_format_3()
     let guest = cluster.open(cluster.gateway(2), block);
     expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
 }
+
+#[test]
+fn the_old_writes_of_a_quiet_gateway_hold_up_no_close_or_snapshot_while_two_of_their_nodes_are_down() {
+    for parting in [close, seal] {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        for nth in 0..100 {
+            cluster.write(guest, block.plus(nth), "tuesday");
+        }
+        cluster.run_for(cluster.lease() * 2);
+        cluster.stop_all(&cluster.replicas(block)[..2], Ending::Kill);
+        cluster.run_for(cluster.lease() * 2);
+        parting(&mut cluster, guest, block);
+        assert_eq!(cluster.state().logged_floors(cluster.disk(block).top).count(), 0);
+    }
+}
