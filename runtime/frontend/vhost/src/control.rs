@@ -231,7 +231,7 @@ impl Control {
         let device = &mut *lock(&self.device);
         let Some(jump) = device.queues.iter_mut().filter_map(|it| it.jump.take()).max() else { return };
         let is_first = jump == Jump::AtFirstStart;
-        if is_first && self.is_receiver {
+        if is_first && (self.is_receiver || !self.custody.flag.is_hypervisor_new) {
             return;
         }
         if let Some(reason) = context.objection_to_loaded_guest(is_first) {
