@@ -122,13 +122,6 @@ impl Sim {
         self
     }
 
-    /// The cluster stays in this format.
-    #[must_use]
-    pub fn format(mut self, format: paddock_membership::Format) -> Self {
-        self.0.settings.format = format;
-        self
-    }
-
     /// Guests read and write halves of blocks. A [`Block`] then stands for a half, so only the first also names its block.
     #[must_use]
     pub fn half_blocks(self) -> Self {

@@ -400,8 +400,8 @@ fn writes_after_a_snapshot_whose_creation_was_given_up_are_reported_lost() {
 
 /// A disk is created and written in the entries that are given up. Its replicas are those of an older disk, if
 /// `is_beside`, and the other nodes otherwise.
-fn report_and_keep_a_vanished_disk(format: Format, is_beside: bool) -> Cluster {
-    let (mut cluster, guest, block) = monday(Sim::new().nodes(6).format(format));
+fn report_and_keep_a_vanished_disk(sim: Sim, is_beside: bool) -> Cluster {
+    let (mut cluster, guest, block) = monday(sim.nodes(6));
     let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
     let old = cluster.replicas(block);
     let vanishing = (2..).find_map(|number| {
@@ -435,20 +435,22 @@ fn shows_lost_data(cluster: &mut Cluster) -> bool {
 
 #[test]
 fn a_written_disk_whose_creation_was_given_up_shows_as_lost_data() {
-    let mut cluster = report_and_keep_a_vanished_disk(Format::THIRD, true);
+    let mut cluster = report_and_keep_a_vanished_disk(Sim::new(), true);
     assert!(shows_lost_data(&mut cluster), "the drives have kept their seats");
 }
 
 #[test]
 fn a_disk_whose_creation_was_given_up_is_reported_and_kept_although_its_drives_hold_no_other() {
-    let mut cluster = report_and_keep_a_vanished_disk(Format::THIRD, false);
+    let mut cluster = report_and_keep_a_vanished_disk(Sim::new(), false);
     cluster.settle();
     assert!(!shows_lost_data(&mut cluster));
 }
 
 #[test]
 fn a_disk_whose_creation_was_given_up_is_reported_and_kept_before_format_3() {
-    expect_failure("in silence", || drop(report_and_keep_a_vanished_disk(Format::FIRST, false)));
+    expect_failure("in silence", || {
+        drop(report_and_keep_a_vanished_disk(Sim::new().before_format_3(), false))
+    });
 }
 
 #[test]
