@@ -1,6 +1,4 @@
 //! Rolling from one format to the next. A process with `hold_format` stands for one of an older release.
-//!
-//! The loaded cluster starts from `Format::REHEARSAL`, which lacks the snapshot command.
 
 use std::{fs, io};
 
@@ -12,11 +10,11 @@ use crate::rig::{self, Background, MOVED_BYTES, PADDOCK, Rig, keeps_writing, ste
 
 #[test]
 fn a_loaded_cluster_rolls_to_the_next_format_with_no_error_and_uses_it_only_when_all_have() {
-    let rig = Rig::with(&Options { hold_format: Some(Format::REHEARSAL), ..rig::options() });
+    let rig = Rig::with(&Options { hold_format: Some(Format::FIRST), ..rig::options() });
     let mut disks = rig.filled_disks(4);
     disks.options.reconnect = true;
     let load = disks.start(&steady()).unwrap();
-    assert_snapshots_wait(&rig, &[]);
+    assert_later_commands_wait(&rig, &[]);
 
     let dir = rig.dir().display();
     let upgrade = format!(
@@ -25,16 +23,17 @@ fn a_loaded_cluster_rolls_to_the_next_format_with_no_error_and_uses_it_only_when
     );
     succeed(rig.command("maintenance roll --exec").arg(upgrade));
     keeps_writing(&load);
-    assert_snapshots_wait(&rig, &["g1"]);
+    assert_later_commands_wait(&rig, &["g1"]);
 
     // A node that is away may come back with the old program.
     rig.stop(&["n5"]).unwrap();
     release(&rig, "g1");
     keeps_writing(&load);
-    assert_snapshots_wait(&rig, &["n5"]);
+    assert_later_commands_wait(&rig, &["n5"]);
 
     rig.start(&["n5"]).unwrap();
     rig.until_status("the format has risen", |status| status.format == Format::NEWEST.0);
+    rig.run("project trust g1 --project shop");
     rig.run("disk snapshot vm-1 upgraded");
     keeps_writing(&load);
     rig.settle();
@@ -100,14 +99,14 @@ fn a_run_of_fio_starts_another_job_after_the_format_has_risen() {
 }
 
 #[track_caller]
-fn assert_snapshots_wait(rig: &Rig, awaited: &[&str]) {
+fn assert_later_commands_wait(rig: &Rig, awaited: &[&str]) {
     rig.until_status("status names who is awaited", |status| {
         let upgrading = status.exceptions.iter().filter(|exception| exception.code == "UPGRADING");
         upgrading.flat_map(|exception| &exception.names).eq(awaited)
     });
-    let refusal = rig.attempt("disk snapshot vm-1 early");
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("needs format 1"), "{refusal:?}");
-    assert_eq!(rig.status().format, Format::REHEARSAL.0);
+    let refusal = rig.attempt("project trust g1 --project shop");
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("needs format 3"), "{refusal:?}");
+    assert_eq!(rig.status().format, Format::FIRST.0);
 }
 
 pub(crate) fn release(rig: &Rig, name: &str) {
