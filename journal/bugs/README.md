@@ -37,6 +37,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A project could lift an operator's limits, and store far more than its quota](project-escapes-its-limits-and-quota.md)
 - [The Proxmox plugin failed at starts, restarts and shutdowns](proxmox-calls-in-another-order.md)
 - [After `force-quorum`, a VM reconnected to another disk](guest-reconnects-to-another-disk.md)
+- [Until the format has risen to 3, the losses whose cures need it remain](cures-wait-for-format-3.md)
 - [A readmission let a replaced VM write again](readmission-lets-a-replaced-guest-in.md)
 - [A VM that had lost its disk got it back by migrating](replaced-guest-migrates-back-in.md)
 - [A guest came back to a later disk or snapshot of the same name](saved-guest-gets-a-namesake.md)
@@ -244,6 +245,7 @@ These files still tell of an open case, whose test now passes.
 - [A corrupt event log could lose its claim, so that three voters needed an operator](corrupt-log-loses-its-claim.md)
 - [A node that keeps crashing is never replaced](crashing-node-is-never-replaced.md)
 - [A migration's destination that was cut off for longer than its hold was barred, and rightly so](cut-off-destination-is-barred.md)
+- [A host that had just returned was barred from its own disks](returning-host-bars-itself.md)
 - [Damage in one block made a resync destroy both good copies of another](damage-in-one-block-destroys-another.md)
 - [A node's service could not use a data folder under /home](data-folder-under-home-is-refused.md)
 - [Two dependencies had security advisories](dependencies-with-advisories.md)

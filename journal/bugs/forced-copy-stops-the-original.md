@@ -22,15 +22,16 @@ The first guess was wrong. 16ce9737 blamed the rule that stops a history which w
 That condition is gone: the address tells a copy from a successor, so [a history that was given up](two-histories-ignore-each-other.md) now stops whether or not it has missed anybody.
 
 An independent test of the fix held the format back. Heartbeats then name no entry, and the copy's took two nodes of the original out of service. A voter's heartbeat has always said where its log ends, so that serves instead.
+A copied node that was no voter still passed. Now every heartbeat ends with its sender's last entry, in any format, since 0.2.0 ignores trailing bytes.
 
 ## Cost
 
-A heartbeat is up to 20 bytes longer, from format 3 on.
+A heartbeat is up to 20 bytes longer.
 A node of a history that was given up stops only once it reaches the other at a recorded address or a contact. Until then it has no lease, and serves nothing.
 
 ## What remains
 
-Before format 3, the heartbeats of a copied node that is no voter still count.
+The heartbeats of a copied node that is no voter still count if that runs 0.2.0. They have no term and no era, so the true node could send the same bytes after a restart. That one must be answered, or it could not rejoin during an upgrade.
 
 A node that has had no quorum for two leases follows a forced cluster whose log continues its own. That is just what it must do after a true restore at new addresses, which it cannot tell from a rehearsal.
 
@@ -38,3 +39,4 @@ A node that has had no quorum for two leases follows a forced cluster whose log 
 
 `a_forced_copy_neither_stops_nor_stalls_the_original_while_each_of_its_nodes_reboots` and `a_forced_copy_does_not_disturb_an_original_that_holds_its_format_back`, on real processes.
 `a_node_without_a_quorum_does_not_join_a_forced_copy_whose_log_continues_its_own` is expected to fail.
+`a_copied_node_that_is_no_voter_does_not_pass_for_its_original_before_format_3` passes, and the test after it, with a heartbeat of 0.2.0, is expected to fail.

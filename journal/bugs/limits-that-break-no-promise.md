@@ -26,6 +26,8 @@ A review of the documents and the journal listed these as suspected bugs. We jud
 
 **`paddock audit` fails if no running node has some entries.** It prints the rest, and no node gives another log. The entries show again when a node that has them runs. An outage may cost time.
 
+**A cluster that is starved of processor time is reported as having no quorum.** Status promises to answer in about three seconds, and `NO_QUORUM` says that half the voters or more do not answer. Both are true then.
+
 ## Costs
 
 **A catch-up can copy twice what the node missed during its absence.** A fill's first pass refuses writes to the objects that it has not reached, so the drive goes on missing those. No slot moves, and only blocks that differ are copied. The doubling behind one slow link was never traced. The number of tasks is a tuning, and no promise.

@@ -38,6 +38,9 @@ It would send operators with only one lost zone to the command that these forks 
 It was built a second time, in 19f038cb, once a cost in availability had been accepted. It ended the fork again, and eleven tests of ordinary faults failed.
 They include the clean shutdown of two zones of 9 or 30 nodes, which [had just been cured](clean-shutdown-leaves-seven-voters.md) as a bug. The four voters would only ask for `force-quorum`, which begins the same second history. So it was undone again.
 
+The narrowest form, 20f2c497, asked for that reply only among six voters. It ended the fork, and eight tests of ordinary faults still failed. By the proof, no form can spare them.
+It breaks two promises: [the design's](../../docs/design.md), that a majority of the voters outlasts any one zone, and [the guide's](../../docs/operating.md#how-many-nodes), that only clusters of under six nodes need `force-quorum` after a blackout without a zone.
+
 ## Cost
 
 A reply to a survey is about twelve bytes longer, and sixteen for each newcomer. A survey that a revocation overtakes takes two more round trips.

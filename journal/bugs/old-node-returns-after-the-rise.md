@@ -15,3 +15,6 @@ One could instead report no fork of a peer with an older format. But only voters
 The format now [waits for such a node](hold-on-the-format-lapses.md). So the old program meets a later format only if it joins anew, or is put back together with an earlier data folder.
 A test of this fix found that 0.2.0 cannot decode a snapshot at all once a disk has a kind of access or key that only format 3 has. It then stays out, silently, until its program is replaced, and loses nothing.
 A snapshot without disks would reach it, but it would install that before it stops, and might delete its blocks. So that was not built.
+By its source, nothing else stops 0.2.0 but a claim that it is revoked, replaced, reverted or of another history. Each would be false, and would send the operator to the wrong runbook.
+
+`a_node_of_release_0_2_0_with_an_empty_folder_can_decode_the_snapshot_that_would_stop_it` is expected to fail. It models the old program's decoder of a disk's access.

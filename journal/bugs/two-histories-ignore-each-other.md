@@ -17,26 +17,41 @@ At first no rule picked a side to stop. An independent check of the proofs objec
 one of them on a link that it has dialed. One node alone could have been misled by a revoked one. And without the second condition, [a copy that was forced for a rehearsal](forced-copy-stops-the-original.md) would stop the original.
 That condition was at first that the history had reported one of them gone. It spared no original, and let two histories go on that met before either had missed the other.
 
-If both were forced, the operator has picked neither, and at first both went on. Now the one with the far lower term stops. That may be the one with the guests, whose drives keep its data.
-Any lower term would not do, since two restored voters skip up to 2^20 terms in their survey, and would then stop the true cluster.
+If both were forced, the operator has picked neither, and at first both went on. Now the one whose era began with the lower term stops. That may be the one with the guests, whose drives keep its data.
+The latest terms would not do, since two restored voters skip up to 2^20 terms in their survey, and would then stop the true cluster. A lead of 2^26 served at first, and let both go on once in 60,000.
+So every message now ends with the term that began its sender's era. That needs no format, since 0.2.0 ignores trailing bytes.
 
 With the new entries, `a_voter_whose_false_entries_hide_or_put_off_a_revocation_is_stopped_and_misleads_nobody` failed: the misled voter no longer stopped. A voter that hears a leader counted that as its own quorum,
 even against that very leader, whose messages do not all show the fork. Now a quorum does not count against the node that leads it, and the test passes unchanged.
 
-## What remains
-
-The two sides [cannot know of each other while they are apart](unreached-voters-elect-a-replaced-host.md). Two sides that were both forced go on if their terms happen to lie within 2^26 of each other, about once in 60,000 by arithmetic. A hostile gateway can raise the warning, under its own name.
+## Three nodes
 
 An independent test of the fixes found that among three nodes, where one side has a copy of a node, both sides often go on. With both forced, both kept their quorum in 3 of 6 runs, and both acknowledged writes in the two of those that tried.
 With one forced, the other kept its quorum in the 3 of 6 runs in which the copy did not lead, although its guest's write timed out. Of five nodes, one side stopped in 4 of 4 runs.
 By reading, `was_given_up` needs two successors, but a follower speaks only to its leader, and a node ignores its own name. So each node may hear just one node of the other side.
 The case with one forced side looks like a regression of 4d4ebe60, which was not bisected. In 7 runs of an earlier program both never went on: the right side stopped in five, and neither had a quorum in two.
 
+Two changes cure that.
+
+- After a forced quorum every voter probes the other voters, so the other side hears the followers too. A node that cannot check such a probe asks back, and the prober compares the logs.
+- One witness is enough if the command named that very process, and it has the listener's revocations. It has then neither strayed into a rehearsal nor been misled. That also covers a forced side with two copies.
+
+## What remains
+
+The two sides [cannot know of each other while they are apart](unreached-voters-elect-a-replaced-host.md). A hostile gateway can raise the warning, under its own name.
+
+Both go on if the forced side consists of copies and one original node, and that node has restarted since the command, or the sides' revocations differ. The copies dial only each other, so there is one witness.
+The attempt c084c98f believed any one node. It cured the restart, but a node that had strayed into a rehearsal's copy then stopped the whole original, and the runbook promises that such a copy stops nobody.
+A node could keep on its drive that it was named. That changes the event log's file, and was not built.
+
 ## Cost
 
-One event, which needs format 3.
+One event, which needs format 3. Each control message is two bytes longer, and eight after a forced quorum. Each voter of a cluster that was ever forced sends one more message every two seconds.
 
 ## Test
 
 `a_history_that_was_given_up_stops_and_is_named_once_it_meets_its_nodes_in_the_forced_one`, `one_of_two_forced_histories_stops_once_they_meet` and `a_node_and_a_gateway_that_stop_for_another_history_are_named_until_the_operator_accepts_that`.
-`one_of_two_forced_histories_stops_although_their_terms_are_close` and `a_history_of_three_nodes_that_was_given_up_stops_once_it_meets_the_forced_one` are expected to fail.
+`one_of_two_forced_histories_stops_although_their_terms_are_close`, `a_history_of_three_nodes_that_was_given_up_stops_once_it_meets_the_forced_one` and the other tests of `forced_copies.rs`.
+
+On real processes behind a firewall, `as_root_one_history_of_three_nodes_stops_once_it_meets_another_that_was_forced_beside_a_copy` failed in 2 of 9 runs without the fix, and `as_root_one_of_two_forced_histories_of_three_nodes_stops_once_they_meet` in 2 of 4.
+`a_history_that_was_given_up_stops_although_the_only_node_that_it_shares_has_restarted` is expected to fail.

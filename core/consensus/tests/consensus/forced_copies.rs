@@ -123,7 +123,7 @@ fn is_a_copy_s_heartbeat_refused(decode: fn(&[u8]) -> LivenessMessage) -> bool {
     original.liveness.is_from_stranger(Peer::Node(cluster.id(learner)), &heartbeat.unwrap())
 }
 
-fn four_nodes_before_format_3() -> Cluster {
+pub(crate) fn four_nodes_before_format_3() -> Cluster {
     let mut cluster = Cluster::of(4, 3);
     cluster.power_off(cluster.all());
     cluster.run_for(seconds(1));
