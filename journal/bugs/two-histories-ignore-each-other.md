@@ -31,22 +31,21 @@ With one forced, the other kept its quorum in the 3 of 6 runs in which the copy 
 By reading, `was_given_up` needs two successors, but a follower speaks only to its leader, and a node ignores its own name. So each node may hear just one node of the other side.
 The case with one forced side looks like a regression of 4d4ebe60, which was not bisected. In 7 runs of an earlier program both never went on: the right side stopped in five, and neither had a quorum in two.
 
-Two changes cure that.
-
-- After a forced quorum every voter probes the other voters, so the other side hears the followers too. A node that cannot check such a probe asks back, and the prober compares the logs.
-- One witness is enough if the command named that very process, and it has the listener's revocations. It has then neither strayed into a rehearsal nor been misled. That also covers a forced side with two copies.
+Now every voter probes the other voters after a forced quorum, so the other side hears the followers too. A node that cannot check such a probe asks back, and the prober compares the logs.
 
 ## What remains
 
 The two sides [cannot know of each other while they are apart](unreached-voters-elect-a-replaced-host.md). A hostile gateway can raise the warning, under its own name.
 
-Both go on if the forced side consists of copies and one original node, and that node has restarted since the command, or the sides' revocations differ. The copies dial only each other, so there is one witness.
-The attempt c084c98f believed any one node. It cured the restart, but a node that had strayed into a rehearsal's copy then stopped the whole original, and the runbook promises that such a copy stops nobody.
-A node could keep on its drive that it was named. That changes the event log's file, and was not built.
+Both go on if the forced side has a copy of each of the other's nodes, and only one original. The copies dial only each other, so there is one witness.
+The attempt c084c98f believed any one node, and a node that had strayed into a rehearsal's copy then stopped the whole original. 94950dd4 believed one only if the command had named that very process.
+An independent test of that fix cut a true node off, so that a rehearsal's command named it, and the original stopped. So that rule went again.
+
+No rule can do both. That rehearsal and a true restore beside one surviving node are the same run, and differ only in what the operator meant. `a_rehearsal_does_not_stop_the_original_although_its_command_has_reached_one_of_that_s_nodes` plays it.
 
 ## Cost
 
-One event, which needs format 3. Each control message is two bytes longer, and eight after a forced quorum. Each voter of a cluster that was ever forced sends one more message every two seconds.
+One event, which needs format 3. Each control message is a byte longer, and seven after a forced quorum. Each voter of a cluster that was ever forced sends one more message every two seconds.
 
 ## Test
 
@@ -54,4 +53,4 @@ One event, which needs format 3. Each control message is two bytes longer, and e
 `one_of_two_forced_histories_stops_although_their_terms_are_close`, `a_history_of_three_nodes_that_was_given_up_stops_once_it_meets_the_forced_one` and the other tests of `forced_copies.rs`.
 
 On real processes behind a firewall, `as_root_one_history_of_three_nodes_stops_once_it_meets_another_that_was_forced_beside_a_copy` failed in 2 of 9 runs without the fix, and `as_root_one_of_two_forced_histories_of_three_nodes_stops_once_they_meet` in 2 of 4.
-`a_history_that_was_given_up_stops_although_the_only_node_that_it_shares_has_restarted` is expected to fail.
+`a_history_that_was_given_up_stops_although_it_shares_only_one_node_with_the_forced_one` is expected to fail.

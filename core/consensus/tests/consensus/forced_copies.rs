@@ -9,15 +9,13 @@ use crate::cluster::Cluster;
 use crate::process::{Effect, Lane};
 use crate::{LEASE, seconds};
 
+/// The other side needs two witnesses, and so must also hear the forced side's follower.
 #[test]
 fn a_history_of_three_nodes_that_was_given_up_stops_once_it_meets_the_forced_one() {
-    for copied in [&[2][..], &[1, 2]] {
-        let cluster = let_the_sides_meet(force_node_0_beside_copies_of(copied));
-        assert_eq!([0, 3, 1].map(|host| cluster.runs(host)), [true, true, false], "{copied:?}");
-    }
+    let cluster = let_the_sides_meet(force_node_0_beside_copies_of(&[2]));
+    assert_eq!([0, 3, 1].map(|host| cluster.runs(host)), [true, true, false]);
 }
 
-/// The other side then needs two witnesses, and so must also hear the forced side's follower.
 #[test]
 fn a_history_that_was_given_up_stops_although_the_forced_node_has_restarted() {
     let cluster = let_the_sides_meet(restart_node_0(force_node_0_beside_copies_of(&[2])));
@@ -25,13 +23,18 @@ fn a_history_that_was_given_up_stops_although_the_forced_node_has_restarted() {
 }
 
 #[test]
-fn a_history_that_was_given_up_stops_although_the_only_node_that_it_shares_has_restarted() {
-    let cluster = let_the_sides_meet(restart_node_0(force_node_0_beside_copies_of(&[1, 2])));
+fn a_history_that_was_given_up_stops_although_it_shares_only_one_node_with_the_forced_one() {
+    let cluster = let_the_sides_meet(force_node_0_beside_copies_of(&[1, 2]));
     let goes_on = cluster.runs(1) && cluster.runs(2);
     expect_failure("both go on", || assert!(!goes_on, "both go on"));
 }
 
-/// Why one witness is too few in the test above.
+/// The very run of the test above, by an operator who meant a rehearsal.
+#[test]
+fn a_rehearsal_does_not_stop_the_original_although_its_command_has_reached_one_of_that_s_nodes() {
+    let_the_sides_meet(force_node_0_beside_copies_of(&[1, 2])).create_disk(1, "later");
+}
+
 #[test]
 fn a_node_that_has_strayed_into_a_forced_copy_does_not_stop_the_original() {
     let (mut cluster, copies) = cut_off_node_0_and_copies_of(&[1, 2]);
