@@ -14,8 +14,8 @@ A pair of runs shows only that Paddock cannot both be right and go on in each. I
 | [A revert with the memory](bugs/reverted-host-serves-older-data.md) | All: a pause that stops the same clocks looks the same. | |
 | [Two old voters](bugs/two-old-voters-undo-events.md) | All: whatever remembers the entry is silent for a lease, or is a gateway, which could lie. | |
 | [A forced quorum without the current log](bugs/vanished-disk-leaves-no-sign.md) | The entries, also for `upgrade --without`. The writes that followed can be exported. | |
-| [A name reaches another disk](bugs/guest-reconnects-to-another-disk.md) | A named client whose first host is dead, cut off or without its note. The rest, by the attempt 7c691dbd, which was blunter than a cure need be. | |
-| [A second cluster](bugs/unreached-voters-elect-a-replaced-host.md) | Sides that are apart. Six voters also have the attempt 19f038cb. | Two forced sides that have met, if their terms happen to be close, or if there are only three nodes. |
+| [A name reaches another disk](bugs/guest-reconnects-to-another-disk.md) | A named client whose first host is dead, cut off or without its note. The rest, by the attempts 7c691dbd and 40580daf. The review has not seen the second, or the cure for hypervisors. | |
+| [A second cluster](bugs/unreached-voters-elect-a-replaced-host.md) | Sides that are apart. Six voters also have the attempt 19f038cb. Sides that share only one node have [two attempts and an argument](bugs/two-histories-ignore-each-other.md#what-remains), which the review has not seen. | |
 | [An unknown proxy](bugs/unseen-proxy-passes-for-its-guests.md) | All. A listener with an abstract name has since been cured. | |
 | [A replaced VM in a new process](bugs/replaced-guest-migrates-back-in.md) | The five pairs. [A later fix](bugs/replaced-guest-migrates-back-in.md#the-fourth-fix), which the review has not read, cured or attempted the other variants. | A load on vhost-user-blk just after the gateway has restarted. |
 | [Wrong memory](bugs/vhost-migration-loses-reads.md) | The memory, and disks over TCP or through the kernel. A second gateway on the same host has since been cured. | |
@@ -24,8 +24,8 @@ A pair of runs shows only that Paddock cannot both be right and go on in each. I
 | [An orphan after `accept-loss`](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The reader's host has restarted, or a snapshot changes. A reader that still runs, by ca8a06bb. | |
 | [A clone without a bound](bugs/given-up-removal-changes-a-snapshot.md#what-remains) | A write from before the clone was made, once every replica has merged the layers and no log has the old entries. | The other writes, as [explained below](#the-clone-without-a-bound). Those of a later generation are [since cured](bugs/clone-shows-writes-from-after-it-was-made.md). |
 | [A request that takes effect twice](bugs/forgotten-request-takes-effect-twice.md) | All, while the state is bounded. It also has the attempt 3b85d870. | |
-| [A node joins a forced copy](bugs/forced-copy-stops-the-original.md#what-remains) | A node without a quorum: a true restore looks the same. | A copied node that is no voter, before format 3. |
-| Cures that wait for format 3 | | All. Their events would close the way back to 0.2.0, but no other cure was tried. |
+| [A node joins a forced copy](bugs/forced-copy-stops-the-original.md#what-remains) | A node without a quorum: a true restore looks the same. A copied node that runs 0.2.0 has an argument that the review has not seen. | |
+| [Cures that wait for format 3](bugs/cures-wait-for-format-3.md) | Runs in which 0.2.0 takes part, by an argument that the review has not seen. | Runs in which every process has today's program, and the format is held. The argument rules out only cures through the log. |
 | [Three copies on one host](bugs/three-copies-on-one-host.md) | Virtual machines. System containers that be887662 misses, by that attempt. | |
 | [A damaged image](bugs/copies-succeed-with-the-wrong-bytes.md) | All: any bytes are some disk's whole image. | |
 | [A flipped bit](bugs/flipped-bit-reaches-the-guest.md) | All. | |

@@ -455,6 +455,7 @@ These files still tell of an open case, whose test now passes.
 - [A node's start formatted a device that `join` would have refused](start-formats-a-foreign-device.md)
 - [A start gave up a block of the write-ahead log that it could not read](start-gives-up-an-unreadable-block-of-the-log.md)
 - [After two lost drives, status said to start nodes, although none was absent](status-asks-to-start-running-nodes.md)
+- [Used bytes were too low while a replica caught up](used-bytes-of-a-replica-that-is-behind.md)
 - [Status said "three copies", and maintenance was approved, although a write since its gateway's last heartbeat had two](status-is-a-heartbeat-behind.md)
 - [A gateway that stopped cut a large reply short](stop-cuts-a-reply-short.md)
 - [A kill or a clean stop during a rejoin left an intact drive unproven](stop-during-a-rejoin-leaves-a-drive-unproven.md)

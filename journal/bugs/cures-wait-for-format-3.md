@@ -9,7 +9,7 @@ A review of the proofs found that this known issue had neither a proof nor a lis
 | [A block that gave `EIO`](failed-block-gives-older-data.md), or whose write [two drives lost](both-drives-lose-a-write.md), gives older data on another host. | `LogFloors` | `a_block_that_has_failed_gives_no_older_data_on_another_host_before_format_3` |
 | [A disk that was given up vanishes in silence](vanished-disk-leaves-no-sign.md), and its blocks are deleted. | `SetAside` | `a_disk_whose_creation_was_given_up_is_reported_and_kept_before_format_3` |
 | [Two old voters undo what other nodes remember](two-old-voters-undo-events.md), and [later writes lose to the undone ones](writes-lose-to-an-undone-attachment.md). | `SetAside`, and two messages | `old_voters_undo_nothing_that_a_node_remembers_before_format_3` |
-| [A replaced VM returns in a new process](replaced-guest-migrates-back-in.md). | `WatchLosses` | `a_replaced_guest_that_was_saved_is_not_restored_before_format_3` |
+| [A replaced VM returns in a new process](replaced-guest-migrates-back-in.md). | `WatchLosses` | `a_loss_before_format_3_counts_although_it_was_a_token_s_or_its_host_was_readmitted` |
 | [A clone shows later data](given-up-removal-changes-a-snapshot.md) after `force-quorum`. | `WatchLosses` | `a_clone_whose_purge_was_given_up_shows_no_later_data_although_an_earlier_release_lost_its_bound` |
 | [Two runs of fio write one disk](two-runs-of-fio-write-one-disk.md). | A kind of key | `a_second_run_of_fio_does_not_get_the_disk_of_the_first_before_format_3` |
 | [A late removal destroys snapshots that its caller never saw](late-removal-destroys-unseen-snapshots.md), if its node is paused between its check and its proposal. | `StrictCommand` | `a_late_purge_spares_an_unseen_snapshot_before_format_3` |

@@ -24,3 +24,8 @@ None.
 ## Attack
 
 The test fails when `DISKS_STALLED` has its fixed next step again.
+
+## The same advice about voters
+
+An admin without a node's credential was told to start the silent voters, even if all of them ran and awaited `force-quorum`. A review of the journal listed that. The refusal now depends on whether any is silent.
+The test is `an_admin_without_a_node_s_credential_is_not_told_to_start_voters_that_run`.

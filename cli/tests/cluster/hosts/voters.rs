@@ -318,6 +318,27 @@ fn assert_client_stays_out_once_undone(passing: [&str; 2], keeps_notes: bool) {
 }
 
 #[test]
+fn an_admin_without_a_node_s_credential_is_not_told_to_start_voters_that_run() {
+    let mut site = Site::with_nodes(3);
+    for node in ["n1", "n2", "n3"] {
+        site.power_off(node);
+    }
+    for node in ["n2", "n3"] {
+        fs::remove_dir_all(site.path(&format!("{node}/data"))).unwrap();
+    }
+    for node in ["n1", "n2", "n3"] {
+        site.start("node", node);
+    }
+    let admin = format!("credential = 'n1/admin.pem'\nnodes = ['{}']", site.founder);
+    fs::write(site.path("admin.toml"), admin).unwrap();
+
+    until("it is told what they wait for", || {
+        let refusal = site.refusal("", "--config admin.toml status");
+        refusal.contains("may wait for paddock force-quorum") && !refusal.contains("silent")
+    });
+}
+
+#[test]
 fn forcing_a_quorum_is_never_called_safe_and_is_called_unsafe_unless_the_whole_logs_meet_every_majority() {
     let mut site = Site::with_nodes(3);
     for node in ["n1", "n2", "n3"] {
