@@ -1,47 +1,56 @@
 # Which open losses have a proof that holds
 
-*9 January 2027, at bad64f6f, and brought up to date at 6394ed8f by a second review.* A loss or a wrong answer may stay open only after a real attempt has failed, or with a proof: two runs that no surviving process or drive can tell apart.
-An independent review checked each variant of [those known issues](../docs/known-issues.md#lost-data-and-wrong-answers). Its verdicts are model-labelled, and come from reading the arguments and some of the tests and code. Nothing was run.
+*9 January 2027, at 92585a5d.* A loss or a wrong answer may stay open only after a real attempt has failed, or with a proof: two runs that no surviving process or drive can tell apart.
+Three independent reviews have checked the variants of [those known issues](../docs/known-issues.md#lost-data-and-wrong-answers). The last one read the proofs and attempts that are newer than 61990452 against the code, and kept the earlier verdicts on the others.
+The verdicts are model-labelled. Nothing was run, so what each attempt broke is its author's account.
 
 A pair of runs shows only that Paddock cannot both be right and go on in each. It does not show that refusing both is too dear.
 
 ## Verdicts
 
-| Bug | Covered | Neither a proof nor an attempt |
+| Bug | Covered | Neither a proof nor a failed attempt |
 | --- | --- | --- |
-| [Both drives lose a write](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The loss, since no copy is left. The silence after `accept-loss`, by the attempts ae4978eb and ca8a06bb. That command promises not to use a given-up drive that returns. | |
-| [Both go back unnoticed](bugs/both-drives-lose-a-write.md) | A gateway that is dead, cut off or taken over. Three drives after a plain close, by c952937e, and over 48 writes, by 8e4a3e68. | [Since cured](bugs/last-writes-leave-no-trace.md), as are over 48 writes: a token's removal just after a close, and a disk whose room for floors is used up. |
+| [Both drives lose a write](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The loss, since no copy is left. The silence after `accept-loss`, by the attempts ae4978eb and ca8a06bb. That a given-up drive erases the last copy, by 13abb847, which lacked a record of those drives and a way to end the wait. | |
+| [Both go back unnoticed](bugs/both-drives-lose-a-write.md) | A gateway that is dead or cut off, as in a blackout. One that a take-over or a token's removal has fenced, since it could lie. Three drives just after a plain close, by c952937e. | A gateway that is [stopped while it waits](bugs/last-writes-leave-no-trace.md#what-remains). It still has the disk, a quorum and the stamps, and logs only 64. |
 | [A revert with the memory](bugs/reverted-host-serves-older-data.md) | All: a pause that stops the same clocks looks the same. | |
 | [Two old voters](bugs/two-old-voters-undo-events.md) | All: whatever remembers the entry is silent for a lease, or is a gateway, which could lie. | |
 | [A forced quorum without the current log](bugs/vanished-disk-leaves-no-sign.md) | The entries, also for `upgrade --without`. The writes that followed can be exported. | |
-| [A name reaches another disk](bugs/guest-reconnects-to-another-disk.md) | A named client whose first host is dead, cut off or without its note. The rest, by the attempts 7c691dbd and 40580daf. The review has not seen the second, or the cure for hypervisors. | |
-| [A second cluster](bugs/unreached-voters-elect-a-replaced-host.md) | Sides that are apart. Six voters also have the attempt 19f038cb. Sides that share only one node have [two attempts and an argument](bugs/two-histories-ignore-each-other.md#what-remains), which the review has not seen. | |
-| [An unknown proxy](bugs/unseen-proxy-passes-for-its-guests.md) | All. A listener with an abstract name has since been cured. | |
-| [A replaced VM in a new process](bugs/replaced-guest-migrates-back-in.md) | The five pairs. [A later fix](bugs/replaced-guest-migrates-back-in.md#the-fourth-fix), which the review has not read, cured or attempted the other variants. | A load on vhost-user-blk just after the gateway has restarted. |
-| [Wrong memory](bugs/vhost-migration-loses-reads.md) | The memory, and disks over TCP or through the kernel. A second gateway on the same host has since been cured. | |
-| [A delayed write](bugs/unanswered-write-lands-after-a-snapshot.md) | A proxy, or a client that keeps its socket, with the attempt cf3d4ccb. 66548e4a and 7cac4c2a cured three ways past the probe. | |
-| [A rotten orphan](bugs/corrupt-orphan-fails-a-read.md) | The other drive may have acknowledged the write. | The voters have heard that drive since the gateway was fenced. That now has [a pair](bugs/corrupt-orphan-fails-a-read.md#a-drive-that-was-heard-after-the-fence), which this review has not seen. |
+| [A name reaches another disk](bugs/guest-reconnects-to-another-disk.md) | A named client whose first host is dead, cut off or without its note. The rest only by 7c691dbd and 40580daf, which refuse new clients too. Asking a first host that answers was not tried. | |
+| [A second cluster](bugs/unreached-voters-elect-a-replaced-host.md) | Sides that are apart. Six voters also have the attempts 19f038cb and 20f2c497. Sides that [share one node](bugs/two-histories-ignore-each-other.md#what-remains): a rehearsal is the very same run, and c084c98f and 94950dd4 stopped its original. | |
+| [An unknown proxy](bugs/unseen-proxy-passes-for-its-guests.md) | All. It also has the attempt e3bc8b58. | |
+| [A replaced VM in a new process](bugs/replaced-guest-migrates-back-in.md) | The five pairs, and rings that are at zero or where they had stopped. An old source also has the attempt 1d42ef79. Only by attempts: a load after the gateway's restart (4df28d6d), a host without its note (b3694b93), and losses before format 3 (12c4b3e1). | |
+| [Wrong memory](bugs/vhost-migration-loses-reads.md) | The memory, and disks over TCP or through the kernel. | A second gateway on the same host that has another user, PID namespace or `/dev/shm`. |
+| [Cinder's records are reset](bugs/cinder-attaches-a-forgotten-instance-s-volume.md) | Nothing. | Both variants. The first instance's token is still on record, and refusing beside it was not tried. |
+| [A second guest under Proxmox](bugs/proxmox-starts-a-second-guest.md) | Nothing. | The hot-plug: 7c4735d6 cured it, and failed only a script that migrates without the variable which Proxmox sets. Also, by reading, a start beside a mapped volume whose token is not connected. |
+| [A delayed write](bugs/unanswered-write-lands-after-a-snapshot.md) | A proxy, or a client that keeps its socket. It also has the attempt cf3d4ccb. | |
+| [A rotten orphan](bugs/corrupt-orphan-fails-a-read.md) | The other drive may have acknowledged the write. If the voters have heard it since the fence, [the pair](bugs/corrupt-orphan-fails-a-read.md#a-drive-that-was-heard-after-the-fence) holds only by way of a hidden revert. A story plays each run. | |
 | [An orphan after `accept-loss`](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The reader's host has restarted, or a snapshot changes. A reader that still runs, by ca8a06bb. | |
-| [A clone without a bound](bugs/given-up-removal-changes-a-snapshot.md#what-remains) | A write from before the clone was made, once every replica has merged the layers and no log has the old entries. | The other writes, as [explained below](#the-clone-without-a-bound). Those of a later generation are [since cured](bugs/clone-shows-writes-from-after-it-was-made.md). |
+| [A clone without a bound](bugs/given-up-removal-changes-a-snapshot.md#what-remains) | A write of a generation that began before the clone's first layer on record, once every replica has merged the layers and no log has the old entries. | The same write while a replica or a log still [tells the runs apart](#the-clone-without-a-bound). |
 | [A request that takes effect twice](bugs/forgotten-request-takes-effect-twice.md) | All, while the state is bounded. It also has the attempt 3b85d870. | |
-| [A node joins a forced copy](bugs/forced-copy-stops-the-original.md#what-remains) | A node without a quorum: a true restore looks the same. A copied node that runs 0.2.0 has an argument that the review has not seen. | |
-| [Cures that wait for format 3](bugs/cures-wait-for-format-3.md) | Runs in which 0.2.0 takes part, by an argument that the review has not seen. | Runs in which every process has today's program, and the format is held. The argument rules out only cures through the log. |
+| [A node joins a forced copy](bugs/forced-copy-stops-the-original.md#what-remains) | A node without a quorum: a true restore looks the same. A copy that runs 0.2.0, if its heartbeat's position and epoch fit the original's log. | Such a copy whose position and epoch the original never had. |
+| [Cures that wait for format 3](bugs/cures-wait-for-format-3.md) | Runs in which 0.2.0 takes the last step. A restored VM, by 12c4b3e1. | The other runs in which every process has today's program, and the format is held. Every expected failure is such a run. |
 | [Three copies on one host](bugs/three-copies-on-one-host.md) | Virtual machines. System containers that be887662 misses, by that attempt. | |
-| [A damaged image](bugs/copies-succeed-with-the-wrong-bytes.md) | All: any bytes are some disk's whole image. | |
+| [A damaged image](bugs/copies-succeed-with-the-wrong-bytes.md) | All: any bytes are some disk's whole image. Rarer file systems could still be checked like the common ones. | |
 | [A flipped bit](bugs/flipped-bit-reaches-the-guest.md) | All. | |
 
-Most of those attempts cured their case, and were taken out for what they cost a sound cluster. So they show a trade-off, and not that no cure exists.
+## What the attempts show
 
-A first pass, at b3e80173, found gaps in twelve of seventeen entries. It led to several of those attempts, and to cures for two forced sides, a node that is out, `-loadstate`, a restarted gateway's denial and system containers. The review did not read their code.
+Most of them cured their case, and were taken out for what they cost a sound cluster. So they show a trade-off, and not that no cure exists.
+
+Several change one condition so that it refuses everybody in doubt. A narrower cure was in sight for these, and was not built:
+
+- **4df28d6d.** The host could note whether a hypervisor has started a device.
+- **b3694b93.** A process that is younger than its gateway's cannot be the client of an earlier one.
+- **12c4b3e1.** The host that saw the loss could refuse that disk's restores.
+- **13abb847.** The state could say which drives were given up.
 
 ## The clone without a bound
 
-The second review read this pair against the code that coalesces layers and derives bounds. It holds for the records of the layers: a coalesce keeps only the newer layer's `writable_since`, and the snapshot's `sealed` goes with the snapshot.
+The pair holds for the records of the layers: a coalesce keeps only the newer layer's `writable_since`, and the snapshot's `sealed` goes with the snapshot. The same goes for the clone's own first layer, which [bounds later generations](bugs/clone-shows-writes-from-after-it-was-made.md).
 It covers less than the known issue does:
 
-- **A write from after the clone was made** cannot belong to its base in any run. The clone's own record shows that by the stamp, but bounds are derived only from the origin's records. The expected failure writes before it clones, so it does not show this case.
 - **A replica that has yet to merge the layers** has the write under another layer's id in the first run. The pair needs all of them to have merged.
-- **An event log that still has the snapshot's entry** tells the runs apart. The pair needs every log to have dropped it, which it does not say.
+- **An event log that still has the snapshot's entry** tells the runs apart. The pair needs every log to have dropped it.
 
 ## Three other arguments
 
