@@ -120,7 +120,7 @@ Three more cures were built, and 9aedbe29 took them out. Each refuses rightful g
 | The host has no note of an awaited key. | b3694b93 refused every such arrival. | A gateway's restart is only a pause. The rightful guest was cut off, and 0.2.0 wrote no notes, so its upgrade would do that too. |
 | Before format 3, a token is lost, or the host is readmitted. | 12c4b3e1 refused every restore in that format. | A program that follows 0.2.0's manual keeps working. No VM could be restored, with no fault and no command to lift that. |
 
-The rings miss a load if the gateway has restarted since its QEMU started paused. The gateway then gets the same messages as from a QEMU that reconnects with a guest of its own, though the host could have noted which of the two had started a device.
+The rings miss a load if the gateway has restarted since its QEMU started paused. The gateway then gets the same messages as from a QEMU that reconnects with a guest of its own, though the host could have noted which of the two had started a device. That note was not built. 4df28d6d refused both, which cured this case, and stopped the rightful guest at each restart of its gateway.
 They also miss one that leaves every ring at zero or where it had stopped, which is what a reset or a pause shows. No test has that case, nor a destination on a mapped device.
 
 ## The rightful guest

@@ -13,3 +13,8 @@ Two more changed with other fixes:
 ## Migrations to the host of a lost guest
 
 Those now need `--from` too. `a_destination_gets_the_disk_when_its_source_closes_or_is_taken_over_and_can_then_be_taken_over_itself` gives it, and `a_hypervisor_that_receives_a_guest_gets_a_disk_that_one_has_lost_only_on_the_operator_s_word` demands the refusal.
+
+## Expected failures that were cured
+
+`a_replaced_guest_does_not_arrive_under_the_name_of_a_successor_that_was_killed`, `a_replaced_guest_that_was_saved_is_not_restored_before_format_3` and `a_guest_that_may_have_wrong_memory_writes_nothing_at_another_gateway` are now ordinary tests.
+The second no longer readmits the host first. That case is still open, and has moved to `a_loss_before_format_3_counts_although_it_was_a_token_s_or_its_host_was_readmitted`.
