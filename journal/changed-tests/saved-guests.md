@@ -18,3 +18,5 @@ Those now need `--from` too. `a_destination_gets_the_disk_when_its_source_closes
 
 `a_replaced_guest_does_not_arrive_under_the_name_of_a_successor_that_was_killed`, `a_replaced_guest_that_was_saved_is_not_restored_before_format_3` and `a_guest_that_may_have_wrong_memory_writes_nothing_at_another_gateway` are now ordinary tests.
 The second no longer readmits the host first. That case is still open, and has moved to `a_loss_before_format_3_counts_although_it_was_a_token_s_or_its_host_was_readmitted`.
+
+`reserve_addresses` now binds a datagram socket, since a listener would make its test's process look like a proxy. It locks just as before.
