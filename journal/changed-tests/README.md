@@ -91,3 +91,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Blocked interrupts, and formatting](blocked-interrupts.md)
 - [A removal beside a program that fills the file system](removal-beside-a-filling-program.md)
 - [Tests in which a replaced guest's end allowed a migration](saved-guests.md)
+- [The audit's clients disconnect, and its migrations name their source](audit-says-goodbye.md)

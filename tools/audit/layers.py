@@ -90,8 +90,9 @@ def flattening(t):
 
 
 def begin_migration(t, gateway):
+    source = next(name for name in t.gateways() if name != gateway)
     for disk in DISKS:
-        t.run("disk", "migrate", disk, "--to", gateway)
+        t.run("disk", "migrate", disk, "--from", source, "--to", gateway)
     return [Guest(t.record, t[gateway]["socket"], disk, how="destination") for disk in DISKS]
 
 
@@ -201,7 +202,7 @@ def new_guest_at_a_gateway_that_is_behind(t):
         old = Client(t.record, t[first]["socket"], "hot-2")
         require(old.ask("write", 0, 1) == 0, "a write failed")
         if first == "g2":
-            t.run("disk", "migrate", "hot-2", "--to", "g1")
+            t.run("disk", "migrate", "hot-2", "--from", "g2", "--to", "g1")
             time.sleep(0.3)
         with ThreadPoolExecutor(1) as pool:
             with ABSENCES[word](t, ["g1"]):

@@ -109,8 +109,7 @@ class Connection:
         return error, receive(self.link, length) if command == READ and not error else b""
 
     def close(self):
-        """A client with a name keeps its disk unless it says that it is done."""
-        if isinstance(self.where, Tcp):
-            with suppress(OSError):
-                self.link.sendall(GOODBYE)
+        """A client that is no hypervisor keeps its disk unless it says that it is done."""
+        with suppress(OSError):
+            self.link.sendall(GOODBYE)
         self.link.close()

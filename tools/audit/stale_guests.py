@@ -85,11 +85,12 @@ class ContestedDisks(ModelledDisks):
     def migrate(self, disk):
         """Something else may happen to the disk while its migration is open, and the migration may be called off."""
         self.verify(disk)
-        there = self.elsewhere(self.connections[disk])
-        self.losers.add((disk, self.connections[disk].where))
+        here, there = self.connections[disk].where, self.elsewhere(self.connections[disk])
+        self.losers.add((disk, here))
         if (disk, there) in self.losers:
             self.readmit(disk, there)
-        if self.cluster.attempt("disk", "migrate", disk, "--to", self.gateways[there]).returncode == 0:
+        route = ("--from", self.gateways[here], "--to", self.gateways[there])
+        if self.cluster.attempt("disk", "migrate", disk, *route).returncode == 0:
             random.choice((self.change, self.snapshot, self.remove_snapshot, self.grow, self.flatten, self.retry_stale))(disk)
             if random.random() < 0.8:
                 self.write_from_successor(disk, self.leave_writing(disk))
