@@ -1,7 +1,7 @@
 //! Opening the clusters that `runtime/upgrade/tests/data/make.sh` had earlier programs write.
 
-mod format_2;
 mod in_use;
+mod later_formats;
 mod real_drives;
 mod second_attempts;
 

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Has the program of commit d397aac3 write the clusters that the tests upgrade. It needs root, for a loop device.
-# Release 0.2.0 writes the cluster `format-2`. Never replace an archive by one from a later program.
+# Release 0.2.0 writes the cluster `format-2`, and a program of format 3 the cluster `format-3`.
+# Never replace an archive by one from a later program.
 # Usage: make.sh PADDOCK EMPTY_FOLDER [CLUSTERS]
 set -euo pipefail
 paddock=$1 parent=$2 archives=$(realpath "$(dirname "$0")")
@@ -141,9 +142,12 @@ unseen() {
     until "$paddock" disk info vm | grep expired; do sleep 1; done
 }
 
-# One of everything that release 0.2.0 stores. The file `answers` has what its commands then showed.
-format-2() {
-    dev up --nodes 3 --drives 2 --gateways 2 --capacity 64M --grace 17m --hold 9m --detach
+format-2() { found; store_format_2; finish; }
+format-3() { found; lose_entries; store_format_2; store_format_3; finish; }
+found() { dev up --nodes 3 --drives 2 --gateways 2 --capacity 64M --grace 17m --hold 9m --detach; }
+
+# One of everything that release 0.2.0 stores.
+store_format_2() {
     "$paddock" token create --role admin --project shop | "$paddock" join admin --name shop --dir "$dir/shop"
     import base 1280
     "$paddock" disk snapshot base first
@@ -168,7 +172,55 @@ format-2() {
     guest vm/displaced n1 20
     "$paddock" disk take-over vm --yes
     "$paddock" attachment create vm --host g1 --label platform
+}
 
+# A forced quorum gives up a written disk, so that drives are set aside and the gateways have another history.
+lose_entries() {
+    "$paddock" wait
+    for node in n1 n2 n3; do cp "$dir/$node/data/events" "$parent/$node"; done
+    import given-up 16
+    "$paddock" wait
+    dev power-off n1 n2 n3
+    for node in n1 n2 n3; do mv "$parent/$node" "$dir/$node/data/events" && rm "$dir/$node/data/events.new"; done
+    dev start n1 n2 n3
+    until "$paddock" status | grep AWAITING_FORCE_QUORUM; do sleep 1; done
+    "$paddock" force-quorum --yes
+    until "$paddock" status | grep OTHER_HISTORY; do sleep 1; done
+    sleep 5
+    dev kill g1 g2
+    dev start g1 g2
+    until "$paddock" wait --timeout 5s; do "$paddock" accept-loss --yes || true; done
+}
+
+# What else commands and guests can add in format 3. The test has the bytes of the events that need rare faults.
+store_format_3() {
+    "$paddock" --config "$dir/shop/admin.toml" disk create private 4M
+    "$paddock" --config "$dir/shop/admin.toml" disk snapshot private own
+    "$paddock" project trust g1 --project shop
+    fio --name jobs --ioengine nbd --uri "$(uri private)" --rw write --size 64k --buffer_pattern 0x1e
+    "$paddock" credential revoke node stolen --force --yes
+
+    # A removed snapshot leaves a bound for its clone.
+    import origin 16
+    "$paddock" disk snapshot origin first
+    "$paddock" disk clone origin@first bounded
+    io origin 'write -P 31 0 4k'
+    "$paddock" disk snapshot origin second
+    for snapshot in first second; do "$paddock" disk remove origin@$snapshot --yes; done
+
+    for disk in lost purged excused; do "$paddock" disk create $disk 4M; done
+    guest "lost~$("$paddock" attachment create lost --host g1 --json | jq --raw-output .token)" g1 32
+    guest purged/displaced n2 33
+    guest excused/displaced n3 34
+    for disk in lost purged excused; do "$paddock" disk take-over $disk --yes; done
+    "$paddock" disk remove purged --purge --yes
+    "$paddock" gateway readmit n2
+    "$paddock" gateway readmit n3 --force
+    checksums private bounded
+}
+
+# The file `answers` has what the program's commands showed in the end.
+finish() {
     # A later node's event log begins with the whole state, and the others' have the events that led to it.
     dev add --nodes 1
     "$paddock" wait
