@@ -15,7 +15,7 @@ A review of the proofs found that this known issue had neither a proof nor a lis
 | [A late removal destroys snapshots that its caller never saw](late-removal-destroys-unseen-snapshots.md), if its node is paused between its check and its proposal. | `StrictCommand` | `a_late_purge_spares_an_unseen_snapshot_before_format_3` |
 
 Status also names neither [another history](two-histories-ignore-each-other.md) nor [nodes of one host with several addresses](three-copies-on-one-host.md). [A revoked node is believed](revoked-node-lies-to-a-voter-that-is-behind.md) by a process without a lease,
-and [a project's disks are open to every gateway](project-s-disk-is-open-to-every-gateway.md). No test shows those before the rise. A process that runs 0.2.0 has all the other bugs of that release too.
+and [a project's disks are open to every gateway](project-s-disk-is-open-to-every-gateway.md). The known issues name an expected failure for each. A process that runs 0.2.0 has all the other bugs of that release too.
 
 ## Why no cure can come earlier
 

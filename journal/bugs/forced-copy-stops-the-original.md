@@ -31,9 +31,13 @@ A node of a history that was given up stops only once it reaches the other at a 
 
 ## What remains
 
-The heartbeats of a copied node that is no voter still count if that runs 0.2.0. They have no term and no era, so the true node could send the same bytes after a restart. That one must be answered, or it could not rejoin during an upgrade.
+The heartbeats of a copied node that is no voter still count if that runs 0.2.0. They have no term and no era, but only a position and an epoch. If the original's log has that pair, the true node could send the same after a restart, and must be answered, or it could not rejoin during an upgrade.
+A copy whose pair the original never had could be told apart. That was not tried.
 
 A node that has had no quorum for two leases follows a forced cluster whose log continues its own. That is just what it must do after a true restore at new addresses, which it cannot tell from a rehearsal.
+
+An independent test found that the original's gateway stops once a voter has strayed so. A lease waits for the highest position that any voter has named, and the original may never reach that. Without a lease the gateway has no quorum, and stops for the other history.
+Ignoring replies of a later era was not built. In the very same run, that wait is what ends the writes of [a history that was really given up](two-histories-ignore-each-other.md#what-remains). `a_node_that_has_strayed_into_a_forced_copy_with_a_longer_log_stops_no_gateway_of_the_original` is expected to fail.
 
 ## Test
 

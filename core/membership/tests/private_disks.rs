@@ -3,12 +3,16 @@
 mod cluster;
 
 use cluster::{Cluster, GIB, admin_of, vm_on};
+use paddock_known_issue::expect_failure;
 use paddock_membership::*;
 use paddock_types::Peer;
 
 /// d1 is private, and has the snapshots `monday` and `tuesday`.
 fn with_private_disk() -> (Cluster, GatewayProcess) {
-    let mut cluster = Cluster::new(3, 3);
+    with_private_disk_in(Cluster::new(3, 3))
+}
+
+fn with_private_disk_in(mut cluster: Cluster) -> (Cluster, GatewayProcess) {
     let mut command = Command::create_disk("d1", GIB);
     command.default_to_project("shop");
     let from =
@@ -102,4 +106,12 @@ fn a_gateway_that_is_distrusted_and_evicted_loses_the_snapshots_that_it_had_open
     cluster.command(Command::Evict { host: by.gateway, force: true }).unwrap();
 
     assert_eq!(cluster.reads_of(by), [false; 3]);
+}
+
+#[test]
+fn a_gateway_cannot_read_a_project_s_disk_from_before_format_3() {
+    let settings = Settings { format: Format::FIRST, ..Settings::default() };
+    let (cluster, host) = with_private_disk_in(Cluster::founded_with(settings, 3, 3));
+    let reads = cluster.reads_of(host);
+    expect_failure("it is open", || assert_eq!(reads, [false; 3], "it is open"));
 }

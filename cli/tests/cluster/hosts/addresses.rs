@@ -6,6 +6,7 @@ use std::process::Command;
 
 use paddock_admin_types::Node;
 use paddock_known_issue::expect_failure;
+use paddock_membership::Format;
 
 use super::{Site, enter_a_network, free_address, join_gateway, node_arguments};
 use crate::rig::{PADDOCK, succeed, until};
@@ -134,9 +135,20 @@ fn as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_and_an_uptime_
     });
 }
 
+#[test]
+fn as_root_status_names_nodes_of_one_host_with_several_addresses_before_format_3() {
+    enter_a_network_of_three_addresses();
+    let site =
+        grow_to_three_zones(Site::refound(Site::founded_at(address(1), |_| ()), Format::FIRST), [0; 3]);
+    expect_failure("unnoticed", || assert!(has_host_that_spans_zones(&site), "unnoticed"));
+}
+
 fn three_zones_on_one_host(added_uptimes: [u32; 3]) -> Site {
     enter_a_network_of_three_addresses();
-    let mut site = Site::founded_at(address(1), |_| ());
+    grow_to_three_zones(Site::founded_at(address(1), |_| ()), added_uptimes)
+}
+
+fn grow_to_three_zones(mut site: Site, added_uptimes: [u32; 3]) -> Site {
     site.launch_in_boot("n1", "n1", added_uptimes[0]);
     let token = site.run("token create");
     for (name, host) in [("n2", 2), ("n3", 3)] {

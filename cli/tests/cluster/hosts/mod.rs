@@ -68,7 +68,10 @@ impl Site {
 
     /// As if by another release.
     fn founded_in(format: Format) -> Self {
-        let site = Self::founded();
+        Self::refound(Self::founded(), format)
+    }
+
+    fn refound(site: Self, format: Format) -> Self {
         let file = site.path("n1/node.toml");
         let config = Config { hold_format: Some(format), ..Config::load(&file).unwrap() };
         let node = config.node.as_ref().unwrap();

@@ -9,6 +9,7 @@ use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Exception, Status, VoterState};
 use paddock_consensus::{HeardNote, HeartbeatNote};
 use paddock_daemon::Config;
+use paddock_known_issue::expect_failure;
 use paddock_types::NodeId;
 use rustix::process::{Signal, kill_process};
 
@@ -261,23 +262,50 @@ fn old_event_logs_beside_current_stores_lose_no_disk_without_the_operator() {
 
 #[test]
 fn a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has_given_its_disk_s_name() {
-    assert_client_stays_out_once_undone(["disk rename vm former", "disk rename next vm"], true);
+    assert_client_stays_out_once_undone(SWAP, Notes::Kept);
 }
 
 #[test]
 fn a_restarted_gateway_keeps_a_client_from_a_removed_disk_that_a_forced_quorum_has_brought_back() {
-    assert_client_stays_out_once_undone(["disk remove vm --yes", "disk create vm 4M"], true);
+    assert_client_stays_out_once_undone(["disk remove vm --yes", "disk create vm 4M"], Notes::Kept);
 }
 
 #[test]
 fn a_guest_reaches_no_other_disk_after_a_forced_quorum_although_its_host_has_lost_its_notes() {
-    assert_client_stays_out_once_undone(["disk rename vm former", "disk rename next vm"], false);
+    assert_client_stays_out_once_undone(SWAP, Notes::Lost);
 }
 
-fn assert_client_stays_out_once_undone(passing: [&str; 2], keeps_notes: bool) {
+#[test]
+fn a_program_reaches_no_other_disk_after_a_forced_quorum_although_its_host_has_lost_its_notes() {
+    expect_failure("has reached", || assert_client_stays_out_once_undone(SWAP, Notes::LostOfAProgram));
+}
+
+#[test]
+fn a_guest_reaches_no_other_disk_after_a_forced_quorum_although_its_host_has_lost_only_its_last_note() {
+    expect_failure("has reached", || assert_client_stays_out_once_undone(SWAP, Notes::LastLost));
+}
+
+#[test]
+fn a_guest_whose_notes_are_lost_reaches_no_other_disk_although_that_was_opened_since_the_forced_quorum() {
+    expect_failure("has reached", || assert_client_stays_out_once_undone(SWAP, Notes::LostBeforeAnOpen));
+}
+
+const SWAP: [&str; 2] = ["disk rename vm former", "disk rename next vm"];
+
+/// What becomes of the host's notes of the client.
+#[derive(Clone, Copy, PartialEq)]
+enum Notes {
+    Kept,
+    Lost,
+    LostOfAProgram,
+    LastLost,
+    LostBeforeAnOpen,
+}
+
+fn assert_client_stays_out_once_undone(passing: [&str; 2], notes: Notes) {
     const NODES: [&str; 3] = ["n1", "n2", "n3"];
     let site = Site::founded();
-    if !keeps_notes {
+    if !matches!(notes, Notes::Kept | Notes::LostOfAProgram) {
         let mut config = Config::load(&site.path("n1/node.toml")).unwrap();
         config.nbd.hypervisors = Some(vec![env!("CARGO_CRATE_NAME").to_owned()]);
         config.save(&site.path("n1/node.toml")).unwrap();
@@ -293,6 +321,13 @@ fn assert_client_stays_out_once_undone(passing: [&str; 2], keeps_notes: bool) {
     }
     // A synced save opens this first, and so never ends.
     crate::rig::succeed(std::process::Command::new("mkfifo").arg(site.path("n1/admissions-n1.new")));
+    let latest_notes = site.path("n1/admissions-n1.latest");
+    let mut earlier_notes = Vec::new();
+    if notes == Notes::LastLost {
+        drop(site.client("n1", "former"));
+        until("that is noted", || latest_notes.exists());
+        earlier_notes = fs::read(&latest_notes).unwrap();
+    }
     let mut lost = site.client("n1", "vm");
     lost.write(0, b"monday").unwrap();
     for node in NODES {
@@ -301,19 +336,23 @@ fn assert_client_stays_out_once_undone(passing: [&str; 2], keeps_notes: bool) {
     for (log, backup) in logs.iter().zip(backups) {
         restore_log(log, &backup);
     }
-    if !keeps_notes {
-        fs::remove_file(site.path("n1/admissions-n1.latest")).unwrap();
+    if notes != Notes::Kept {
+        fs::write(latest_notes, earlier_notes).unwrap();
     }
     for node in NODES {
         site.start("node", node);
     }
     site.until_voters_wait(3);
     site.run("force-quorum --yes");
+    if notes == Notes::LostBeforeAnOpen {
+        drop(site.client("n1", "vm/another"));
+        until("the disk is free", || site.run("attachment list vm --json").trim() == "[]");
+    }
 
     let again = paddock_load::Client::open(&site.uri("n1", "vm"), crate::rig::WAIT_TIMEOUT);
 
     let refusal = again.err().expect("the client has reached another disk").to_string();
-    let reason = if keeps_notes { "has had another disk" } else { "may have had another disk" };
+    let reason = if notes == Notes::Kept { "has had another disk" } else { "may have had another disk" };
     assert!(refusal.contains(reason), "{refusal}");
 }
 

@@ -49,6 +49,24 @@ fn a_node_that_has_strayed_into_a_forced_copy_does_not_stop_the_original() {
     cluster.create_disk(1, "later");
 }
 
+#[test]
+fn a_node_that_has_strayed_into_a_forced_copy_with_a_longer_log_stops_no_gateway_of_the_original() {
+    let mut cluster = force_node_0_beside_copies_of(&[1, 2]);
+    let gateway = cluster.add_gateway();
+    cluster.cut_off(&[1, 2, gateway]);
+    cluster.start([gateway]);
+    (0..30).for_each(|disk| cluster.create_disk(0, &format!("rehearsal-{disk}")));
+    cluster.run_for(LEASE * 2);
+    assert!(cluster.process(gateway).lease > cluster.now);
+
+    cluster.cuts.retain(|&(from, to)| from != 0 && to != 0);
+    cluster.run_for(LEASE * 3);
+
+    assert!(cluster.runs(1) && cluster.runs(2));
+    let serves = cluster.runs(gateway) && cluster.process(gateway).lease > cluster.now;
+    expect_failure("it has no lease", || assert!(serves, "it has no lease"));
+}
+
 fn cut_off_node_0_and_copies_of(copied: &[usize]) -> (Cluster, Vec<usize>) {
     let mut cluster = Cluster::of(3, 3);
     cluster.run_for(seconds(1));

@@ -24,7 +24,10 @@ pub(super) struct Scene {
 
 impl Scene {
     pub(super) fn before_revocation() -> Self {
-        let mut cluster = Cluster::of(4, 3);
+        Self::in_cluster(Cluster::of(4, 3))
+    }
+
+    pub(super) fn in_cluster(mut cluster: Cluster) -> Self {
         cluster.run_for(seconds(1));
         let voters = cluster.voters();
         let (behind, liar) = (voters[1], cluster.all().find(|host| !voters.contains(host)).unwrap());
