@@ -13,4 +13,4 @@
 | `a_history_that_was_given_up_stops_once_it_meets_its_missing_nodes_in_the_forced_one` | It is now the second round of `a_history_that_was_given_up_stops_and_is_named_once_it_meets_its_nodes_in_the_forced_one`, with the same assertion. |
 | `a_history_of_three_nodes_that_was_given_up_stops_once_it_meets_the_forced_one`, `one_of_two_forced_histories_stops_although_their_terms_are_close` | Both were expected failures, and now demand that just the right side stops. |
 | `a_loaded_cluster_rolls_to_the_next_format_with_no_error_and_uses_it_only_when_all_have`, `not_even_a_node_can_have_an_event_ordered_that_is_of_a_later_format_than_the_cluster_s` | They began in a made-up format without snapshots, which is gone. They now begin in that of 0.2.0, and try an event of format 3. Load, faults and limits are unchanged. |
-| `all_that_was_stored_in_format_2_opens_whole` | It demanded that nothing had been repaired even after its own import. On a busy machine it once counted 122 bytes, too few for a block, probably a comparison after a hint. It now demands that after a scrub before its first write, and still scrubs at its end. |
+| `all_that_was_stored_in_format_2_opens_whole` | It demanded at its end that no byte had been counted as a repair, and failed in about one run of five with some 124 bytes. The counter includes comparisons, and those bytes came with the read of the disk that had been taken over. It now demands zero after a scrub before any guest, and less than a block at its end. |

@@ -3,7 +3,7 @@
 use std::{fs, iter};
 
 use paddock_membership::{Command, Entry, Event, Floor, Format, Proposal, ProposalId, State};
-use paddock_types::{DiskId, Epoch, Generation, HistoryMark, NodeId, Peer, SlotId, Stamp};
+use paddock_types::{BLOCK_BYTES, DiskId, Epoch, Generation, HistoryMark, NodeId, Peer, SlotId, Stamp};
 use serde_json::Value;
 
 use super::{ARCHIVES, assert_unchanged, checksum, reserve_addresses, shell, unpack};
@@ -44,6 +44,9 @@ fn assert_opens_whole(archive: &str) {
         let now = rig.json(&question);
         assert!(includes(&now, &then), "`{question}` showed {then}, and now shows {now}");
     }
+    // The counter includes mere comparisons, which a guest can set off. So this comes before any.
+    rig.run("scrub");
+    assert_eq!(rig.total(&rig.nodes(), REPAIRED_BYTES), 0);
     assert_unchanged(&dir);
     let read = |export: &str, pattern_and_range: &str| {
         shell(&dir, &format!("qemu-io -f raw -c 'read -P {pattern_and_range}' '{}'", rig.uri(export)));
@@ -52,9 +55,6 @@ fn assert_opens_whole(archive: &str) {
     read(&format!("vm~{}", rig.json::<Value>("attachment list vm")[0]["token"].as_str().unwrap()), "20 0 4k");
     let of_project = shell(&dir, "$PADDOCK --config shop/admin.toml disk list");
     assert!(of_project.contains("wide") && !of_project.contains("base"), "{of_project}");
-    // A write that a busy replica misses is repaired too, so this comes before any.
-    rig.run("scrub");
-    assert_eq!(rig.total(&rig.nodes(), REPAIRED_BYTES), 0);
 
     rig.run("trash restore removed");
     shell(&dir, "$PADDOCK disk import first.full restored && $PADDOCK disk apply second.diff restored");
@@ -63,6 +63,7 @@ fn assert_opens_whole(archive: &str) {
         assert_eq!(checksum(&dir, disk), checksum(&dir, "base@second"));
     }
     rig.run("scrub");
+    assert!(rig.total(&rig.nodes(), REPAIRED_BYTES) < BLOCK_BYTES as u64, "a block was repaired");
 
     // A node whose state differed from the others' would now stop.
     rig.run("credential revoke node former --force --yes");
