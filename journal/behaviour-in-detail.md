@@ -6,7 +6,7 @@ The design's cases are in [the rules in detail](rules-in-detail.md).
 
 ## [Operating](../docs/operating.md)
 
-- A disk's used bytes are `unknown` while some slot has no replica that has caught up and answers.
+- A disk's used bytes are `unknown` while some slot has no replica that answers and has caught up.
 - A broken link shows only once the nodes are reserved, which is why such a refusal of `maintenance begin` needs `maintenance end`.
 - A resumed `maintenance roll` asks before it repeats a node's command, since that may have queued a reboot already.
 - Stand-ins give their space back once the wave has caught up. Lost copies are made before other moves.

@@ -7,7 +7,7 @@ All ran on one busy machine, with release builds without LTO.
 | The whole audit | 7a540b45 | 140 of 142 passed. One failure was [the check's](changed-tests/replicas-of-a-stall.md). In `power_cuts_and_a_bad_drive_of_six`, seed 1050004604, a guest was refused for good after an `accept-loss`. That fits the known issue, and was not traced. |
 | The outside check of the promises | 9631b21f | None of 201,593 reads was wrong. V3 and V17 broke, as known. The check had to be changed to readmit with `--force`, and to readmit before a migration. |
 | The same with losses of power | 9631b21f | None of 96,844 reads was wrong. `mix_with_old_drives` broke V6, V7 and V23 after an `accept-loss`, as before. A snapshot that it awaited did not exist then, which was not traced. |
-| Seeds 91090000 to 91092999 | e263fe95 | One failed: 91090852, a write that waits for space. It is not traced, so the new rule for full replicas may be its cause. |
+| Seeds 91090000 to 91092999 | e263fe95 | One failed: 91090852, a write that waits for space. It was [traced and fixed](bugs/write-waits-for-a-fill-that-does-not-fit.md) later. |
 | The rolling upgrade from 81fcd6f6 | 103ca3ae | It passed. |
 | `cargo xtask platforms` | a tree that changed during the run | One of Tempest's cases failed on Cinder's own locked database, and the test of Kubernetes did not end in time. The node plugin's test failed in that run, and passed alone, also at e263fe95. |
 

@@ -551,3 +551,10 @@ Of the seeds from 4,000,000, none gave a wrong answer, and two failed.
 
 - 4010782 is the long discard again, so [that check is now mended](changed-tests/long-discard-in-a-full-cluster.md).
 - In 4016170 a gateway sent two proposals to a voter that was paused, and a snapshot's guest waited for the second. The first one's repeat doubled the timeout. Its success reset the timeout, but not the timer, so the second waited 300 ms instead of 150. The timer now follows the timeout.
+
+## Two of 20,000 seeds at 61990452
+
+| Seed | What its trace shows | Verdict |
+| --- | --- | --- |
+| 94016164 | A write waits beside a full holder, and a drive whose fill keeps starting again. The format never rose, and one node was dead from the first second. So that drive could not say that its fill is stuck. | The [cost of that fix](bugs/write-waits-for-a-fill-that-does-not-fit.md#cost) before format 3. It is now a known issue with a story. |
+| 94015428 | Both drives that acknowledged a clone's write are wiped, after a flattening on another host. After `accept-loss`, the writer's gateway gives `EIO` for that block. | The write is really lost, so no promise is broken. The gateway [keeps its floors](bugs/floors-end-with-the-wrong-commands.md#cost) in that case: `a_flattened_clone_s_lost_write_gives_an_error_on_its_host_until_it_is_overwritten`. The check expects older data. We left it so, since an excuse would also hide floors that outlive other accepted losses. |

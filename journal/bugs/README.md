@@ -102,6 +102,10 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [In a full cluster, writes waited for a zone that was just as full](write-waits-for-a-full-absent-replica.md)
+- [`node remove` ended the gateway of the node's own guests](removal-strands-a-node-s-guests.md)
+- [A disk's used bytes were too low during a catch-up](used-bytes-are-too-low.md)
+- [Four commands said something untrue](four-commands-say-something-untrue.md)
 - [A slot kept two copies while its third drive was full](full-drive-leaves-two-copies.md)
 - [`roll` and `wait` went on beside a gateway that was cut off from a zone](roll-relies-on-a-cut-off-gateway.md)
 - [An empty store did not warn of a full file system](empty-store-gives-no-warning.md)

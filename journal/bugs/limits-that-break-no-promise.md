@@ -6,6 +6,8 @@ A review of the documents and the journal listed these as suspected bugs. We jud
 
 **A lost block holds up flattenings, fills, snapshots and removals.** Each of those would give up a drive or a version that may be the block's last good copy. The promises forbid that, and say that such a removal needs `--force`. They set no time for these jobs. Status names the block, and overwriting it ends the wait.
 
+**A drive that cannot read a page of stamps does not get its seat back while a block of that page is lost.** That drive may have the block's only good copy, so this is the same wait. Replacing the drive also ends it.
+
 **A damaged copy beside an absent replica holds up new snapshots.** The only good copy of an acknowledged write is then on the absent node. A snapshot must have that write, and must never change. Requests go on at once only with one failure, and this takes two.
 
 **A blank device is read for hours.** A device that holds anything must be refused untouched, and only reading all of it shows that. It is then filled with no operator, and its slots get other copies after the grace period.
@@ -26,7 +28,9 @@ A review of the documents and the journal listed these as suspected bugs. We jud
 
 **`paddock audit` fails if no running node has some entries.** It prints the rest, and no node gives another log. The entries show again when a node that has them runs. An outage may cost time.
 
-**A cluster that is starved of processor time is reported as having no quorum.** Status promises to answer in about three seconds, and `NO_QUORUM` says that half the voters or more do not answer. Both are true then.
+**A cluster that is starved of processor time is reported as having no quorum.** Status must answer in about three seconds. It says so if by then it has found no leader, or could not fetch the latest events, and it names the silent voters. No process can tell a starved voter from a paused one. The runbook now names that cause.
+
+**A node that starts slowly is reported gone.** The report names the rejoin of the process that has ended. The new process serves nothing before it has rejoined, so no running member is dropped. Nothing moves within the grace period.
 
 ## Costs
 

@@ -53,6 +53,35 @@ The single kill does not fit that as well, and we do not know whether its cores 
 We had guessed again at the bulk class, by way of a usual rate that is learned too low. Nothing was throttled, and the stall came without that class too. So we found no rule to mend, and changed nothing.
 The first test's whole command, run once on a later commit, chose 13,694 operations a second. Its limps stalled guests for 9 and 10 ms, its kills for 74 and 86 ms, and its two dead drives for 4.9 s.
 
+### A model with nodes of limited speed
+
+Those runs left open whether a limp costs more than a death. So the simulator now has nodes that handle 2 MiB a second each, for guests and resyncs together. Eight guests' requests fall due at a fixed rate, and five nodes answer about 1,300 a second.
+One node is down for 6 s. These are the longest stalls until 6 s after its return, when the further failure begins.
+
+| Requests a second | Before the wave | While the node is down | No further failure | A limp | A death |
+| --- | --- | --- | --- | --- | --- |
+| 700 | 55 ms | 55 ms | 55 ms | 62 ms | 55 ms |
+| 900 | 62 ms | 84 ms | 84 ms | 120 ms | 172 ms |
+| 1,100 | 87 ms | 1.6 s | 3.0 s | 3.4 s | 3.5 s |
+| 1,300 | 296 ms | 3.2 s | 5.1 s | 5.5 s | 5.6 s |
+
+A limp costs what a death does. The backlog begins before any catch-up, once the load is more than four nodes can carry, and with no further failure it grows no faster during the catch-up.
+`guests_that_five_nodes_carry_do_not_fall_behind_in_a_wave` is expected to fail, and `at_half_of_their_peak_five_nodes_carry_a_wave_beside_a_host_that_limps` passes.
+
+### Again on quiet machines
+
+These runs are of 61990452 without link-time optimisation, with 64 disks, on 32 cores that ran nothing else. The last row is of another such machine.
+
+| Operations a second | Each disk | Runs | Longest stalls |
+| --- | --- | --- | --- |
+| 14,458, which the first test's command chose | 64 MiB | 1 | 12 and 14 ms beside a limp, 58 and 96 ms beside a death, and 5.8 s after two dead drives |
+| 35,882 | 16 MiB | 1 | 40 ms when calm, and 86 ms beside a limp during the catch-up |
+| 35,882 | 64 MiB | 3 | 0.8 to 1.8 s when calm, and 0.4 to 1.0 s in a plain wave |
+
+In the last row the guests fell behind with no fault at all, so that rate is the cluster's limit. Its plain waves took a minute, and we stopped each run after 185 s, in the wave with a death. So its limp was not measured.
+
+On a machine with a load average of 50, at 9,392 operations a second, a calm trial stalled for 6 s and a limp for 90 s. We did not keep those answers' times. In another run there, two dead drives gave a stall of 25 s, and a longest answer of 1.8 s.
+
 ## Two drives: one replica was left
 
 The trial wipes two nodes of one slot, and starts neither until both are dead. Their common slots then have one copy, and must wait until a second is filled. With 1 GiB of disks that took 1.3 s, the nodes' start included. The first test had 4 GiB.
@@ -63,3 +92,5 @@ The trial wipes two nodes of one slot, and starts neither until both are dead. T
 
 Among 30 nodes in five zones, we dropped all packets to or from one node 30 times, for 1 to 14 s. It was the leader, another voter and a plain node in turn. Twelve guests each made up to 100 requests a second.
 No request took over 44 ms, during a cut or after it, and `paddock wait` ended within 3 s of each healing. The first test's load is not known. Its machine was busy, so a backlog is likely, but that is not shown.
+
+At 61990452 we made six more such cuts of 12 s among 30 nodes, under 2,000 checked operations a second, on a machine with a load average of about 50. No stall was over 45 ms, and `paddock wait` ended within 1.8 s of each healing.

@@ -34,7 +34,7 @@ The first form of the fix still failed the write, in two ways. A levelling had o
 And if X had lost its seat, it was not awaited during its fill unless it had ample space. Now its first fill is awaited.
 
 An independent test of that fix found that X stayed full in the gateway's eyes after it had taken 80 MiB more. A granted write shows no room, since a full drive takes overwrites.
-But a reservation that another replica refuses does, and now counts: `a_write_waits_for_a_rebooting_replica_that_was_once_full_and_has_had_room_since`.
+We took a reservation that another replica refuses for proof of room, which [was wrong](write-waits-for-a-full-absent-replica.md). The next rule covers that case too: `a_write_waits_for_a_rebooting_replica_that_was_once_full_and_has_had_room_since`.
 
 Another test found that X still counted as full if F filled only during X's reboot. So a drive that is low on space now says if it has over 8 MiB left, with `DoneWithSomeRoom`:
 `a_write_waits_for_a_replica_that_was_once_full_although_the_other_fills_only_during_its_reboot`.

@@ -19,6 +19,7 @@ A plain refusal would have needed no new reply. But beside a stand-in the incomi
 ## Cost
 
 Until the cluster has format 3, drives do not send that reply, so such a write waits until its drive refuses it or has space.
+`a_write_does_not_wait_for_a_fill_that_does_not_fit_before_format_3` is expected to fail.
 
 ## Test
 

@@ -445,6 +445,7 @@ fn a_project_s_disk_cannot_be_opened_at_a_gateway_that_it_was_never_given_to() {
     rig::until("the gateway has heard", || open("copy").is_err());
     assert_is_closed("copy");
     guest.write(0, b"a running guest keeps its disk").unwrap();
+    assert!(succeed(&mut shop.command("disk take-over web --yes")).contains("that its project trusts"));
 }
 
 #[test]

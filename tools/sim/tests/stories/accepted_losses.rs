@@ -477,3 +477,28 @@ fn a_drive_that_has_lost_a_write_still_waits_for_the_other_copy_in_a_slot_that_a
     cluster.lose(verification);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
+
+/// The gateway keeps the write's floor, since it cannot tell that a loss was accepted after the flattening.
+#[test]
+fn a_flattened_clone_s_lost_write_gives_an_error_on_its_host_until_it_is_overwritten() {
+    let (mut cluster, _, origin) = monday(seven_nodes());
+    take_snapshot(&mut cluster, origin, "clean");
+    let block = cluster.clone_disk(origin, "clean", "copy");
+    let guest = cluster.open(cluster.gateway(1), block);
+    let [behind, wiped @ ..] = cluster.replicas(block);
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    cluster.close(guest);
+    cluster.command(Command::Flatten { disk: block.disk });
+    cluster.wait_until(|cluster| cluster.state().base(cluster.disk(block).top).is_none());
+    replace_drives(&mut cluster, &wiped);
+    cluster.start(behind);
+    cluster.accept_loss();
+
+    cluster.allow_errors(block);
+    let guest = cluster.take_over(cluster.gateway(1), block);
+    let read = cluster.begin_read(guest, block);
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+    cluster.write(guest, block, "wednesday");
+    assert_eq!(cluster.read(guest, block), "wednesday");
+}

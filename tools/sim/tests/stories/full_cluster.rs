@@ -754,7 +754,16 @@ fn a_write_gets_no_error_while_one_replica_is_full_and_another_that_has_space_re
 
 #[test]
 fn a_write_waits_for_a_rebooting_replica_that_was_once_full_and_has_had_room_since() {
-    let (mut cluster, guest, block) = monday(Sim::new());
+    reboot_a_replica_that_was_once_full(Sim::new());
+}
+
+#[test]
+fn a_write_waits_for_a_rebooting_replica_that_was_once_full_before_format_3() {
+    expect_failure("stalls(write)", || reboot_a_replica_that_was_once_full(Sim::new().before_format_3()));
+}
+
+fn reboot_a_replica_that_was_once_full(sim: Sim) {
+    let (mut cluster, guest, block) = monday(sim);
     let [full, rebooting, third] = cluster.replicas(block);
     for (node, bytes) in [(full, SMALL_BYTES), (rebooting, 2 * SMALL_BYTES)] {
         cluster.set_capacity(node, bytes);
@@ -895,7 +904,16 @@ fn a_write_beside_a_full_replica_ends_although_a_drive_whose_fill_does_not_fit_h
 /// The write needs no reservation, since two drives had ample space.
 #[test]
 fn a_write_that_was_sent_ends_although_a_drive_whose_fill_does_not_fit_has_stored_it() {
-    let mut cluster = Sim::new().nodes(3).start();
+    write_beside_a_fill_that_does_not_fit(Sim::new());
+}
+
+#[test]
+fn a_write_does_not_wait_for_a_fill_that_does_not_fit_before_format_3() {
+    expect_failure("the write waits", || write_beside_a_fill_that_does_not_fit(Sim::new().before_format_3()));
+}
+
+fn write_beside_a_fill_that_does_not_fit(sim: Sim) {
+    let mut cluster = sim.nodes(3).start();
     let block = cluster.create_disk_of("web-1", 9 * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), block);
     let [full, replaced, _] = cluster.replicas(block);
