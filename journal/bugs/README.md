@@ -6,6 +6,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open
 
+- [A gateway that never returns keeps the cluster degraded (open)](gone-writer-keeps-the-cluster-degraded.md)
 - [Clones in the trash keep their origin from a snapshot](clones-in-the-trash-block-snapshots.md)
 - [A removed snapshot keeps its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
 - [Clients are refused or fail with nothing lost (open)](needless-refusals-of-clients.md)
@@ -22,6 +23,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open in part
 
+- [`node remove` ended the gateway of the node's own guests](removal-strands-a-node-s-guests.md)
 - [After a stall, a guest's backlog grows for as long as a neighbour is in use](backlog-never-drains.md)
 - [One hypervisor could hang the gateway of all its host's guests](hypervisor-hangs-its-gateway.md)
 - [Cinder left a host its token when it had two attachments](cinder-leaves-a-shared-token.md)
@@ -103,7 +105,6 @@ These files still tell of an open case, whose test now passes.
 ## Fixed
 
 - [In a full cluster, writes waited for a zone that was just as full](write-waits-for-a-full-absent-replica.md)
-- [`node remove` ended the gateway of the node's own guests](removal-strands-a-node-s-guests.md)
 - [A disk's used bytes were too low during a catch-up](used-bytes-are-too-low.md)
 - [Four commands said something untrue](four-commands-say-something-untrue.md)
 - [A slot kept two copies while its third drive was full](full-drive-leaves-two-copies.md)

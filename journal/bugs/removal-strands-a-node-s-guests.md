@@ -15,8 +15,13 @@ We also weighed letting the node run until its last client had gone. But `--wait
 
 ## Cost
 
-A script must move a node's VMs first. A node that has just died with VMs is refused until it is reported gone. A VM that is started on a node after its removal was ordered still loses its gateway, as the guide says.
+A script must move a node's VMs first. A node that has just died with VMs is refused until it is reported gone. `--preview` does not show the refusal.
 
 ## Test
 
 `a_node_is_not_removed_while_its_gateway_serves_a_guest`
+
+## What remains
+
+An independent test of the fix started a VM on the node after the command, and that VM hung as before. The node's gateway would have to refuse new clients, tokens and migrations, or the node would have to stay. Neither was tried.
+`a_node_that_is_being_removed_does_not_exit_under_a_guest_that_it_has_admitted_since` is expected to fail.

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use paddock_health::{Health, reason_not_to_stop};
+use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
@@ -308,6 +309,16 @@ fn write_of_a_gone_gateway() -> CutOff {
     story.write();
     story.cluster.stop(gateway, Ending::Kill);
     story
+}
+
+#[test]
+fn a_cluster_settles_although_a_gateway_that_wrote_after_it_was_reported_gone_never_returns() {
+    let mut story = write_of_a_gone_gateway();
+
+    story.cluster.run_for(minutes(5));
+
+    let is_settled = story.is_settled();
+    expect_failure("still degraded", || assert!(is_settled, "it is still degraded"));
 }
 
 #[test]

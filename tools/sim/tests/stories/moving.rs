@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Cluster, Ending, Sim, Traffic};
 
@@ -186,4 +187,20 @@ fn the_last_running_holder_of_a_stalled_slot_is_not_moved() {
     let read = cluster.begin_read(guest, block);
     assert!(!cluster.stalls(read));
     assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
+#[test]
+fn a_node_that_is_being_removed_does_not_exit_under_a_guest_that_it_has_admitted_since() {
+    let mut cluster = seven_nodes().start();
+    let block = cluster.create_disk("web-1");
+    let [leaving, ..] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    set_intent(&mut cluster, leaving, Intent::Remove);
+    let guest = cluster.open(leaving, block);
+    cluster.write(guest, block, "monday");
+
+    cluster.release(resyncs);
+
+    let has_left = cluster.comes_within(minutes(1), |it| it.member(leaving).state == MemberState::Out);
+    expect_failure("stranded", || assert!(!has_left, "the guest is stranded"));
 }
