@@ -1,6 +1,6 @@
 # Which open losses have a proof that holds
 
-*9 January 2027, at 92585a5d.* A loss or a wrong answer may stay open only after a real attempt has failed, or with a proof: two runs that no surviving process or drive can tell apart.
+*9 January 2027, at 4ea856d1.* A loss or a wrong answer may stay open only after a real attempt has failed, or with a proof: two runs that no surviving process or drive can tell apart.
 Three independent reviews have checked the variants of [those known issues](../docs/known-issues.md#lost-data-and-wrong-answers). The last one read the proofs and attempts that are newer than 61990452 against the code, and kept the earlier verdicts on the others.
 The verdicts are model-labelled. Nothing was run, so what each attempt broke is its author's account.
 
@@ -18,7 +18,7 @@ A pair of runs shows only that Paddock cannot both be right and go on in each. I
 | [A name reaches another disk](bugs/guest-reconnects-to-another-disk.md) | A named client whose first host is dead, cut off or without its note. The rest only by 7c691dbd and 40580daf, which refuse new clients too. Asking a first host that answers was not tried. | |
 | [A second cluster](bugs/unreached-voters-elect-a-replaced-host.md) | Sides that are apart. Six voters also have the attempts 19f038cb and 20f2c497. Sides that [share one node](bugs/two-histories-ignore-each-other.md#what-remains): a rehearsal is the very same run, and c084c98f and 94950dd4 stopped its original. | |
 | [An unknown proxy](bugs/unseen-proxy-passes-for-its-guests.md) | All. It also has the attempt e3bc8b58. | |
-| [A replaced VM in a new process](bugs/replaced-guest-migrates-back-in.md) | The five pairs, and rings that are at zero or where they had stopped. An old source also has the attempt 1d42ef79. Only by attempts: a load after the gateway's restart (4df28d6d), a host without its note (b3694b93), and losses before format 3 (12c4b3e1). | |
+| [A replaced VM in a new process](bugs/replaced-guest-migrates-back-in.md) | The five pairs, and rings that are at zero or where they had stopped. An old source also has the attempt 1d42ef79. Only by attempts: a load after the gateway's restart (4df28d6d), a host without its note (b3694b93), and losses before format 3 (12c4b3e1). | At a host without its note, a process that is younger than the gateway's. It cannot be an earlier gateway's client, so the attempt says nothing of it. |
 | [Wrong memory](bugs/vhost-migration-loses-reads.md) | The memory, and disks over TCP or through the kernel. | A second gateway on the same host that has another user, PID namespace or `/dev/shm`. |
 | [Cinder's records are reset](bugs/cinder-attaches-a-forgotten-instance-s-volume.md) | Nothing. | Both variants. The first instance's token is still on record, and refusing beside it was not tried. |
 | [A second guest under Proxmox](bugs/proxmox-starts-a-second-guest.md) | Nothing. | The hot-plug: 7c4735d6 cured it, and failed only a script that migrates without the variable which Proxmox sets. Also, by reading, a start beside a mapped volume whose token is not connected. |
@@ -27,7 +27,7 @@ A pair of runs shows only that Paddock cannot both be right and go on in each. I
 | [An orphan after `accept-loss`](bugs/both-drives-lose-a-write.md#both-drives-are-wiped) | The reader's host has restarted, or a snapshot changes. A reader that still runs, by ca8a06bb. | |
 | [A clone without a bound](bugs/given-up-removal-changes-a-snapshot.md#what-remains) | A write of a generation that began before the clone's first layer on record, once every replica has merged the layers and no log has the old entries. | The same write while a replica or a log still [tells the runs apart](#the-clone-without-a-bound). |
 | [A request that takes effect twice](bugs/forgotten-request-takes-effect-twice.md) | All, while the state is bounded. It also has the attempt 3b85d870. | |
-| [A node joins a forced copy](bugs/forced-copy-stops-the-original.md#what-remains) | A node without a quorum: a true restore looks the same. A copy that runs 0.2.0, if its heartbeat's position and epoch fit the original's log. | Such a copy whose position and epoch the original never had. |
+| [A node joins a forced copy](bugs/forced-copy-stops-the-original.md#what-remains) | A node without a quorum: a true restore looks the same, and must stop the old side's gateways. A copy that runs 0.2.0, if its heartbeat's position and epoch fit the original's log. | Such a copy whose position and epoch the original never had. |
 | [Cures that wait for format 3](bugs/cures-wait-for-format-3.md) | Runs in which 0.2.0 takes the last step. A restored VM, by 12c4b3e1. | The other runs in which every process has today's program, and the format is held. Every expected failure is such a run. |
 | [Three copies on one host](bugs/three-copies-on-one-host.md) | Virtual machines. System containers that be887662 misses, by that attempt. | |
 | [A damaged image](bugs/copies-succeed-with-the-wrong-bytes.md) | All: any bytes are some disk's whole image. Rarer file systems could still be checked like the common ones. | |
@@ -40,7 +40,6 @@ Most of them cured their case, and were taken out for what they cost a sound clu
 Several change one condition so that it refuses everybody in doubt. A narrower cure was in sight for these, and was not built:
 
 - **4df28d6d.** The host could note whether a hypervisor has started a device.
-- **b3694b93.** A process that is younger than its gateway's cannot be the client of an earlier one.
 - **12c4b3e1.** The host that saw the loss could refuse that disk's restores.
 - **13abb847.** The state could say which drives were given up.
 
