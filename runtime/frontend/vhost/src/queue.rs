@@ -24,8 +24,6 @@ pub(crate) struct Queue {
     pub(crate) is_logged: bool,
     /// The ring's index when the hypervisor last stopped the queue.
     stopped_at: Option<u16>,
-    /// How many requests the guest had queued at the connection's first start. Until it adds one, it may be paused.
-    queued_at_start: Option<u16>,
     /// Set at a start, until the guest has been judged.
     pub(crate) jump: Option<Jump>,
 }
@@ -52,7 +50,6 @@ impl Queue {
         if self.kick.replace(kick).is_none() {
             // A ring that is stopped before it has run must still know its index.
             self.ring.start(memory)?;
-            self.queued_at_start = Some(self.queued(memory)?).filter(|_| self.stopped_at.is_none());
             let index = self.ring.stop();
             if index != 0 && Some(index) != self.stopped_at {
                 self.jump =
@@ -60,10 +57,6 @@ impl Queue {
             }
         }
         Ok(())
-    }
-
-    fn queued(&self, memory: &Memory) -> Result<u16, QueueError> {
-        Ok(self.ring.queue.avail_idx(memory.as_ref(), std::sync::atomic::Ordering::Acquire)?.0)
     }
 
     pub(crate) fn is_started(&self) -> bool {
@@ -74,11 +67,6 @@ impl Queue {
     pub(crate) fn run_all(queues: &mut [Self], memory: &Memory, log: &DirtyLog) -> Result<(), QueueError> {
         for index in 0..queues.len() {
             if queues[index].is_started() && !queues[index].ring.queue.ready() {
-                // QEMU would save a paused guest with an index from before any answer.
-                if log.is_enabled() && queues[index].queued_at_start == Some(queues[index].queued(memory)?) {
-                    continue;
-                }
-                queues[index].queued_at_start = None;
                 start_ring(queues, index, memory, log)?;
             }
         }
