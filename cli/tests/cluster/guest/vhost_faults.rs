@@ -418,10 +418,7 @@ fn a_guest_whose_migration_is_cancelled_after_its_gateway_was_killed_is_served_a
 #[test]
 fn a_paused_guest_is_migrated_although_its_gateway_has_restarted_and_answered_a_request() {
     let rig = cluster();
-    let mut source = Vm::start(&rig, "g1", &DISKS[..1], "");
-    source.reader.keeps_reading();
-    rig.kill(&["g1"]).unwrap();
-    until("the guest waits for a read", || source.reader.reads() == source.reader.reads());
+    let mut source = waiting_for_its_gateway(&rig);
     source.reader.tell("stop");
     rig.start(&["g1"]).unwrap();
     rig.await_service().unwrap();
@@ -439,6 +436,69 @@ fn a_paused_guest_is_migrated_although_its_gateway_has_restarted_and_answered_a_
     });
     source.reader.tell("cont");
     source.reader.keeps_reading();
+}
+
+#[test]
+fn a_guest_that_is_saved_while_its_gateway_restarts_is_restored() {
+    let rig = cluster();
+    let mut source = waiting_for_its_gateway(&rig);
+    source.reader.tell("stop");
+    source.reader.monitor.ask("migrate-set-parameters", &json!({ "max-bandwidth": 64 << 10 }));
+    source.reader.monitor.ask("migrate", &json!({ "uri": "exec:cat > saved" }));
+    until("the save is under way", || source.reader.tell("query-migrate")["status"] == "active");
+    rig.start(&["g1"]).unwrap();
+    rig.await_service().unwrap();
+    until("the read is answered", || {
+        rig.metric("g1", r#"paddock_gateway_request_seconds_count{kind="read"}"#) > 0
+    });
+    source.reader.monitor.ask("migrate-set-parameters", &json!({ "max-bandwidth": 1 << 30 }));
+    until("the guest is saved", || source.reader.tell("query-migrate")["status"] == "completed");
+    drop(source);
+    until("the disk is free", || !rig.admin().disk("vm").unwrap().in_use);
+
+    let mut restored = Vm::start(&rig, "g1", &DISKS[..1], "-S -incoming defer");
+    expect_failure("did not answer", || {
+        restored.reader.monitor.ask("migrate-incoming", &json!({ "uri": "exec:cat saved" }));
+        until("the guest is loaded", || restored.reader.tell("query-status")["status"] == "paused");
+    });
+}
+
+/// The gateway sees the same as of a guest that is being saved.
+#[test]
+fn a_guest_whose_migration_began_while_its_gateway_was_away_is_served_during_the_copy() {
+    let rig = cluster();
+    let mut source = waiting_for_its_gateway(&rig);
+    rig.run("disk migrate vm --to g2");
+    let _destination = Vm::start(&rig, "g2", &DISKS[..1], "-S -incoming unix:migration");
+    source.reader.begin_migration();
+
+    rig.start(&["g1"]).unwrap();
+
+    source.reader.keeps_reading();
+}
+
+fn waiting_for_its_gateway(rig: &Rig) -> Vm {
+    let mut vm = Vm::start(rig, "g1", &DISKS[..1], "");
+    vm.reader.keeps_reading();
+    rig.kill(&["g1"]).unwrap();
+    until("the guest waits for a read", || vm.reader.reads() == vm.reader.reads());
+    vm
+}
+
+#[test]
+fn a_migrating_guest_is_served_soon_after_its_gateway_s_restart() {
+    let rig = cluster();
+    let (mut source, _destination) = begin_migration(&rig, &DISKS[..1]);
+    source.reader.keeps_reading();
+    rig.stop(&["g1"]).unwrap();
+    rig.start(&["g1"]).unwrap();
+    rig.await_service().unwrap();
+
+    // QEMU tries to reconnect every second.
+    thread::sleep(Duration::from_secs(3));
+
+    let reads = rig.metric("g1", r#"paddock_gateway_request_seconds_count{kind="read"}"#);
+    expect_failure("still waits", || assert!(reads > 0, "the guest still waits"));
 }
 
 #[test]
