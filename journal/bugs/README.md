@@ -7,6 +7,9 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 ## Open
 
 - [A gateway that never returns keeps the cluster degraded (open)](gone-writer-keeps-the-cluster-degraded.md)
+- [A VM that is saved while its gateway restarts cannot be loaded](vm-saved-over-a-restart-cannot-be-loaded.md)
+- [A gateway's restart stalls a migrating guest's disk for a pass over its memory](keeper-stalls-a-disk-for-a-pass.md)
+- [`disk recover` overlooks a snapshot's older data](recovery-overlooks-a-snapshot.md)
 - [Clones in the trash keep their origin from a snapshot](clones-in-the-trash-block-snapshots.md)
 - [A removed snapshot keeps its space after a roll-back to it](removed-snapshot-keeps-its-space-after-a-roll-back.md)
 - [Clients are refused or fail with nothing lost (open)](needless-refusals-of-clients.md)
@@ -107,6 +110,8 @@ These files still tell of an open case, whose test now passes.
 - [In a full cluster, writes waited for a zone that was just as full](write-waits-for-a-full-absent-replica.md)
 - [A disk's used bytes were too low during a catch-up](used-bytes-are-too-low.md)
 - [Four commands said something untrue](four-commands-say-something-untrue.md)
+- [`disk recover` nearly stood still while its disk's client kept reconnecting](recovery-starves-beside-reconnections.md)
+- [A request for a heartbeat kept its place in a drive's lane for good](heartbeat-request-keeps-its-lane.md)
 - [A slot kept two copies while its third drive was full](full-drive-leaves-two-copies.md)
 - [`roll` and `wait` went on beside a gateway that was cut off from a zone](roll-relies-on-a-cut-off-gateway.md)
 - [An empty store did not warn of a full file system](empty-store-gives-no-warning.md)

@@ -34,7 +34,7 @@ A plain close asks for the heartbeats, and does not wait for them. The trial c95
 ## Cost
 
 While two drives of a slot are down, a disk with over 64 remembered writes to that slot is not snapshotted, migrated or released. Nor is one with fewer, once it has 224 floors. A guest that has just migrated waits with all its writes.
-A quiet gateway remembers writes for long, so those need not be recent. A token's removal takes one more commit, and two seconds more under a running client. A close after writes wakes the voters, within the nodes' allowance of early heartbeats.
+A token's removal takes one more commit, and two seconds more under a running client. A close after writes wakes the voters, within the nodes' allowance of early heartbeats.
 
 ## What remains
 
@@ -55,3 +55,9 @@ These stories failed without the fix:
 
 So did *cluster* `a_token_s_removal_lets_its_gateway_finish_a_close_beside_two_silent_replicas`, which shows the fence and not the older data.
 `one_silent_drive_holds_up_no_close_or_snapshot_although_another_has_restarted_since_many_writes` guards the other side.
+
+## Attack
+
+An independent test of this fix found a regression. A gateway forgot its writes only as it made new ones, so those of an idle disk froze its VM at a migration, however old they were.
+A lease after its last write, a gateway now asks those drives to answer after their next heartbeats. That costs one request for each drive and pause, and each write stores one more time.
+`the_old_writes_of_a_quiet_gateway_hold_up_no_close_or_snapshot_while_two_of_their_nodes_are_down` failed without it.
