@@ -38,6 +38,8 @@ struct UnheardWrites {
     /// The floors to log.
     newest: Vec<Floor>,
     are_too_many: bool,
+    /// A gateway that stops cannot go on waiting, and so logs all that there is room for.
+    is_stopping: bool,
 }
 
 impl LastWrites {
@@ -49,6 +51,9 @@ impl LastWrites {
         }
         if self.unheard.as_ref().is_some_and(|it| !cx.floors.has_unheard_before(&cx.view, disk, it.round)) {
             *self = Self::default();
+        }
+        if let Some(unheard) = self.unheard.as_mut().filter(|it| it.is_stopping != cx.is_stopping) {
+            *unheard = UnheardWrites::of(cx, disk);
         }
         if self.unheard.is_none() && self.await_heartbeats(cx, tracker, disk).is_pending() {
             return Poll::Pending;
@@ -98,14 +103,15 @@ impl LastWrites {
 
 impl UnheardWrites {
     fn of(cx: &mut Context, disk: &Disk) -> Self {
-        let mut newest = cx.floors.newest_unheard(&cx.view, disk, MAX_FLOORS_AT_ONCE + 1);
+        let most = if cx.is_stopping { MAX_FLOORS } else { MAX_FLOORS_AT_ONCE };
+        let mut newest = cx.floors.newest_unheard(&cx.view, disk, most + 1);
         let (count, end) = (newest.len(), disk.size.div_ceil(BLOCK_BYTES as u64));
-        newest.truncate(MAX_FLOORS_AT_ONCE);
+        newest.truncate(most);
         newest.retain(|floor| floor.blocks.end <= end && !is_logged(cx, disk, floor));
         let room = MAX_FLOORS.saturating_sub(cx.view.logged_floors(disk.top).count());
-        let are_too_many = count > MAX_FLOORS_AT_ONCE || newest.len() > room;
+        let are_too_many = count > most || newest.len() > room;
         newest.truncate(room);
-        Self { round: cx.floors.next_round(), newest, are_too_many }
+        Self { round: cx.floors.next_round(), newest, are_too_many, is_stopping: cx.is_stopping }
     }
 }
 

@@ -1,5 +1,7 @@
 //! A gateway that has seen a write acknowledged returns nothing older, whatever the drives have lost (floor rule).
 
+use std::time::Duration;
+
 use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event, Floor, MemberState, Removal};
@@ -599,15 +601,45 @@ fn black_out_just_after(parting: Parting) {
 
 #[test]
 fn every_lost_write_gives_an_error_elsewhere_although_its_gateway_is_stopped_while_it_awaits_both_drives() {
-    let (mut cluster, guest, [block, _], losers) = stall_after_many_writes();
+    let (mut cluster, guest, block) = end_the_wait(0, stop);
+    assert_fails(&mut cluster, guest, block);
+}
+
+#[test]
+fn every_lost_write_gives_an_error_although_its_gateway_is_stopped_with_no_room_for_floors() {
+    let (mut cluster, guest, block) = end_the_wait(200, stop);
+    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
+}
+
+/// A token's removal fences its gateway in the same way.
+#[test]
+fn every_lost_write_gives_an_error_although_its_gateway_is_fenced_while_it_awaits_both_drives() {
+    let (mut cluster, guest, block) = end_the_wait(0, |cluster, _, block| {
+        cluster.command(Command::TakeOver { disk: block.disk });
+        cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+    });
+    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
+}
+
+fn stop(cluster: &mut Cluster, guest: Guest, _: Block) {
     cluster.prepare_to_stop(guest.gateway);
-    close_without_waiting(&mut cluster, guest, block);
+    cluster.run_for(Duration::from_secs(1));
     cluster.stop(guest.gateway, Ending::Goodbye);
+}
+
+/// A disk with so many floors is closed beside a stalled slot, and its gateway's wait comes to an `end`. Returns a guest
+/// on another host, and the block of the oldest write that was lost.
+fn end_the_wait(floors: u64, end: fn(&mut Cluster, Guest, Block)) -> (Cluster, Guest, Block) {
+    let (mut cluster, guest, [block, sound], losers) = stall_after_many_writes();
+    use_up_floors(&mut cluster, guest, sound, floors);
+    cluster.run_for(cluster.lease() * 2);
+    close_without_waiting(&mut cluster, guest, block);
+    end(&mut cluster, guest, block);
     go_back(&mut cluster, losers);
 
     let guest = cluster.take_over(cluster.gateway(2), block);
     assert_fails(&mut cluster, guest, block.plus(99));
-    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
+    (cluster, guest, block)
 }
 
 #[test]
@@ -634,4 +666,16 @@ fn the_old_writes_of_a_quiet_gateway_hold_up_no_close_or_snapshot_while_two_of_t
         parting(&mut cluster, guest, block);
         assert_eq!(cluster.state().logged_floors(cluster.disk(block).top).count(), 0);
     }
+}
+
+#[test]
+fn no_older_data_is_read_if_whole_copies_are_accepted_after_the_gateway_has_lost_power_too() {
+    let mut scene = Scene::with_a_lost_message();
+    scene.black_out_everything();
+    let Scene { mut cluster, guest, block, .. } = scene;
+    cluster.command(Command::TrustWholeCopies(true));
+    assert!(cluster.comes_within(minutes(30), |it| !it.state().is_stalled(it.slot_id(block))));
+
+    let word = cluster.read(guest, block);
+    expect_failure("the read is stale", || assert_eq!(word, "tuesday", "the read is stale"));
 }
