@@ -66,6 +66,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
 - [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
 - [Floors were dropped by the voters, failed sound blocks, and held up a close](floors-at-their-limits.md)
+- [`disk recover` nearly stood still while its disk's client kept reconnecting](recovery-starves-beside-reconnections.md)
 - [A disk's last writes left no trace if they were many, or its token was removed at once](last-writes-leave-no-trace.md)
 - [A clone showed its origin's writes from after the clone was made](clone-shows-writes-from-after-it-was-made.md)
 - [After three short stalls, status could miss a disk's lost block](stalls-crowd-out-the-floors-for-status.md)

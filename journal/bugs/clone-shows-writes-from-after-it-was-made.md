@@ -20,7 +20,8 @@ None, until a forced quorum has cost the origin data. Each read then walks the c
 ## What remains
 
 A stamp names a generation, and not a time. A later write in a generation that was under way when the clone was made has the very stamp of an earlier one, so the proof covers it.
-A coalesce of the clone's first layer moves the bound to the next layer's beginning, in the same way as for the origin.
+A coalesce of the clone's first layer moves the bound to the next layer's beginning, in the same way as for the origin. No test shows that.
+A replica that has yet to merge the layers, or a log that still has the snapshot's entry, could tell the proof's runs apart. Nothing was tried for those.
 
 ## Test
 

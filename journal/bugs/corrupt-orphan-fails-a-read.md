@@ -63,7 +63,7 @@ An independent review (model-labelled, by reading) has checked the proof, and it
 
 ## A drive that was heard after the fence
 
-Such a heartbeat rules the second run out only if B's process has run throughout. Nobody else has checked this pair yet:
+Such a heartbeat rules the second run out only if B's process has run throughout. An independent review (model-labelled, by reading) has checked this pair, and it holds:
 
 1. Only A stores a write, and its gateway dies. B's host is paused for a moment. The disk is taken over, and the voters hear B. That sector of A goes bad, and B loses power.
 2. A and B acknowledge the write, and its gateway dies. B's host is [reverted unnoticed](reverted-host-serves-older-data.md) by that moment, before its next heartbeat. The rest is as in the first run.

@@ -38,8 +38,11 @@ A token's removal takes one more commit, and two seconds more under a running cl
 
 ## What remains
 
-A gateway that is stopped or fenced while it waits leaves only the floors that it has logged. It is then the dead gateway of [the proof](both-drives-lose-a-write.md#what-was-tried), or the one that was taken over.
-To refuse the removal would break the promise that a token can be removed under a running client, and a host must be able to shut down.
+A gateway that is fenced while it waits leaves only the floors that it has logged, [like any that is taken over](both-drives-lose-a-write.md#a-trace-before-each-parting).
+To refuse the removal would break the promise that a token can be removed under a running client.
+
+A gateway that is stopped logs as many as fit into 224, after a review pointed out that it could: `every_lost_write_gives_an_error_elsewhere_although_its_gateway_is_stopped_while_it_awaits_both_drives`.
+The rest have neither a proof nor an attempt. They would take the room that all disks share, for good.
 
 Three drives can still go back before the heartbeats that a close has asked for have arrived. A script that has used up the nodes' allowance makes that longer.
 

@@ -1,4 +1,4 @@
-# `disk recover` nearly stood still while its disk's client kept reconnecting
+# `disk recover` nearly stood still while its disk's client kept reconnecting (open in part)
 
 ## How it showed
 
@@ -11,6 +11,11 @@ A new generation fails the running steps, and each failed step paused the recove
 ## Fix
 
 The pause ends with the generation of the step that failed. That costs nothing.
+
+## What remains
+
+The case that showed the bug still fails, with a debug build on a busy machine, where its control took 2.4 s. We guessed that a detachment loses the recovery's progress.
+But a story that closed and opened the disk twelve times did not show that. So the cause of the rest is unknown, and no test shows it.
 
 ## Test
 

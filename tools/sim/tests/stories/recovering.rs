@@ -221,23 +221,3 @@ fn a_recovery_takes_a_snapshot_s_data_for_a_block_that_has_rotted_everywhere() {
     let outcome = recover(&mut cluster, block);
     expect_failure("left: 1", || assert_eq!(outcome, ONE_RESTORED));
 }
-
-#[test]
-fn a_recovery_goes_on_while_its_disk_is_closed_and_opened_again_and_again() {
-    let mut cluster = Sim::new().start();
-    let block = cluster.create_disk_of("web-1", 20 << 30);
-    let mut guest = cluster.open(cluster.gateway(1), block);
-    let began = cluster.age();
-    recover(&mut cluster, block);
-    let usual = cluster.age() - began;
-
-    cluster.command(Command::Recover { disk: block.disk });
-    for _ in 0..12 {
-        cluster.run_for(usual / 4);
-        cluster.close(guest);
-        cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
-        guest = cluster.open(guest.gateway, block);
-    }
-    let pending = cluster.disk(block).history.pending_recovery();
-    expect_failure("has not ended", || assert_eq!(pending, None, "it has not ended"));
-}
