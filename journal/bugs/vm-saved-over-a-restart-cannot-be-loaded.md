@@ -10,7 +10,7 @@ QEMU starts a paused VM's queues when it reconnects, and never stops them. So it
 
 ## What was tried
 
-In TRIAL, a ring that was first started while QEMU logged pages did not run until the guest had queued another request. The saved guest was then restored.
+In the trial f9f9cdb5, a ring that was first started while QEMU logged pages did not run until the guest had queued another request. The saved guest was then restored.
 
 The gateway gets the same messages and the same rings from a paused guest as from a running one that waits for its request. So the trial let one restart stall a running guest for its whole migration, and we removed it.
 
