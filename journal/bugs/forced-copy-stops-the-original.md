@@ -39,6 +39,8 @@ A node that has had no quorum for two leases follows a forced cluster whose log 
 An independent test found that the original's gateway stops once a voter has strayed so. A lease waits for the highest position that any voter has named, and the original may never reach that. Without a lease the gateway has no quorum, and stops for the other history.
 Ignoring replies of a later era was not built. In the very same run, that wait is what ends the writes of [a history that was really given up](two-histories-ignore-each-other.md#what-remains). `a_node_that_has_strayed_into_a_forced_copy_with_a_longer_log_stops_no_gateway_of_the_original` is expected to fail.
 
+The same test stopped the whole original with one copy, to which a cut-off voter gave its quorum. That is the very run in which a history of three nodes was given up, and must stop. `a_rehearsal_with_one_copy_does_not_stop_the_original_although_a_true_node_gives_it_its_quorum` is expected to fail.
+
 ## Test
 
 `a_forced_copy_neither_stops_nor_stalls_the_original_while_each_of_its_nodes_reboots` and `a_forced_copy_does_not_disturb_an_original_that_holds_its_format_back`, on real processes.

@@ -290,6 +290,33 @@ fn a_guest_whose_notes_are_lost_reaches_no_other_disk_although_that_was_opened_s
     expect_failure("has reached", || assert_client_stays_out_once_undone(SWAP, Notes::LostBeforeAnOpen));
 }
 
+#[test]
+fn a_guest_that_is_older_than_its_gateway_gets_a_further_disk_after_a_forced_quorum() {
+    let mut site = Site::grow(founded_with_this_test_as_a_hypervisor(), 3);
+    site.run("disk create further 4M");
+    for node in ["n1", "n2", "n3"] {
+        site.power_off(node);
+    }
+    site.start("node", "n1");
+    site.start("node", "n2");
+    site.until_voters_wait(2);
+    site.run("force-quorum --yes");
+    site.start("node", "n3");
+
+    let further = paddock_load::Client::open(&site.uri("n1", "further"), crate::rig::WAIT_TIMEOUT);
+
+    let refusal = further.err().map(|it| it.to_string());
+    expect_failure("may have had another disk", || assert_eq!(refusal, None));
+}
+
+fn founded_with_this_test_as_a_hypervisor() -> Site {
+    let site = Site::founded();
+    let mut config = Config::load(&site.path("n1/node.toml")).unwrap();
+    config.nbd.hypervisors = Some(vec![env!("CARGO_CRATE_NAME").to_owned()]);
+    config.save(&site.path("n1/node.toml")).unwrap();
+    site
+}
+
 const SWAP: [&str; 2] = ["disk rename vm former", "disk rename next vm"];
 
 /// What becomes of the host's notes of the client.
@@ -304,12 +331,10 @@ enum Notes {
 
 fn assert_client_stays_out_once_undone(passing: [&str; 2], notes: Notes) {
     const NODES: [&str; 3] = ["n1", "n2", "n3"];
-    let site = Site::founded();
-    if !matches!(notes, Notes::Kept | Notes::LostOfAProgram) {
-        let mut config = Config::load(&site.path("n1/node.toml")).unwrap();
-        config.nbd.hypervisors = Some(vec![env!("CARGO_CRATE_NAME").to_owned()]);
-        config.save(&site.path("n1/node.toml")).unwrap();
-    }
+    let site = match notes {
+        Notes::Kept | Notes::LostOfAProgram => Site::founded(),
+        _ => founded_with_this_test_as_a_hypervisor(),
+    };
     let mut site = Site::grow(site, 3);
     for command in ["disk create vm 4M", "disk create next 4M", "wait --timeout 120s"] {
         site.run(command);

@@ -67,6 +67,13 @@ fn a_node_that_has_strayed_into_a_forced_copy_with_a_longer_log_stops_no_gateway
     expect_failure("it has no lease", || assert!(serves, "it has no lease"));
 }
 
+/// The very run of this file's first test, by an operator who meant a rehearsal.
+#[test]
+fn a_rehearsal_with_one_copy_does_not_stop_the_original_although_a_true_node_gives_it_its_quorum() {
+    let goes_on = let_the_sides_meet(force_node_0_beside_copies_of(&[2])).runs(1);
+    expect_failure("it has stopped", || assert!(goes_on, "it has stopped"));
+}
+
 fn cut_off_node_0_and_copies_of(copied: &[usize]) -> (Cluster, Vec<usize>) {
     let mut cluster = Cluster::of(3, 3);
     cluster.run_for(seconds(1));
