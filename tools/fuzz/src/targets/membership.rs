@@ -205,7 +205,17 @@ fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut
             reached.insert("a gateway changes its disk");
         } else {
             // Any gateway may probe a disk's owner, which changes only the count of probes.
-            assert_eq!(*old, Disk { probes: old.probes, ..new.clone() }, "a gateway changed another's disk");
+            let mut allowed = Disk { probes: new.probes, ..old.clone() };
+            // A group's snapshot falls due on all its disks once the attacker has made its own one clean.
+            if let Some(mut member) = old.history.group {
+                member.is_due |= before.disks().zip(after.disks()).any(|(was, is)| {
+                    was.history.group == Some(member)
+                        && (was.unclean && !is.unclean)
+                        && is.history.group.is_some_and(|it| it.is_due)
+                });
+                allowed.history.group = Some(member);
+            }
+            assert_eq!(allowed, *new, "a gateway changed another's disk");
         }
         for snapshot in &old.history.snapshots {
             let kept = new.history.snapshot(snapshot.id).map(|kept| (&kept.name, kept.size, kept.sealed));
