@@ -10,14 +10,14 @@ An independent test of the operator's tools followed the guides for an expired c
 
 ## Fix
 
-Both now keep what their options leave out of the limit that the cluster lists for that admin's name, and say so. `issue` goes by the file that it replaces, if there is one.
+Without `--project` or `--read-only`, both keep the limit that the cluster lists for that admin's name, and say so. `issue` goes by the file that it replaces, if there is one.
 A refusal in `credential replace` would come too late, since the tenant has the token by then.
 
-An independent test of the first version found that each `issue` left its own passing credential in `credential list`, since it had asked for that list. It now gets the limit with the serials, which records nobody and needs no quorum.
+An independent test found that `issue` then leaves its own passing credential in `credential list`. 0c0734f3 cured that with a new parameter, which nodes of 0.2.0 refuse. Beside those, a tenant's new key had no limit again. So that commit was undone, and the lesser bug stays open.
 
 ## Cost
 
-An admin whose limit is to go needs a new name. If no node that answers has seen the admin, `issue` knows no limit unless it replaces the old file, so the runbook says to give it again. The API takes its request as it stands.
+An admin whose limit is to go needs a new name. `issue` for an admin takes 3 s more without a quorum. It then knows no limit unless it replaces the old file, so the runbook says to give it again. The API takes its request as it stands.
 
 ## Test
 

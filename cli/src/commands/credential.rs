@@ -131,28 +131,25 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    /// An admin keeps what the options leave out of its `earlier` limit, so that a new key gives it no more power.
-    fn within(self, earlier: Scope) -> Scope {
+    /// Without either option an admin keeps its `earlier` limit, so that a new key gives a tenant no more power.
+    fn or_else(self, earlier: impl FnOnce() -> Outcome<Scope>) -> Outcome<Scope> {
         let given = Scope { read_only: self.read_only, project: self.project };
-        let scope = Scope {
-            read_only: given.read_only || earlier.read_only,
-            project: given.project.clone().or(earlier.project),
-        };
-        if scope != given {
-            remark!("this admin keeps its limit: {scope}; to lift that, choose another name");
+        if given.is_limited() {
+            return Ok(given);
         }
-        scope
+        let earlier = earlier()?;
+        if earlier.is_limited() {
+            remark!("this admin keeps its limit: {earlier}; for one without a limit, choose another name");
+        }
+        Ok(earlier)
     }
-}
-
-fn limit_of(credential: Option<ListedCredential>) -> Scope {
-    credential.map(|it| Scope { read_only: it.read_only, project: it.project }).unwrap_or_default()
 }
 
 /// The limit of the subject's latest credential that the cluster has seen.
 fn listed_limit(client: &Client, role: Role, name: Option<&str>) -> Outcome<Scope> {
     let (Role::Admin, Some(name)) = (role, name) else { return Ok(Scope::default()) };
-    Ok(limit_of(client.credentials()?.into_iter().find(|it| Role::from(it.role) == role && it.name == name)))
+    let listed = client.credentials()?.into_iter().find(|it| Role::from(it.role) == role && it.name == name);
+    Ok(listed.map(|it| Scope { read_only: it.read_only, project: it.project }).unwrap_or_default())
 }
 
 #[derive(clap::Args)]
@@ -194,7 +191,7 @@ impl TokenCommand {
             Self::Create { role, name, expires, limits } => {
                 let client = context.client()?;
                 let Scope { read_only, project } =
-                    limits.within(listed_limit(&client, role, name.as_deref())?);
+                    limits.or_else(|| listed_limit(&client, role, name.as_deref()))?;
                 let lasts_seconds = expires.as_secs().try_into().unwrap_or(u32::MAX);
                 let token = client.create_token(&NewToken {
                     role: role.into(),
@@ -297,12 +294,15 @@ impl Command {
             }
             Self::Issue { role, name, file, authority, force, limits } => {
                 let authority = Authority::load(&authority).map_err(failed("credential"))?;
-                let known = known_serials(context, &authority, &role.subject(&name));
-                let scope = limits.within(match Credential::load(&file) {
-                    Ok(old) if role == Role::Admin => old.identity().scope.clone(),
-                    _ => limit_of(known.as_ref().and_then(|known| known.latest.clone())),
-                });
-                let known = known.as_ref();
+                let client = client_of(context, &authority);
+                let known = client.as_ref().and_then(|client| client.serials_for(&role.subject(&name)));
+                let scope = limits.or_else(|| match (Credential::load(&file), &client) {
+                    (Ok(old), _) if role == Role::Admin => Ok(old.identity().scope.clone()),
+                    (_, Some(client)) if role == Role::Admin && known.is_some() && has_quorum(client) => {
+                        listed_limit(client, role, Some(&name))
+                    }
+                    _ => Ok(Scope::default()),
+                })?;
                 let basis = known.map_or(Ok(0), |known| basis_from(known, force))?;
                 // A slow clock must not make the new credential look older than the subject's others.
                 let serial = Serial::now().max(Serial(known.map_or(0, |it| it.highest.saturating_add(1))));
@@ -373,7 +373,7 @@ fn check_reachable(address: SocketAddr, nodes: &[SocketAddr]) -> Outcome {
 
 /// Too high a basis would let the credential outlive its revocation, and this host's clock is no sure bound. So a node
 /// that answers alone supplies one only where it is needed, and only on the operator's word.
-fn basis_from(known: &KnownSerials, force: bool) -> Outcome<u64> {
+fn basis_from(known: KnownSerials, force: bool) -> Outcome<u64> {
     if !known.is_unconfirmed || (known.was_revoked && force) {
         Ok(known.highest)
     } else if known.was_revoked {
@@ -385,11 +385,14 @@ fn basis_from(known: &KnownSerials, force: bool) -> Outcome<u64> {
     }
 }
 
-/// `None` if no node answers.
-fn known_serials(context: &Context, authority: &Authority, subject: &str) -> Option<KnownSerials> {
+fn has_quorum(client: &Client) -> bool {
+    client.status().is_ok_and(|status| status.quorum)
+}
+
+fn client_of(context: &Context, authority: &Authority) -> Option<Client> {
     // The configured admin may be the one who is locked out, and any fixed name may have been revoked.
     let credential = authority.issue(Role::Admin, &format!("authority-{}", Serial::now().0)).ok()?;
-    Client::new(AdminConfig::load(context.config()).ok()?, credential).ok()?.serials_for(subject)
+    Client::new(AdminConfig::load(context.config()).ok()?, credential).ok()
 }
 
 /// The file could otherwise be the authority's, which is the cluster's only signing key.

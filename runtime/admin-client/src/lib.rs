@@ -73,10 +73,8 @@ pub struct Client {
 type Result<T> = std::result::Result<T, Problem>;
 
 /// See [`Client::serials_for`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct KnownSerials {
-    /// The subject's latest credential that any node knows.
-    pub latest: Option<ListedCredential>,
     /// The highest serial that any node knows. One that is unconfirmed is believed only up to the clock.
     pub highest: u64,
     /// All the subject's credentials were revoked once, so a new one works only with a basis from after that.
@@ -382,12 +380,10 @@ impl Client {
 
     /// What the nodes know that bears on a new credential for the subject, if one answers. It needs no quorum.
     pub fn serials_for(&self, subject: &str) -> Option<KnownSerials> {
-        let request = Request::get(format!("/self/credentials?subject={}", escaped(subject)));
-        let Answers { bodies, is_unconfirmed, .. } = self.ask_all(&request);
+        let Answers { bodies, is_unconfirmed, .. } = self.ask_all(&Request::get("/self/credentials"));
         let answers = Vec::from_iter(bodies.iter().flat_map(|answer| parse::<KnownCredentials>(answer)));
         let limit = if is_unconfirmed { Serial::now().0 } else { u64::MAX };
         Some(KnownSerials {
-            latest: answers.iter().filter_map(|known| known.latest.clone()).max_by_key(|it| it.serial),
             highest: answers.iter().map(|known| known.highest_serial.min(limit)).max()?,
             was_revoked: answers.iter().any(|known| known.min_bases.get(subject) > Some(&0)),
             is_unconfirmed,

@@ -87,9 +87,6 @@ super::json! {
         /// For each `ROLE/NAME` among those, the lowest basis that its credentials may have.
         #[serde(default)]
         pub min_bases: BTreeMap<String, u64>,
-        /// The latest credential of the subject that was asked for, if the node knows one.
-        #[serde(default)]
-        pub latest: Option<ListedCredential>,
     }
 }
 

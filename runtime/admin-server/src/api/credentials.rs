@@ -93,10 +93,7 @@ pub(super) async fn tokens(State(cluster): State<Cluster>) -> JsonResult<Vec<Lis
 pub(super) async fn list(State(cluster): State<Cluster>) -> JsonResult<Vec<ListedCredential>> {
     // The caller's own may have become known only after that view.
     cluster.view().await?;
-    Ok(Json(credentials_in(&cluster.handle.view())))
-}
-
-fn credentials_in(view: &View) -> Vec<ListedCredential> {
+    let view = cluster.handle.view();
     let describe = |(subject, serial, scope): (&str, u64, &Scope)| {
         let ((role, name), Scope { read_only, project }) = (Role::of_subject(subject)?, scope.clone());
         let revoked = view.is_revoked(subject, serial);
@@ -109,7 +106,7 @@ fn credentials_in(view: &View) -> Vec<ListedCredential> {
             revoked,
         })
     };
-    view.known_credentials().filter_map(describe).collect()
+    Ok(Json(view.known_credentials().filter_map(describe).collect()))
 }
 
 /// Withdraw one token. Hosts that have joined with it stay
@@ -140,32 +137,16 @@ pub(super) async fn revocations(State(cluster): State<Cluster>) -> JsonResult<Ve
     Ok(Json(revocations_in(&*cluster.view().await?)))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct Wanted {
-    /// Also show the latest credential of this ROLE/NAME. A project's credential is shown none.
-    subject: Option<String>,
-}
-
 /// Show what this node knows of serials and revocations. It needs no quorum
-#[utoipa::path(
-    get, path = "/self/credentials", params(Wanted), responses((status = OK, body = KnownCredentials))
-)]
-pub(super) async fn known(
-    State(cluster): State<Cluster>,
-    Query(Wanted { subject }): Query<Wanted>,
-) -> JsonResult<KnownCredentials> {
+#[utoipa::path(get, path = "/self/credentials", responses((status = OK, body = KnownCredentials)))]
+pub(super) async fn known(State(cluster): State<Cluster>) -> JsonResult<KnownCredentials> {
     let view = cluster.handle.view();
-    let latest = subject.filter(|_| cluster.scope().project.is_none()).and_then(|subject| {
-        credentials_in(&view).into_iter().find(|it| Role::from(it.role).subject(&it.name) == subject)
-    });
     let min_bases =
         view.revoked().map(|(subject, _)| (subject.to_owned(), view.min_basis(subject))).collect();
     Ok(Json(KnownCredentials {
         highest_serial: view.highest_serial(),
         revocations: revocations_in(&view),
         min_bases,
-        latest,
     }))
 }
 
