@@ -16,3 +16,5 @@
 | `a_hypervisor_that_receives_a_guest_gets_no_free_disk_while_a_guest_that_has_lost_it_may_run` | `a_hypervisor_that_receives_a_guest_gets_a_disk_that_one_has_lost_only_on_the_operator_s_word` (addc1e92), in which the old guest's end no longer suffices |
 | `a_removed_snapshot_frees_just_the_blocks_that_both_branches_have_overwritten`, `a_clone_keeps_all_blocks_of_such_a_snapshot_until_it_is_flattened`, `no_block_of_such_a_snapshot_is_freed_while_a_replica_has_yet_to_be_filled`, `no_block_is_freed_by_what_a_drive_began_to_read_before_the_other_branch_was_removed` | They went with [the cure that was undone](../bugs/removed-snapshot-keeps-its-space-after-a-roll-back.md), and `a_removed_snapshot_frees_its_layer_although_the_disk_was_rolled_back_to_it` is back. |
 | `a_history_that_was_given_up_stops_although_the_only_node_that_it_shares_has_restarted` | `a_history_that_was_given_up_stops_although_it_shares_only_one_node_with_the_forced_one`, an expected failure too, which needs no restart |
+
+`a_recovery_goes_on_while_its_disk_is_closed_and_opened_again_and_again` never showed its bug, and was removed with no replacement.
