@@ -88,3 +88,15 @@ All ranges overlap. A lone read's median is a fifth higher, although its reply n
 Only the ranges of `disk label` do not overlap: it takes about 1.4 ms longer.
 
 [The benchmarks](../docs/benchmarks.md) were not run again, so their figures for writes are from before these fixes.
+
+## With a trace of each disk's last writes
+
+d815af65 ran in turn with 61990452. The host kept the processors waiting, so these runs could hide a large cost.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| A lone write's median, µs | 237, 971, 1,597 | 249, 1,384, 226 |
+| A lone read's median, µs | 204, 684, 1,004 | 309, 815, 249 |
+| Peak of small writes, a second | 76,321, 18,559, 60,911 | 19,363, 73,300, 72,953 |
+| Peak of small reads, a second | 218,350, 27,274, 116,269 | 23,445, 29,209, 216,580 |
+| Writes of 1 MiB, a second | 1,057, 432, 1,047 | 453, 459, 1,178 |

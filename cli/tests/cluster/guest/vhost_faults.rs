@@ -431,8 +431,13 @@ fn a_paused_guest_is_migrated_although_its_gateway_has_restarted_and_answered_a_
     source.reader.begin_migration();
 
     // The destination ends, since the state that it is sent is older than the queue in the guest's memory.
+    // Only the destination is sure to show that, since the source may have sent everything by then.
     expect_failure("did not answer query-status", || {
+        until("the guest is loaded", || destination.reader.tell("query-status")["status"] == "paused");
         source.reader.arrives_intact_at(&mut destination.reader)
+    });
+    until("the migration has ended", || {
+        matches!(source.reader.tell("query-migrate")["status"].as_str(), Some("completed" | "failed"))
     });
     source.reader.tell("cont");
     source.reader.keeps_reading();
