@@ -1,6 +1,6 @@
 //! `cargo sim-mutants`: mutation testing, which shows that the simulator's checks can fail.
 //!
-//! The program breaks a scratch copy of the code in each of the ways that `mutants.toml` lists, and prints which
+//! The program breaks a scratch copy of the code in each of the ways that `tools/sim/mutants` lists, and prints which
 //! story and which seed notice. No broken code is ever part of the real build.
 
 mod switches;
@@ -93,7 +93,7 @@ fn main() -> Result<ExitCode> {
     let Arguments { names, seeds, scratch } = Arguments::parse();
     let mutants = mutants()?;
     if let Some(name) = names.iter().find(|&name| mutants.iter().all(|mutant| mutant.name != *name)) {
-        return Err(format!("mutants.toml has no mutant named {name}").into());
+        return Err(format!("no mutant is named {name}").into());
     }
     let shell = shell_in(&scratch)?;
     // All get their switches, so that the next run needs no build whichever it chooses.
@@ -144,7 +144,12 @@ fn shell_in(scratch: &str) -> Result<Shell> {
 }
 
 fn mutants() -> Result<Vec<Mutant>> {
-    Ok(toml::from_str::<Table>(&original("tools/sim/mutants.toml")?)?.mutant)
+    let (shell, mut mutants) = (Shell::new()?, Vec::new());
+    let files = shell.read_dir(Path::new(ROOT).join("tools/sim/mutants"))?;
+    for file in files.iter().filter(|file| file.extension().is_some_and(|it| it == "toml")) {
+        mutants.extend(toml::from_str::<Table>(&shell.read_file(file)?)?.mutant);
+    }
+    Ok(mutants)
 }
 
 fn original(file: &str) -> Result<String> {
@@ -254,7 +259,7 @@ impl Mutant {
         match &Vec::from_iter(pattern.find_iter(code))[..] {
             [only] => Ok(only.range()),
             all => Err(format!(
-                "{}: `{find}` occurs {} times; make mutants.toml follow the code",
+                "{}: `{find}` occurs {} times; make the mutant follow the code",
                 self.name,
                 all.len()
             )
