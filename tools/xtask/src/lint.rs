@@ -4,13 +4,14 @@ use std::error::Error;
 
 use xshell::{Shell, cmd};
 
-use crate::{test_names, tools};
+use crate::{known_issues, test_names, tools};
 
 pub(crate) fn everything(shell: &Shell) -> Result<(), Box<dyn Error>> {
     rust(shell)?;
     // Advisories change from day to day, and fetching them needs GitHub. `cargo deny check advisories` does that.
     cmd!(shell, "cargo deny --locked check --hide-inclusion-graph bans licenses sources").run()?;
     python(shell)?;
+    known_issues::check_lists(shell)?;
     test_names::check(shell)
 }
 

@@ -1,6 +1,7 @@
 //! The project's own tasks. `cargo xtask ci` is all that continuous integration runs.
 
 mod fuzz;
+mod known_issues;
 mod lint;
 mod platforms;
 mod test;
@@ -29,6 +30,8 @@ enum Task {
     Platforms(platforms::Platforms),
     /// Fuzz one target or all of them, guided by coverage
     Fuzz(fuzz::Fuzz),
+    /// Make the lists of open bugs anew, from the files in docs/known-issues
+    KnownIssues,
     /// Build the Debian package, into target/debian
     Deb,
     /// Roll a loaded cluster from an earlier commit's program to this tree's
@@ -63,6 +66,7 @@ fn run(task: &Task) -> Result<(), Box<dyn Error>> {
         Task::Install => tools::install_missing(&shell),
         Task::Deb => deb(&shell),
         Task::Fuzz(fuzz) => return fuzz.run(&shell),
+        Task::KnownIssues => return known_issues::write_lists(&shell),
         Task::Lint => {
             tools::install_missing(&shell)?;
             return lint::everything(&shell);
