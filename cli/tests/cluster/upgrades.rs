@@ -60,10 +60,10 @@ fn event_logs_keep_the_version_of_format_2_until_the_format_rises() {
     assert!(all_have(9));
     release(&rig, "g1");
 
-    rig.until_status("every log has the new version", |_| all_have(10));
+    rig.until_status("every log has the new version", |_| all_have(11));
     release(&rig, "n1");
     rig.settle();
-    assert_eq!(rig.status().format, Format::THIRD.0);
+    assert_eq!(rig.status().format, Format::NEWEST.0);
     assert!(rig.run("disk list").contains("kept"));
 }
 
@@ -89,7 +89,7 @@ fn a_run_of_fio_starts_another_job_after_the_format_has_risen() {
     until("the early job has written", || reader.read(0, 1).unwrap() == [1]);
 
     release(&rig, "n3");
-    rig.until_status("the format has risen", |status| status.format == Format::THIRD.0);
+    rig.until_status("the format has risen", |status| status.format == Format::NEWEST.0);
     // A gateway that serves a later disk knows of the rise.
     rig.run("disk create later 1M");
     rig.client("later");
