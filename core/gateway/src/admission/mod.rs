@@ -128,9 +128,10 @@ impl Admissions {
 
     /// The view must cover the name. It says whether a key has lost a connection, and a key that wrongly seemed not to
     /// would have its revocation ended.
-    pub(crate) fn take_in_newcomers(&mut self, cx: &mut Context) {
+    pub(crate) fn take_in_newcomers(&mut self, cx: &Context, latest_serial: &mut u64) {
         for (id, key, base, past) in std::mem::take(&mut self.newcomers) {
-            self.serial = cx.draw_serial();
+            *latest_serial += 1;
+            self.serial = *latest_serial;
             self.client(cx, key);
             self.connections.push(Connection {
                 id,

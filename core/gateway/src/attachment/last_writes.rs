@@ -16,7 +16,7 @@ use paddock_wire::{Class, FencingToken};
 use crate::attachment::proposals::Proposals;
 use crate::context::Context;
 use crate::quorum::floors;
-use crate::quorum::tracker::ReplicaTracker;
+use crate::quorum::state::QuorumIo;
 
 /// Such floors are nearly always met, and must not crowd those of lost blocks.
 const MAX_FLOORS_AT_ONCE: usize = 64;
@@ -45,40 +45,40 @@ struct UnheardWrites {
 impl LastWrites {
     /// Call this while nothing else keeps the disk from being sealed or detached, or this [is stalled](Self::is_stalled),
     /// and again at the [deadline](Self::deadline).
-    pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &ReplicaTracker, disk: &Disk) -> Poll<()> {
+    pub(crate) fn advance(&mut self, cx: &mut Context, io: &mut QuorumIo, disk: &Disk) -> Poll<()> {
         if cx.view.format() < Format::THIRD {
             return Poll::Ready(());
         }
-        if self.unheard.as_ref().is_some_and(|it| !cx.floors.has_unheard_before(&cx.view, disk, it.round)) {
+        if self.unheard.as_ref().is_some_and(|it| !io.floors.has_unheard_before(&cx.view, disk, it.round)) {
             *self = Self::default();
         }
         if let Some(unheard) = self.unheard.as_mut().filter(|it| it.is_stopping != cx.is_stopping) {
-            *unheard = UnheardWrites::of(cx, disk);
+            *unheard = UnheardWrites::of(cx, io, disk);
         }
-        if self.unheard.is_none() && self.await_heartbeats(cx, tracker, disk).is_pending() {
+        if self.unheard.is_none() && self.await_heartbeats(cx, io, disk).is_pending() {
             return Poll::Pending;
         }
-        let unheard = self.unheard.get_or_insert_with(|| UnheardWrites::of(cx, disk));
+        let unheard = self.unheard.get_or_insert_with(|| UnheardWrites::of(cx, io, disk));
         unheard.newest.retain(|floor| !is_logged(cx, disk, floor));
         let token = FencingToken { disk: disk.id, generation: disk.generation };
         self.proposals.want(cx, floors::events(token, &unheard.newest));
         if unheard.are_too_many && self.ask_at <= cx.now {
             self.ask_at = cx.now + cx.tuning.resend;
-            cx.ask_for_heartbeats([disk], Class::Ordinary);
+            io.floors.ask_for_heartbeats(cx, [disk], Class::Ordinary);
         }
         if unheard.are_too_many || !unheard.newest.is_empty() { Poll::Pending } else { Poll::Ready(()) }
     }
 
     /// It is ready once the drives have been heard, or have taken too long.
-    fn await_heartbeats(&mut self, cx: &mut Context, tracker: &ReplicaTracker, disk: &Disk) -> Poll<()> {
+    fn await_heartbeats(&mut self, cx: &mut Context, io: &mut QuorumIo, disk: &Disk) -> Poll<()> {
         let is_plain_close =
             !cx.is_stopping && !disk.history.needs_seal() && disk.ownership.migration().is_none();
-        if is_plain_close && !tracker.may_lack_writes(cx, &disk.slots()) {
-            cx.ask_for_heartbeats([disk], Class::Ordinary);
-            cx.floors.note_three_copies(&cx.view, disk.id);
+        if is_plain_close && !io.tracker.may_lack_writes(cx, &disk.slots()) {
+            io.floors.ask_for_heartbeats(cx, [disk], Class::Ordinary);
+            io.floors.note_three_copies(&cx.view, disk.id);
         }
         let waited = cx.now - *self.since.get_or_insert(cx.now);
-        if cx.floors.unheard_drives(&cx.view, disk).is_empty() || waited >= cx.tuning.resend {
+        if io.floors.unheard_drives(&cx.view, disk).is_empty() || waited >= cx.tuning.resend {
             return Poll::Ready(());
         }
         // The third answer to the last write is usually on its way.
@@ -86,7 +86,7 @@ impl LastWrites {
             self.ask_at = cx.now + cx.tuning.hedge_min;
         } else if self.ask_at <= cx.now {
             self.ask_at = cx.now + cx.tuning.retry;
-            cx.ask_for_heartbeats([disk], Class::Ordinary);
+            io.floors.ask_for_heartbeats(cx, [disk], Class::Ordinary);
         }
         Poll::Pending
     }
@@ -102,16 +102,16 @@ impl LastWrites {
 }
 
 impl UnheardWrites {
-    fn of(cx: &mut Context, disk: &Disk) -> Self {
+    fn of(cx: &Context, io: &mut QuorumIo, disk: &Disk) -> Self {
         let most = if cx.is_stopping { MAX_FLOORS } else { MAX_FLOORS_AT_ONCE };
-        let mut newest = cx.floors.newest_unheard(&cx.view, disk, most + 1);
+        let mut newest = io.floors.newest_unheard(&cx.view, disk, most + 1);
         let (count, end) = (newest.len(), disk.size.div_ceil(BLOCK_BYTES as u64));
         newest.truncate(most);
         newest.retain(|floor| floor.blocks.end <= end && !is_logged(cx, disk, floor));
         let room = MAX_FLOORS.saturating_sub(cx.view.logged_floors(disk.top).count());
         let are_too_many = count > most || newest.len() > room;
         newest.truncate(room);
-        Self { round: cx.floors.next_round(), newest, are_too_many, is_stopping: cx.is_stopping }
+        Self { round: io.floors.next_round(), newest, are_too_many, is_stopping: cx.is_stopping }
     }
 }
 

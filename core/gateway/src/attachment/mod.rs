@@ -26,10 +26,10 @@ use crate::admission::Demand;
 use crate::attachment::proposals::Proposals;
 use crate::context::Context;
 use crate::jobs::BackgroundJobs;
+use crate::jobs::routing::Requester;
 use crate::operation::piece::Piece;
-use crate::operation::table::Requester;
 use crate::operation::target::IoTarget;
-use crate::quorum::tracker::ReplicaTracker;
+use crate::quorum::state::QuorumIo;
 
 /// This gateway's part in the sealing of a disk's top layer, which is what takes a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -267,16 +267,16 @@ impl DiskAttachment {
     pub(crate) fn act(
         &mut self,
         cx: &mut Context,
-        tracker: &ReplicaTracker,
+        io: &mut QuorumIo,
         disk: &Disk,
         is_quiesced: bool,
     ) -> Option<Time> {
         let event = match self.stage {
             Stage::Detached(role) | Stage::Attaching(role, _) => self.acquire(cx, disk, role),
             Stage::Serving(token) | Stage::Quiescing(token) => {
-                let event = self.serve(cx, tracker, disk, token, is_quiesced);
+                let event = self.serve(cx, io, disk, token, is_quiesced);
                 self.owes_hints =
-                    matches!(self.stage, Stage::Detaching(_)) && tracker.may_owe_hints(cx, &disk.slots());
+                    matches!(self.stage, Stage::Detaching(_)) && io.tracker.may_owe_hints(cx, &disk.slots());
                 event
             }
             Stage::Renewing(_) | Stage::Sealing(_) | Stage::Detaching(_) => None,
@@ -361,7 +361,7 @@ impl DiskAttachment {
     fn serve(
         &mut self,
         cx: &mut Context,
-        tracker: &ReplicaTracker,
+        io: &mut QuorumIo,
         disk: &Disk,
         token: FencingToken,
         is_quiesced: bool,
@@ -369,7 +369,7 @@ impl DiskAttachment {
         let must_detach = self.must_detach(cx, disk);
         let is_due = (is_quiesced || self.awaits_silent_drives()) && (must_detach || may_seal(disk));
         let mut last_writes = self.last_writes.take().unwrap_or_default();
-        if is_due && last_writes.advance(cx, tracker, disk).is_pending() {
+        if is_due && last_writes.advance(cx, io, disk).is_pending() {
             self.last_writes = Some(last_writes);
         }
         self.stage = match (must_detach, may_seal(disk), is_quiesced && self.last_writes.is_none()) {

@@ -9,10 +9,11 @@ use paddock_wire::MAX_DATA_BLOCKS;
 use smallvec::SmallVec;
 
 use crate::context::Context;
-use crate::object_map::Coverage;
+use crate::object_map::coverage::Coverage;
 use crate::operation::piece::{GuestData, MapUse, Piece, PieceResult, Purpose};
 use crate::operation::target::IoTarget;
 use crate::qos::FlowId;
+use crate::quorum::state::QuorumIo;
 use crate::{ClientId, Extent, Io, IoError, Outcome};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -86,7 +87,8 @@ impl GuestRequest {
     /// of its part. `is_in_use` says whether other requests may be at work on some blocks.
     pub(crate) fn split(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        quorum_io: &mut QuorumIo,
         io: &Io,
         max_blocks: u16,
         may_use_maps: bool,
@@ -97,8 +99,9 @@ impl GuestRequest {
             offset.checked_add(io.length().into()).filter(|&end| end <= size).ok_or(IoError::OutOfRange)?;
         let (horizon, since) =
             (io.horizon().into(), if let Io::Changes { since, .. } = *io { Some(since) } else { None });
-        let coverage =
-            (may_use_maps && io.data_bytes() == 0).then(|| Coverage::of(cx, self.io_target, since)).flatten();
+        let coverage = (may_use_maps && io.data_bytes() == 0)
+            .then(|| Coverage::of(cx, quorum_io, self.io_target, since))
+            .flatten();
         let mapped = coverage.and_then(|coverage| Some((coverage, cx.view.disk(self.io_target.disk())?)));
         let (mut pieces, mut at, mut looked_at, mut slots) = (SmallVec::new(), offset, 0, BTreeSet::new());
         // Writes that follow each other would overlap as pairs, and run one at a time. Their halves can merge instead.
@@ -114,7 +117,7 @@ impl GuestRequest {
                 let is_first = slots.insert(disk.slot_of(index));
                 map_use.may_skip = !is_first || self.io_target.fencing_token().is_none();
                 map_use.scouts = is_first && io.length() > cx.tuning.unlisted_bytes;
-                is_absent = coverage.lacks(cx, index);
+                is_absent = coverage.lacks(cx, quorum_io, index);
                 // Asking them about one block shows that, and spares them the work on a thousand.
                 if is_absent && !map_use.may_skip {
                     bytes.end = bytes.end.min(at - at % BLOCK + BLOCK);

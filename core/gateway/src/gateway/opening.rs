@@ -149,7 +149,7 @@ impl Gateway {
             }
             return;
         }
-        admissions.take_in_newcomers(&mut self.cx);
+        admissions.take_in_newcomers(&self.cx, &mut self.latest_serial);
         let fenced = admissions.observe(&self.cx);
         if !fenced.is_empty() {
             self.fence(name, &fenced);

@@ -23,7 +23,7 @@ use super::Gateway;
 use super::guest_request::GuestRequest;
 use crate::IoError;
 use crate::attachment::DiskAttachment;
-use crate::operation::table::Requester;
+use crate::jobs::routing::Requester;
 use crate::operation::target::IoTarget;
 
 impl Gateway {
@@ -37,7 +37,7 @@ impl Gateway {
         self.review_stalls_at = Time::NEVER;
         self.withdraw_reads();
         let (mut flows, mut disks) = (BTreeSet::new(), BTreeSet::new());
-        for (_, io_target, requester) in self.operations.stalled(&self.cx, &self.tracker) {
+        for (_, io_target, requester) in self.operations.stalled(&self.cx, &self.io) {
             if let IoTarget::Disk(token) = io_target {
                 disks.insert(token.disk);
             }
@@ -68,7 +68,7 @@ impl Gateway {
 
     /// Withdraws what a client that has left has given up, as far as that only waits for a lock.
     pub(super) fn withdraw_given_up(&mut self, requests: &BTreeSet<u64>) {
-        for request in self.operations.fail_unbegun(&mut self.tracker, requests) {
+        for request in self.operations.fail_unbegun(&mut self.io, requests) {
             self.requests.get_mut(request).expect("a request outlives its pieces").is_abandoned = true;
         }
     }
@@ -93,7 +93,7 @@ impl Gateway {
         let is_unwanted = |requester: Requester| requester.guest_request().filter(|it| unwanted.contains(it));
         let (mut abandoned, mut disks) = (Vec::new(), BTreeSet::new());
         // The latest come first, so that the pieces that are put back keep their order.
-        for (id, io_target, requester) in self.operations.stalled(&self.cx, &self.tracker).into_iter().rev() {
+        for (id, io_target, requester) in self.operations.stalled(&self.cx, &self.io).into_iter().rev() {
             let (disk, request) = (io_target.disk(), is_unwanted(requester));
             let is_needless = request.is_some() || self.is_in_the_way(io_target, requester);
             if !is_needless || !self.operations.is_read(id) {
@@ -101,7 +101,7 @@ impl Gateway {
             }
             abandoned.extend(request);
             disks.insert(disk);
-            match (self.operations.withdraw(&mut self.tracker, id), self.disks.get_mut(&disk), io_target) {
+            match (self.operations.withdraw(&mut self.io, id), self.disks.get_mut(&disk), io_target) {
                 (Some(piece), Some(attachment), _)
                     if requester.guest_request().is_some() && request.is_none() =>
                 {

@@ -7,8 +7,8 @@ use paddock_types::{DiskId, DriveId};
 use paddock_wire::Reply;
 
 use super::Gateway;
-use crate::context::OperationId;
 use crate::jobs::transfer::{Copier, Role};
+use crate::quorum::tracker::OperationId;
 
 impl Gateway {
     /// Begins those of the disk's transfers that fall to this node and have not begun.
@@ -42,11 +42,11 @@ impl Gateway {
             let own = self.own_transfers(disk);
             for mut copier in self.copiers.remove(&disk).unwrap_or_default() {
                 if !own.contains(&(copier.transfer, copier.role)) {
-                    copier.end(&mut self.tracker, &mut self.operations);
+                    copier.end(&mut self.io, &mut self.operations);
                     continue;
                 }
                 if is_new_epoch || (is_revised && !copier.reads_alike([earlier, &self.cx.view])) {
-                    copier.enter_epoch(&self.cx, &mut self.tracker);
+                    copier.enter_epoch(&self.cx, &mut self.io);
                 }
                 self.copiers.entry(disk).or_default().push(copier);
             }
@@ -59,7 +59,9 @@ impl Gateway {
 
     pub(super) fn advance_transfers(&mut self, disk: DiskId) {
         for copier in self.copiers.get_mut(&disk).into_iter().flatten() {
-            if let Some(at) = copier.advance(&mut self.cx, &mut self.tracker, &mut self.operations) {
+            if let Some(at) =
+                copier.advance(&mut self.cx, &mut self.io, &mut self.operations, &mut self.transfer_pacer)
+            {
                 self.timers.insert((at, disk));
             }
         }

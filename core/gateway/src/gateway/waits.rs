@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use paddock_types::Time;
 
 use super::Gateway;
-use crate::operation::table::Requester;
+use crate::jobs::routing::Requester;
 use crate::{Wait, WaitReason};
 
 /// After a warning, the next comes no sooner than this many times
@@ -24,7 +24,7 @@ impl Gateway {
         let mut reasons = BTreeMap::new();
         for (operation, requester) in self.operations.iter() {
             if let Requester::Guest { request, .. } = requester {
-                reasons.entry(request).or_insert_with(|| operation.wait_reason(&self.cx));
+                reasons.entry(request).or_insert_with(|| operation.wait_reason(&self.cx, &self.io));
             }
         }
         for (&id, attachment) in &self.disks {

@@ -7,9 +7,11 @@ use paddock_types::{BlockRange, ObjectIndex, Stamp, Time};
 use paddock_wire::FencingToken;
 
 use crate::context::Context;
+use crate::jobs::routing::JobStep;
+use crate::jobs::routing::{Operations, Requester};
 use crate::operation::piece::{Piece, Purpose};
-use crate::operation::table::{Operations, Requester};
 use crate::operation::target::IoTarget;
+use crate::quorum::state::QuorumIo;
 
 const MAX_RUNNING_READS: usize = 8;
 
@@ -26,11 +28,12 @@ impl FloorCheck {
     /// Starts what can be started. Returns when to call this again if no read ends.
     pub(crate) fn advance(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        io: &mut QuorumIo,
         operations: &mut Operations,
         disk: &Disk,
     ) -> Option<Time> {
-        let (objects, latest) = cx.floors.take_unchecked(&cx.view, disk.id);
+        let (objects, latest) = io.floors.take_unchecked(&cx.view, disk.id);
         if !objects.is_empty() {
             self.left.retain(|index| !objects.contains(index));
             self.left.extend(objects);
@@ -44,7 +47,7 @@ impl FloorCheck {
         {
             let io_target = IoTarget::Disk(FencingToken { disk: disk.id, generation: disk.generation });
             let piece = Piece::new(index, BlockRange::OBJECT, Purpose::CheckFloors { through: self.latest });
-            operations.start(cx, io_target, piece, Requester::FloorCheck(index));
+            operations.start(cx, io_target, piece, Requester::Job(JobStep::FloorCheck(index)));
             self.running.push(index);
         }
         Some(self.resume_at).filter(|&at| cx.now < at && !self.is_done())

@@ -6,6 +6,7 @@ mod floor_check;
 mod old_copies;
 pub(crate) mod pacer;
 pub(crate) mod recovery;
+pub(crate) mod routing;
 mod step;
 pub(crate) mod transfer;
 pub(crate) mod vouching;
@@ -17,15 +18,18 @@ use paddock_types::Time;
 use paddock_wire::FencingToken;
 
 use crate::IoError;
-use crate::context::{Context, OperationId};
+use crate::context::Context;
 use crate::jobs::consistency_check::{CheckProgress, ConsistencyCheck};
 use crate::jobs::floor_check::FloorCheck;
 use crate::jobs::recovery::Recovery;
+use crate::jobs::routing::JobStep;
+use crate::jobs::routing::{Job, Operations, Requester};
 use crate::jobs::vouching::Vouching;
 use crate::operation::piece::PieceResult;
-use crate::operation::table::{Job, Operations, Requester};
 use crate::operation::target::IoTarget;
-use crate::quorum::tracker::ReplicaTracker;
+use crate::quorum::spec::doubts_sealed_layers;
+use crate::quorum::state::QuorumIo;
+use crate::quorum::tracker::OperationId;
 
 /// The jobs of one attached disk.
 #[derive(Debug, Default)]
@@ -44,7 +48,7 @@ impl BackgroundJobs {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        tracker: &mut ReplicaTracker,
+        io: &mut QuorumIo,
         operations: &mut Operations,
         disk: &Disk,
     ) -> Option<Time> {
@@ -53,26 +57,26 @@ impl BackgroundJobs {
             self.recovery = asked_at.map(Recovery::new);
         }
         let recovery = self.recovery.as_mut().and_then(|it| it.advance(cx, operations, disk));
-        let vouching = self.vouching.advance(cx, tracker, disk);
-        self.advance_check(cx, tracker, operations, disk).into_iter().chain(recovery).chain(vouching).min()
+        let vouching = self.vouching.advance(cx, io, disk);
+        self.advance_check(cx, io, operations, disk).into_iter().chain(recovery).chain(vouching).min()
     }
 
     fn advance_check(
         &mut self,
         cx: &mut Context,
-        tracker: &mut ReplicaTracker,
+        io: &mut QuorumIo,
         operations: &mut Operations,
         disk: &Disk,
     ) -> Option<Time> {
         if !disk.unclean {
-            self.end_consistency_check(tracker, operations);
+            self.end_consistency_check(io, operations);
             return None;
         }
         let consistency_check = self.consistency_check.get_or_insert_with(|| {
-            cx.begin_levelling_wait(disk.id);
+            io.begin_levelling_wait(cx, disk.id);
             ConsistencyCheck::new(operations.new_job(Job::ConsistencyCheck(disk.id)), disk)
         });
-        match consistency_check.advance(cx, tracker) {
+        match consistency_check.advance(cx, &mut io.tracker) {
             CheckProgress::Pending(_) if consistency_check.is_done() => {
                 let running = operations.restamping(disk.id);
                 let earlier = self.restamping.get_or_insert_with(|| running.clone());
@@ -82,7 +86,7 @@ impl BackgroundJobs {
             CheckProgress::Pending(at) => at,
             CheckProgress::Restamp(piece) => {
                 let io_target = IoTarget::Disk(FencingToken { disk: disk.id, generation: disk.generation });
-                operations.start(cx, io_target, piece, Requester::ConsistencyCheck);
+                operations.start(cx, io_target, piece, Requester::Job(JobStep::ConsistencyCheck));
                 None
             }
         }
@@ -104,7 +108,7 @@ impl BackgroundJobs {
     /// The result of a job that has finished and the view does not show it yet.
     pub(crate) fn notice(&self, cx: &Context, disk: &Disk) -> Option<Event> {
         let is_due = disk.unclean
-            && !cx.doubts_sealed_layers(disk.id)
+            && !doubts_sealed_layers(cx, disk.id)
             && self.restamping.as_ref().is_some_and(BTreeSet::is_empty);
         let check = self.consistency_check.as_ref().filter(|_| is_due).and_then(ConsistencyCheck::result);
         check.or_else(|| self.recovery.as_ref()?.result(disk))
@@ -112,14 +116,10 @@ impl BackgroundJobs {
 
     /// Drops the consistency check. Its findings hold only for one generation, since the next may begin with
     /// new orphan writes.
-    pub(crate) fn end_consistency_check(
-        &mut self,
-        tracker: &mut ReplicaTracker,
-        operations: &mut Operations,
-    ) {
+    pub(crate) fn end_consistency_check(&mut self, io: &mut QuorumIo, operations: &mut Operations) {
         self.restamping = None;
         if let Some(mut consistency_check) = self.consistency_check.take() {
-            consistency_check.cancel_call(tracker);
+            consistency_check.cancel_call(&mut io.tracker);
             operations.end_job(consistency_check.id);
         }
     }

@@ -10,8 +10,10 @@ use paddock_wire::{FencingToken, MAX_DATA_BLOCKS};
 
 use crate::IoError;
 use crate::context::Context;
+use crate::jobs::routing::JobStep;
+use crate::jobs::routing::RecoveryStep as Step;
+use crate::jobs::routing::{Operations, Requester};
 use crate::operation::piece::{Piece, PieceResult, Purpose};
-use crate::operation::table::{Operations, Requester};
 use crate::operation::target::IoTarget;
 
 const MAX_RUNNING_STEPS: usize = 8;
@@ -26,16 +28,6 @@ pub(crate) struct Recovery {
     outcome: Recovered,
     /// A failed step pauses the work until then, unless its generation has ended.
     pause: (Generation, Time),
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Step {
-    asked_at: Position,
-    /// The one in which it was last started.
-    generation: Generation,
-    index: ObjectIndex,
-    /// The blocks to recover. Without these, the step searches the object.
-    damaged: Option<BlockRange>,
 }
 
 impl Recovery {
@@ -60,7 +52,7 @@ impl Recovery {
                 cx,
                 io_target,
                 Piece::new(step.index, range, purpose),
-                Requester::Recovery(Step { generation: disk.generation, ..step }),
+                Requester::Job(JobStep::Recovery(Step { generation: disk.generation, ..step })),
             );
             self.running += 1;
         }

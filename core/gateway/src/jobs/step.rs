@@ -20,14 +20,17 @@ use paddock_types::{
 use paddock_wire::{Class, FencingToken, IndexPage, Reply, Target};
 
 use super::old_copies::OldCopies;
+use super::pacer::Pacer;
 use super::transfer::{self, Step};
-use crate::context::{Context, OperationId};
+use crate::context::Context;
 use crate::quorum::call::QuorumCall;
 use crate::quorum::chain::{ChainRead, Halt};
 use crate::quorum::listing::Listing;
-use crate::quorum::read::{ReadLevel, ReadSpec, Wanted};
+use crate::quorum::spec::{ReadLevel, ReadSpec, Wanted};
+use crate::quorum::state::QuorumIo;
 use crate::quorum::survey::{Subject, Survey, Unsettled};
-use crate::quorum::tracker::{ReplicaTracker, Turn};
+use crate::quorum::tracker::OperationId;
+use crate::quorum::tracker::Turn;
 use crate::quorum::write::{QuorumWrite, Write, WriteCause, Written};
 use crate::{IoError, WaitReason};
 
@@ -91,9 +94,9 @@ impl RunningStep {
     /// Answers of different epochs or revisions do not add up, so the step begins again. A copy only repeats its write. A
     /// reconciliation's write ends with its epoch: it may be of a version that only a levelled drive had, and another
     /// node may have found the layer settled since.
-    pub(super) fn enter_epoch(&mut self, cx: &Context, tracker: &mut ReplicaTracker) {
+    pub(super) fn enter_epoch(&mut self, cx: &Context, io: &mut QuorumIo) {
         let Some(call) = self.call() else { return };
-        call.end(tracker);
+        call.end(&mut io.tracker);
         self.turn = call.turn_in_next_epoch();
         match (self.call_to(cx, self.transfer.into), &mut self.phase) {
             (Ok(new_call), Phase::Writing(QuorumWrite { call, .. }))
@@ -109,30 +112,31 @@ impl RunningStep {
     pub(super) fn advance(
         &mut self,
         cx: &mut Context,
-        tracker: &mut ReplicaTracker,
+        io: &mut QuorumIo,
+        pacer: &mut Pacer,
     ) -> Option<Result<StepResult, IoError>> {
-        match self.go_on(cx, tracker) {
+        match self.go_on(cx, io, pacer) {
             Ok(result) => result.map(Ok),
             Err(Halt::Fail(error)) => Some(Err(error)),
             Err(Halt::Wait(_)) => {
-                self.end_call(tracker);
+                self.end_call(io);
                 self.phase = Phase::Resting(cx.after_back_off());
                 None
             }
         }
     }
 
-    pub(super) fn wake_at(&self, now: Time, tracker: &ReplicaTracker) -> Option<Time> {
+    pub(super) fn wake_at(&self, now: Time, io: &QuorumIo) -> Option<Time> {
         if let Phase::Resting(until) | Phase::Paced(until) = self.phase {
             Some(until)
         } else {
-            self.call()?.wake_at(now, tracker)
+            self.call()?.wake_at(now, &io.tracker)
         }
     }
 
-    pub(super) fn end_call(&self, tracker: &mut ReplicaTracker) {
+    pub(super) fn end_call(&self, io: &mut QuorumIo) {
         if let Some(call) = self.call() {
-            call.end(tracker);
+            call.end(&mut io.tracker);
         }
     }
 
@@ -148,37 +152,44 @@ impl RunningStep {
     }
 
     /// Goes through as many phases as the answers allow.
-    fn go_on(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Result<Option<StepResult>, Halt> {
+    fn go_on(
+        &mut self,
+        cx: &mut Context,
+        io: &mut QuorumIo,
+        pacer: &mut Pacer,
+    ) -> Result<Option<StepResult>, Halt> {
         loop {
             let result = match &mut self.phase {
                 Phase::Resting(until) | Phase::Paced(until) if cx.now < *until => return Ok(None),
                 Phase::Resting(_) => {
-                    self.phase = Phase::Paced(self.book_turn(cx));
+                    self.phase = Phase::Paced(self.book_turn(cx, pacer));
                     None
                 }
                 Phase::Paced(_) => self.begin(cx).map(|()| None)?,
-                Phase::Listing(listing) => return Ok(listing.advance(cx, tracker).map(StepResult::Objects)),
+                Phase::Listing(listing) => {
+                    return Ok(listing.advance(cx, &mut io.tracker).map(StepResult::Objects));
+                }
                 Phase::Reading(chain) => {
-                    let Some(found) = chain.advance(cx, tracker)? else { return Ok(None) };
+                    let Some(found) = chain.advance(cx, io)? else { return Ok(None) };
                     self.after_read(cx, found.blocks)?
                 }
                 Phase::AwaitingOffers(old_copies) => {
-                    if !old_copies.advance(cx, tracker) {
+                    if !old_copies.advance(cx, &mut io.tracker) {
                         return Ok(None);
                     }
-                    old_copies.call.end(tracker);
+                    old_copies.call.end(&mut io.tracker);
                     (self.phase, self.are_offers_made) = (self.read(cx, Wanted::Copy)?, true);
                     None
                 }
                 Phase::Surveying(survey) => {
-                    return Ok(survey.advance(cx, tracker).map(|unsettled| match unsettled {
+                    return Ok(survey.advance(cx, &mut io.tracker).map(|unsettled| match unsettled {
                         Unsettled::Objects(page) => StepResult::Objects(page),
                         Unsettled::Blocks(versions) => StepResult::Versions(versions),
                     }));
                 }
                 Phase::Writing(write) => {
-                    let Some(written) = write.advance(cx, tracker) else { return Ok(None) };
-                    write.call.end(tracker);
+                    let Some(written) = write.advance(cx, &mut io.tracker) else { return Ok(None) };
+                    write.call.end(&mut io.tracker);
                     match written {
                         Written::OnQuorum if self.lost.is_some() => {
                             self.phase = self.read(cx, Wanted::Beneath)?;
@@ -197,7 +208,7 @@ impl RunningStep {
     }
 
     /// A step is charged to the drives that it lists, or else to those that it may write.
-    fn book_turn(&self, cx: &mut Context) -> Time {
+    fn book_turn(&self, cx: &Context, pacer: &mut Pacer) -> Time {
         let slot_of = |index| cx.view.disk(self.disk).map(|disk| disk.slot_of(index));
         let (slot, bytes) = match self.step {
             Step::List { slot, .. } => (Some(slot), LOOK_BYTES),
@@ -206,7 +217,7 @@ impl RunningStep {
         };
         let drives =
             slot.and_then(|slot| cx.view.slot(slot)).into_iter().flat_map(|slot| slot.all_replicas());
-        cx.transfer_pacer.book(cx.now, &Vec::from_iter(drives), bytes)
+        pacer.book(cx.now, &Vec::from_iter(drives), bytes)
     }
 
     fn begin(&mut self, cx: &Context) -> Result<(), Halt> {

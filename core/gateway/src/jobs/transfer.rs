@@ -20,10 +20,12 @@ use paddock_types::{
 use paddock_wire::{Reply, Target};
 
 use crate::IoError;
-use crate::context::{Context, OperationId};
+use crate::context::Context;
+use crate::jobs::pacer::Pacer;
+use crate::jobs::routing::{Job, Operations};
 use crate::jobs::step::{RunningStep, StepResult};
-use crate::operation::table::{Job, Operations};
-use crate::quorum::tracker::ReplicaTracker;
+use crate::quorum::state::QuorumIo;
+use crate::quorum::tracker::OperationId;
 
 /// Steps are few and small, because they share the connections and the drives with guests' I/O.
 const MAX_RUNNING_STEPS: usize = 4;
@@ -103,18 +105,19 @@ impl Copier {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        tracker: &mut ReplicaTracker,
+        io: &mut QuorumIo,
         operations: &mut Operations,
+        pacer: &mut Pacer,
     ) -> Option<Time> {
         let mut advanced = 0;
         loop {
             while let Some(running) = self.running.get_mut(advanced) {
-                let Some(result) = running.advance(cx, tracker) else {
+                let Some(result) = running.advance(cx, io, pacer) else {
                     advanced += 1;
                     continue;
                 };
                 let ended = self.running.remove(advanced);
-                ended.end_call(tracker);
+                ended.end_call(io);
                 operations.end_job(ended.id);
                 self.ended(cx, ended.step, result);
             }
@@ -126,7 +129,7 @@ impl Copier {
         if !cx.is_stopping {
             self.announce(cx);
         }
-        let steps = self.running.iter().filter_map(|running| running.wake_at(cx.now, tracker));
+        let steps = self.running.iter().filter_map(|running| running.wake_at(cx.now, io));
         steps.chain((cx.now < self.resume_at).then_some(self.resume_at)).min()
     }
 
@@ -148,16 +151,16 @@ impl Copier {
         earlier.eq(later)
     }
 
-    pub(crate) fn enter_epoch(&mut self, cx: &Context, tracker: &mut ReplicaTracker) {
+    pub(crate) fn enter_epoch(&mut self, cx: &Context, io: &mut QuorumIo) {
         for running in &mut self.running {
-            running.enter_epoch(cx, tracker);
+            running.enter_epoch(cx, io);
         }
     }
 
     /// Drops the running steps.
-    pub(crate) fn end(self, tracker: &mut ReplicaTracker, operations: &mut Operations) {
+    pub(crate) fn end(self, io: &mut QuorumIo, operations: &mut Operations) {
         for running in self.running {
-            running.end_call(tracker);
+            running.end_call(io);
             operations.end_job(running.id);
         }
     }

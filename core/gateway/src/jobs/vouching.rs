@@ -10,7 +10,7 @@ use paddock_types::{DriveId, Epoch, Position, SlotId, Time, Watermark};
 use paddock_wire::{FencingToken, RequestBody};
 
 use crate::context::Context;
-use crate::quorum::tracker::ReplicaTracker;
+use crate::quorum::state::QuorumIo;
 
 #[derive(Debug, Default)]
 pub(crate) struct Vouching {
@@ -35,7 +35,7 @@ impl Vouching {
     }
 
     /// Notes the seats that were verified in the `earlier` view, and whose drives have rejoined since.
-    pub(crate) fn note_rejoins(&mut self, cx: &Context, earlier: &State, disk: &Disk) {
+    pub(crate) fn note_rejoins(&mut self, cx: &Context, io: &QuorumIo, earlier: &State, disk: &Disk) {
         // A stand-in that had acknowledged nothing at its last rejoin may have done so since.
         let boot_in = |state: &State, drive| state.drive(drive).map(|it| it.rejoin_epoch);
         self.seats.retain(|&(_, drive), seen| {
@@ -57,7 +57,7 @@ impl Vouching {
                 // A stand-in that came after the attachment has acknowledged writes only to this gateway.
                 let has_only_own_writes =
                     seat.stand_in.is_some() && seat.since > epoch && disk.history.rewritten_at <= position;
-                let last_seen = cx.rollbacks.last_seen(drive).filter(|(seen, _)| Some(seen.boot) >= boot);
+                let last_seen = io.rollbacks.last_seen(drive).filter(|(seen, _)| Some(seen.boot) >= boot);
                 let is_late_enough =
                     last_seen.is_some_and(|(_, at)| at >= position.max(disk.history.rewritten_at));
                 if (has_only_own_writes || is_late_enough)
@@ -70,12 +70,7 @@ impl Vouching {
     }
 
     /// Vouches where a slot waits for that. Returns when to call this again.
-    pub(crate) fn advance(
-        &mut self,
-        cx: &mut Context,
-        tracker: &mut ReplicaTracker,
-        disk: &Disk,
-    ) -> Option<Time> {
+    pub(crate) fn advance(&mut self, cx: &mut Context, io: &mut QuorumIo, disk: &Disk) -> Option<Time> {
         if self.send_at <= cx.now && !self.seats.is_empty() {
             self.send_at = cx.now + cx.tuning.repropose;
             self.seats.retain(|&(slot, drive), _| {
@@ -84,7 +79,7 @@ impl Vouching {
             let token = FencingToken { disk: disk.id, generation: disk.generation };
             for (&(slot, drive), &last_seen) in &self.seats {
                 if cx.view.is_lost(slot) && cx.view.is_present(drive) && cx.view.format() >= Format::THIRD {
-                    tracker.notify(cx, drive, RequestBody::Vouch { token, slot, last_seen });
+                    io.tracker.notify(cx, drive, RequestBody::Vouch { token, slot, last_seen });
                 }
             }
         }

@@ -94,12 +94,13 @@ impl LineageMap {
         (retry_at <= now && index.offset() < self.disk.size && !self.disk.history.flattening).then_some(next)
     }
 
-    /// Lets a listing go on, and takes in its page.
+    /// Lets a listing go on, and takes in its page. The memory for that is added to `bytes`.
     pub(crate) fn list(
         &mut self,
         cx: &mut Context,
         tracker: &mut ReplicaTracker,
         listing: &mut Listing,
+        bytes: &mut usize,
     ) -> Poll<()> {
         let page = ready!(listing.attempt(cx, tracker));
         listing.call.end(tracker);
@@ -110,7 +111,7 @@ impl LineageMap {
             *retry_at = cx.now + cx.tuning.repropose;
             return Poll::Ready(());
         };
-        cx.object_maps.bytes += (1 + page.objects.len()) * ENTRY_BYTES;
+        *bytes += (1 + page.objects.len()) * ENTRY_BYTES;
         self.objects
             .extend(page.objects.into_iter().filter(|index| index >= next).map(|index| (index, None)));
         match page.next {
@@ -121,7 +122,7 @@ impl LineageMap {
     }
 
     /// Takes in what a quorum read has found, if that is of a whole object which is listed.
-    pub(crate) fn learn(&mut self, cx: &mut Context, index: ObjectIndex, found: &Blocks) {
+    pub(crate) fn learn(&mut self, index: ObjectIndex, found: &Blocks, bytes: &mut usize) {
         if found.range() == BlockRange::OBJECT
             && let Some(unmapped @ None) = self.objects.get_mut(&index)
         {
@@ -131,7 +132,7 @@ impl LineageMap {
             {
                 written[block / 8] |= 1 << (block % 8);
             }
-            cx.object_maps.bytes += size_of::<Bitmap>();
+            *bytes += size_of::<Bitmap>();
         }
     }
 

@@ -5,6 +5,7 @@
 //!
 //! A map only saves requests. What it does not know is read as usual, so it may be dropped at any time.
 
+pub(crate) mod coverage;
 pub(crate) mod lineage;
 pub(crate) mod scout;
 
@@ -13,12 +14,9 @@ use std::iter;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use paddock_membership::State;
-use paddock_types::{BlockRange, DiskId, Epoch, Generation, LayerId, ObjectIndex, Position};
+use paddock_types::{DiskId, Epoch, Generation, LayerId, ObjectIndex, Position};
 
 use self::lineage::LineageMap;
-use crate::context::Context;
-use crate::operation::target::IoTarget;
-use crate::quorum::floors::Place;
 
 /// All maps are dropped when they take about this much.
 const MAX_BYTES: usize = 64 << 20;
@@ -39,7 +37,7 @@ pub(crate) struct ObjectMaps {
     /// Each with the position at which it was last found current.
     stacks: BTreeMap<(LayerId, Scope), (Stack, Position)>,
     /// Roughly the memory that has been added to `stacks` since it was last emptied.
-    bytes: usize,
+    pub(crate) bytes: usize,
     /// A bit for each object that a request has begun to write since its disk was attached, in words of 64.
     touched: BTreeMap<(DiskId, u32), u64>,
     /// A bit for each of a clone's last eight reads that has gone on to a base. Left out if none has.
@@ -52,16 +50,6 @@ enum Scope {
     Chain { generation: Option<Generation>, since: Option<Generation> },
     /// The chains of a base and of every base under it.
     Bases,
-}
-
-/// The maps of all that a block status or a discard looks at.
-#[derive(Debug)]
-pub(crate) struct Coverage {
-    io_target: IoTarget,
-    since: Option<Generation>,
-    own: Stack,
-    /// `None` also where only changes matter, since a base is older than any snapshot of its clone.
-    bases: Option<Stack>,
 }
 
 impl ObjectMaps {
@@ -121,35 +109,5 @@ impl ObjectMaps {
 impl SharedMap {
     pub(crate) fn get(&self) -> MutexGuard<'_, LineageMap> {
         self.0.try_lock().expect("a map is used in one place at a time")
-    }
-}
-
-impl Coverage {
-    /// `None` for a disk that another gateway may be writing.
-    pub(crate) fn of(cx: &mut Context, io_target: IoTarget, since: Option<Generation>) -> Option<Self> {
-        let generation = match io_target {
-            IoTarget::Disk(token) => Some(token.generation),
-            IoTarget::Snapshot { .. } => None,
-            IoTarget::Unattached(_) => return None,
-        };
-        let (_, layer) = io_target.resolve(&cx.view).ok()?;
-        let own = cx.object_maps.stack(&cx.view, layer, Scope::Chain { generation, since });
-        let base = cx.view.base(layer).filter(|_| since.is_none());
-        Some(Self { io_target, since, own, bases: base.map(|base| cx.object_maps.of_bases(&cx.view, base)) })
-    }
-
-    /// Whether the object is sure to read as zeroes, or with `since` to be unchanged.
-    pub(crate) fn lacks(&self, cx: &Context, index: ObjectIndex) -> bool {
-        let is_touched =
-            self.io_target.fencing_token().is_some_and(|it| cx.object_maps.is_touched(it.disk, index));
-        let has_floor = |layer| {
-            cx.floors.has_any(&cx.view, Place { layer, index, range: BlockRange::OBJECT, since: self.since })
-        };
-        !is_touched
-            && self.lineages().map(SharedMap::get).all(|map| map.lacks(index) && !has_floor(map.layer))
-    }
-
-    fn lineages(&self) -> impl Iterator<Item = &SharedMap> {
-        self.own.iter().chain(self.bases.as_deref().unwrap_or_default())
     }
 }

@@ -6,12 +6,14 @@ use std::task::{Poll, ready};
 use paddock_types::ObjectIndex;
 use paddock_wire::Target;
 
-use super::Coverage;
+use super::coverage::Coverage;
 use super::lineage::LineageMap;
-use crate::context::{Context, OperationId};
+use crate::context::Context;
 use crate::quorum::chain::list_lineage;
 use crate::quorum::listing::Listing;
-use crate::quorum::tracker::{ReplicaTracker, Turn};
+use crate::quorum::state::QuorumIo;
+use crate::quorum::tracker::OperationId;
+use crate::quorum::tracker::Turn;
 
 #[derive(Debug)]
 pub(crate) struct Scout {
@@ -30,13 +32,13 @@ impl Scout {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        tracker: &mut ReplicaTracker,
+        io: &mut QuorumIo,
         caller: (OperationId, Turn),
         index: ObjectIndex,
     ) -> Poll<()> {
         while let Some(map) = self.coverage.lineages().nth(self.depth) {
             if let Some(listing) = &mut self.listing {
-                ready!(map.get().list(cx, tracker, listing));
+                ready!(map.get().list(cx, &mut io.tracker, listing, &mut io.object_maps.bytes));
             }
             self.listing = self.next_listing(cx, &map.get(), caller, index);
             self.depth += usize::from(self.listing.is_none());

@@ -11,7 +11,7 @@ use std::collections::btree_map::Entry;
 use paddock_types::{BlockRange, DiskId, ObjectIndex};
 use smallvec::SmallVec;
 
-use crate::context::OperationId;
+use crate::quorum::tracker::OperationId;
 
 #[derive(Debug, Default)]
 pub(crate) struct Locks {

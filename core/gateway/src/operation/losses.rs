@@ -11,8 +11,9 @@ use super::target::IoTarget;
 use crate::IoError;
 use crate::context::Context;
 use crate::quorum::floors;
-use crate::quorum::read::ReadLevel;
 use crate::quorum::resolver::{ReadRepair, ReadResult};
+use crate::quorum::spec::ReadLevel;
+use crate::quorum::state::QuorumIo;
 
 /// Damage that a quorum has is logged only so that status names it. That must not crowd the floors which reads need, but
 /// has room beyond those that short stalls leave behind.
@@ -21,7 +22,7 @@ const MAX_FLOORS_FOR_STATUS: usize = Floor::MAX_IN_A_LAYER * 15 / 16;
 impl Operation {
     /// Keeps later reads from returning older data for the damaged blocks. On an unclean disk, or one that another
     /// gateway is writing, a damaged version may be an orphan write, which the older data would rightly outlast.
-    pub(super) fn note_loss(&self, cx: &mut Context, found: &Blocks) -> Result<(), IoError> {
+    pub(super) fn note_loss(&self, cx: &Context, io: &mut QuorumIo, found: &Blocks) -> Result<(), IoError> {
         let (_, layer) = self.io_target.resolve(&cx.view)?;
         let is_acknowledged = match self.io_target {
             IoTarget::Disk(_) => {
@@ -30,7 +31,7 @@ impl Operation {
             IoTarget::Unattached(_) => false,
             IoTarget::Snapshot { .. } => true,
         };
-        if is_acknowledged && cx.floors.note_damage(&cx.view, cx.now, layer, self.piece.index, found) {
+        if is_acknowledged && io.floors.note_damage(&cx.view, cx.now, layer, self.piece.index, found) {
             tracing::error!(
                 disk = cx.view.disk(self.io_target.disk()).map(|disk| &disk.name),
                 offset = self.piece.index.offset() + u64::from(self.piece.range.start) * BLOCK_BYTES as u64,

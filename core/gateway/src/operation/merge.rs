@@ -6,9 +6,9 @@
 //! The others stay in line meanwhile, and go on by themselves if it fails or its generation ends. Their bytes may then
 //! be written a second time. That changes nothing, because no two of them overlap.
 
-use crate::context::OperationId;
 use crate::operation::piece::{GuestData, Purpose};
 use crate::operation::{Operation, Phase};
+use crate::quorum::tracker::OperationId;
 
 /// A partial write, with the later ones that it carries out too.
 #[derive(Debug)]

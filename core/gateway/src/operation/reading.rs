@@ -11,15 +11,16 @@ use super::{Operation, Phase};
 use crate::context::Context;
 use crate::quorum::call::QuorumCall;
 use crate::quorum::chain::{ChainRead, Halt};
-use crate::quorum::read::{ReadLevel, ReadSpec, Wanted};
 use crate::quorum::resolver::{ReadRepair, ReadResult};
+use crate::quorum::spec::{ReadLevel, ReadSpec, Wanted};
+use crate::quorum::state::QuorumIo;
 use crate::quorum::write::WriteCause;
 use crate::{IoError, WaitReason};
 
 impl Operation {
-    pub(super) fn read(&mut self, cx: &Context) -> Result<(), Halt> {
+    pub(super) fn read(&mut self, cx: &Context, io: &QuorumIo) -> Result<(), Halt> {
         // To read again and again would fill the replicas' queues, and hold up the very levelling that is awaited.
-        if self.has_awaited_levelling && self.await_levelling(cx) {
+        if self.has_awaited_levelling && self.await_levelling(cx, io) {
             return Ok(());
         }
         let ((target, layer), Piece { index, range, purpose, .. }) =
@@ -46,6 +47,7 @@ impl Operation {
     pub(super) fn after_read(
         &mut self,
         cx: &mut Context,
+        io: &mut QuorumIo,
         resolved: ReadResult,
     ) -> Result<Option<PieceResult>, IoError> {
         if self.must_leave_to_writer(cx, &resolved) {
@@ -54,11 +56,11 @@ impl Operation {
         }
         let would_restamp = matches!(self.piece.purpose, Purpose::Read | Purpose::Status { .. })
             && resolved.repairs.contains(&ReadRepair::Restamp);
-        if would_restamp && self.await_levelling(cx) {
+        if would_restamp && self.await_levelling(cx, io) {
             return Ok(None);
         }
         if resolved.blocks.has_damage() {
-            self.note_loss(cx, &resolved.blocks)?;
+            self.note_loss(cx, io, &resolved.blocks)?;
             if self.log_floors(cx, &resolved).is_pending() {
                 self.back_off(cx, WaitReason::LoggedFloor);
                 return Ok(None);
@@ -85,20 +87,20 @@ impl Operation {
                 let repairs = if self.read_level == ReadLevel::Quorum { &[] } else { repairs };
                 return Ok(Some(PieceResult::Zeroes(sure_zeroes(&resolved.blocks, repairs, since))));
             }
-            _ if discards => match discard(&resolved, self.draw_stamp(cx)) {
+            _ if discards => match discard(&resolved, self.draw_stamp(io)) {
                 Some(blocks) => (blocks, WriteCause::Guest, None),
                 None => return Ok(Some(PieceResult::Done)),
             },
             Purpose::Patch { .. } => {
                 let (at, data) = self.patch().expect("it is a partial write");
-                (patch(&resolved.blocks, at, data, self.draw_stamp(cx))?, WriteCause::Guest, None)
+                (patch(&resolved.blocks, at, data, self.draw_stamp(io))?, WriteCause::Guest, None)
             }
             Purpose::Versions => return Ok(Some(PieceResult::Blocks(resolved.blocks))),
             Purpose::CheckFloors { .. } => return Ok(Some(PieceResult::Done)),
-            Purpose::Recover => return self.recover(cx, resolved.blocks),
+            Purpose::Recover => return self.recover(cx, io, resolved.blocks),
             _ if repairs.is_empty() => return Ok(Some(PieceResult::Blocks(resolved.blocks))),
             _ => {
-                let stamp = self.draw_stamp(cx);
+                let stamp = self.draw_stamp(io);
                 let doubted_before =
                     if self.read_level == ReadLevel::Quorum { Generation(0) } else { stamp.generation };
                 let cause = cause(&resolved, doubted_before);
@@ -111,24 +113,29 @@ impl Operation {
                 (repair(&resolved, stamp), cause, Some(resolved))
             }
         };
-        self.write(cx, blocks, cause, found).map(|()| None)
+        self.write(cx, io, blocks, cause, found).map(|()| None)
     }
 
     /// Goes on from a recovery's first read, which finds the lost blocks, or from its second, which looks beneath them.
-    fn recover(&mut self, cx: &mut Context, found: Blocks) -> Result<Option<PieceResult>, IoError> {
+    fn recover(
+        &mut self,
+        cx: &Context,
+        io: &mut QuorumIo,
+        found: Blocks,
+    ) -> Result<Option<PieceResult>, IoError> {
         match self.lost.take() {
             None if !found.has_damage() => Ok(Some(PieceResult::Done)),
             None => {
                 self.lost = Some(Box::new(found.without_data()));
-                self.read(cx).or_else(|halt| self.halt(cx, halt)).map(|()| None)
+                self.read(cx, io).or_else(|halt| self.halt(cx, halt)).map(|()| None)
             }
-            Some(lost) => match recover(&lost, &found, self.draw_stamp(cx)) {
+            Some(lost) => match recover(&lost, &found, self.draw_stamp(io)) {
                 (write, outcome) if write.highest_stamp() == Stamp::default() => {
                     Ok(Some(PieceResult::Blocks(outcome)))
                 }
-                (write, outcome) => {
-                    self.write(cx, write, WriteCause::Guest, Some(ReadResult::plain(outcome))).map(|()| None)
-                }
+                (write, outcome) => self
+                    .write(cx, io, write, WriteCause::Guest, Some(ReadResult::plain(outcome)))
+                    .map(|()| None),
             },
         }
     }
@@ -158,8 +165,8 @@ impl Operation {
 
     /// Pauses the read if its slot is about to do without an absent replica. It can then hear every replica, and copies
     /// nothing. Returns whether it has.
-    fn await_levelling(&mut self, cx: &Context) -> bool {
-        let is_expected = cx.expects_levelling(self.io_target.disk(), self.piece.index);
+    fn await_levelling(&mut self, cx: &Context, io: &QuorumIo) -> bool {
+        let is_expected = io.expects_levelling(cx, self.io_target.disk(), self.piece.index);
         if is_expected {
             self.has_awaited_levelling = true;
             self.phase = Phase::BackingOff { until: cx.now + cx.tuning.retry, reason: WaitReason::Levelling };

@@ -16,7 +16,8 @@ use paddock_types::{DriveId, Epoch, LayerId, ObjectIndex, SlotId, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, RequestBody, RequestId};
 use smallvec::SmallVec;
 
-use crate::context::{Context, OperationId};
+use crate::context::Context;
+use crate::quorum::tracker::OperationId;
 use crate::quorum::tracker::{ReplicaTracker, RequestStatus, Turn};
 use crate::{CallStatus, IoError, Need, WaitReason};
 

@@ -12,16 +12,19 @@ use std::ops::Range;
 use paddock_types::{BlockRange, Blocks, DiskId, DriveId, LayerId, ObjectIndex, Version};
 use paddock_wire::{Reply, RequestId, Target};
 
-use crate::context::{Context, OperationId};
+use crate::context::Context;
 use crate::object_map::lineage::Presence;
 use crate::object_map::{SharedMap, Stack};
-use crate::operation::compose::overlay;
 use crate::quorum::call::QuorumCall;
 use crate::quorum::floors::Place;
 use crate::quorum::listing::Listing;
-use crate::quorum::read::{QuorumRead, ReadLevel, ReadSpec, Wanted, target_now};
+use crate::quorum::overlay::overlay;
+use crate::quorum::read::QuorumRead;
 use crate::quorum::resolver::ReadResult;
-use crate::quorum::tracker::{ReplicaTracker, Turn};
+use crate::quorum::spec::{ReadLevel, ReadSpec, Wanted, target_now};
+use crate::quorum::state::QuorumIo;
+use crate::quorum::tracker::OperationId;
+use crate::quorum::tracker::Turn;
 use crate::{IoError, Need, WaitReason};
 
 #[derive(Debug)]
@@ -81,28 +84,6 @@ impl From<IoError> for Halt {
     }
 }
 
-impl ReadSpec {
-    /// A read of data, for which a quorum is enough.
-    pub(crate) fn plain(
-        cx: &Context,
-        (disk, target): (DiskId, Target),
-        index: ObjectIndex,
-        range: BlockRange,
-    ) -> Result<Self, IoError> {
-        Ok(Self {
-            disk,
-            target,
-            index,
-            range,
-            wanted: Wanted::Data,
-            since: None,
-            read_level: ReadLevel::Quorum,
-            may_undo_orphans: false,
-            sealed_before: cx.view.oldest_writable_generation(cx.view.disk(disk).ok_or(IoError::Fenced)?),
-        })
-    }
-}
-
 impl ChainRead {
     /// `layer` is the one that the spec's target means.
     pub(crate) fn begin(
@@ -147,74 +128,85 @@ impl ChainRead {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        tracker: &mut ReplicaTracker,
+        io: &mut QuorumIo,
     ) -> Result<Option<ReadResult>, Halt> {
         if !self.has_begun {
-            (self.has_begun, self.head_start) = (true, self.ask_base(cx, tracker));
+            (self.has_begun, self.head_start) = (true, self.ask_base(cx, io));
         }
         loop {
             let found = match &mut self.step {
                 Step::Reading(read) | Step::Mapping(read) => {
                     let covered = self.descent.as_ref().map(|descent| &descent.above.blocks);
-                    let Some(found) = read.advance(cx, tracker, covered) else { return Ok(None) };
-                    read.call.end(tracker);
+                    let Some(found) = read.advance(cx, io, covered) else { return Ok(None) };
+                    read.call.end(&mut io.tracker);
                     Some(found?)
                 }
                 Step::Listing(listing) => {
                     let Descent { bases, depth, .. } = self.descent.as_ref().expect("only bases are listed");
-                    if bases[*depth].get().list(cx, tracker, listing).is_pending() {
+                    if bases[*depth]
+                        .get()
+                        .list(cx, &mut io.tracker, listing, &mut io.object_maps.bytes)
+                        .is_pending()
+                    {
                         return Ok(None);
                     }
                     None
                 }
             };
             if let Some(found) = found
-                && let Some(result) = self.take_in(cx, found)?
+                && let Some(result) = self.take_in(cx, io, found)?
             {
                 return Ok(Some(result));
             }
             let Descent { bases, depth, .. } = self.descent.as_mut().expect("the clone has been read");
             if let Some(head_start) = self.head_start.take() {
-                self.clone_requests = head_start.requests.end..tracker.next_id();
+                self.clone_requests = head_start.requests.end..io.tracker.next_id();
                 (self.step, *bases, *depth) =
                     (Step::Reading(head_start.read), head_start.bases, head_start.depth);
                 continue;
             }
-            match next_step(cx, self.caller, self.spec, bases, depth)? {
+            match next_step(cx, io, self.caller, self.spec, bases, depth)? {
                 Some(step) => self.step = step,
                 None => return Ok(self.descent.take().map(|descent| descent.above)),
             }
         }
     }
 
-    pub(crate) fn is_stalled(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
-        matches!(&self.step, Step::Reading(read) | Step::Mapping(read) if read.is_stalled(cx, tracker))
+    pub(crate) fn is_stalled(&self, cx: &Context, io: &QuorumIo) -> bool {
+        matches!(&self.step, Step::Reading(read) | Step::Mapping(read) if read.is_stalled(cx, &io.tracker))
     }
 
-    pub(crate) fn wait_reason(&self, cx: &Context) -> WaitReason {
+    pub(crate) fn wait_reason(&self, cx: &Context, io: &QuorumIo) -> WaitReason {
         let need = match &self.step {
-            Step::Reading(read) => read.need(cx, self.descent.as_ref().map(|descent| &descent.above.blocks)),
-            Step::Mapping(read) => read.need(cx, None),
+            Step::Reading(read) => {
+                read.need(cx, io, self.descent.as_ref().map(|descent| &descent.above.blocks))
+            }
+            Step::Mapping(read) => read.need(cx, io, None),
             Step::Listing(_) => Need::ReadQuorum,
         };
         self.call().wait_reason(cx, need)
     }
 
     /// Takes in what one lineage has. Returns the result if no base can add to it.
-    fn take_in(&mut self, cx: &mut Context, found: ReadResult) -> Result<Option<ReadResult>, IoError> {
+    fn take_in(
+        &mut self,
+        cx: &Context,
+        io: &mut QuorumIo,
+        found: ReadResult,
+    ) -> Result<Option<ReadResult>, IoError> {
         let Some(Descent { above, bases, depth }) = &mut self.descent else {
             // A reconciliation reads one layer alone, and a base is older than any snapshot of its clone.
             let goes_on = !matches!(self.spec.target, Target::OwnCopy(_))
                 && self.spec.since.is_none()
                 && has_gaps(&found.blocks);
             let base = goes_on.then(|| cx.view.base(self.layer)).flatten();
-            cx.object_maps.note_read(self.spec.disk, base.is_some());
+            io.object_maps.note_read(self.spec.disk, base.is_some());
             let Some(base) = base else { return Ok(Some(found)) };
             self.descent =
-                Some(Descent { above: found, bases: cx.object_maps.of_bases(&cx.view, base), depth: 0 });
+                Some(Descent { above: found, bases: io.object_maps.of_bases(&cx.view, base), depth: 0 });
             return Ok(None);
         };
-        bases[*depth].get().learn(cx, self.spec.index, &found.blocks);
+        bases[*depth].get().learn(self.spec.index, &found.blocks, &mut io.object_maps.bytes);
         if let Step::Reading(_) = self.step {
             above.blocks = overlay(&above.blocks, &found.blocks)?;
             *depth += 1;
@@ -223,27 +215,28 @@ impl ChainRead {
     }
 
     /// Begins the read of the first base, if it is likely to be needed.
-    fn ask_base(&self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<Box<HeadStart>> {
+    fn ask_base(&self, cx: &mut Context, io: &mut QuorumIo) -> Option<Box<HeadStart>> {
         if self.spec.wanted != Wanted::Data
-            || cx.object_maps.base_reads(self.spec.disk) < cx.tuning.base_reads_for_head_start
+            || io.object_maps.base_reads(self.spec.disk) < cx.tuning.base_reads_for_head_start
         {
             return None;
         }
-        let (bases, mut depth) = (cx.object_maps.of_bases(&cx.view, cx.view.base(self.layer)?), 0);
-        let Ok(Some(Step::Reading(mut read))) = next_step(cx, self.caller, self.spec, &bases, &mut depth)
+        let (bases, mut depth) = (io.object_maps.of_bases(&cx.view, cx.view.base(self.layer)?), 0);
+        let Ok(Some(Step::Reading(mut read))) = next_step(cx, io, self.caller, self.spec, &bases, &mut depth)
         else {
             return None;
         };
-        let first = tracker.next_id();
-        assert!(read.advance(cx, tracker, None).is_none(), "a read has ended without an answer");
-        read.call.end(tracker);
-        Some(Box::new(HeadStart { read, requests: first..tracker.next_id(), bases, depth }))
+        let first = io.tracker.next_id();
+        assert!(read.advance(cx, io, None).is_none(), "a read has ended without an answer");
+        read.call.end(&mut io.tracker);
+        Some(Box::new(HeadStart { read, requests: first..io.tracker.next_id(), bases, depth }))
     }
 }
 
 /// Passes the bases that have none of the blocks, and begins to ask the next.
 fn next_step(
     cx: &Context,
+    io: &QuorumIo,
     caller: (OperationId, Turn),
     spec: ReadSpec,
     bases: &Stack,
@@ -257,7 +250,7 @@ fn next_step(
         let is_clone = *depth + 1 < bases.len();
         return Ok(Some(match map.presence(cx.now, index, range) {
             Presence::Unwritten
-                if !cx.floors.has_any(&cx.view, Place { layer, index, range, since: None }) =>
+                if !io.floors.has_any(&cx.view, Place { layer, index, range, since: None }) =>
             {
                 *depth += 1;
                 continue;

@@ -12,37 +12,38 @@ use paddock_wire::{Class, Request, RequestBody, RequestId};
 
 use crate::Output;
 use crate::context::Context;
+use crate::quorum::floors::Floors;
 
-impl Context {
+impl Floors {
     /// Asks the drives that have unheard writes of these disks, and returns whether there are any. A background request
     /// hastens no heartbeat.
     pub(crate) fn ask_for_heartbeats<'a>(
         &mut self,
+        cx: &mut Context,
         disks: impl IntoIterator<Item = &'a Disk>,
         class: Class,
     ) -> bool {
-        let ask = RequestBody::AwaitHeartbeat { round: self.floors.next_round() };
+        let ask = RequestBody::AwaitHeartbeat { round: self.next_round() };
         // The tracker must not know these requests, or it would take a drive that holds one for slow.
-        let request = Request { class, ..Request::new(RequestId(u64::MAX), &self.view, ask) };
-        let drives =
-            BTreeSet::from_iter(disks.into_iter().flat_map(|it| self.floors.unheard_drives(&self.view, it)));
-        self.out.extend(drives.iter().map(|&to| Output::Request { to, request: request.clone() }));
+        let request = Request { class, ..Request::new(RequestId(u64::MAX), &cx.view, ask) };
+        let drives = BTreeSet::from_iter(disks.into_iter().flat_map(|it| self.unheard_drives(&cx.view, it)));
+        cx.out.extend(drives.iter().map(|&to| Output::Request { to, request: request.clone() }));
         !drives.is_empty()
     }
 
     /// Asks once a lease has passed without a write, and then in each lease until enough drives have answered.
-    pub(crate) fn ask_about_old_writes(&mut self, disks: impl Iterator<Item = DiskId>) {
-        let Some((_, class)) = self.floors.next_ask.take_if(|(at, _)| *at <= self.now) else { return };
-        let view = Arc::clone(&self.view);
+    pub(crate) fn ask_about_old_writes(&mut self, cx: &mut Context, disks: impl Iterator<Item = DiskId>) {
+        let Some((_, class)) = self.next_ask.take_if(|(at, _)| *at <= cx.now) else { return };
+        let view = Arc::clone(&cx.view);
         if view.format() < Format::THIRD
-            || self.ask_for_heartbeats(disks.filter_map(|id| view.disk(id)), class)
+            || self.ask_for_heartbeats(cx, disks.filter_map(|id| view.disk(id)), class)
         {
             // Under a long lease, a drive does not hold a request until its next heartbeat is due.
-            self.floors.next_ask = Some((self.now + view.settings().lease, Class::Ordinary));
+            self.next_ask = Some((cx.now + view.settings().lease, Class::Ordinary));
         }
     }
 
     pub(crate) fn next_ask_at(&self) -> Time {
-        self.floors.next_ask.map_or(Time::NEVER, |(at, _)| at)
+        self.next_ask.map_or(Time::NEVER, |(at, _)| at)
     }
 }

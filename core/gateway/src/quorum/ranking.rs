@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::quorum::call::QuorumCall;
-use crate::quorum::read::ReadSpec;
+use crate::quorum::spec::ReadSpec;
 use crate::quorum::spread;
 use crate::quorum::tracker::{Promptness, ReplicaTracker};
 

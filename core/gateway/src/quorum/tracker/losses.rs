@@ -6,8 +6,9 @@ use paddock_types::{DriveId, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, RequestId};
 
 use super::{Lost, MAX_LOST_REQUESTS, ReplicaTracker, RequestPurpose, Sent, has_rejoined};
-use crate::context::{Context, OperationId};
+use crate::context::Context;
 use crate::quorum::health::Health;
+use crate::quorum::tracker::OperationId;
 
 impl ReplicaTracker {
     pub(crate) fn tick(&mut self, cx: &mut Context) {

@@ -22,7 +22,7 @@ use paddock_wire::{Class, Refusal, Reply, ReplyBody, Request, RequestBody, Reque
 
 pub(crate) use self::standing::Promptness;
 use crate::Output;
-use crate::context::{Context, OperationId};
+use crate::context::Context;
 use crate::numbered::Numbered;
 use crate::quorum::health::{Health, Latency};
 use crate::quorum::transit::Transit;
@@ -45,6 +45,11 @@ const CROWDED_DIVISOR: usize = 128;
 /// A queue of more than this counts as long, although it is too young to show whether its link is slow. A slow start
 /// costs a fast link only a few round trips.
 const BURST_BYTES: usize = 512 << 10;
+
+/// Names an operation or a background job, so that the locks and the replica tracker can say which one to
+/// wake.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct OperationId(pub u64);
 
 #[derive(Debug, Default)]
 pub(crate) struct ReplicaTracker {
