@@ -8,14 +8,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use paddock_gateway_types::{Context, Output};
 use paddock_membership::{Disk, Member, Probed};
 use paddock_placement::tie_break;
+use paddock_quorum_io::quorum::tracker::ReplicaTracker;
 use paddock_types::{DiskId, DriveId, Epoch, NodeId, SlotId, Time};
 use paddock_wire::{Request, RequestBody, RequestId};
-
-use crate::Output;
-use crate::context::Context;
-use crate::quorum::tracker::ReplicaTracker;
 
 const SAMPLE: usize = 12;
 /// With the late ones, and those whose turn it is.

@@ -5,10 +5,9 @@
 //! once the owner has taken its disk back, the node probes it through the log, and leaves the disk's background
 //! jobs to it for as long as it answers.
 
+use paddock_gateway_types::Context;
 use paddock_membership::{Disk, Event, GatewayProcess};
 use paddock_types::Time;
-
-use crate::context::Context;
 
 /// The owner is probed this many leases after it was last heard of, and has as long again to answer.
 const PROBE_LEASES: u32 = 2;

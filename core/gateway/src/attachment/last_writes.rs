@@ -9,14 +9,12 @@
 
 use std::task::Poll;
 
+use paddock_gateway_types::{Context, Proposals};
 use paddock_membership::{Disk, Floor, Format};
+use paddock_quorum_io::quorum::floors;
+use paddock_quorum_io::quorum::state::QuorumIo;
 use paddock_types::{BLOCK_BYTES, Time};
 use paddock_wire::{Class, FencingToken};
-
-use crate::attachment::proposals::Proposals;
-use crate::context::Context;
-use crate::quorum::floors;
-use crate::quorum::state::QuorumIo;
 
 /// Such floors are nearly always met, and must not crowd those of lost blocks.
 const MAX_FLOORS_AT_ONCE: usize = 64;

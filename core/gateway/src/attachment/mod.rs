@@ -8,12 +8,18 @@
 mod backoff;
 mod drain;
 mod last_writes;
-pub(crate) mod proposals;
 mod stage;
 
 use std::mem;
 
+use paddock_admission::Demand;
+use paddock_gateway_types::{Context, Proposals, WaitReason};
+use paddock_jobs::BackgroundJobs;
+use paddock_jobs::routing::Requester;
 use paddock_membership::{Disk, Event, GatewayProcess};
+use paddock_quorum_io::operation::piece::Piece;
+use paddock_quorum_io::operation::target::IoTarget;
+use paddock_quorum_io::quorum::state::QuorumIo;
 use paddock_types::{DiskId, Position, Time};
 use paddock_wire::FencingToken;
 
@@ -21,15 +27,6 @@ use self::backoff::Backoff;
 use self::drain::Drain;
 use self::last_writes::LastWrites;
 use self::stage::{Role, Stage};
-use crate::WaitReason;
-use crate::admission::Demand;
-use crate::attachment::proposals::Proposals;
-use crate::context::Context;
-use crate::jobs::BackgroundJobs;
-use crate::jobs::routing::Requester;
-use crate::operation::piece::Piece;
-use crate::operation::target::IoTarget;
-use crate::quorum::state::QuorumIo;
 
 /// This gateway's part in the sealing of a disk's top layer, which is what takes a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,10 +9,9 @@
 //! stage names leads to `Serving` if the next generation is this gateway's, and otherwise to `Detached`.
 
 use paddock_membership::{Disk, GatewayProcess};
+use paddock_quorum_io::operation::target::IoTarget;
 use paddock_types::Generation;
 use paddock_wire::FencingToken;
-
-use crate::operation::target::IoTarget;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {

@@ -4,17 +4,15 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
+use paddock_gateway_types::{ClientId, Context, Extent, Io, IoError, Outcome};
+use paddock_quorum_io::object_map::coverage::Coverage;
+use paddock_quorum_io::operation::piece::{GuestData, MapUse, Piece, PieceResult, Purpose};
+use paddock_quorum_io::operation::target::IoTarget;
+use paddock_quorum_io::quorum::state::QuorumIo;
+use paddock_scheduler::FlowId;
 use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BYTES, ObjectIndex, Time};
 use paddock_wire::MAX_DATA_BLOCKS;
 use smallvec::SmallVec;
-
-use crate::context::Context;
-use crate::object_map::coverage::Coverage;
-use crate::operation::piece::{GuestData, MapUse, Piece, PieceResult, Purpose};
-use crate::operation::target::IoTarget;
-use crate::qos::FlowId;
-use crate::quorum::state::QuorumIo;
-use crate::{ClientId, Extent, Io, IoError, Outcome};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const MAX_DATA_BYTES: usize = MAX_DATA_BLOCKS as usize * BLOCK_BYTES;
@@ -302,14 +300,20 @@ fn append_extent(out: &mut Vec<Extent>, length: u32, zero: bool) {
 #[cfg(test)]
 mod tests {
     use paddock_membership::SnapshotId;
-    use paddock_types::DiskId;
+    use paddock_types::{DiskId, Generation, Stamp};
 
     use super::*;
-    use crate::operation::compose::tests::sound_and_flipped;
 
     #[test]
     fn a_bit_that_flips_while_a_piece_waits_for_the_others_does_not_reach_the_guest() {
-        let errors = sound_and_flipped().map(|blocks| {
+        let mut data = vec![7; BLOCK_BYTES];
+        let sound = Blocks::fresh(
+            BlockRange::new(0, 1),
+            Stamp { generation: Generation(1), sequence: 1 },
+            data.clone().into(),
+        );
+        data[100] ^= 1;
+        let errors = [sound.clone(), Blocks { data: data.into(), ..sound }].map(|blocks| {
             let target = IoTarget::Snapshot { disk: DiskId(1), id: SnapshotId(1) };
             let read = Io::Read { offset: 0, length: 4096 };
             let mut request = GuestRequest::new(Time::ZERO, ClientId(1), 1, FlowId(0), target, &read);

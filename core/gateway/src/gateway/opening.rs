@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use paddock_admission::{Admission, Admissions, Admitted, Demand, ExportId, Past, objection_to_arrival};
+use paddock_gateway_types::{ClientId, Context, Ending, Export, Fate, OpenError, Output};
 use paddock_membership::{Key, Role, Subject};
 use paddock_types::{Generation, Time};
 
 use super::reconnection::ReconnectGuard;
-use super::{Gateway, Output, limits_of};
-use crate::admission::{Admission, Admissions, Demand, ExportId, objection_to_arrival};
-use crate::context::Context;
-use crate::{Admitted, ClientId, Ending, Export, Fate, OpenError, Past};
+use super::{Gateway, limits_of};
 
 #[derive(Debug)]
 pub(super) struct Client {
@@ -69,7 +68,7 @@ impl Gateway {
         self.review_admissions(export);
     }
 
-    /// What an admitted client that has named a base must ask [`Io::Changes`](crate::Io::Changes) for.
+    /// What an admitted client that has named a base must ask [`Io::Changes`](paddock_gateway_types::Io::Changes) for.
     pub fn changes_since(&self, client: ClientId) -> Option<Generation> {
         self.admissions.get(&self.clients.get(&client)?.export)?.changes_since(client)
     }
@@ -251,15 +250,4 @@ fn admissions_of<'a>(
         cx.out.extend(Subject::of_export(name).map(Output::Hold));
         Admissions::new(name.clone())
     })
-}
-
-impl OpenError {
-    /// Whether the gateway gives this refusal without having made sure that its view is current.
-    pub fn may_come_of_an_old_view(&self) -> bool {
-        match self {
-            Self::NotFound { .. } | Self::NotAttachedHere { .. } | Self::NotTrusted { .. } => true,
-            Self::Revoked { name, .. } | Self::TooManyKeys { name, .. } => name.contains('@'),
-            _ => false,
-        }
-    }
 }

@@ -19,6 +19,7 @@
 
 use std::collections::BTreeSet;
 
+use paddock_gateway_types::{ClientId, Io};
 use paddock_membership::{Disk, Key};
 use paddock_types::Time;
 
@@ -26,7 +27,6 @@ use super::Gateway;
 use super::byte_ranges::ByteRanges;
 use super::opening::Client;
 use crate::attachment::Seal;
-use crate::{ClientId, Io};
 
 /// What is known of one connection that may write, for the rule above.
 #[derive(Debug, Default)]

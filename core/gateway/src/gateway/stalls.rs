@@ -17,14 +17,14 @@
 
 use std::collections::BTreeSet;
 
+use paddock_gateway_types::IoError;
+use paddock_jobs::routing::Requester;
+use paddock_quorum_io::operation::target::IoTarget;
 use paddock_types::{DiskId, Time};
 
 use super::Gateway;
 use super::guest_request::GuestRequest;
-use crate::IoError;
 use crate::attachment::DiskAttachment;
-use crate::jobs::routing::Requester;
-use crate::operation::target::IoTarget;
 
 impl Gateway {
     pub(super) fn watch_for_stalls(&mut self) {

@@ -2,13 +2,13 @@
 
 use std::mem;
 
+use paddock_jobs::transfer::{Copier, Role};
 use paddock_membership::{State, Transfer};
+use paddock_quorum_io::quorum::tracker::OperationId;
 use paddock_types::{DiskId, DriveId};
 use paddock_wire::Reply;
 
 use super::Gateway;
-use crate::jobs::transfer::{Copier, Role};
-use crate::quorum::tracker::OperationId;
 
 impl Gateway {
     /// Begins those of the disk's transfers that fall to this node and have not begun.

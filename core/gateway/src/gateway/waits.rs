@@ -5,14 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use paddock_gateway_types::{Wait, WaitReason};
+use paddock_jobs::routing::Requester;
 use paddock_types::Time;
 
 use super::Gateway;
-use crate::jobs::routing::Requester;
-use crate::{Wait, WaitReason};
 
 /// After a warning, the next comes no sooner than this many times
-/// [`Tuning::slow_request`](crate::Tuning::slow_request).
+/// [`Tuning::slow_request`](paddock_gateway_types::Tuning::slow_request).
 const WARNING_INTERVAL_FACTOR: u32 = 6;
 /// An outage stalls every disk for the same few reasons, so one round of warnings names only this many.
 const MAX_WARNED_DISKS: usize = 4;

@@ -1,0 +1,156 @@
+//! Works out what the cluster has yet to hear of this gateway's clients, and proposes that.
+
+use paddock_gateway_types::{Context, Fate};
+use paddock_membership::{
+    Attachment, Event, ExportStatus, Hold, Key, KeyReport, KeyStep, OwnerEvent, Role, Step,
+};
+use paddock_types::Time;
+
+use super::{Admissions, Connection, ConnectionState};
+
+impl Admissions {
+    /// Proposes whatever brings the cluster's state into line with the connections. Returns when to do so again.
+    ///
+    /// The disk is released only once it `is_quiesced`. Otherwise its next host would find it unclean (unclean-disk
+    /// rule).
+    pub fn propose(&mut self, cx: &mut Context, is_quiesced: bool) -> Option<Time> {
+        let mut events = Vec::from_iter(self.ended_revocations(cx));
+        let mut is_settled = events.is_empty();
+        if let Some(status) = self.status(cx) {
+            let arrivals = self.arrivals(cx, status);
+            let departures = status.own_records().filter_map(|it| Some((it, self.departure(cx, it)?)));
+            let departures = Vec::from_iter(departures);
+            let version = (status.disk.id, status.snapshot, status.version);
+            let must_void = self.reported_under == Some(version) && status.takes_reports();
+            is_settled &= arrivals.is_empty() && departures.is_empty() && !must_void;
+            is_settled &= cx.is_stopping || !status.own_records().any(|it| self.defers_lapse(it));
+
+            let is_closing = self.connections.iter().any(|it| matches!(it.state, ConnectionState::Closing));
+            let stays =
+                !arrivals.is_empty() || (!is_closing && self.connections.iter().any(Connection::is_open));
+            let may_release = stays || (is_quiesced && !is_closing);
+            let is_due = |&&(record, step): &&(&Attachment, Step)| {
+                may_release || !record.state.is_attached() || matches!(step, Step::Await | Step::Break)
+            };
+            let due = departures.iter().filter(is_due);
+            let due = due.map(|&(record, step)| KeyStep {
+                key: record.key,
+                step,
+                bases: self.bases(cx, status, record.key),
+            });
+            let steps = Vec::from_iter(due.chain(arrivals).take(KeyReport::MAX_STEPS));
+            if must_void || !steps.is_empty() {
+                let (disk, snapshot, replaces) = version;
+                let is_unwritten =
+                    status.disk.ownership.writer().is_some_and(|it| self.has_only_read(it.key));
+                let report = KeyReport {
+                    disk,
+                    snapshot,
+                    by: cx.me,
+                    replaces,
+                    serial: self.serial,
+                    steps,
+                    is_unwritten,
+                };
+                events.push(OwnerEvent::Report(report).into());
+                self.reported_under = Some(version);
+            }
+        }
+        if is_settled {
+            self.clients.retain(|&key, _| self.connections.iter().any(|it| it.key == key));
+        }
+        events.extend(self.probe(cx));
+        self.proposals.want(cx, events);
+        self.proposals.deadline()
+    }
+
+    /// Whether the key is done, and this process has seen all its requests, and none was a write.
+    fn has_only_read(&self, key: Key) -> bool {
+        let is_done = self.connections_of(key).all(Connection::is_opening);
+        is_done && self.clients.get(&key).is_some_and(|it| !it.has_lost && !it.has_written)
+    }
+
+    /// One step for each key with a connection that may be admitted once the state knows of it.
+    fn arrivals(&self, cx: &Context, status: ExportStatus) -> Vec<KeyStep> {
+        let mut steps = Vec::<KeyStep>::new();
+        let is_registered =
+            cx.view.gateway(cx.me.gateway).is_some_and(|it| it.live || it.session == cx.me.session);
+        for connection @ &Connection { key, .. } in self.entrants(cx) {
+            // Until its hello this gateway counts as absent, so a client that made way would get the host barred.
+            let may_make_way = |it: &Attachment| {
+                it.key != key && it.state.is_attached() && !it.key.is_token() && !it.key.is_copy()
+            };
+            if !is_registered && status.own_records().any(may_make_way) {
+                continue;
+            }
+            if self.reported(cx, status, connection).is_none() && steps.iter().all(|it| it.key != key) {
+                steps.push(KeyStep { key, step: Step::Connect, bases: self.bases(cx, status, key) });
+            }
+        }
+        steps
+    }
+
+    /// The step of a key that has no connection any more, unless the state has that already.
+    pub(super) fn departure(&self, cx: &Context, record: &Attachment) -> Option<Step> {
+        let &Attachment { key, state, .. } = record;
+        let client = self.clients.get(&key)?;
+        let is_mine = record.session == Some(cx.me.session);
+        let is_alive = |it: &Connection| !matches!(it.state, ConnectionState::Closing);
+        let step = match client.fate {
+            _ if self.connections_of(key).any(|it| it.is_open() || it.is_opening()) => return None,
+            Fate::Ended if client.absence == Some(Step::Break) && matches!(key, Key::Program(..)) => {
+                Step::Break
+            }
+            Fate::Ended => Step::End,
+            Fate::OfAnotherBoot => Step::Lapse,
+            // The host's next gateway process may have it connected already.
+            Fate::Unknown if !key.may_reconnect() && (is_mine || record.hold != Hold::Unneeded) => Step::End,
+            Fate::Unknown if !is_mine || self.connections_of(key).any(is_alive) => return None,
+            Fate::Unknown => match client.absence {
+                // A gateway that is stopping need not report that, because its goodbye starts the hold.
+                Some(_) if cx.is_stopping => return None,
+                Some(absence) => absence,
+                None if self.defers_lapse(record) && key.is_name() => Step::Break,
+                None if self.defers_lapse(record) => Step::Await,
+                None if client.has_lost => Step::Lapse,
+                None => Step::End,
+            },
+        };
+        (state.after(step, key) != state).then_some(step)
+    }
+
+    /// Whether the key would lapse, but is a standby. The source's writer would then revoke it, although a standby
+    /// expects those writes. So it lapses only once it is promoted. Nothing shows a name's end, so that also
+    /// lapses when another client comes.
+    fn defers_lapse(&self, record: &Attachment) -> bool {
+        let has_closed = self.clients.get(&record.key).is_some_and(|it| it.has_lost && it.absence.is_none());
+        let has_successor = self.connections.iter().any(|it| it.is_opening() && it.key != record.key);
+        has_closed
+            && record.role == Role::Standby
+            && record.state.is_attached()
+            && (record.key.process().is_some() || record.key.is_name() && !has_successor)
+    }
+
+    /// The revoked keys whose clients are certainly done.
+    fn ended_revocations(&self, cx: &Context) -> impl Iterator<Item = Event> {
+        let has_ended = |key: Key| {
+            // A token stays out without its revocation, which only says that it has a client.
+            if key.is_token() {
+                return self.connections_of(key).all(Connection::is_opening);
+            }
+            let is_fenced = self.connections_of(key).any(|it| matches!(it.state, ConnectionState::Fenced));
+            self.clients.get(&key).is_some_and(|it| it.fate == Fate::Ended || !(it.has_lost || is_fenced))
+        };
+        let ended = (self.revocations(cx))
+            .filter(move |it| has_ended(it.key) && !cx.view.is_only_trace_of_loss(&self.name, it));
+        ended.map(|it| {
+            OwnerEvent::RevokedEnded {
+                export: self.name.clone(),
+                host: it.host,
+                key: it.key,
+                since: it.since,
+            }
+            .into()
+        })
+    }
+}
