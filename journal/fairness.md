@@ -41,7 +41,7 @@ second. With 64 skewed disks at 15,000 and 30,000 operations a second, no reques
 ## One scheduler, in the core
 That left a throttle, the rule for busy disks, and a special case for huge reads, all in the daemon, where the simulator could
 not reach. And slices were sent one after another from outside the core, so a later write could pass the rest of an earlier one.
-Now one [scheduler](../core/gateway/src/qos/mod.rs) stands between cutting a request into pieces and starting them. A slice
+Now one [scheduler](../core/scheduler/src/lib.rs) stands between cutting a request into pieces and starting them. A slice
 is merely a smaller piece, and a disk's pieces start in order. The daemon keeps only its bounds on memory, and takes nothing
 more from a socket while that disk has a piece waiting, so a disk over its limit still holds one request at most.
 
