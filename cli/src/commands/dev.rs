@@ -133,6 +133,9 @@ pub(crate) struct Up {
     /// Put each store on a loop device, which `dev down` removes; needs root
     #[arg(long = "loop")]
     on_loop_devices: bool,
+    /// More programs that may open a disk by its plain name, such as python3
+    #[arg(long, env = "PADDOCK_DIRECT_CLIENTS", value_name = "NAMES", value_delimiter = ',')]
+    direct_clients: Vec<String>,
     /// Return once I/O works, and leave the cluster running
     #[arg(long)]
     detach: bool,
@@ -215,6 +218,7 @@ impl Up {
             drives,
             capacity,
             on_loop_devices,
+            direct_clients,
             detach,
         } = self;
         let options = Options {
@@ -227,6 +231,9 @@ impl Up {
             drives,
             capacity_bytes: capacity,
             on_loop_devices,
+            direct_clients: Vec::from_iter(
+                direct_clients.iter().map(|it| it.trim()).filter(|it| !it.is_empty()).map(str::to_owned),
+            ),
             ..Options::default()
         };
         let program = std::env::current_exe().map_err(failed("system"))?;

@@ -9,6 +9,7 @@ use paddock_dev::{Cluster, Manifest};
 use paddock_load::Client;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::nbd::script::Script;
 use crate::rig::{PADDOCK, WAIT_TIMEOUT, succeed, until};
 use crate::scratch::Scratch;
 
@@ -31,6 +32,23 @@ fn a_cluster_comes_up_again_with_its_data_after_down_and_after_every_process_was
     dev.run("up --detach --nodes 5");
     assert_eq!(dev.manifest().nodes.len(), 3);
     assert_eq!(dev.client("kept").read(0, 512).unwrap(), [7; 512]);
+}
+
+#[test]
+fn a_cluster_admits_the_programs_that_were_listed_when_it_last_came_up() {
+    let scratch = Scratch::new();
+    let dev = Dev::up(&scratch, "cluster", "--nodes 3");
+    dev.admin("disk create vm 4M");
+    let is_admitted = || {
+        let mut script = Script::start("own = socket.create_server(('127.0.0.1', 0))", &[]);
+        script.opens_at(&dev.manifest().gateways[0].socket, "vm")
+    };
+    assert!(!is_admitted());
+    dev.run("down");
+
+    succeed(dev.command("up --detach").env("PADDOCK_DIRECT_CLIENTS", "other, python3"));
+
+    assert!(is_admitted());
 }
 
 #[test]

@@ -85,6 +85,7 @@ impl Cluster {
             }
             existing => existing?,
         };
+        provision::list_clients(&mut manifest, &options.direct_clients)?;
         for process in manifest.processes_mut() {
             process.command[0] = program.to_string_lossy().into_owned();
         }

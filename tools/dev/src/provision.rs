@@ -57,6 +57,9 @@ pub struct Options {
     /// Makes every process claim to understand no later format than this, as those of an older release would.
     #[serde(default)]
     pub hold_format: Option<Format>,
+    /// More programs that may open a disk by its plain name.
+    #[serde(default)]
+    pub direct_clients: Vec<String>,
 }
 
 /// Reads [`Options::drives`] from a command line.
@@ -82,6 +85,7 @@ impl Default for Options {
             capacity_bytes: 256 << 30,
             on_loop_devices: false,
             hold_format: None,
+            direct_clients: Vec::new(),
         }
     }
 }
@@ -161,6 +165,23 @@ pub(crate) fn nodes(dir: &Path, manifest: &mut Manifest, count: usize) -> Result
     let admin = AdminConfig::path_in(dir);
     admin_config(manifest).save(&admin).map_err(cannot("write", &admin))?;
     Ok(names)
+}
+
+/// Lists these programs at every gateway of an existing cluster, from its next start on.
+pub(crate) fn list_clients(manifest: &mut Manifest, programs: &[String]) -> Result<(), Error> {
+    for program in programs {
+        if manifest.options.direct_clients.contains(program) {
+            continue;
+        }
+        for process in manifest.processes() {
+            let file = Path::new(process.command.last().expect("a command ends in its configuration"));
+            let mut config = Config::load(file)?;
+            config.nbd.direct_clients.push(program.clone());
+            config.save(file)?;
+        }
+        manifest.options.direct_clients.push(program.clone());
+    }
+    Ok(())
 }
 
 /// Gives a cluster that has no keeper all that a new one gets: the keeper, NVMe portals, and drives that can be failed.
@@ -281,6 +302,7 @@ impl Provisioner<'_> {
                 keeper_socket: Some(self.keeper_socket()),
                 nvme: portal(process),
                 workers,
+                direct_clients: self.options.direct_clients.clone(),
                 ..GatewayConfig::default()
             },
         };

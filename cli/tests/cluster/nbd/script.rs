@@ -1,6 +1,7 @@
 //! An NBD client in a process of its own, of a program that the gateway does not know.
 
 use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Write};
+use std::path::Path;
 use std::process::Command;
 
 use super::raw;
@@ -36,7 +37,11 @@ impl Script {
 
     /// Its earlier connections stay open.
     pub(crate) fn opens(&mut self, rig: &Rig, gateway: &str, export: &str) -> bool {
-        self.is_answered(&raw::export_name(export), 28, rig.process(gateway).socket.to_str().unwrap())
+        self.opens_at(&rig.process(gateway).socket, export)
+    }
+
+    pub(crate) fn opens_at(&mut self, socket: &Path, export: &str) -> bool {
+        self.is_answered(&raw::export_name(export), 28, socket.to_str().unwrap())
     }
 
     #[track_caller]

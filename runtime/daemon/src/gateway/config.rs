@@ -50,9 +50,9 @@ pub struct GatewayConfig {
     pub shared_writers: Option<Vec<String>>,
     /// Words in the names of the programs whose process is one VM, and so is no proxy.
     pub hypervisors: Option<Vec<String>>,
-    /// Other programs that are no proxy, by their names in `ps`. They may ask for a plain name although another user
-    /// runs them, or they read ahead as a proxy does. By default `paddock`, `nbd-client` and libnbd's tools.
-    pub direct_clients: Option<Vec<String>>,
+    /// More programs that use a disk themselves, by their names in `ps`. They add to those that Paddock knows.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub direct_clients: Vec<String>,
     // Off by default, because it needs certificates, and the unix socket needs none. It gains NBD for other hosts,
     // encrypted and only for those with a certificate. Set it if `listen` is no loopback address. Neither its gain
     // nor its cost was measured. See journal/nbd-server.md.
@@ -77,7 +77,7 @@ impl GatewayConfig {
             programs: Programs {
                 shared_writers: self.shared_writers.clone().unwrap_or(usual.shared_writers),
                 hypervisors: self.hypervisors.clone().unwrap_or(usual.hypervisors),
-                direct_clients: self.direct_clients.clone().unwrap_or(usual.direct_clients),
+                direct_clients: [usual.direct_clients, self.direct_clients.clone()].concat(),
             },
         }
     }
