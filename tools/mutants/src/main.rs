@@ -3,9 +3,10 @@
 //! The program breaks a scratch copy of the code in each of the ways that `tools/sim/mutants` lists, and prints which
 //! story and which seed notice. No broken code is ever part of the real build.
 
+mod suites;
 mod switches;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::ops::Range;
 use std::path::Path;
@@ -16,6 +17,8 @@ use rayon::prelude::*;
 use regex::Regex;
 use serde::Deserialize;
 use xshell::{Shell, cmd};
+
+use crate::suites::{Programs, Suite};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
@@ -55,34 +58,6 @@ struct Mutant {
     edits: Vec<[String; 3]>,
 }
 
-/// Where a mutant's story is.
-#[derive(Clone, Copy, Default, Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Suite {
-    #[default]
-    Stories,
-    /// The seeds' loads, under one staged fault.
-    Runs,
-    /// These tests can stage what the simulator cannot, such as two hosts of one name.
-    Consensus,
-    /// The page store's log, by itself on a simulated device.
-    Log,
-    /// The page store as a whole, on a simulated device.
-    Engine,
-}
-
-impl Suite {
-    fn cargo_arguments(self) -> &'static [&'static str] {
-        match self {
-            Self::Stories => &["--package", "paddock-sim", "--test", "stories"],
-            Self::Runs => &["--package", "paddock-sim", "--lib"],
-            Self::Consensus => &["--package", "paddock-consensus", "--test", "consensus"],
-            Self::Log => &["--package", "paddock-page-store", "--test", "log"],
-            Self::Engine => &["--package", "paddock-page-store", "--test", "engine"],
-        }
-    }
-}
-
 /// Files that differ from the real ones, by their paths from the root.
 type Changes = BTreeMap<String, String>;
 
@@ -100,9 +75,12 @@ fn main() -> Result<ExitCode> {
     let (switched, apart) = with_switches(&mutants)?;
     copy_sources(&shell, &switched)?;
     let chosen = Vec::from_iter(mutants.iter().filter(|it| names.is_empty() || names.contains(&it.name)));
-    let stories: Vec<_> =
-        chosen.par_iter().map(|mutant| failed_story(&shell_in(&scratch)?, mutant)).collect();
-    for failure in stories.into_iter().chain([failed_seed(&shell, seeds.min(100))]) {
+    let programs = Programs::build(&shell, &chosen.iter().map(|it| it.suite).collect())?;
+    let stories = BTreeSet::from_iter(chosen.iter().map(|it| (it.suite, &it.story)));
+    let when_sound =
+        |(suite, story): (Suite, &String)| programs.failure_of(&shell_in(&scratch)?, suite, story);
+    let failures: Vec<_> = stories.into_par_iter().map(when_sound).collect();
+    for failure in failures.into_iter().chain([failed_seed(&shell, seeds.min(100))]) {
         if let Some(failure) = failure? {
             return Err(format!("the code fails before it is broken: {failure}").into());
         }
@@ -110,21 +88,22 @@ fn main() -> Result<ExitCode> {
 
     println!("| Mutant | Breaks | What its story says | First seed to fail |\n| --- | --- | --- | --- |");
     let (alone, together): (Vec<&Mutant>, Vec<_>) = chosen.iter().partition(|it| apart.contains(&it.name));
-    let survivor = |it: &Mutant| Ok(usize::from(mutant_survives(&scratch, it, seeds)?));
-    let mut survivors = together.into_par_iter().map(survivor).sum::<Result<usize>>()?;
+    let survivor = |it, programs: &Programs| mutant_survives(&scratch, programs, it, seeds).map(usize::from);
+    let mut survivors = together.into_par_iter().map(|it| survivor(it, &programs)).sum::<Result<usize>>()?;
     for mutant in alone {
         copy_sources(&shell, &mutant.changes()?)?;
-        survivors += survivor(mutant)?;
+        survivors += survivor(mutant, &Programs::build(&shell, &[mutant.suite].into())?)?;
     }
     eprintln!("{survivors} of {} mutants survived", chosen.len());
     Ok(if survivors == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// Runs the mutant's story and seeds on the copy, and prints its row.
-fn mutant_survives(scratch: &str, mutant: &Mutant, seeds: u64) -> Result<bool> {
+fn mutant_survives(scratch: &str, programs: &Programs, mutant: &Mutant, seeds: u64) -> Result<bool> {
     let shell = shell_in(scratch)?;
     shell.set_var(switches::VARIABLE, &mutant.name);
-    let (story, seed) = (failed_story(&shell, mutant)?, failed_seed(&shell, seeds)?.unwrap_or_default());
+    let story = programs.failure_of(&shell, mutant.suite, &mutant.story)?;
+    let seed = failed_seed(&shell, seeds)?.unwrap_or_default();
     println!(
         "| `{}` | {} | {} | {seed} |",
         mutant.name,
@@ -191,18 +170,6 @@ fn copy_sources(shell: &Shell, changes: &Changes) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// Builds the copy, and runs the mutant's story. Returns its panic message, if it fails.
-fn failed_story(shell: &Shell, Mutant { suite, story, .. }: &Mutant) -> Result<Option<String>> {
-    let suite = suite.cargo_arguments();
-    let run = cmd!(shell, "cargo test --quiet {suite...} -- {story}").ignore_status().output()?;
-    let report = String::from_utf8_lossy(&run.stdout);
-    match report.lines().skip_while(|line| !line.contains(" panicked at ")).nth(1) {
-        _ if run.status.success() => Ok(None),
-        Some(message) => Ok(Some(message.to_owned())),
-        None => Err(format!("{story} did not run: {}", String::from_utf8_lossy(&run.stderr)).into()),
-    }
 }
 
 /// Runs the first `count` seeds on the copy. Returns the lowest that failed, with its violation.
