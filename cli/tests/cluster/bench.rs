@@ -12,7 +12,10 @@ use crate::scratch::Scratch;
 /// The path of `paddock-bench`. Cargo builds only this package's programs for its tests, so they build that one.
 static BENCH: LazyLock<String> = LazyLock::new(|| {
     let mut cargo = Command::new(env!("CARGO"));
-    cargo.args("build --locked --package paddock-bench --message-format json".split(' '));
+    // With a test among its targets, this build has the same features as the tests', and compiles nothing twice.
+    cargo.args(
+        "build --locked --workspace --bin paddock-bench --test cluster --message-format json".split(' '),
+    );
     if !cfg!(debug_assertions) {
         cargo.arg("--release");
     }
@@ -24,7 +27,11 @@ static BENCH: LazyLock<String> = LazyLock::new(|| {
     }
     let executable =
         |line| Some(serde_json::from_str::<Value>(line).ok()?["executable"].as_str()?.to_owned());
-    succeed(&mut cargo).lines().find_map(executable).expect("Cargo names what it built")
+    succeed(&mut cargo)
+        .lines()
+        .filter_map(executable)
+        .find(|it| it.ends_with("/paddock-bench"))
+        .expect("Cargo names what it built")
 });
 
 #[test]

@@ -1,5 +1,6 @@
 //! The project's own tasks. `cargo xtask ci` is all that continuous integration runs.
 
+mod ci;
 mod fuzz;
 mod known_issues;
 mod lint;
@@ -52,17 +53,7 @@ fn run(task: &Task) -> Result<(), Box<dyn Error>> {
     let shell = Shell::new()?;
     shell.change_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
     match task {
-        Task::Ci => {
-            if !tools::is_root(&shell)? {
-                return Err("only root can run every test; `cargo xtask test` runs the others".into());
-            }
-            tools::install_missing(&shell)?;
-            // A failed lint must not hide what the tests have to say.
-            let linted = lint::everything(&shell);
-            test::Test::default().run(&shell)?;
-            cmd!(shell, "cargo sim-mutants").run()?;
-            return linted;
-        }
+        Task::Ci => return ci::everything(&shell),
         Task::Install => tools::install_missing(&shell),
         Task::Deb => deb(&shell),
         Task::Fuzz(fuzz) => return fuzz.run(&shell),

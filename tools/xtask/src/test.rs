@@ -4,7 +4,7 @@ use xshell::{Shell, cmd};
 
 use crate::tools;
 
-#[derive(clap::Args, Default)]
+#[derive(clap::Args)]
 pub(crate) struct Test {
     /// Leave out the long tests, so that the rest takes about three minutes on 32 cores
     #[arg(long)]
@@ -22,7 +22,7 @@ impl Test {
         let _path = shell.push_env("PATH", format!("{}:/usr/sbin", shell.var("PATH")?));
         if !self.quick {
             // The tests of the benchmarks would otherwise compile this while other tests are timing their clusters.
-            cmd!(shell, "cargo build --locked --package paddock-bench").run()?;
+            cmd!(shell, "cargo build --locked --workspace --bin paddock-bench --test cluster").run()?;
         }
         if tools::is_root(shell)? {
             return cmd!(shell, "env {test...} {more...}").run();
