@@ -6,7 +6,7 @@ use std::sync::Arc;
 use paddock_membership::{
     AuditRecord, Entry, EpochRecord, Outcome, ProposalId, Settings, State, StateWith, View,
 };
-use paddock_types::Epoch;
+use paddock_types::{Epoch, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::log::LogId;
@@ -51,12 +51,11 @@ impl Snapshot {
     /// The bytes for a peer. That may run an older program, which must find the true term before it stops, or its last
     /// messages would look like another history's.
     pub fn to_wire(&self) -> Vec<u8> {
-        postcard::to_stdvec(&StateWith(&self.state, (self.term, &self.history)))
-            .expect("writing to memory cannot fail")
+        encoding::encode(&StateWith(&self.state, (self.term, &self.history)))
     }
 
     pub(crate) fn from_wire(bytes: &[u8]) -> Option<Self> {
-        let StateWith(state, (term, history)) = postcard::from_bytes(bytes).ok()?;
+        let StateWith(state, (term, history)) = encoding::decode(bytes)?;
         Some(Self { state, term, history })
     }
 }

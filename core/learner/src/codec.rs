@@ -1,39 +1,71 @@
-//! The encoding of messages: a version byte, then postcard. Also the helpers that keep messages within their
-//! size.
+//! The encoding of messages: a version byte, which says [which encoding](paddock_types::encoding) follows. Also the
+//! helpers that keep messages within their size.
 
-use paddock_membership::Event;
+use paddock_membership::{Event, Feature, Format, State};
+use paddock_types::encoding;
+pub use paddock_types::encoding::size_of;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// No encoded [`Message`](crate::Message) or [`LivenessMessage`](crate::LivenessMessage) is longer.
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 
-const WIRE_VERSION: u8 = 9;
+const POSITIONAL_VERSION: u8 = 9;
+const NUMBERED_VERSION: u8 = 10;
+const NUMBERED_MESSAGES: Feature = Feature::since(Format::FOURTH);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
-    #[error("it has format version {0}, and this program only version {WIRE_VERSION}; upgrade the older")]
+    #[error(
+        "it has format version {0}, and this program only versions {POSITIONAL_VERSION} and {NUMBERED_VERSION}; upgrade the older"
+    )]
     Version(u8),
     #[error("the bytes are malformed")]
     Malformed,
 }
 
-pub(crate) fn encode(value: &impl Serialize, frame: &mut Vec<u8>) {
-    frame.push(WIRE_VERSION);
-    postcard::to_io(value, frame).expect("writing to memory cannot fail");
+/// Which programs a message may reach.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Audience {
+    /// Some may be of release 0.3.0, so the message goes without its added fields.
+    #[default]
+    Mixed,
+    Upgraded,
+}
+
+impl Audience {
+    pub(crate) fn of(state: &State) -> Self {
+        // A state without voters is that of a process which knows nothing of its cluster yet.
+        if state.voters().len() > 0 && state.has(NUMBERED_MESSAGES) { Self::Upgraded } else { Self::Mixed }
+    }
+}
+
+pub(crate) fn encode(value: &impl Serialize, audience: Audience, frame: &mut Vec<u8>) {
+    if audience == Audience::Upgraded && encoding::has_added(value) {
+        encode_numbered(value, frame);
+    } else {
+        frame.push(POSITIONAL_VERSION);
+        encoding::drop_added(value, frame);
+    }
+}
+
+pub(crate) fn encode_numbered(value: &impl Serialize, frame: &mut Vec<u8>) {
+    frame.push(NUMBERED_VERSION);
+    encoding::append_numbered(value, frame);
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, FormatError> {
     match frame {
-        [WIRE_VERSION, body @ ..] => postcard::from_bytes(body).map_err(|_| FormatError::Malformed),
+        [POSITIONAL_VERSION, body @ ..] => postcard::from_bytes(body).map_err(|_| FormatError::Malformed),
+        [NUMBERED_VERSION, body @ ..] => encoding::read_numbered(body).ok_or(FormatError::Malformed),
         [version, ..] => Err(FormatError::Version(*version)),
         [] => Err(FormatError::Malformed),
     }
 }
 
-/// Reads a field that was added at the very end of a message. Release 0.2.0 ignores it, and does not send it.
-pub(crate) fn appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+/// Reads a field that release 0.3.0 has added at the very end of a message. Release 0.2.0 does not send it.
+pub(crate) fn appended<'de, D: serde::Deserializer<'de>, T: serde::Deserialize<'de> + Default>(
     rest: D,
 ) -> Result<T, D::Error> {
     T::deserialize(rest).or_else(|_| Ok(T::default()))
@@ -42,7 +74,7 @@ pub(crate) fn appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>
 /// For what is kept in a file, and may be torn there.
 pub(crate) fn encode_with_checksum(value: &impl Serialize, bytes: &mut Vec<u8>) {
     let start = bytes.len();
-    encode(value, bytes);
+    encode(value, Audience::Upgraded, bytes);
     bytes.extend(xxh3_64(&bytes[start..]).to_le_bytes());
 }
 
@@ -53,16 +85,11 @@ pub(crate) fn decode_with_checksum<T: Serialize + DeserializeOwned>(bytes: &[u8]
     if bytes.starts_with(&intact) { Ok(value) } else { Err(FormatError::Malformed) }
 }
 
-/// The length of the value's encoding.
-pub fn size_of(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
-        .expect("counting cannot fail")
-}
-
 /// Whether the voters accept an event of this size. They drop a larger one, because an entry that no message
 /// can carry would stop the cluster.
 pub fn fits_an_entry(event: &Event) -> bool {
-    size_of(event) < MAX_MESSAGE_BYTES * 3 / 4
+    // Another part of the same message may need the numbered encoding, which is the longer one.
+    encoding::encode_numbered(event).len() < MAX_MESSAGE_BYTES * 3 / 4
 }
 
 /// A predicate for `take_while` that is given each item's size, and accepts items until they add up to more

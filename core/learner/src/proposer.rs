@@ -228,7 +228,7 @@ fn may_be_held_back(event: &Event) -> bool {
 }
 
 pub fn checksum(event: &Event) -> u128 {
-    xxh3_128(&postcard::to_stdvec(event).expect("writing to memory cannot fail"))
+    xxh3_128(&paddock_types::encoding::encode(event))
 }
 
 /// Draws ids that no other process, and no earlier start of this one, has used.

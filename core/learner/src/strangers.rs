@@ -89,7 +89,10 @@ impl Learner {
         }
     }
 
-    fn stranger(&self, answer: Option<Message>) -> Stranger {
-        Stranger { answer: answer.map(|it| Message { provenance: Some(self.provenance(&it.body)), ..it }) }
+    fn stranger(&self, mut answer: Option<Message>) -> Stranger {
+        if let Some(answer) = &mut answer {
+            self.prepare(answer);
+        }
+        Stranger { answer }
     }
 }
