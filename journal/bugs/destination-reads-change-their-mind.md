@@ -12,7 +12,7 @@ A destination that has not attached the disk may not write, and simply returned 
 
 ## Fix
 
-There are three parts (`core/membership/src/drain.rs`, `core/gateway/src/attachment/drain.rs`):
+There are three parts (`core/catalogue/src/drain.rs`, `core/gateway/src/attachment/drain.rs`):
 
 - A read whose answer would need a repair or a new stamp waits, and starts again.
 - If the source has no client connected and the disk may have orphan writes, the destination attaches the disk without owning it, and so can settle its reads.

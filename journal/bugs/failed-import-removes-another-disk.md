@@ -13,7 +13,7 @@ the name when its gateway answered.
 
 ## Fix
 
-Each run draws a random id (`core/membership/src/copy.rs`). The disk is created with that id as its mark, and the commands that finish or
+Each run draws a random id (`core/access/src/copy.rs`). The disk is created with that id as its mark, and the commands that finish or
 remove it are refused without the mark. After opening the disk, an import checks that the mark is still there. `apply` can set its mark only on
 the disk that it has open.
 

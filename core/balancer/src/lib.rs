@@ -22,7 +22,7 @@ mod whole_copies;
 use std::time::Duration;
 
 use paddock_membership::{
-    Absence, Drive, Elapsed, Event, GroupId, HoldElapsed, MemberState, Reports, State, store_of,
+    Absence, Catalogue, Drive, Elapsed, Event, GroupId, HoldElapsed, MemberState, Reports, State, store_of,
 };
 use paddock_types::{DriveId, Epoch, NodeId, Position, Time};
 
@@ -219,7 +219,7 @@ impl Balancer {
 
     /// Proposes to withdraw the snapshots of the groups that have kept a member paused for too long.
     fn overdue_groups(&mut self, now: Time, state: &State) -> Option<Event> {
-        let (limit, run) = (State::GROUP_PATIENCE, Some(Epoch::default()));
+        let (limit, run) = (Catalogue::GROUP_PATIENCE, Some(Epoch::default()));
         let waits =
             state.pausing_groups().map(|key| Wait { key, since: (), logged: Duration::ZERO, limit, run });
         let readings =

@@ -8,37 +8,35 @@ use std::sync::Arc;
 use std::{fmt, mem};
 
 use imbl::{OrdMap, OrdSet};
-use paddock_types::{DiskId, GatewayId, NodeId, Position};
+use paddock_access::{AccessControl, Credentials, LossesByDisk, LossesByName, Owners, StateDigests};
+use paddock_catalogue::{
+    Bound, Catalogue, Disks, Group, GroupId, Layers, Limits, LoggedFloors, LostHints, Trash,
+};
+use paddock_state_base::Format;
+use paddock_topology::{
+    BlockId, EpochRecord, EraStart, GatewayMember, LostEntries, Members, Session, Settings, Slots, Topology,
+};
+use paddock_types::{DiskId, DriveId, GatewayId, HistoryMark, NodeId, Position};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::logged_floors::LoggedFloors;
-use crate::lost_entries::LostEntries;
-use crate::node_revocations::StateDigests;
-use crate::owners::{LossesByDisk, LossesByName};
-use crate::{Bound, Format, Limits, Session, State};
+use crate::State;
+use crate::outcomes::Outcomes;
 
 /// Only events of [`Format::THIRD`] or later add to these, so they are empty in an earlier format.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Additions {
-    pub(crate) lost_entries: LostEntries,
-    /// The limits that operators have set, which a disk's project cannot raise.
-    pub(crate) ceilings: OrdMap<DiskId, Limits>,
-    /// When a project's credential asked for snapshots of each disk. Those count against its quota.
-    pub(crate) project_snapshots: OrdMap<DiskId, Vec<Position>>,
-    /// The projects that trust each gateway with their private disks. No set is empty.
-    pub(crate) trust: OrdMap<GatewayId, OrdSet<String>>,
-    pub(crate) lost_tokens: LossesByDisk,
-    pub(crate) floors: OrdMap<DiskId, LoggedFloors>,
-    /// The boot of each node's host, and the process that has named it.
-    pub(crate) boot_ids: OrdMap<NodeId, (Session, String)>,
-    /// Unlike a revocation, this outlasts the guest's process, a renaming and a plain readmission.
-    pub(crate) lost_guests: LossesByDisk,
-    pub(crate) state_digests: StateDigests,
-    /// No list is empty.
-    pub(crate) bounds: OrdMap<DiskId, Vec<Bound>>,
-    /// The hosts at which a guest has lost an earlier disk or snapshot of each name. A guest comes back by name.
-    pub(crate) lost_names: LossesByName,
+struct Additions {
+    lost_entries: LostEntries,
+    ceilings: OrdMap<DiskId, Limits>,
+    project_snapshots: OrdMap<DiskId, Vec<Position>>,
+    trust: OrdMap<GatewayId, OrdSet<String>>,
+    lost_tokens: LossesByDisk,
+    floors: OrdMap<DiskId, LoggedFloors>,
+    boot_ids: OrdMap<NodeId, (Session, String)>,
+    lost_guests: LossesByDisk,
+    state_digests: StateDigests,
+    bounds: OrdMap<DiskId, Vec<Bound>>,
+    lost_names: LossesByName,
 }
 
 /// One field of [`Additions`], as it is encoded. A new kind goes last.
@@ -105,13 +103,6 @@ impl Additions {
     }
 }
 
-/// The fields that format 2 has.
-#[derive(Deserialize)]
-struct Base(#[serde(with = "State")] State);
-
-#[derive(Serialize)]
-struct BaseOf<'a>(#[serde(with = "State")] &'a State);
-
 /// A state and another value. The value is encoded after the fields of format 2, where a program of that format expects it.
 #[derive(Debug)]
 pub struct StateWith<S, T>(pub S, pub T);
@@ -120,12 +111,13 @@ impl State {
     /// Bytes that are the same for one history in every program. So they lack the empty tables, which an earlier
     /// program may not know, and the words of the epoch's cause and of refusals, which a later one may change.
     pub(crate) fn stable_encoding(&self) -> Vec<u8> {
-        let (mut tables, empty) = (self.additions.tables(), Additions::default().tables());
+        let (mut base, additions) = take_apart(self);
+        let (mut tables, empty) = (additions.tables(), Additions::default().tables());
         tables.retain(|table| !empty.contains(table));
-        let mut state = self.clone();
-        Arc::make_mut(&mut state.record).cause.clear();
-        let outcomes = mem::take(&mut state.outcomes);
-        postcard::to_stdvec(&(BaseOf(&state), outcomes.without_reasons(), tables))
+
+        Arc::make_mut(&mut base.record).cause.clear();
+        let outcomes = mem::take(&mut base.outcomes);
+        postcard::to_stdvec(&(base, outcomes.without_reasons(), tables))
             .expect("writing to memory cannot fail")
     }
 }
@@ -145,11 +137,12 @@ impl<'de> Deserialize<'de> for State {
 impl<T: Serialize> Serialize for StateWith<&State, T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self(state, value) = self;
+        let (base, additions) = take_apart(state);
         if state.format() < Format::THIRD {
-            assert_eq!(state.additions, Additions::default(), "an old event has added to the state");
-            return (BaseOf(state), value).serialize(serializer);
+            assert_eq!(additions, Additions::default(), "an old event has added to the state");
+            return (base, value).serialize(serializer);
         }
-        (BaseOf(state), value, state.additions.tables()).serialize(serializer)
+        (base, value, additions.tables()).serialize(serializer)
     }
 }
 
@@ -169,17 +162,182 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for StateVisitor<T> {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Self::Value, A::Error> {
-        let Base(mut state) = parts.next_element()?.ok_or_else(|| A::Error::invalid_length(0, &self))?;
+        let base: Base = parts.next_element()?.ok_or_else(|| A::Error::invalid_length(0, &self))?;
         let value = parts.next_element()?.ok_or_else(|| A::Error::invalid_length(1, &self))?;
-        if state.format() >= Format::THIRD {
+        let mut additions = Additions::default();
+        if base.settings.format >= Format::THIRD {
             let tables: Vec<Table> =
                 parts.next_element()?.ok_or_else(|| A::Error::invalid_length(2, &self))?;
-            state.additions = tables.into_iter().fold(Additions::default(), Additions::with);
+            additions = tables.into_iter().fold(Additions::default(), Additions::with);
         }
         // The encoding leaves this index out.
-        state.find_zone_conflicts();
-        Ok(StateWith(state, value))
+        Ok(StateWith(put_together(base, additions), value))
     }
+}
+
+/// The fields of format 2, in the order of their encoding.
+#[derive(Serialize, Deserialize)]
+struct Base {
+    position: Position,
+    record: Arc<EpochRecord>,
+    eras: Vec<EraStart>,
+    mark: HistoryMark,
+    settings: Settings,
+    members: Members,
+    gateways: OrdMap<GatewayId, GatewayMember>,
+    slots: Slots,
+    disks: Disks,
+    trash: Trash,
+    groups: OrdMap<GroupId, Group>,
+    owners: Owners,
+    layers: Layers,
+    credentials: Credentials,
+    quotas: OrdMap<String, u64>,
+    outcomes: Outcomes,
+    audited: u64,
+    voters: OrdSet<NodeId>,
+    damage: OrdMap<DriveId, Vec<BlockId>>,
+    lost_hints: LostHints,
+}
+
+/// Names every field of every part, so that a new one does not compile until it is encoded.
+fn take_apart(state: &State) -> (Base, Additions) {
+    let State { access, outcomes, audited, coverage: _ } = state.clone();
+    let AccessControl {
+        catalogue,
+        owners,
+        credentials,
+        quotas,
+        ceilings,
+        project_snapshots,
+        trust,
+        lost_tokens,
+        lost_guests,
+        lost_names,
+        state_digests,
+    } = access;
+    let Catalogue { topology, disks, trash, groups, layers, lost_hints, floors, bounds } = catalogue;
+    let Topology {
+        position,
+        record,
+        eras,
+        mark,
+        settings,
+        members,
+        gateways,
+        slots,
+        zone_conflicts: _,
+        voters,
+        damage,
+        lost_entries,
+        boot_ids,
+    } = topology;
+    (
+        Base {
+            position,
+            record,
+            eras,
+            mark,
+            settings,
+            members,
+            gateways,
+            slots,
+            disks,
+            trash,
+            groups,
+            owners,
+            layers,
+            credentials,
+            quotas,
+            outcomes,
+            audited,
+            voters,
+            damage,
+            lost_hints,
+        },
+        Additions {
+            lost_entries,
+            ceilings,
+            project_snapshots,
+            trust,
+            lost_tokens,
+            floors,
+            boot_ids,
+            lost_guests,
+            state_digests,
+            bounds,
+            lost_names,
+        },
+    )
+}
+
+fn put_together(base: Base, additions: Additions) -> State {
+    let Base {
+        position,
+        record,
+        eras,
+        mark,
+        settings,
+        members,
+        gateways,
+        slots,
+        disks,
+        trash,
+        groups,
+        owners,
+        layers,
+        credentials,
+        quotas,
+        outcomes,
+        audited,
+        voters,
+        damage,
+        lost_hints,
+    } = base;
+    let Additions {
+        lost_entries,
+        ceilings,
+        project_snapshots,
+        trust,
+        lost_tokens,
+        floors,
+        boot_ids,
+        lost_guests,
+        state_digests,
+        bounds,
+        lost_names,
+    } = additions;
+    let mut topology = Topology {
+        position,
+        record,
+        eras,
+        mark,
+        settings,
+        members,
+        gateways,
+        slots,
+        zone_conflicts: OrdSet::new(),
+        voters,
+        damage,
+        lost_entries,
+        boot_ids,
+    };
+    topology.find_zone_conflicts();
+    let catalogue = Catalogue { topology, disks, trash, groups, layers, lost_hints, floors, bounds };
+    let access = AccessControl {
+        catalogue,
+        owners,
+        credentials,
+        quotas,
+        ceilings,
+        project_snapshots,
+        trust,
+        lost_tokens,
+        lost_guests,
+        lost_names,
+        state_digests,
+    };
+    State { access, outcomes, audited, coverage: None }
 }
 
 #[cfg(test)]
@@ -192,7 +350,7 @@ mod tests {
         for format in [Format::FIRST, Format::THIRD] {
             let state = State::genesis(Settings { format, ..Settings::default() });
             let bytes = postcard::to_stdvec(&(&state, "next")).unwrap();
-            let of_format_2 = postcard::to_stdvec(&(BaseOf(&state), "next")).unwrap();
+            let of_format_2 = postcard::to_stdvec(&(take_apart(&state).0, "next")).unwrap();
             assert_eq!(bytes == of_format_2, format == Format::FIRST);
             assert_eq!(postcard::from_bytes(&bytes), Ok((state, "next")));
         }

@@ -5,11 +5,14 @@
 
 use std::fmt::Write;
 
+use paddock_catalogue::{Access, Labels, NewDisk, Role, SnapshotsFate};
+use paddock_state_base::Refusal;
+use paddock_state_base::words::{list, span};
+use paddock_topology::{Era, Intent};
 use paddock_types::{DiskId, Generation, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::words::{list, span};
-use crate::{Access, Command, Era, Intent, Labels, NewDisk, Provenance, Refusal, Role, SnapshotsFate, State};
+use crate::{Command, Provenance, State};
 
 /// Bounds a record, and so the files. A longer text is cut.
 const MAX_TEXT_BYTES: usize = 8 << 10;

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use paddock_types::{DiskId, DriveId, GatewayId, NodeId, Position, Scope};
+use paddock_access::{Caller, Enrolment, JoinToken, NewToken};
+use paddock_catalogue::{Access, Labels, Limits, NewDisk, Removal, Retention};
+use paddock_state_base::{CopyId, Format, SnapshotId, Token};
+use paddock_topology::{Era, Intent};
+use paddock_types::{DiskId, DriveId, GatewayId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Access, CopyId, Enrolment, Era, Format, Intent, JoinToken, Labels, Limits, Removal, Retention, Role,
-    SnapshotId, State, Token,
-};
+use crate::State;
 
 /// Who gave a command, and what they knew then (command rule).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,23 +22,6 @@ pub struct Provenance {
     pub caller: Option<Caller>,
     /// In seconds since 1970, by the clock of the node that took the command. No rule that protects data uses it.
     pub time: u64,
-}
-
-/// When a command took effect: in the log, and by its [time](Provenance::time).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Moment {
-    pub position: Position,
-    pub time: u64,
-}
-
-/// The credential under which a command was given.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Caller {
-    pub subject: String,
-    pub serial: u64,
-    /// The highest serial that the log was known to have reached when the credential was made.
-    pub basis: u64,
-    pub scope: Scope,
 }
 
 /// What an operator can ask of the cluster.
@@ -203,7 +187,7 @@ pub enum Command {
         force: bool,
     },
     SetHold(Duration),
-    /// See [`State::quota`](crate::State::quota).
+    /// See [`State::quota`](paddock_access::AccessControl::quota).
     SetQuota {
         project: String,
         bytes: Option<u64>,
@@ -311,30 +295,6 @@ pub enum Command {
         host: GatewayId,
         disk: Option<String>,
     },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NewDisk {
-    pub name: String,
-    pub size: u64,
-    pub labels: Labels,
-}
-
-impl NewDisk {
-    pub fn new(name: &str, size: u64) -> Self {
-        Self { name: name.into(), size, labels: Labels::default() }
-    }
-}
-
-/// What an admin asks of a token.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NewToken {
-    /// The token reads this snapshot, whatever its role.
-    pub snapshot: Option<String>,
-    pub host: GatewayId,
-    pub role: Role,
-    pub label: String,
-    pub random: [u8; 12],
 }
 
 impl Command {

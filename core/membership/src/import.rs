@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet};
+use paddock_access::{AccessControl, Credentials, ImportedCredentials, ImportedKey, Owners};
+use paddock_catalogue::{Catalogue, Disk, Disks, Layer, Layers};
+use paddock_topology::{
+    BlockId, Drive, EpochRecord, Era, EraStart, GatewayMember, Member, Members, Seat, SeatChange, Settings,
+    Slots, Standing, Topology,
+};
 use paddock_types::{DriveId, Epoch, GatewayId, HistoryMark, LayerId, NodeId, Position, SlotId};
 
-use crate::credentials::Credentials;
-use crate::era::EraStart;
-use crate::tables::{Disks, Layers, Members, Outcomes, Slots};
-use crate::{
-    BlockId, Disk, Drive, EpochRecord, GatewayMember, JoinToken, Key, KeyState, Layer, Member, Owners, Seat,
-    SeatChange, Settings, Standing, State,
-};
+use crate::State;
+use crate::apply::Change;
+use crate::outcomes::Outcomes;
 
 /// The records of a cluster in which nothing moves, and no gateway runs. [`State::from`] derives the indexes, the
 /// digests and the background jobs.
@@ -41,34 +42,6 @@ pub struct Import {
     pub bars: Vec<(String, GatewayId, Position)>,
     pub keys: Vec<ImportedKey>,
     pub credentials: ImportedCredentials,
-}
-
-/// A client that may still run, and that had an export or has lost it.
-pub struct ImportedKey {
-    /// `DISK` or `DISK@SNAPSHOT`. It exists, unless the key is revoked.
-    pub export: String,
-    pub host: GatewayId,
-    pub key: Key,
-    /// At most one key of a disk is attached.
-    pub state: KeyState,
-    pub has_expired_hold: bool,
-}
-
-/// Which credentials and join tokens count. None has a limited scope.
-pub struct ImportedCredentials {
-    pub highest_serial: u64,
-    /// Each subject with the serials that it has had.
-    pub subjects: Vec<(String, Vec<u64>)>,
-    pub tokens: Vec<(u64, JoinToken)>,
-    /// The first and last serial of each range of withdrawn tokens.
-    pub withdrawn: Vec<(u64, u64)>,
-    /// Each subject with the serial through which it is revoked.
-    pub revoked: Vec<(String, u64)>,
-    /// When all of a subject's credentials were last revoked, and its [lowest basis](State::min_basis) since.
-    pub all_revoked: Vec<(String, Position, u64)>,
-    pub last_revocation: Position,
-    /// In the order of the log, each with the serial through which it goes.
-    pub node_revocations: Vec<(Position, NodeId, u64)>,
 }
 
 impl From<Import> for State {
@@ -106,7 +79,7 @@ impl From<Import> for State {
         }
 
         let (mut disks, mut layers) = (Disks::default(), Layers::imported(import.layers, import.last_id));
-        let era = crate::Era::of_term(import.eras.last().map_or(0, |start| start.term));
+        let era = Era::of_term(import.eras.last().map_or(0, |start| start.term));
         disks.skip_ids_through(import.last_id);
         for mut disk in import.disks {
             // The id after its top layer's may be another disk's, so it gets a batch of its own.
@@ -117,34 +90,39 @@ impl From<Import> for State {
         let mut owners = Owners::default();
         import.bars.iter().for_each(|(export, host, since)| owners.bar(export, *host, *since));
         let digest = (members.digest() + slots.digest()).low_bits();
-        let mut state = Self {
-            additions: Default::default(),
-            coverage: None,
+        let mut topology = Topology {
             position: import.position,
             record: Arc::new(EpochRecord { epoch: import.epoch, cause: import.cause, digest }),
             eras: import.eras,
             mark: import.mark,
-            settings: import.settings,
             members,
             gateways: import.gateways.into_iter().map(|it| (GatewayId::of(&it.name), it)).collect(),
             slots,
-            zone_conflicts: OrdSet::new(),
-            disks,
-            trash: Default::default(),
-            groups: OrdMap::new(),
-            owners,
-            layers,
-            credentials: Credentials::from(import.credentials),
-            quotas: OrdMap::new(),
-            // No earlier command is remembered, so a repeat of one is refused (command rule).
-            outcomes: Outcomes::from((Vec::new(), import.position)),
-            audited: 0,
             voters: import.voters.into_iter().collect(),
             damage: import.damage.into_iter().collect(),
-            lost_hints: Default::default(),
+            ..Topology::genesis(import.settings)
         };
-        state.find_zone_conflicts();
+        topology.find_zone_conflicts();
+        let catalogue = Catalogue { disks, layers, ..Catalogue::empty(topology) };
+        let credentials = Credentials::from(import.credentials);
+        let mut state = Self {
+            access: AccessControl { owners, credentials, ..AccessControl::empty(catalogue) },
+            outcomes: Outcomes::from((Vec::new(), import.position)),
+            audited: 0,
+            coverage: None,
+        };
         state.finish_import(import.keys);
         state
+    }
+}
+
+impl State {
+    pub(crate) fn finish_import(&mut self, keys: Vec<ImportedKey>) {
+        let disks = Vec::from_iter(self.disks().map(|disk| disk.id));
+        let slots = Vec::from_iter(self.slots().map(|(slot, _)| slot));
+        let mut change = Change::in_epoch(self.epoch(), self);
+        keys.into_iter().for_each(|key| change.access().import_key(&key));
+        disks.into_iter().for_each(|disk| change.access().catalogue().review_layers(disk));
+        slots.into_iter().for_each(|slot| change.topology(|it| it.open_home_fill(slot)));
     }
 }

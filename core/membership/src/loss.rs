@@ -1,36 +1,26 @@
 //! What an operator gives up with `accept-loss`, and whose data that changes (no-silent-loss rule).
 //!
-//! A slot that [is lost](State::is_lost) waits for the operator. Accepting that leaves an ordinary state, in which the
+//! A slot that [is lost](paddock_topology::Topology::is_lost) waits for the operator. Accepting that leaves an ordinary state, in which the
 //! remaining seats are unverified.
 //!
 //! - If two holders are left that are no stand-ins, nothing is known to be lost. The operator vouches for their drives, the third seat
 //!   becomes vacant, and the clients go on.
-//! - Otherwise the slot's data [counts as lost](State::has_lost_data), and its clients must get an error. The seats go
+//! - Otherwise the slot's data [counts as lost](paddock_topology::Topology::has_lost_data), and its clients must get an error. The seats go
 //!   to their home drives with whatever those have, or else to running drives. So it is, too, if the slot has not been
 //!   verified since such an acceptance, or since a forced quorum, which may have given one up without a trace.
 //!
 //! With `--whole-copies`, only slots of the first kind are covered, and the third drive need only be absent.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::iter;
+use std::collections::BTreeSet;
 
-use paddock_placement::SLOT_COUNT;
-use paddock_types::{DiskId, DriveId, Epoch, LayerId, Lineage, NodeId, SlotId};
+use paddock_catalogue::Snapshot;
+use paddock_state_base::{Refusal, SnapshotId};
+use paddock_topology::{Intent, Standing};
+use paddock_types::{DiskId, DriveId, NodeId, SlotId};
 use rustc_hash::FxHashSet;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{
-    Command, Disk, Intent, PlannedMove, Refusal, ReplicaSet, Seat, Snapshot, SnapshotId, Standing, State,
-};
-
-/// When a loss was last accepted in a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct AcceptedLoss {
-    pub(crate) at: Epoch,
-    /// The same, of the losses in which its data counted as lost.
-    pub(crate) data_given_up_at: Option<Epoch>,
-}
+use crate::{Command, State};
 
 /// All that accepting a loss would do. It is shown to the operator, and carried out only if it still holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -159,127 +149,9 @@ impl State {
         LossPlan { fingerprint: fingerprint_of(&numbers), ..plan }
     }
 
-    fn awaited_by_whole_copies(&self, id: SlotId) -> Option<DriveId> {
-        let slot = self.slot(id).filter(|_| self.is_stuck(id, |drive| self.is_present(drive)))?;
-        let is_whole = |seat: &&Seat| {
-            seat.is_at_home()
-                && self.is_present(seat.drive)
-                && !self.may_lack_data(seat.drive, id)
-                && !self.is_unverified_since_override(seat)
-        };
-        let third = slot.seats.iter().find(|seat| !self.is_source(seat.occupant(), id))?;
-        (slot.seats.iter().filter(is_whole).count() == 2 && !self.is_unverified_since_override(third))
-            .then(|| third.occupant())
-    }
-
-    fn is_unverified_since_override(&self, seat: &Seat) -> bool {
-        seat.standing == Standing::Unverified && self.slots.is_doubted_since_override(seat.drive)
-    }
-
-    /// Whether the node's copy may have a damaged block. A full list may leave out any.
-    fn may_lack_data(&self, drive: DriveId, slot: SlotId) -> bool {
-        self.damage_on(drive).iter().any(|it| it.object.slot == slot) || self.has_full_list(drive)
-    }
-
-    /// Whether the slot has enough nodes that are not out, once those that can be replaced have been.
-    fn can_go_on_after_loss(&self, slot: SlotId, replicas: [DriveId; 3]) -> bool {
-        let steps = self.replacements(slot);
-        let is_replaced = |drive| steps.iter().any(|step| step.outgoing_replica == drive);
-        ReplicaSet::new(replicas).has_enough_copies(|drive| !self.is_out(drive) || is_replaced(drive))
-    }
-
-    /// The running nodes of the slot's target to put in place of its replicas that are out, in the order of the steps.
-    pub(crate) fn replacements(&self, slot: SlotId) -> Vec<PlannedMove> {
-        let Some((target, mut replicas)) = self.target(slot).zip(self.slots.drives(slot)) else {
-            return Vec::new();
-        };
-        let next_step = || {
-            let out = replicas.into_iter().filter(|&drive| self.is_out(drive));
-            let mut steps = out.flat_map(|outgoing_replica| {
-                target.map(|incoming_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
-            });
-            let step = steps.find(|&step| {
-                self.is_present(step.incoming_replica) && self.leads_to(target, replicas, step)
-            })?;
-            replicas = replicas
-                .map(|drive| if drive == step.outgoing_replica { step.incoming_replica } else { drive });
-            Some(step)
-        };
-        iter::from_fn(next_step).collect()
-    }
-
-    /// Whether the slot is lost, and accepting that may change what its disks and snapshots show.
-    pub fn has_lost_data(&self, id: SlotId) -> bool {
-        let Some(slot) = self.slot(id).filter(|_| self.is_lost(id)) else { return false };
-        !slot.replica_set().has_enough_copies(|drive| !self.is_out(drive) && slot.stand_in() != Some(drive))
-            || slot.seats.iter().any(|seat| self.is_unverified_since_override(seat))
-    }
-
-    /// Whether the word of the slot's gateways may verify the drive's seat, since their guests would otherwise be cut off
-    /// (rejoin rule).
-    pub fn awaits_vouch(&self, drive: DriveId, slot: SlotId) -> bool {
-        self.has_lost_data(slot) && !self.slots.is_doubted_since_override(drive)
-    }
-
-    /// How many disks store objects in the slot.
-    pub fn disks_in_slot(&self, slot: SlotId) -> usize {
-        self.slots.users(slot) as usize
-    }
-
-    /// The disks that read from any of these slots, in order of name. A clone reads from the slots of the
-    /// snapshot under it too, and so on to any depth.
-    pub fn disks_using(&self, slots: &[SlotId]) -> Vec<&Disk> {
-        let lineages = self.lineages_in(slots);
-        let mut unvisited = Vec::from_iter(lineages.iter().filter_map(|&lineage| self.disk_of(lineage)));
-        let mut with_clones = BTreeMap::new();
-        while let Some(disk) = unvisited.pop() {
-            if with_clones.insert(&disk.name, disk).is_none() {
-                unvisited.extend(disk.history.sealed.iter().flat_map(|&layer| self.clones_of(layer)));
-            }
-        }
-        with_clones
-            .into_values()
-            .filter(|disk| self.listed_disk(disk.id).is_some() && self.shows_any_of(disk.top, &lineages))
-            .collect()
-    }
-
-    /// The slots in which an operator has accepted a loss since the `earlier` state.
-    pub fn losses_accepted_since(&self, earlier: &State) -> Vec<SlotId> {
-        self.slots
-            .accepted_losses()
-            .iter()
-            .filter(|&(_, loss)| loss.at > earlier.epoch())
-            .map(|(&slot, _)| slot)
-            .collect()
-    }
-
-    /// Whether the node holds a seat, and is running or expected back.
-    pub(crate) fn has_copy_in_reach(&self, drive: DriveId, slot: SlotId) -> bool {
-        !self.is_out(drive) && self.is_holder(drive, slot)
-    }
-
-    /// The epoch in which an operator last accepted that the slot's data is lost.
-    pub fn data_given_up_at(&self, slot: SlotId) -> Option<Epoch> {
-        self.slots.accepted_losses().get(&slot)?.data_given_up_at
-    }
-
-    /// The lineages that store objects in any of these slots.
-    fn lineages_in(&self, slots: &[SlotId]) -> BTreeSet<Lineage> {
-        if slots.is_empty() {
-            return BTreeSet::new();
-        }
-        let mut is_named = vec![false; SLOT_COUNT as usize];
-        for slot in slots {
-            is_named[slot.0 as usize] = true;
-        }
-        let uses_one = |disk: &&Disk| disk.slots().iter().any(|slot| is_named[slot.0 as usize]);
-        self.disks.by_id().filter(uses_one).map(|disk| disk.lineage).collect()
-    }
-
-    /// Whether a read of the layer can return data of one of these lineages.
-    fn shows_any_of(&self, layer: LayerId, lineages: &BTreeSet<Lineage>) -> bool {
-        iter::successors(Some(layer), |&layer| self.base(layer))
-            .any(|layer| self.layer(layer).is_some_and(|layer| lineages.contains(&layer.lineage)))
+    /// The command that accepts the loss of entries, as far as this state shows it.
+    pub fn acceptance_of_lost_entries(&self) -> Command {
+        Command::AcceptLostEntries { through: self.last_sign_of_lost_entries() }
     }
 }
 

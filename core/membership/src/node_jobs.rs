@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use paddock_state_base::changed_keys;
 use paddock_types::{DiskId, NodeId, ObjectIndex, SlotId};
 
-use crate::tables::changed_keys;
 use crate::{State, View};
 
 /// Work that the cluster's state assigns to a node, and that no client asks for.

@@ -1,60 +1,12 @@
-//! Projects: which commands a limited credential may give, and quotas.
-//!
-//! A disk is in the project that its label `project` names. A project has no record but its quota.
+//! Which commands a project's credential may give, and which of them count against a quota.
 
+use paddock_catalogue::{Label, Labels, PROJECT_KEY};
+use paddock_state_base::{Outcome, Refusal};
 use paddock_types::{DiskId, Scope};
 
-use crate::{Command, Disk, Label, LabelTotals, Labels, Moment, Outcome, Refusal, State, View};
-
-const KEY: &str = "project";
+use crate::{Command, State, View};
 
 impl State {
-    /// The most bytes that the sizes of the project's disks may add up to.
-    pub fn quota(&self, project: &str) -> Option<u64> {
-        self.quotas.get(project).copied()
-    }
-
-    pub fn project_totals(&self, project: &str) -> LabelTotals {
-        self.label_totals(&Label::new(KEY, project))
-    }
-
-    /// The most data that the project can have stored: in its disks, its own snapshots and the trash. The state does
-    /// not know how much was written, so each layer counts at its disk's size.
-    pub fn footprint(&self, project: &str) -> u64 {
-        let disks = self.disks.labels().disks_with(&Label::new(KEY, project)).filter_map(|id| self.disk(id));
-        disks
-            .map(|disk| disk.size.saturating_mul(self.counted_layers(disk) as u64))
-            .fold(0, u64::saturating_add)
-    }
-
-    /// Leaves out operators' snapshots, and layers that only wait to be coalesced, so that a removal makes room at once.
-    fn counted_layers(&self, disk @ Disk { history, .. }: &Disk) -> usize {
-        let own = self.additions.project_snapshots.get(&disk.id);
-        let is_own = |requested: Moment| own.is_some_and(|own| own.contains(&requested.position));
-        let of_operators = history.snapshots.iter().filter(|it| !is_own(it.requested)).count();
-        let is_coming =
-            (history.pending.is_some() && is_own(history.requested)) || !history.pending_clones.is_empty();
-        let leaving = self.hidden_layers(disk).filter(|(_, children)| children.len() < 2).count();
-        usize::from(!disk.is_purged()) + usize::from(is_coming) + history.sealed.len()
-            - leaving
-            - of_operators
-    }
-
-    /// Like [`Self::check_quotas`], for a command of the project's own.
-    pub(crate) fn check_footprint(&self, before: &Self, project: &str) -> Outcome {
-        let Some(quota) = self.quota(project) else { return Ok(()) };
-        let needed = self.footprint(project);
-        if needed > quota && needed > before.footprint(project) {
-            return Err(Refusal::FootprintOverQuota { project: project.to_owned(), quota, needed });
-        }
-        Ok(())
-    }
-
-    /// The projects that have a quota, and then those that have a disk. One may so come twice.
-    pub fn projects(&self) -> impl Iterator<Item = &str> {
-        self.quotas.keys().map(String::as_str).chain(self.disks.labels().values_of(KEY))
-    }
-
     /// This is checked where the command is applied, since a disk may change its project while a command is on its way.
     pub(crate) fn check_scope(&self, scope: &Scope, command: &Command) -> Outcome {
         let is_allowed = match (command, &scope.project) {
@@ -76,7 +28,8 @@ impl State {
             // A batch may be empty, since it leaves out the disks that were not found.
             Command::SnapshotDisks { .. } => command.disks().all(is_own),
             Command::LabelDisk { set, unset, .. }
-                if unset.iter().any(|key| key == KEY) || set.get(KEY).is_some_and(|it| it != project) =>
+                if unset.iter().any(|key| key == PROJECT_KEY)
+                    || set.get(PROJECT_KEY).is_some_and(|it| it != project) =>
             {
                 false
             }
@@ -94,7 +47,7 @@ impl State {
         let mut copy = command.clone();
         let old = command.disks().filter_map(|disk| Some(&self.disk(disk)?.labels));
         let labels = old.chain(copy.labels_of_new_disks().into_iter().map(|labels| &*labels));
-        for project in labels.filter_map(|labels| labels.get(KEY)) {
+        for project in labels.filter_map(|labels| labels.get(PROJECT_KEY)) {
             let (had, needed) = (before.project_totals(project).bytes, self.project_totals(project).bytes);
             if let Some(quota) = self.quota(project).filter(|&quota| needed > had.max(quota.into())) {
                 let needed = needed.try_into().unwrap_or(u64::MAX);
@@ -105,24 +58,12 @@ impl State {
     }
 }
 
-impl Labels {
-    pub(crate) fn project(&self) -> Option<&str> {
-        self.get(KEY)
-    }
-}
-
-impl Disk {
-    pub fn project(&self) -> Option<&str> {
-        self.labels.project()
-    }
-}
-
 impl View {
     /// This view as the project's credentials see it: no other disk is listed, or found by its name.
     #[must_use]
     pub fn within(&self, project: &str) -> Self {
         let mut state = self.state().clone();
-        state.disks.list_only(Label::new(KEY, project));
+        state.access.catalogue.disks.list_only(Label::new(PROJECT_KEY, project));
         Self::new(state)
     }
 }
@@ -131,7 +72,7 @@ impl Command {
     /// Puts the disks that the command makes into the project, unless it names one for them.
     pub fn default_to_project(&mut self, project: &str) {
         for labels in self.labels_of_new_disks() {
-            *labels = labels.iter().cloned().chain([Label::new(KEY, project)]).collect();
+            *labels = labels.iter().cloned().chain([Label::new(PROJECT_KEY, project)]).collect();
         }
     }
 

@@ -149,6 +149,7 @@ fn any_event(rng: &mut Rng, state: &State, gateway: GatewayProcess) -> Event {
     match (rng.u8(..16), state.ready_transfers(record).next()) {
         (0, _) => {
             KeyReport::of_one(record, gateway, vm_on(gateway), [Step::Connect, Step::End][rng.usize(..2)])
+                .into()
         }
         (1, _) => Event::Attach { disk, to: gateway, replaces: generation },
         (2, _) => Event::Detach { disk, generation, owes_hints: false },

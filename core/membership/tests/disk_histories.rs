@@ -135,10 +135,11 @@ impl History {
                 by,
                 rng.choice([vm_on(by), Key::Copy(CopyId(1)), known])?,
                 Step::Connect,
-            ),
+            )
+            .into(),
             4..8 => {
                 let step = rng.choice([Step::Await, Step::Break, Step::Lapse, Step::End, Step::End])?;
-                KeyReport::of_one(record, attached?.process()?, known, step)
+                KeyReport::of_one(record, attached?.process()?, known, step).into()
             }
             8..11 => Event::Attach { disk, to: attached?.process()?, replaces: generation },
             11 | 12 => Event::AttachInBackground { disk, to: by, replaces: generation },

@@ -44,7 +44,9 @@ impl Fleet {
         let disks = cluster.state.disks().map(|disk| disk.id).collect();
         let mut fleet = Self { cluster, disks, random: fastrand::Rng::with_seed(1) };
         let host_of = |disk: &Disk| hosts[usize::try_from(disk.id.0).unwrap() % hosts.len()];
-        fleet.for_all(|_, disk| KeyReport::of_one(disk, host_of(disk), vm_on(host_of(disk)), Step::Connect));
+        fleet.for_all(|_, disk| {
+            KeyReport::of_one(disk, host_of(disk), vm_on(host_of(disk)), Step::Connect).into()
+        });
         fleet.for_all(|_, disk| Event::Attach {
             disk: disk.id,
             to: host_of(disk),

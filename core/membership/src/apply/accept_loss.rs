@@ -1,10 +1,11 @@
 //! Carries out an operator's acceptance of a loss (no-silent-loss rule). `loss.rs` in the parent folder works
 //! out what that covers.
 
-use paddock_types::{NodeId, SlotId};
+use paddock_state_base::{Outcome, Refusal};
+use paddock_types::NodeId;
 
-use super::{Change, Outcome};
-use crate::{LossPlan, Refusal, Seat, SeatChange, Standing};
+use super::Change;
+use crate::LossPlan;
 
 impl Change<'_> {
     /// Refused unless the loss is still the one that the operator saw.
@@ -33,99 +34,34 @@ impl Change<'_> {
         for &node in &plan.named {
             if !self.state.is_host_present(node) {
                 // Not by force: it may have the last good copy of a block in a slot that the plan does not cover.
-                self.remove_node(node, false, clock).expect("the plan has tried that");
+                self.topology(|it| it.remove_node(node, false, clock)).expect("the plan has tried that");
             }
         }
         for &slot in &plan.unverified_slots {
-            self.go_on_with_two_holders(slot, whole_copies);
+            self.topology(|it| it.go_on_with_two_holders(slot, whole_copies));
         }
         for &slot in &plan.lost_slots {
-            self.go_on_with_what_is_left(slot);
+            self.topology(|it| it.go_on_with_what_is_left(slot));
         }
         self.cut_off_clients(&plan);
-        self.review_transfers_after_loss(&plan.unverified_slots, &plan.lost_slots);
+        self.access().catalogue().review_transfers_after_loss(&plan.unverified_slots, &plan.lost_slots);
         Ok(())
-    }
-
-    /// The two holders make themselves equal, as in a levelling. A third drive that has merely gone back a little takes
-    /// part, since it may have a write that one of them has lost unnoticed.
-    fn go_on_with_two_holders(&mut self, slot: SlotId, must_run: bool) {
-        self.state.slots.set_move(slot, None);
-        let before = self.state.slot(slot).expect("the plan lists slots in use");
-        for Seat { drive, .. } in before.seats {
-            let is_earlier_state = before.standing_of(drive) == Some(Standing::Lost)
-                && self.state.expect_drive(drive).is_earlier_state;
-            let is_left =
-                self.state.has_copy_in_reach(drive, slot) && (!must_run || self.state.is_present(drive));
-            let change = if is_left {
-                SeatChange::Doubted
-            } else if is_earlier_state && self.state.is_present(drive) {
-                SeatChange::Taken(drive, self.epoch)
-            } else {
-                SeatChange::Vacated(self.epoch)
-            };
-            self.change_seat_of(drive, slot, change);
-        }
-        self.open_home_fill(slot);
-        self.state.slots.note_acceptance(slot, self.epoch, false);
-        self.causes.count("slot", "taken without its third seat");
-    }
-
-    /// Only here is an old copy merged. A home drive that is `Away` gets its seat too and is waited for: if it was
-    /// levelled away, it may have the only full copy.
-    fn go_on_with_what_is_left(&mut self, slot: SlotId) {
-        self.state.slots.set_move(slot, None);
-        self.give_stand_in_a_seat(slot);
-        let replacements = self.state.replacements(slot);
-        for seat in self.state.slot(slot).expect("the plan lists slots in use").seats {
-            let drive = seat.drive;
-            let replacement = replacements.iter().find(|step| step.outgoing_replica == drive);
-            let change = match replacement {
-                Some(step) => SeatChange::Taken(step.incoming_replica, self.epoch),
-                None if self.state.has_copy_in_reach(drive, slot) => SeatChange::Doubted,
-                None if !self.state.is_out(drive) => SeatChange::Taken(seat.drive, self.epoch),
-                None if seat.standing == Standing::Vacant => continue,
-                // A copy that was given up must not return with its writes, under clients that have gone on without.
-                None => SeatChange::Vacated(self.epoch),
-            };
-            self.change_seat_of(drive, slot, change);
-        }
-        self.state.slots.note_acceptance(slot, self.epoch, true);
-        self.causes.count("slot", "accepted as lost");
-    }
-
-    /// A stand-in may have the last copy of the later writes, and its home drive that of the earlier ones. So each gets
-    /// a seat.
-    fn give_stand_in_a_seat(&mut self, id: SlotId) {
-        let slot = self.state.slot(id).expect("the plan lists slots in use");
-        let Some(stand_in) = slot.stand_in() else { return };
-        let is_left = self.state.has_copy_in_reach(stand_in, id);
-        let is_free = |seat: &Seat| self.state.is_out(seat.drive) || seat.standing == Standing::Lost;
-        let free = slot.seats.into_iter().filter(is_free).max_by_key(|seat| self.state.is_out(seat.drive));
-        self.change_seat_of(stand_in, id, SeatChange::Vacated(self.epoch));
-        if let Some(free) = free.filter(|_| is_left) {
-            self.change_seat_of(free.drive, id, SeatChange::Taken(stand_in, self.epoch));
-            self.state.slots.note_detour(self.state.position);
-            if self.state.has_zone_conflict(id) {
-                self.state.zone_conflicts.insert(id);
-            }
-        }
     }
 
     /// No client may carry on as if its data were still there.
     fn cut_off_clients(&mut self, plan: &LossPlan) {
         for &disk in &plan.disks {
-            self.give_up_pending_clones(disk);
+            self.access().give_up_pending_clones(disk);
         }
         for disk in Vec::from_iter(plan.disks.iter().filter_map(|&disk| Some(self.state.disk(disk)?.id))) {
-            self.revoke_all_keys(disk);
-            self.state.additions.floors.remove(&disk);
+            self.access().revoke_all_keys(disk);
+            self.state.access.catalogue.floors.remove(&disk);
             // The copies that are left may disagree, as after any attachment that did not quiesce (unclean-disk
             // rule).
-            self.fence_attachment(disk);
+            self.access().catalogue().fence_attachment(disk);
             // A snapshot that was asked for before the loss would be taken after it, with nothing to show that.
             if self.disk_mut(disk).history.pending.take().is_some() {
-                self.review_layers(disk);
+                self.access().catalogue().review_layers(disk);
             }
         }
         for &(id, snapshot) in &plan.snapshots {
@@ -134,7 +70,7 @@ impl Change<'_> {
             let listed = listed.expect("the plan lists snapshots that exist");
             (listed.has_lost_data, listed.checksum) = (true, None);
             let export = format!("{}@{}", disk.name, listed.name);
-            self.revoke_readers(&export, snapshot);
+            self.access().revoke_readers(&export, snapshot);
         }
     }
 }

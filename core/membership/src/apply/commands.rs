@@ -5,11 +5,13 @@
 //! repeated it elsewhere or given up. So it names the position that its caller saw, and is refused if what it
 //! acts on has changed since in a way that the caller would have cared about.
 
+use paddock_catalogue::{Access, Disk, Label, NewDisk, Removal};
+use paddock_state_base::{Outcome, Refusal};
 use paddock_types::{DiskId, Position};
 
-use super::{Change, Outcome};
-use crate::tables::{Product, Record};
-use crate::{Access, Command, Disk, Label, Moment, NewDisk, ProposalId, Provenance, Refusal, Removal, State};
+use super::Change;
+use crate::outcomes::{Product, Record};
+use crate::{Command, ProposalId, Provenance, State};
 
 impl Change<'_> {
     pub(super) fn audited_command(
@@ -22,7 +24,7 @@ impl Change<'_> {
         let words =
             if self.state.outcome_of(id).is_none() { self.state.records_for(command) } else { Vec::new() };
         let outcome = self.command_once(id, command, from, carry_out);
-        let in_part = self.state.partial_refusal(&std::mem::take(&mut self.passed_over));
+        let in_part = self.state.partial_refusal(&std::mem::take(&mut self.of_access.passed_over));
         let refusal = outcome.as_ref().err().map(ToString::to_string).or(in_part);
         self.audited.extend(words.into_iter().map(|words| self.state.audit(words, from, refusal.clone())));
         outcome
@@ -41,9 +43,9 @@ impl Change<'_> {
         }
         self.state.check_remembers(command, from)?;
         if let Some(caller) = &from.caller {
-            self.state.credentials.record_with(&caller.subject, caller.serial, &caller.scope);
+            self.state.access.credentials.record_with(&caller.subject, caller.serial, &caller.scope);
         }
-        self.time = from.time;
+        self.of_access.time = from.time;
         let subject = match *command {
             Command::RemoveToken(token) => self.state.owners.token(token).map(|it| it.disk),
             _ => command.disk(),
@@ -70,11 +72,6 @@ impl Change<'_> {
         };
         self.state.outcomes.remember(id, record);
         outcome
-    }
-
-    /// Of the command that is being applied.
-    pub(super) fn moment(&self) -> Moment {
-        Moment { position: self.state.position, time: self.time }
     }
 }
 

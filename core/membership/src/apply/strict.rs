@@ -1,20 +1,21 @@
 //! The checks that format 3 has added to commands about disks. An [`Event::Command`] lacks them, because a stored log
 //! must replay as it was first applied.
 
-use paddock_types::{DiskId, GatewayId, Position};
+use paddock_state_base::{Format, Outcome, Refusal};
+use paddock_types::{DiskId, Position};
 
-use super::{Change, Outcome};
-use crate::tables::Product;
-use crate::{Command, Event, Format, Provenance, Refusal, State};
+use super::Change;
+use crate::outcomes::Product;
+use crate::{Command, Event, Provenance, State};
 
 impl Change<'_> {
     /// Whichever step refuses the command, nothing is left of the earlier ones.
     pub(super) fn strict_command(&mut self, command: &Command, from: &Provenance) -> Outcome {
-        let (before, causes) = (self.state.clone(), self.causes.clone());
+        let (before, causes) = (self.state.clone(), self.of_topology.causes.clone());
         let outcome = self.command_and_checks(command, from, &before);
         if outcome.is_err() {
-            (*self.state, self.causes) = (before, causes);
-            self.ended_copies.clear();
+            (*self.state, self.of_topology.causes) = (before, causes);
+            self.of_access.ended_copies.clear();
         }
         outcome
     }
@@ -28,8 +29,8 @@ impl Change<'_> {
         let project = from.caller.as_ref().and_then(|caller| caller.scope.project.as_deref());
         match *command {
             Command::CreateToken { ref token, .. } => before.check_host_is_not_revoked(token.host)?,
-            Command::LimitDisk { disk, .. } if project.is_some() => self.hold_to_ceiling(disk),
-            Command::LimitDisk { disk, limits } => self.set_ceiling(disk, limits),
+            Command::LimitDisk { disk, .. } if project.is_some() => self.access().hold_to_ceiling(disk),
+            Command::LimitDisk { disk, limits } => self.access().set_ceiling(disk, limits),
             // An operator's snapshot counts once only a clone keeps it, but that must not prevent its removal.
             Command::RemoveSnapshot { .. } | Command::RemoveDisk { .. } | Command::PurgeDisk { .. } => {
                 return Ok(());
@@ -38,7 +39,7 @@ impl Change<'_> {
         }
         let Some(project) = project else { return Ok(()) };
         for disk in command.disks() {
-            self.note_project_snapshot(disk);
+            self.access().note_project_snapshot(disk);
         }
         self.state.check_footprint(before, project)
     }
@@ -87,39 +88,5 @@ impl State {
     fn has_new_snapshot_reader(&self, disk: DiskId, seen: Position) -> bool {
         let snapshots = self.disk(disk).into_iter().flat_map(|disk| &disk.history.snapshots);
         snapshots.flat_map(|it| self.owners.readers_of(it.id)).any(|reader| reader.since > seen)
-    }
-
-    /// The log may not know a credential that was made from the authority's file. So a host that has started since its
-    /// revocation counts as having a new one.
-    fn check_host_is_not_revoked(&self, host: GatewayId) -> Outcome {
-        self.check_host_has_credential(host, |subject, it| {
-            self.credentials.were_all_revoked_after(subject, it.since)
-        })
-    }
-
-    /// The check before a token is proposed. It also refuses an absent host whose credentials were revoked by their serials.
-    pub fn check_host_can_return(&self, host: GatewayId) -> Outcome {
-        self.check_host_has_credential(host, |_, gateway| !gateway.live)
-    }
-
-    /// Whether the host still counts as running, although every credential of it that the log knows is revoked.
-    pub fn runs_without_known_credential(&self, host: GatewayId) -> bool {
-        matches!(
-            self.check_host_has_credential(host, |_, gateway| gateway.live),
-            Err(Refusal::HostRevoked { .. })
-        )
-    }
-
-    /// Refuses a host that `is_suspect`, if every credential of it that the log knows is revoked.
-    fn check_host_has_credential(
-        &self,
-        host: GatewayId,
-        is_suspect: impl Fn(&str, &crate::GatewayMember) -> bool,
-    ) -> Outcome {
-        let gateway = self.gateway(host).ok_or(Refusal::NoSuchGateway)?;
-        let subject = format!("{}/{}", if self.is_of_node(host) { "node" } else { "gateway" }, gateway.name);
-        let is_revoked =
-            is_suspect(&subject, gateway) && self.is_revoked(&subject, self.serial_of(&subject).unwrap_or(0));
-        if is_revoked { Err(Refusal::HostRevoked { host: gateway.name.clone() }) } else { Ok(()) }
     }
 }

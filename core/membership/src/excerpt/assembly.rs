@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use paddock_catalogue::Ownership;
+use paddock_topology::Settings;
 use paddock_types::{NodeId, Position};
 
 use super::part::{Named, Part, Parts};
 use super::{Coverage, Subject};
-use crate::{Ownership, Settings, State};
+use crate::State;
 
 /// An excerpt, and the parts that it was made of.
 #[derive(Debug)]
@@ -34,7 +36,8 @@ impl Assembly {
     /// The excerpt that has exactly these parts. Only those that differ are decoded, and the two states share the rest.
     /// `None` if a part is malformed.
     pub fn with(&self, position: Position, parts: Parts) -> Option<Self> {
-        let mut state = State { position, ..self.state.clone() };
+        let mut state = self.state.clone();
+        state.topology_mut().position = position;
         // Two disks may share a slot, so every old record must be gone before a new one comes.
         for (_, bytes) in self.parts.iter().filter(|(id, _)| !parts.contains_key(id)) {
             state.take_out(postcard::from_bytes(bytes).ok()?);
@@ -49,92 +52,100 @@ impl Assembly {
 impl State {
     fn put_in(&mut self, part: Part) {
         let coverage = self.coverage.as_mut().expect("only an excerpt has parts");
+        let access = &mut self.access;
         match part {
             Part::Cluster { record, eras, settings, voters, running_processes } => {
-                (self.record, self.eras, self.settings, self.voters) = (record, eras, settings, voters);
+                let topology = &mut access.catalogue.topology;
+                (topology.record, topology.eras, topology.settings, topology.voters) =
+                    (record, eras, settings, voters);
                 coverage.running_processes = running_processes;
             }
-            Part::Revocations(credentials) => self.credentials = credentials,
-            Part::StateDigests(digests) => self.additions.state_digests = digests,
+            Part::Revocations(credentials) => access.credentials = credentials,
+            Part::StateDigests(digests) => access.state_digests = digests,
             Part::Host { keys, gateways, subjects } => {
-                keys.put_in(&mut self.owners);
-                self.gateways = gateways;
+                keys.put_in(&mut access.owners);
+                access.catalogue.topology.gateways = gateways;
                 coverage.subjects.extend(subjects);
             }
             Part::Members(members) => {
                 for (member, runs) in members {
                     let node = NodeId::of(&member.name);
-                    self.members.insert(node, member);
+                    access.catalogue.topology.members.insert(node, member);
                     for (numbers, drive) in runs {
                         for number in numbers {
-                            self.members.index_drive(node.drive(number), Arc::clone(&drive));
+                            access
+                                .catalogue
+                                .topology
+                                .members
+                                .index_drive(node.drive(number), Arc::clone(&drive));
                         }
                     }
                 }
             }
             Part::Name(Named { name, keys, disk, layers }) => {
                 coverage.subjects.insert(Subject::Name(name));
-                keys.put_in(&mut self.owners);
+                keys.put_in(&mut access.owners);
                 for layer in layers {
-                    self.layers.put(layer);
+                    access.catalogue.layers.put(layer);
                 }
                 if let Some(disk) = disk {
-                    self.owners.index_mut().replace(disk.id, &Ownership::default(), &disk.ownership);
-                    self.disks.insert(disk);
+                    access.owners.index_mut().replace(disk.id, &Ownership::default(), &disk.ownership);
+                    access.catalogue.disks.insert(disk);
                 }
             }
             Part::Slots(slots) => {
                 for slot in slots {
-                    self.slots.put(&slot);
+                    access.catalogue.topology.slots.put(&slot);
                 }
             }
             Part::Catalogue(names) => _ = coverage.catalogue.insert(names),
-            Part::Bounds(disk, bounds) => _ = self.additions.bounds.insert(disk, bounds),
-            Part::Floors(disk, floors) => _ = self.additions.floors.insert(disk, floors),
+            Part::Bounds(disk, bounds) => _ = access.catalogue.bounds.insert(disk, bounds),
+            Part::Floors(disk, floors) => _ = access.catalogue.floors.insert(disk, floors),
             Part::LostGuests(disk, hosts) => {
-                _ = self.additions.lost_guests.get_or_insert_default().insert(disk, hosts)
+                _ = access.lost_guests.get_or_insert_default().insert(disk, hosts)
             }
             Part::LostName(export, hosts) => {
-                _ = self.additions.lost_names.get_or_insert_default().insert(export, hosts)
+                _ = access.lost_names.get_or_insert_default().insert(export, hosts)
             }
-            Part::RevokedKeys(keys) => keys.put_in(&mut self.owners),
-            Part::Trust(host, projects) => _ = self.additions.trust.insert(host, projects),
+            Part::RevokedKeys(keys) => keys.put_in(&mut access.owners),
+            Part::Trust(host, projects) => _ = access.trust.insert(host, projects),
         }
     }
 
     fn take_out(&mut self, part: Part) {
         let coverage = self.coverage.as_mut().expect("only an excerpt has parts");
+        let access = &mut self.access;
         match part {
             // The next of its kind overwrites it. No member or drive is ever forgotten.
             Part::Cluster { .. } | Part::Revocations(_) | Part::Members(_) => {}
             Part::Host { keys, subjects, .. } => {
-                keys.take_out(&mut self.owners);
+                keys.take_out(&mut access.owners);
                 for subject in &subjects {
                     coverage.subjects.remove(subject);
                 }
             }
             Part::Name(Named { name, keys, disk, layers }) => {
                 coverage.subjects.remove(&Subject::Name(name));
-                keys.take_out(&mut self.owners);
+                keys.take_out(&mut access.owners);
                 for layer in layers {
-                    self.layers.remove(layer.id);
+                    access.catalogue.layers.remove(layer.id);
                 }
                 if let Some(disk) = disk {
-                    self.owners.index_mut().replace(disk.id, &disk.ownership, &Ownership::default());
-                    self.disks.remove(disk.id);
+                    access.owners.index_mut().replace(disk.id, &disk.ownership, &Ownership::default());
+                    access.catalogue.disks.remove(disk.id);
                 }
             }
-            Part::Slots(slots) => _ = self.slots.release(&Vec::from_iter(slots.iter().map(|it| it.id))),
-            Part::Catalogue(names) => _ = coverage.catalogue.remove(&names),
-            Part::Bounds(disk, _) => _ = self.additions.bounds.remove(&disk),
-            Part::Floors(disk, _) => _ = self.additions.floors.remove(&disk),
-            Part::LostGuests(disk, _) => _ = self.additions.lost_guests.get_or_insert_default().remove(&disk),
-            Part::LostName(export, _) => {
-                _ = self.additions.lost_names.get_or_insert_default().remove(&export)
+            Part::Slots(slots) => {
+                _ = access.catalogue.topology.slots.release(&Vec::from_iter(slots.iter().map(|it| it.id)))
             }
-            Part::RevokedKeys(keys) => keys.take_out(&mut self.owners),
-            Part::StateDigests(_) => self.additions.state_digests.clear(),
-            Part::Trust(host, _) => _ = self.additions.trust.remove(&host),
+            Part::Catalogue(names) => _ = coverage.catalogue.remove(&names),
+            Part::Bounds(disk, _) => _ = access.catalogue.bounds.remove(&disk),
+            Part::Floors(disk, _) => _ = access.catalogue.floors.remove(&disk),
+            Part::LostGuests(disk, _) => _ = access.lost_guests.get_or_insert_default().remove(&disk),
+            Part::LostName(export, _) => _ = access.lost_names.get_or_insert_default().remove(&export),
+            Part::RevokedKeys(keys) => keys.take_out(&mut access.owners),
+            Part::StateDigests(_) => access.state_digests.clear(),
+            Part::Trust(host, _) => _ = access.trust.remove(&host),
         }
     }
 }

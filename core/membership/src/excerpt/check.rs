@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::iter;
 
+use paddock_catalogue::Disk;
+use paddock_topology::{GatewayProcess, Session};
 use paddock_types::{GatewayId, Peer};
 
 use super::Subject;
 use super::part::hosts_of;
-use crate::{Disk, GatewayProcess, Session, State};
+use crate::State;
 
 /// Asserts that the excerpt and the whole state give the same answer.
 macro_rules! same {

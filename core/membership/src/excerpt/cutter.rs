@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use bytes::Bytes;
+use paddock_access::{HostKeys, RevokedKeys};
+use paddock_state_base::changed_keys;
 use paddock_types::{DiskId, DriveId, GatewayId, SlotId};
 use rustc_hash::FxHashSet;
 
 use super::part::{Named, Part, PartId, Parts, hosts_of};
 use super::{Subject, disk_name_in};
 use crate::State;
-use crate::owners::{HostKeys, RevokedKeys};
-use crate::tables::changed_keys;
 
 /// Looking at a name, or making an empty part, costs about as much as encoding this many bytes.
 const WORK_PER_ITEM: usize = 64;
@@ -105,10 +105,10 @@ impl Cutter {
             self.running_processes = state.running_processes();
         }
         self.gather_common();
-        hosts.extend(changed_keys(&earlier.additions.trust, &state.additions.trust));
+        hosts.extend(changed_keys(&earlier.trust, &state.trust));
 
         let mut lost = state.owners.exports_with_new_losses(&earlier.owners);
-        let [before, after] = [&earlier, state].map(|it| it.additions.lost_names.clone().unwrap_or_default());
+        let [before, after] = [&earlier, state].map(|it| it.lost_names.clone().unwrap_or_default());
         lost.extend(changed_keys(&before, &after));
         if !lost.is_empty() {
             self.revoked_processes = None;
@@ -127,13 +127,12 @@ impl Cutter {
             names.extend(was.into_iter().chain(is));
             hosts.extend(state.disk(id).into_iter().flat_map(hosts_of));
         }
-        let with_new_floors = changed_keys(&earlier.additions.floors, &state.additions.floors);
-        let with_new_bounds = changed_keys(&earlier.additions.bounds, &state.additions.bounds);
+        let with_new_floors = changed_keys(&earlier.floors, &state.floors);
+        let with_new_bounds = changed_keys(&earlier.bounds, &state.bounds);
         names.extend(
             with_new_floors.chain(with_new_bounds).filter_map(|disk| Some(state.disk(disk)?.name.as_str())),
         );
-        let [were_lost, are_lost] =
-            [&earlier, state].map(|it| it.additions.lost_guests.clone().unwrap_or_default());
+        let [were_lost, are_lost] = [&earlier, state].map(|it| it.lost_guests.clone().unwrap_or_default());
         names.extend(
             changed_keys(&were_lost, &are_lost).filter_map(|disk| Some(state.disk(disk)?.name.as_str())),
         );
@@ -277,7 +276,7 @@ impl HostParts {
             subjects,
         };
         self.nameless = [encode_counting(&part, work)].into();
-        if let Some(projects) = state.additions.trust.get(&host) {
+        if let Some(projects) = state.trust.get(&host) {
             self.nameless.extend([encode_counting(&Part::Trust(host, projects.clone()), work)]);
         }
     }
@@ -290,7 +289,7 @@ impl NameParts {
         let (origins, mut mentioned) = (named.origins(state), named.hosts());
         let mut named = vec![encode_counting(&Part::Name(named), work)];
         if let Some(disk) = state.disk_named(name)
-            && let Some(floors) = state.additions.floors.get(&disk.id)
+            && let Some(floors) = state.floors.get(&disk.id)
         {
             named.push(encode_counting(&Part::Floors(disk.id, floors.clone()), work));
         }
@@ -305,7 +304,7 @@ impl NameParts {
             named.push(encode_counting(&Part::LostName(export.clone(), hosts.clone()), work));
         }
         if let Some(disk) = state.disk_named(name)
-            && let Some(bounds) = state.additions.bounds.get(&disk.id)
+            && let Some(bounds) = state.bounds.get(&disk.id)
         {
             named.push(encode_counting(&Part::Bounds(disk.id, bounds.clone()), work));
         }
@@ -328,7 +327,7 @@ fn encode(parts: &[Part]) -> Parts {
 }
 
 fn revocations_in(state: &State) -> Parts {
-    let digests = Some(state.additions.state_digests.clone()).filter(|it| !it.is_empty());
+    let digests = Some(state.state_digests.clone()).filter(|it| !it.is_empty());
     let mut parts = vec![Part::Revocations(state.credentials.revocations())];
     parts.extend(digests.map(Part::StateDigests));
     encode(&parts)

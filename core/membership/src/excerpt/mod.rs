@@ -26,13 +26,15 @@ mod part;
 use std::sync::Arc;
 
 use imbl::OrdSet;
+use paddock_state_base::Token;
 use paddock_types::is_plain_name;
 use serde::{Deserialize, Serialize};
+
+use crate::State;
 
 pub use self::assembly::Assembly;
 pub use self::cutter::{Cut, Cutter};
 pub use self::part::{PartId, Parts};
-use crate::{State, Token};
 
 /// Something of which a gateway needs to know, although its host may have no key for it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -2,23 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::{OrdMap, OrdSet};
+use paddock_access::{Credentials, HostKeys, NameKeys, RevokedKeys, StateDigests};
+use paddock_catalogue::{Access, Bound, Disk, LayerRecord, LoggedFloors};
+use paddock_topology::{Drive, EpochRecord, EraStart, GatewayMember, Member, Settings, SlotRecord};
 use paddock_types::{DiskId, GatewayId, NodeId};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Subject;
-use crate::credentials::Credentials;
-use crate::era::EraStart;
-use crate::logged_floors::LoggedFloors;
-use crate::node_revocations::StateDigests;
-use crate::owners::{HostKeys, NameKeys, RevokedKeys};
-use crate::tables::{LayerRecord, SlotRecord};
-use crate::{Access, Bound, Disk, Drive, DriveInfo, EpochRecord, GatewayMember, Member, Settings, State};
+use crate::State;
 
 const MEMBERS_PER_PART: usize = 32;
 /// On average. The names themselves decide where a part ends, so a new disk changes only one.
@@ -170,21 +167,4 @@ pub(super) fn hosts_of(disk: &Disk) -> impl Iterator<Item = GatewayId> {
         disk.ownership.migration().map(|it| it.to),
     ];
     disk.ownership.records().iter().map(|it| it.host).chain(others.into_iter().flatten())
-}
-
-impl Member {
-    /// Without what is logged all the time, and concerns only nodes.
-    pub(super) fn for_gateways(&self) -> Self {
-        Self { heartbeat: None, ..self.clone() }
-    }
-}
-
-impl Drive {
-    /// Without what differs from drive to drive of a healthy node, so that they can share one record.
-    pub(super) fn for_gateways(&self) -> Self {
-        static NO_INFO: LazyLock<Arc<DriveInfo>> = LazyLock::new(Arc::default);
-        let info = Arc::clone(&NO_INFO);
-        let (watermark, last_report, opening, rejoins, left_at, lost_at) = Default::default();
-        Self { info, watermark, last_report, opening, rejoins, left_at, lost_at, ..self.clone() }
-    }
 }

@@ -269,7 +269,7 @@ impl Cluster {
 
     /// The event by which a gateway reports a step of a client of d1.
     pub fn step(&self, by: GatewayProcess, key: Key, step: Step) -> Event {
-        KeyReport::of_one(self.disk("d1"), by, key, step)
+        KeyReport::of_one(self.disk("d1"), by, key, step).into()
     }
 
     /// Counts as stale unless the key is then connected.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paddock_gateway::OpenError;
-use paddock_membership::{Command, Removal, State};
+use paddock_membership::{Catalogue, Command, Removal};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 
 use crate::full_cluster::{SMALL_BYTES, fill};
@@ -145,7 +145,7 @@ fn a_disk_that_cannot_be_quiesced_pauses_the_others_of_its_group_only_briefly() 
 
     let write = cluster.begin_write(first, data, "tuesday");
 
-    assert!(cluster.comes_within(State::GROUP_PATIENCE, |cluster| cluster.has_ended(write)));
+    assert!(cluster.comes_within(Catalogue::GROUP_PATIENCE, |cluster| cluster.has_ended(write)));
     assert_eq!(cluster.finish(write), Ok(""));
     assert!(
         [data, log]
@@ -164,7 +164,7 @@ fn no_disk_of_a_group_is_paused_or_sealed_while_another_awaits_its_consistency_c
     snapshot_together(&mut cluster, [data, log]);
 
     cluster.write(first, data, "tuesday");
-    cluster.run_for(State::GROUP_PATIENCE * 3);
+    cluster.run_for(Catalogue::GROUP_PATIENCE * 3);
     assert_eq!(cluster.disk(data).generation, generation);
 
     cluster.release(checks);

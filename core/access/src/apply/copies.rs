@@ -1,0 +1,91 @@
+//! Applies the commands of imports and of diffs. `copy.rs` in the parent folder explains the model.
+
+use paddock_catalogue::{Key, NewDisk, Removal};
+use paddock_state_base::{CopyId, Outcome, Refusal, SnapshotId, Unfinished};
+use paddock_types::DiskId;
+
+use super::Change;
+
+impl Change<'_> {
+    /// No gateway reports the end of an import that was killed before it opened its disk, or whose host has died. So the
+    /// next import of that name undoes it, unless that is for another project.
+    pub fn begin_import(&mut self, new: &NewDisk, copy: CopyId) -> Outcome {
+        if let Some(disk) =
+            self.state.disk_named(&new.name).filter(|disk| disk.ownership.protector().is_none())
+            && let Some(Unfinished::Import(earlier)) = disk.unfinished
+            && disk.project() == new.labels.project()
+        {
+            self.state.check_size(new.size)?;
+            new.labels.check()?;
+            _ = self.abandon_copy(disk.id, earlier);
+        }
+        let id = self.catalogue().create_disk(new, None)?;
+        self.catalogue().set_unfinished(id, Some(Unfinished::Import(copy)));
+        Ok(())
+    }
+
+    /// The copy must have the disk open. Nobody else can then have written it since the copy checked it.
+    pub fn begin_apply(&mut self, id: DiskId, size: u64, copy: CopyId, base: Option<SnapshotId>) -> Outcome {
+        let disk = self.disk(id)?;
+        disk.check_finished()?;
+        self.check_open(id, copy)?;
+        self.state.check_may_snapshot(disk)?;
+        self.state.check_no_pending_clone(disk)?;
+        if base.is_some_and(|base| disk.history.snapshot(base).is_none()) {
+            return Err(Refusal::NoSuchSnapshot { disk: disk.name.clone() });
+        }
+        if size > disk.size {
+            self.catalogue().grow_disk(id, size)?;
+        }
+        self.catalogue().set_unfinished(id, Some(Unfinished::Apply { copy, base }));
+        Ok(())
+    }
+
+    /// The mark stays until the snapshot is sealed, which may take long. A guest could otherwise write first.
+    ///
+    /// The copy must still have the disk open. An accepted loss may otherwise have taken some of what it wrote.
+    pub fn finish_copy(&mut self, id: DiskId, copy: CopyId, snapshot: Option<&str>) -> Outcome {
+        self.check_mark(id, copy)?;
+        self.check_open(id, copy)?;
+        match snapshot {
+            Some(snapshot) => self.catalogue().request_snapshot(id, snapshot)?,
+            None => self.catalogue().set_unfinished(id, None),
+        }
+        Ok(())
+    }
+
+    pub fn abandon_copy(&mut self, id: DiskId, copy: CopyId) -> Outcome {
+        let Unfinished::Apply { base, .. } = self.check_mark(id, copy)? else {
+            return self.remove_disk(id, Removal { force: true, ..Removal::default() });
+        };
+        let disk = self.disk(id)?;
+        let base = base.and_then(|base| disk.history.snapshot(base));
+        let base = base.ok_or_else(|| Refusal::NoSuchSnapshot { disk: disk.name.clone() })?.name.clone();
+        self.revoke_all_keys(id);
+        self.roll_back(id, &base)
+    }
+
+    /// A copy never reconnects, so one that has lost its disk will never finish it. This comes after the event, whose
+    /// other steps may still need the disk.
+    pub(super) fn undo_ended_copies(&mut self) {
+        while let Some((id, copy)) = self.scratch.ended_copies.pop() {
+            _ = self.abandon_copy(id, copy);
+        }
+    }
+
+    fn check_open(&self, id: DiskId, copy: CopyId) -> Outcome {
+        let disk = self.disk(id)?;
+        if disk.ownership.attachments().any(|it| it.key == Key::Copy(copy)) {
+            Ok(())
+        } else {
+            Err(Refusal::CopyLostDisk { name: disk.name.clone() })
+        }
+    }
+
+    /// A copy that has asked for its snapshot has written everything, and so counts as finished here.
+    fn check_mark(&self, id: DiskId, copy: CopyId) -> Result<Unfinished, Refusal> {
+        let disk = self.disk(id)?;
+        let mark = disk.unfinished.filter(|mark| mark.copy() == Some(copy) && disk.history.pending.is_none());
+        mark.ok_or_else(|| Refusal::CopyLostDisk { name: disk.name.clone() })
+    }
+}

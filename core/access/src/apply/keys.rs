@@ -1,0 +1,342 @@
+//! Applies what gateways report of their clients, and carries out the steps of keys. `owners/` has the rules.
+//!
+//! Every change of a disk's attachments goes through [`Change::change_ownership`], and every change of a key's state
+//! through [`KeyState::after`].
+
+use paddock_catalogue::{Attachment, Hold, Key, KeyState, OwnerChange, Ownership, Role, Step};
+use paddock_state_base::{Outcome, Refusal, SnapshotId, require};
+use paddock_topology::GatewayProcess;
+use paddock_types::{DiskId, GatewayId};
+
+use super::Change;
+use crate::{HoldElapsed, KeyReport, KeyStep, OwnerEvent};
+
+/// A disk, or one of its snapshots.
+#[derive(Clone, Copy)]
+pub(super) struct Export<'a> {
+    pub disk: DiskId,
+    pub snapshot: Option<SnapshotId>,
+    pub name: &'a str,
+}
+
+impl Change<'_> {
+    pub fn owner_event(&mut self, event: &OwnerEvent) -> Outcome {
+        match *event {
+            OwnerEvent::Report(ref report) => self.report_keys(report),
+            OwnerEvent::RevokedEnded { ref export, host, key, since } => {
+                let mut revocations = self.state.owners.revocations(export).iter();
+                let ended = revocations.find(|it| (it.host, it.key, it.since) == (host, key, since)).cloned();
+                self.note_end_of_revoked(export, &ended.ok_or(Refusal::Stale)?);
+                self.state.owners.step_revoked(export, host, Step::End, Some(key));
+                Ok(())
+            }
+        }
+    }
+
+    fn report_keys(&mut self, report: &KeyReport) -> Outcome {
+        let &KeyReport { disk, snapshot, by, replaces, .. } = report;
+        let name = &self.state.export_name(disk, snapshot).ok_or(Refusal::Stale)?;
+        let export = Export { disk, snapshot, name };
+        let status = self.state.export_status(name, by.gateway).ok_or(Refusal::Stale)?;
+        // The version is a position, so it cannot tell two changes in one entry apart. Only the first is allowed.
+        require(status.version == replaces && replaces != self.state.position)?;
+        // Even a report that changes nothing makes the gateway's earlier ones void, should they still arrive.
+        if status.takes_reports() {
+            self.renew_version(export, by.gateway);
+        }
+        for step in &report.steps {
+            if step.step == Step::Connect {
+                self.connect(export, by, report.serial, step);
+                continue;
+            }
+            let is_meant = |it: &Attachment| (it.host, it.key) == (by.gateway, step.key);
+            let record = self.state.export_status(name, by.gateway).and_then(|it| it.record(step.key));
+            if record.is_some_and(|it| it.bases != step.bases) {
+                self.change_records(export, by.gateway, |records| {
+                    for record in records.iter_mut().filter(|it| is_meant(it)) {
+                        record.bases.clone_from(&step.bases);
+                    }
+                });
+            }
+            match snapshot {
+                Some(id) => self.step_readers((id, name), by.gateway, step.step, is_meant),
+                None if report.is_unwritten && step.step == Step::End => {
+                    self.end_unwritten(export, by, step.key)
+                }
+                None => self.step_keys(disk, step.step, is_meant),
+            }
+        }
+        Ok(())
+    }
+
+    /// Attaches the key unless something stands in its way, and notes that this process has it connected.
+    fn connect(&mut self, export: Export, by: GatewayProcess, serial: u64, step: &KeyStep) {
+        let (key, host, now) = (step.key, by.gateway, self.state.position);
+        let status = self.state.export_status(export.name, host).expect("the report was checked to name it");
+        let Ok(role) = status.admission(key) else { return };
+        if export.snapshot.is_none() {
+            self.complete_key(export.disk, host, key);
+            self.make_way(export.disk, host, key, role);
+        }
+        self.state.owners.step_revoked(export.name, host, Step::Forget, Some(key));
+        self.change_records(export, host, |records| {
+            match records.iter_mut().find(|it| it.host == host && it.key.stands_for(key)) {
+                Some(record) => record.key = key,
+                None => records.push(Attachment::new(key, host, role, now)),
+            }
+            for it in records.iter_mut().filter(|it| it.host == host) {
+                if it.key == key {
+                    if !it.state.is_attached() || it.state == KeyState::Idle {
+                        (it.since, it.was_shared) = (now, false);
+                    }
+                    (it.state, it.role) = (it.state.after(Step::Connect, key), role);
+                    (it.session, it.serial, it.bases) = (Some(by.session), serial, step.bases.clone());
+                } else if it.session != Some(by.session) {
+                    // Two processes of one host would otherwise take the disk from each other for ever.
+                    it.session = None;
+                }
+            }
+        });
+        if export.snapshot.is_none() {
+            self.displace_lapsed(export.disk);
+        }
+    }
+
+    /// Replaces a client's [shortened](Key::shortened) key, which would otherwise have to make way for the whole one. It
+    /// still does in the entries from before the state notes losses, since those must replay as they first did.
+    fn complete_key(&mut self, id: DiskId, host: GatewayId, key: Key) {
+        let is_own = |it: &Attachment| it.host == host && it.key != key && it.key.stands_for(key);
+        if self.state.lost_names.is_none() || !self.disk_mut(id).ownership.records().iter().any(is_own) {
+            return;
+        }
+        self.change_ownership(id, |ownership| {
+            for record in ownership.records_mut().iter_mut().filter(|it| is_own(it)) {
+                record.key = key;
+            }
+        });
+        self.change_migration(id, |it| it.of = it.of.map(|of| if of.stands_for(key) { key } else { of }));
+    }
+
+    /// Revokes the lapsed keys of a disk that its writer can change at any moment.
+    pub(super) fn displace_lapsed(&mut self, id: DiskId) {
+        let is_lapsed = |it: &Attachment| it.state == KeyState::Lapsed;
+        let disk = self.disk_mut(id);
+        let lapsed = Vec::from_iter(disk.ownership.records().iter().filter(|it| is_lapsed(it)).cloned());
+        if disk.is_writable() && !lapsed.is_empty() {
+            // A standby's migration may be over by the time that the writer ends.
+            let kept = lapsed.into_iter().filter(|it| it.role == Role::Writer);
+            self.change_ownership(id, |ownership| ownership.displaced_mut().extend(kept));
+            self.step_keys(id, Step::Revoke, is_lapsed);
+        }
+    }
+
+    /// Ends a key. If that is the writer, it has changed nothing, and so the keys that it displaced may resume.
+    fn end_unwritten(&mut self, Export { disk: id, name, .. }: Export, by: GatewayProcess, key: Key) {
+        let ownership = &self.disk_mut(id).ownership;
+        let is_writer = ownership.writer().is_some_and(|it| (it.key, it.process()) == (key, Some(by)));
+        let is_last = is_writer && ownership.standby().is_none();
+        let displaced = if is_last { ownership.displaced().to_vec() } else { Vec::new() };
+        self.step_keys(id, Step::End, |it| (it.host, it.key) == (by.gateway, key));
+        for record in displaced {
+            if self.state.owners.lift_revocation(name, &record) {
+                self.change_ownership(id, |ownership| ownership.records_mut().push(record));
+            }
+        }
+    }
+
+    /// Clears a role for a key that may have it. Whoever else has that role no longer protects the disk.
+    pub(super) fn make_way(&mut self, id: DiskId, host: GatewayId, key: Key, role: Role) {
+        let ownership = self.disk_mut(id).ownership.clone();
+        let is_new = !ownership.attachments().any(|it| (it.host, it.key) == (host, key));
+        let joins_writer = role == Role::Standby || ownership.writer().is_some_and(|it| it.host == host);
+        let is_in_the_way = |it: &Attachment| match (role, it.role) {
+            (Role::Writer | Role::Standby, _) if !is_new => false,
+            (Role::Standby, other) => other == Role::Standby,
+            (Role::Reader, _) if joins_writer => false,
+            (_, Role::Reader) => it.host != host && it.state != KeyState::Idle,
+            (_, Role::Writer | Role::Standby) => true,
+        };
+        for displaced in ownership.attachments().filter(|it| is_in_the_way(it)) {
+            self.bar_if_absent(id, displaced);
+            // A script that was killed must be able to run again.
+            if displaced.host != host {
+                self.bar_if_vanished(id, displaced);
+            }
+            self.note_loser(id, displaced);
+            // A host that is thought to be gone may be only cut off, and still serving that client.
+            if displaced.host != host || displaced.state == KeyState::Connected {
+                self.catalogue().fence_host(id, displaced.host);
+            }
+        }
+        self.step_keys(id, Step::Lapse, |it| it.state.is_attached() && is_in_the_way(it));
+        if role == Role::Writer && is_new {
+            self.clear_taken(id);
+            match ownership.migration() {
+                Some(migration) if migration.to == host => self.complete_migration(id),
+                // Otherwise the destination could take the disk from a guest that was never meant to move.
+                Some(migration) if migration.of.is_some_and(|of| of != key) => self.end_migration(id),
+                Some(_) => self.change_migration(id, |migration| migration.of = Some(key)),
+                None => {}
+            }
+        }
+    }
+
+    /// The disk has a new rightful user, so it may be migrated again.
+    pub(super) fn clear_taken(&mut self, id: DiskId) {
+        let disk = self.disk_mut(id);
+        if disk.last_owner_change == OwnerChange::Taken {
+            disk.last_owner_change = OwnerChange::Ordinary;
+        }
+    }
+
+    /// Bars the host of a client that loses the disk while its gateway is absent. Nobody knows what runs there, such
+    /// as a relay that has been restarted and so has a new key.
+    pub(super) fn bar_if_absent(&mut self, id: DiskId, loser: &Attachment) {
+        let is_running = self.state.gateway(loser.host).is_some_and(|gateway| gateway.live);
+        if !is_running && !loser.key.is_token() && !loser.key.is_copy() {
+            self.bar(id, loser.host);
+        }
+    }
+
+    pub(super) fn bar(&mut self, id: DiskId, host: GatewayId) {
+        let name = self.disk_mut(id).name.clone();
+        self.state.owners.bar(&name, host, self.state.position);
+    }
+
+    /// Takes the chosen keys of a disk through a step. A standby whose writer has gone by that is promoted.
+    pub(super) fn step_keys(&mut self, id: DiskId, step: Step, which: impl Fn(&Attachment) -> bool) {
+        if step == Step::Revoke {
+            self.keep_used_tokens(id, &which);
+        }
+        let closed = self.closed_keys(id);
+        let ended = self.change_ownership(id, |ownership| step_each(ownership.records_mut(), step, which));
+        let name = self.disk_mut(id).name.clone();
+        for ended in ended {
+            self.state.owners.note_end(&name, &ended, self.state.position);
+            if closed.contains(&(ended.host, ended.key)) {
+                self.state.owners.call_closed(&name, |it| (it.host, it.key) == (ended.host, ended.key));
+            }
+            if let Key::Copy(copy) = ended.key {
+                self.scratch.ended_copies.push((id, copy));
+            }
+        }
+        let ownership = &self.disk_mut(id).ownership;
+        if ownership.standby().is_some() && ownership.writer().is_none() {
+            self.complete_migration(id);
+        }
+        self.displace_lapsed(id);
+    }
+
+    /// Takes the chosen readers of a snapshot at one host through a step.
+    pub(super) fn step_readers(
+        &mut self,
+        (snapshot, name): (SnapshotId, &str),
+        host: GatewayId,
+        step: Step,
+        which: impl Fn(&Attachment) -> bool,
+    ) {
+        let (now, owners) = (self.state.position, &mut self.state.owners);
+        let mut readers = owners.readers(host, snapshot).0.to_vec();
+        if readers.iter().any(&which) {
+            for ended in step_each(&mut readers, step, which) {
+                owners.note_end(name, &ended, now);
+            }
+            owners.set_readers(host, (snapshot, name), readers, now);
+        }
+    }
+
+    /// Changes a disk's records, or those of one host's readers of a snapshot.
+    pub(super) fn change_records(
+        &mut self,
+        export: Export,
+        host: GatewayId,
+        change: impl FnOnce(&mut Vec<Attachment>),
+    ) {
+        let Some(snapshot) = export.snapshot else {
+            return self.change_ownership(export.disk, |ownership| change(ownership.records_mut()));
+        };
+        let mut readers = self.state.owners.readers(host, snapshot).0.to_vec();
+        change(&mut readers);
+        self.state.owners.set_readers(host, (snapshot, export.name), readers, self.state.position);
+    }
+
+    fn renew_version(&mut self, export: Export, host: GatewayId) {
+        match export.snapshot {
+            Some(_) => self.change_records(export, host, |_| {}),
+            None => self.disk_mut(export.disk).ownership_changed = self.state.position,
+        }
+    }
+
+    /// Records how long the holds that began at `since` have lasted, and lets them expire if their time is
+    /// up. The attachments themselves stay.
+    pub fn hold_elapsed(&mut self, HoldElapsed { since, elapsed }: HoldElapsed) -> Outcome {
+        let hold = self.state.settings.hold;
+        let logged = self.state.owners.index_mut().hold_elapsed_mut(since).ok_or(Refusal::Stale)?;
+        *logged = elapsed.max(*logged);
+        if *logged < hold {
+            return Ok(());
+        }
+        for disk in Vec::from_iter(self.state.owners.index().held_since(since)) {
+            self.change_ownership(disk, |ownership| {
+                for it in ownership.records_mut().iter_mut().filter(|it| it.hold == Hold::Running(since)) {
+                    it.hold = Hold::Expired;
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// Starts or ends the holds on a host's disks. It must be called whenever the host's gateway comes or goes.
+    pub(super) fn review_holds(&mut self, host: GatewayId) {
+        for disk in Vec::from_iter(self.state.owners.index().of_host(host)) {
+            self.change_ownership(disk, |_| {});
+        }
+    }
+
+    /// The one place where a disk's ownership changes. After `change` it starts or ends each hold, notes what a standby
+    /// has left behind, and updates the index and the export's version.
+    pub(super) fn change_ownership<T>(&mut self, id: DiskId, change: impl FnOnce(&mut Ownership) -> T) -> T {
+        let before = self.disk(id).expect("the event was checked to name a disk").ownership.clone();
+        let (mut after, position) = (before.clone(), self.state.position);
+        let result = change(&mut after);
+        let has_standby = after.standby().is_some();
+        for record in after.records_mut() {
+            record.hold = self.state.next_hold(record);
+            record.was_shared |= has_standby && record.role == Role::Writer;
+        }
+        let use_of_writer = |it: &Ownership| it.active_writer().map(|it| (it.host, it.key, it.since));
+        if use_of_writer(&after) != use_of_writer(&before) {
+            after.displaced_mut().clear();
+        }
+        let use_of_standby = |it: &Ownership| it.standby().map(|standby| (standby.key, standby.since));
+        if use_of_standby(&after) != use_of_standby(&before)
+            && let Some(migration) = after.migration_mut()
+        {
+            migration.switch_over = None;
+        }
+        if after != before {
+            self.state.owners.index_mut().replace(id, &before, &after);
+            let disk = self.disk_mut(id);
+            if after.has_new_user_since(&before) {
+                disk.opened = position;
+            }
+            if after.has_lost_user_since(&before) {
+                disk.closed = position;
+            }
+            (disk.ownership, disk.ownership_changed) = (after, position);
+        }
+        result
+    }
+}
+
+/// Returns the records that leave the list by the step.
+fn step_each(
+    records: &mut Vec<Attachment>,
+    step: Step,
+    which: impl Fn(&Attachment) -> bool,
+) -> Vec<Attachment> {
+    for record in records.iter_mut().filter(|it| which(it)) {
+        record.state = record.state.after(step, record.key);
+    }
+    records.extract_if(.., |it| matches!(it.state, KeyState::Unknown | KeyState::Revoked)).collect()
+}

@@ -1,0 +1,286 @@
+//! Exports, which are the names that clients open, `DISK` or `DISK@SNAPSHOT`, and whether a key may open one now.
+//!
+//! A gateway asks this before it reports a connection, and every process asks again when it applies the report.
+
+use paddock_catalogue::{Attachment, Disk, Hold, Key, KeyState, Process, Role};
+use paddock_state_base::{SnapshotId, Token, Unfinished};
+use paddock_topology::GatewayProcess;
+use paddock_types::{DiskId, GatewayId, Position};
+
+use crate::{AccessControl, Revocation};
+
+/// How one export stands for one host.
+#[derive(Clone, Copy, Debug)]
+pub struct ExportStatus<'a> {
+    state: &'a AccessControl,
+    pub name: &'a str,
+    host: GatewayId,
+    pub disk: &'a Disk,
+    pub snapshot: Option<SnapshotId>,
+    /// What the host's next [`KeyReport`](crate::KeyReport) must name as the version that it replaces.
+    pub version: Position,
+    /// Attached and lapsed keys: a disk's at all hosts, or a snapshot's at this one.
+    pub records: &'a [Attachment],
+}
+
+/// What keeps a key from opening an export.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle<'a> {
+    /// The token was removed, or is for another export or host.
+    UnknownToken,
+    /// An operator attached the disk to another host, or to none.
+    NotAttached,
+    /// The disk is private, and its project does not trust the host.
+    NotTrusted,
+    HostBarred,
+    /// The client has lost the export, at this host.
+    Revoked(GatewayId),
+    /// The host has as many keys of this kind on record as it may.
+    TooManyKeys,
+    TooManySnapshots,
+    Unfinished(Unfinished),
+    /// Another key protects the disk. If that is the writer, nothing else stands in the way.
+    InUse(&'a Attachment),
+}
+
+/// A key that a gateway must look after although it may have no connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WatchedKey {
+    pub export: String,
+    pub key: Key,
+    pub is_attached: bool,
+}
+
+impl<'a> ExportStatus<'a> {
+    /// For one host and one export. Nothing proves a name's end, so lapsed and revoked names pile up until the host is
+    /// readmitted.
+    pub const MAX_NAMES: usize = 64;
+    /// The same for other keys. Each crash of a host leaves one behind, since no later boot can see its end.
+    const MAX_OTHER_KEYS: usize = 256;
+    const MAX_SNAPSHOTS_OPEN: usize = 4096;
+
+    /// This host's attached and lapsed keys.
+    pub fn own_records(&self) -> impl Iterator<Item = &'a Attachment> + use<'a> {
+        let host = self.host;
+        self.records.iter().filter(move |it| it.host == host)
+    }
+
+    pub fn record(&self, key: Key) -> Option<&'a Attachment> {
+        self.own_records().find(|it| it.key.stands_for(key))
+    }
+
+    /// The role in which the key may connect now.
+    pub fn admission(&self, key: Key) -> Result<Role, Obstacle<'a>> {
+        let record = self.record(key);
+        if key.is_token() && record.is_none() {
+            return Err(Obstacle::UnknownToken);
+        }
+        if !self.is_open() {
+            return Err(Obstacle::NotAttached);
+        }
+        if record.is_none() {
+            self.check_new(key)?;
+        }
+        if self.snapshot.is_some() {
+            return Ok(Role::Reader);
+        }
+        if let Some(unfinished) = self.disk.unfinished_for(key) {
+            return Err(Obstacle::Unfinished(unfinished));
+        }
+        match record.filter(|it| it.state.is_attached()).map(|it| it.role) {
+            Some(Role::Reader) if !self.disk.access.allows(self.host) => Err(Obstacle::NotAttached),
+            Some(Role::Reader) => {
+                self.rival_of_reader().map_or(Ok(Role::Reader), |it| Err(Obstacle::InUse(it)))
+            }
+            Some(role) => Ok(role),
+            None => self.free_role(key),
+        }
+    }
+
+    /// The obstacle of a [readmitted](KeyState::Readmitted) program, which [`Self::admission`] lets in. It may be a
+    /// replaced guest, so a gateway must ask this too.
+    pub fn obstacle_of_readmitted(&self, key: Key) -> Option<Obstacle<'a>> {
+        let mut readmitted = self.revocations().iter().filter(|it| it.state == KeyState::Readmitted);
+        let own = readmitted.find(|it| it.key.is_same_client(key) && self.record(key).is_none());
+        own.map(|it| Obstacle::Revoked(it.host))
+    }
+
+    /// The host at which a guest has lost the export, if that may be the guest which this hypervisor is to receive.
+    pub fn replaced_guest_for(&self, hypervisor: Option<Process>) -> Option<GatewayId> {
+        let disk = Some(self.disk.id).filter(|_| self.snapshot.is_none());
+        self.state.guest_that_has_lost(self.name, disk, self.host, hypervisor)
+    }
+
+    /// Whether the host's reports count, which they do if any of its keys could connect. Any other host could keep
+    /// the rightful one's reports from ever naming the present version.
+    pub fn takes_reports(&self) -> bool {
+        let ownership = &self.disk.ownership;
+        let is_taken = self.snapshot.is_none()
+            && !ownership.is_destination(self.host)
+            && ownership.attachments().any(|it| it.role != Role::Reader && it.protects());
+        let is_barred = (self.state.owners.is_barred(self.name, self.host) || !self.is_trusted())
+            && self.own_records().next().is_none();
+        self.own_records().any(|it| it.state.is_attached()) || (self.is_open() && !is_taken && !is_barred)
+    }
+
+    /// Whether the host may put no more keys of this one's kind on record.
+    pub(crate) fn is_full_of(&self, key: Key) -> bool {
+        let revoked =
+            self.revocations().iter().filter(|it| it.host == self.host && it.state != KeyState::Stopped);
+        let keys = self.own_records().map(|it| it.key).chain(revoked.map(|it| it.key));
+        let alike = keys.filter(|it| !it.is_token() && it.is_name() == key.is_name()).count();
+        alike >= if key.is_name() { Self::MAX_NAMES } else { Self::MAX_OTHER_KEYS }
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.disk.is_open_to(self.host) || (self.snapshot.is_some() && self.state.is_of_node(self.host))
+    }
+
+    /// Whether the host may put a key on record that no admin has issued.
+    fn is_trusted(&self) -> bool {
+        self.state.is_trusted_with(self.host, self.disk)
+            || (self.snapshot.is_none() && self.disk.ownership.is_destination(self.host))
+    }
+
+    fn revocations(&self) -> &'a [Revocation] {
+        self.state.owners.revocations(self.name)
+    }
+
+    /// What keeps a key out that the host has not attached, whoever has the export.
+    fn check_new(&self, key: Key) -> Result<(), Obstacle<'a>> {
+        let ownership = &self.disk.ownership;
+        // A VM may keep its name when it migrates, which leaves the name revoked at its source.
+        let is_moving_here = self.snapshot.is_none()
+            && ownership.is_destination(self.host)
+            && ownership.writer().is_some_and(|writer| writer.key == key);
+        let revoked = self.revocations().iter().find(|it| it.keeps_out(key));
+        let is_first_reader = self.snapshot.is_some() && self.records.is_empty();
+        if !self.is_trusted() {
+            Err(Obstacle::NotTrusted)
+        } else if self.state.owners.is_barred(self.name, self.host) {
+            Err(Obstacle::HostBarred)
+        } else if let Some(it) = revoked.filter(|_| !is_moving_here) {
+            Err(Obstacle::Revoked(it.host))
+        } else if self.is_full_of(key) && !is_moving_here {
+            Err(Obstacle::TooManyKeys)
+        } else if is_first_reader && self.state.owners.snapshots_open(self.host) >= Self::MAX_SNAPSHOTS_OPEN {
+            Err(Obstacle::TooManySnapshots)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The role that is free for a key that is not attached.
+    fn free_role(&self, key: Key) -> Result<Role, Obstacle<'a>> {
+        let ownership = &self.disk.ownership;
+        // A guest that has moved may run for long without writing, so a standby protects the disk as a writer does.
+        if let Some(standby) = ownership.standby().filter(|it| it.protects()) {
+            return Err(Obstacle::InUse(standby));
+        }
+        match ownership.writer() {
+            // A copy shares its disk with nobody, and a key that has lapsed expects no other writer.
+            Some(writer)
+                if ownership.is_destination(self.host)
+                    && self.record(key).is_none()
+                    && !key.is_copy()
+                    && !writer.key.is_copy() =>
+            {
+                Ok(Role::Standby)
+            }
+            Some(writer) if writer.protects() => Err(Obstacle::InUse(writer)),
+            _ => Ok(Role::Writer),
+        }
+    }
+
+    /// The attachment for which another host serves the disk, or may be about to.
+    fn rival_of_reader(&self) -> Option<&'a Attachment> {
+        let ownership = &self.disk.ownership;
+        match ownership.writer() {
+            Some(writer) if writer.host == self.host => None,
+            Some(writer) => {
+                [Some(writer), ownership.standby()].into_iter().flatten().find(|it| it.protects())
+            }
+            None => ownership.attachments().find(|it| it.host != self.host && it.hold == Hold::Unneeded),
+        }
+    }
+}
+
+impl AccessControl {
+    /// `name` is `DISK` or `DISK@SNAPSHOT`.
+    pub fn export_status<'a>(&'a self, name: &'a str, host: GatewayId) -> Option<ExportStatus<'a>> {
+        let (disk, snapshot) = match self.snapshot_named(name) {
+            Some((disk, snapshot)) => (disk, Some(snapshot.id)),
+            None => (self.disk_named(name)?, None),
+        };
+        let of_disk = (disk.ownership.records(), disk.ownership_changed);
+        let (records, version) = snapshot.map_or(of_disk, |snapshot| self.owners.readers(host, snapshot));
+        // A report that was made under the disk's last name must not count under this one.
+        let version = version.max(disk.named);
+        (!disk.is_removed()).then_some(ExportStatus {
+            state: self,
+            name,
+            host,
+            disk,
+            snapshot,
+            version,
+            records,
+        })
+    }
+
+    /// `None` once the disk or the snapshot has been removed.
+    pub fn export_name(&self, disk: DiskId, snapshot: Option<SnapshotId>) -> Option<String> {
+        let disk = self.disk(disk)?;
+        let Some(snapshot) = snapshot else { return Some(disk.name.clone()) };
+        Some(format!("{}@{}", disk.name, disk.history.snapshot(snapshot)?.name))
+    }
+
+    /// The export's token for this host and label.
+    pub fn token_for<'a>(
+        &'a self,
+        name: &'a str,
+        host: GatewayId,
+        label: &str,
+    ) -> Option<(Token, &'a Attachment)> {
+        self.export_status(name, host)?.own_records().find_map(|record| match record.key {
+            Key::Token(token) if self.owners.token(token)?.label == label => Some((token, record)),
+            _ => None,
+        })
+    }
+
+    /// The host's tokens, each with its export's name.
+    pub fn tokens_at(&self, host: GatewayId) -> impl Iterator<Item = (&str, Token)> {
+        self.records_at(host).filter_map(|(export, record)| match record.key {
+            Key::Token(token) => Some((export, token)),
+            _ => None,
+        })
+    }
+
+    fn records_at(&self, host: GatewayId) -> impl Iterator<Item = (&str, &Attachment)> {
+        let disks = self.owners.index.of_host(host).filter_map(|disk| self.disk(disk));
+        let disks = disks.map(|disk| (disk.name.as_str(), disk.ownership.records()));
+        let exports = disks.chain(self.owners.readers_at(host).map(|(_, name, readers)| (name, readers)));
+        exports.flat_map(move |(name, all)| {
+            all.iter().filter(move |it| it.host == host).map(move |it| (name, it))
+        })
+    }
+
+    /// The keys of this process's host whose clients can end without a connection's saying so: processes, and the
+    /// clients that never reconnect and that an earlier process has left behind.
+    pub fn watched_keys(&self, process: GatewayProcess) -> Vec<WatchedKey> {
+        let (host, mut watched) = (process.gateway, Vec::new());
+        for (export, record @ &Attachment { key, state, .. }) in
+            self.records_at(host).filter(|(_, it)| !it.has_vanished())
+        {
+            if key.process().is_some() || (!key.may_reconnect() && record.process() != Some(process)) {
+                watched.push(WatchedKey { export: export.into(), key, is_attached: state.is_attached() });
+            }
+        }
+        for (export, revocations) in &self.owners.revocations {
+            let own = revocations.iter().filter(|it| it.host == host && it.key.has_visible_end());
+            for it in own.filter(|it| !self.is_only_trace_of_loss(export, it)) {
+                watched.push(WatchedKey { export: export.clone(), key: it.key, is_attached: false });
+            }
+        }
+        watched
+    }
+}

@@ -1,0 +1,286 @@
+//! Who may use a disk.
+//!
+//! A guest outlives its connection and its gateway's process. When it reconnects, it sends its unanswered writes
+//! again and goes on trusting its page cache. If anybody else has changed the disk in between, the guest corrupts its
+//! file system without seeing an error. One rule prevents that:
+//!
+//! **Every connection shows a [`Key`]. A disk admits only the keys of its [`Attachment`]s, and one of those writes.**
+//!
+//! An admin attaches a token, and any other key attaches itself by opening a free disk. The state forgets such a key
+//! only on proof that its client will never reconnect. In doubt the key *lapses*, and the next change of the disk
+//! *revokes* it. No write may wait for that, so a new writer revokes it at once, and that is undone if it only reads.
+//! Time alone ends nothing: when a hold expires, the disk merely may be taken.
+//!
+//! | Module | What it says |
+//! | --- | --- |
+//! | `export` | Whether a key may open a disk or a snapshot now. |
+//! | `replaced` | Whether a guest that has run before may get a disk with a new key. |
+//! | `event` | What a gateway may say about its clients. |
+//!
+//! [`Access`](paddock_catalogue::Access) is the operator's setting of which hosts may use a disk at all. The one process that
+//! assigns a disk's stamps is a third matter, because nodes also attach disks for background jobs.
+
+mod event;
+mod excerpt;
+mod export;
+mod holds;
+mod index;
+mod invariants;
+mod replaced;
+
+use std::time::Duration;
+
+use imbl::OrdMap;
+use paddock_catalogue::{Attachment, Key, KeyState, Step};
+use paddock_state_base::{SnapshotId, Token};
+use paddock_topology::Session;
+use paddock_types::{DiskId, GatewayId, Position};
+use serde::{Deserialize, Serialize};
+
+use self::index::Index;
+
+pub use self::event::{HoldElapsed, KeyReport, KeyStep, NewToken, OwnerEvent};
+pub use self::excerpt::{HostKeys, NameKeys, RevokedKeys};
+pub use self::export::{ExportStatus, Obstacle, WatchedKey};
+pub use self::replaced::{LossesByDisk, LossesByName};
+
+/// What the state knows of clients, apart from each disk's own [`Ownership`](paddock_catalogue::Ownership).
+///
+/// Revocations and bars go by the export's name, because a client reconnects by name. An old VM must not reach a new
+/// disk that was created under the name of its removed one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owners {
+    index: Index,
+    tokens: OrdMap<Token, IssuedToken>,
+    revocations: OrdMap<String, Vec<Revocation>>,
+    /// The hosts that may attach no new key, and since when.
+    bars: OrdMap<String, OrdMap<GatewayId, Position>>,
+    readers: OrdMap<GatewayId, HostReaders>,
+}
+
+/// What a token is for. The export's attachment with that key says the rest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IssuedToken {
+    pub disk: DiskId,
+    pub snapshot: Option<SnapshotId>,
+    pub host: GatewayId,
+    pub label: String,
+}
+
+/// A key whose client has lost an export, and may still run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub key: Key,
+    pub host: GatewayId,
+    /// `Revoked`, `Readmitted`, `Stopped` or `Closed`.
+    pub state: KeyState,
+    pub since: Position,
+    /// The gateway process that last had the client connected.
+    pub session: Option<Session>,
+}
+
+impl Revocation {
+    /// A readmitted key that was [shortened](Key::shortened) still keeps its process out if that is a hypervisor.
+    fn keeps_out(&self, shown: Key) -> bool {
+        let is_hypervisor = matches!((self.key, shown), (Key::Vm(_), Key::Vm(_)));
+        self.key.is_same_client(shown) && (self.state != KeyState::Readmitted || is_hypervisor)
+    }
+}
+
+/// One host's readers of snapshots. They keep nobody out, and are recorded only so that a snapshot's removal can
+/// revoke them. A reader could otherwise reconnect to the next snapshot of that name, and mix two moments in a backup.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct HostReaders {
+    by_snapshot: OrdMap<SnapshotId, Readers>,
+    /// The version of every snapshot of which the host has no reader.
+    last_release: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Readers {
+    /// `DISK@SNAPSHOT`.
+    export: String,
+    attachments: Vec<Attachment>,
+    version: Position,
+}
+
+impl Owners {
+    pub fn token(&self, token: Token) -> Option<&IssuedToken> {
+        self.tokens.get(&token)
+    }
+
+    /// Oldest first.
+    pub fn tokens(&self) -> impl Iterator<Item = (Token, &IssuedToken)> {
+        self.tokens.iter().map(|(&token, issued)| (token, issued))
+    }
+
+    /// The revoked keys of an export's name, at all hosts.
+    pub fn revocations(&self, name: &str) -> &[Revocation] {
+        self.revocations.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether the host can attach no new key to a disk of this name until an operator readmits it.
+    pub fn is_barred(&self, name: &str, host: GatewayId) -> bool {
+        self.bars.get(name).is_some_and(|hosts| hosts.contains_key(&host))
+    }
+
+    pub fn barred_hosts(&self, name: &str) -> impl Iterator<Item = GatewayId> {
+        self.bars.get(name).into_iter().flat_map(OrdMap::keys).copied()
+    }
+
+    /// Every disk name with a host that is barred from it. The disk may have been removed.
+    pub fn bars(&self) -> impl Iterator<Item = (&str, GatewayId)> {
+        self.dated_bars().map(|(name, host, _)| (name, host))
+    }
+
+    pub(crate) fn dated_bars(&self) -> impl Iterator<Item = (&str, GatewayId, Position)> {
+        self.bars.iter().flat_map(|(name, all)| all.iter().map(move |(&host, &at)| (name.as_str(), host, at)))
+    }
+
+    /// When each running hold began, and how much of it is known to have passed.
+    pub fn holds(&self) -> impl Iterator<Item = (Position, Duration)> {
+        self.index.holds()
+    }
+
+    /// Whether the host got a bar or a revocation after `seen`, on this name or on any.
+    pub fn has_lost_after(&self, seen: Position, host: GatewayId, name: Option<&str>) -> bool {
+        let is_meant = |export: &&String| name.is_none_or(|name| name == *export);
+        let bars = self.bars.iter().filter(|(it, _)| is_meant(it)).filter_map(|(_, hosts)| hosts.get(&host));
+        let revocations = self.revocations.iter().filter(|(it, _)| is_meant(it)).flat_map(|(_, all)| all);
+        bars.chain(revocations.filter(|it| it.host == host).map(|it| &it.since)).any(|&since| since > seen)
+    }
+
+    /// Whether every key that the host has lost this name with, or any name, is a program's.
+    pub fn has_lost_only_programs(&self, host: GatewayId, name: Option<&str>) -> bool {
+        let meant = self.revocations.iter().filter(|(it, _)| name.is_none_or(|name| name == *it));
+        meant.flat_map(|(_, all)| all).all(|it| it.host != host || matches!(it.key, Key::Program(..)))
+    }
+
+    /// The names under which the host has a bar or a revoked key.
+    pub fn names_lost_by(&self, host: GatewayId) -> Vec<String> {
+        let barred = self.bars().filter(|&(_, other)| other == host).map(|(name, _)| name);
+        let revoked = self.revocations.iter().filter(|(_, all)| all.iter().any(|it| it.host == host));
+        barred.chain(revoked.map(|(name, _)| name.as_str())).map(str::to_owned).collect()
+    }
+
+    /// Every host's readers of a snapshot.
+    pub fn readers_of(&self, snapshot: SnapshotId) -> impl Iterator<Item = &Attachment> {
+        let readers = self.readers.values().filter_map(move |host| host.by_snapshot.get(&snapshot));
+        readers.flat_map(|readers| &readers.attachments)
+    }
+
+    /// The snapshots of which the host has readers, each with its name and those readers.
+    pub fn readers_at(&self, host: GatewayId) -> impl Iterator<Item = (SnapshotId, &str, &[Attachment])> {
+        let readers = self.readers.get(&host).into_iter().flat_map(|host| &host.by_snapshot);
+        readers.map(|(&id, readers)| (id, readers.export.as_str(), readers.attachments.as_slice()))
+    }
+
+    /// The host's readers of a snapshot, and the version of that list.
+    pub(crate) fn readers(&self, host: GatewayId, snapshot: SnapshotId) -> (&[Attachment], Position) {
+        let Some(of_host) = self.readers.get(&host) else { return (&[], Position(0)) };
+        match of_host.by_snapshot.get(&snapshot) {
+            Some(readers) => (&readers.attachments, readers.version),
+            None => (&[], of_host.last_release),
+        }
+    }
+
+    fn snapshots_open(&self, host: GatewayId) -> usize {
+        self.readers.get(&host).map_or(0, |host| host.by_snapshot.len())
+    }
+
+    pub(crate) fn set_readers(
+        &mut self,
+        host: GatewayId,
+        (snapshot, export): (SnapshotId, &str),
+        attachments: Vec<Attachment>,
+        version: Position,
+    ) {
+        let of_host = self.readers.entry(host).or_default();
+        if attachments.is_empty() {
+            of_host.by_snapshot.remove(&snapshot);
+            of_host.last_release = version;
+        } else {
+            of_host.by_snapshot.insert(snapshot, Readers { export: export.into(), attachments, version });
+        }
+    }
+
+    pub(crate) fn issue(&mut self, token: Token, issued: IssuedToken) {
+        self.tokens.insert(token, issued);
+    }
+
+    /// Keeps what must outlast an attachment that has left its export with this state.
+    pub(crate) fn note_end(&mut self, name: &str, ended: &Attachment, now: Position) {
+        if let Key::Token(token) = ended.key {
+            self.tokens.remove(&token);
+        } else if ended.state == KeyState::Revoked {
+            self.revoke(name, ended, now);
+        }
+    }
+
+    pub(crate) fn revoke(
+        &mut self,
+        name: &str,
+        &Attachment { key, host, session, .. }: &Attachment,
+        now: Position,
+    ) {
+        let all = self.revocations.entry(name.to_owned()).or_default();
+        all.retain(|it| (it.host, it.key) != (host, key));
+        all.push(Revocation { key, host, state: KeyState::Revoked, since: now, session });
+    }
+
+    /// Takes the chosen keys that the host has lost this name with through a step.
+    pub(crate) fn step_revoked(&mut self, name: &str, host: GatewayId, step: Step, which: Option<Key>) {
+        let Some(mut all) = self.revocations.remove(name) else { return };
+        for it in all.iter_mut().filter(|it| it.host == host && which.is_none_or(|key| key == it.key)) {
+            it.state = it.state.after(step, it.key);
+        }
+        all.retain(|it| it.state != KeyState::Unknown);
+        if !all.is_empty() {
+            self.revocations.insert(name.to_owned(), all);
+        }
+    }
+
+    /// Notes that the chosen revoked keys of this name have had nothing taken from them.
+    pub(crate) fn call_closed(&mut self, name: &str, which: impl Fn(&Revocation) -> bool) {
+        for it in self.revocations.get_mut(name).into_iter().flatten().filter(|it| which(it)) {
+            it.state = KeyState::Closed;
+        }
+    }
+
+    /// Before format 3, a readmission leaves no trace on a revoked name but the lifted bar. This gives it today's.
+    pub(crate) fn stop_readmitted_names(&mut self) {
+        for (name, all) in self.revocations.clone() {
+            for it in all {
+                if it.key.is_name() && !self.is_barred(&name, it.host) {
+                    self.step_revoked(&name, it.host, Step::CallStopped, Some(it.key));
+                }
+            }
+        }
+    }
+
+    /// Returns whether the key was still revoked.
+    pub(crate) fn lift_revocation(&mut self, name: &str, &Attachment { host, key, .. }: &Attachment) -> bool {
+        let was_revoked = self.revocations(name).iter().any(|it| (it.host, it.key) == (host, key));
+        self.step_revoked(name, host, Step::Forget, Some(key));
+        was_revoked
+    }
+
+    pub fn bar(&mut self, name: &str, host: GatewayId, now: Position) {
+        self.bars.entry(name.to_owned()).or_default().insert(host, now);
+    }
+
+    pub(crate) fn lift_bar(&mut self, name: &str, host: GatewayId) {
+        let rest = self.bars.remove(name).unwrap_or_default().without(&host);
+        if !rest.is_empty() {
+            self.bars.insert(name.to_owned(), rest);
+        }
+    }
+
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+
+    pub fn index_mut(&mut self) -> &mut Index {
+        &mut self.index
+    }
+}

@@ -1,0 +1,93 @@
+//! The [`Catalogue`], and the simple queries on it. Other modules add the queries of their own subject.
+
+use std::ops::Deref;
+
+use imbl::OrdMap;
+use paddock_state_base::Refusal;
+use paddock_topology::Topology;
+use paddock_types::{DiskId, GatewayId, LayerId};
+
+use crate::{Bound, Disk, Disks, Group, GroupId, Layer, Layers, LoggedFloors, LostHints, Trash};
+
+/// The disks with their layers and snapshots, on top of the [`Topology`] that stores them. Cloning it is cheap, and
+/// shares memory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Catalogue {
+    pub topology: Topology,
+    pub disks: Disks,
+    pub trash: Trash,
+    pub groups: OrdMap<GroupId, Group>,
+    pub layers: Layers,
+    pub lost_hints: LostHints,
+    pub floors: OrdMap<DiskId, LoggedFloors>,
+    /// No list is empty.
+    pub bounds: OrdMap<DiskId, Vec<Bound>>,
+}
+
+impl Deref for Catalogue {
+    type Target = Topology;
+
+    fn deref(&self) -> &Topology {
+        &self.topology
+    }
+}
+
+impl Catalogue {
+    /// A catalogue with no disks.
+    pub fn empty(topology: Topology) -> Self {
+        Self {
+            topology,
+            disks: Disks::default(),
+            trash: Trash::default(),
+            groups: OrdMap::new(),
+            layers: Layers::default(),
+            lost_hints: LostHints::default(),
+            floors: OrdMap::new(),
+            bounds: OrdMap::new(),
+        }
+    }
+
+    pub fn disk(&self, disk: DiskId) -> Option<&Disk> {
+        self.disks.get(disk)
+    }
+
+    /// Like [`Self::disk`], for an id that a caller gave. It finds no disk outside a project's view.
+    pub fn listed_disk(&self, disk: DiskId) -> Option<&Disk> {
+        self.disks.listed(disk)
+    }
+
+    /// The disks that were created, changed or removed since `earlier`. It costs in proportion to the change if one state
+    /// was derived from the other.
+    pub fn disks_changed_since(&self, earlier: &Catalogue) -> Vec<DiskId> {
+        self.disks.changed_since(&earlier.disks)
+    }
+
+    pub fn disk_named(&self, name: &str) -> Option<&Disk> {
+        self.disks.named(name)
+    }
+
+    /// [`Catalogue::disks`], from the name `first` on.
+    pub fn disks_from(&self, first: &str) -> impl Iterator<Item = &Disk> + use<'_> {
+        self.disks.starting_at(first)
+    }
+
+    /// In order of name. This includes the [removed](Disk::is_removed) disks that still have data.
+    pub fn disks(&self) -> impl Iterator<Item = &Disk> {
+        self.disks.iter()
+    }
+
+    /// `None` for an alias, and for a layer that was deleted or is not yet created.
+    pub fn layer(&self, layer: LayerId) -> Option<&Layer> {
+        self.layers.get(layer)
+    }
+
+    /// The disks that a process of this host may write.
+    pub fn disks_attached_to(&self, host: GatewayId) -> impl Iterator<Item = &Disk> {
+        self.disks.attached_to(host).filter_map(|disk| self.disk(disk))
+    }
+
+    /// The disk that an event names.
+    pub fn find_disk(&self, id: DiskId) -> Result<&Disk, Refusal> {
+        self.disk(id).ok_or(Refusal::NoSuchDisk)
+    }
+}

@@ -1,0 +1,18 @@
+//! What a disk's record says of its users. `paddock-access` has the rules by which that changes.
+//!
+//! | Module | What it says |
+//! | --- | --- |
+//! | `access` | Which hosts may use the disk at all. |
+//! | `key` | The kinds of key. |
+//! | `transitions` | Every transition of a key, in one table. |
+//! | `ownership` | One disk's attachments, and its migration. |
+
+mod access;
+mod key;
+mod ownership;
+mod transitions;
+
+pub use self::access::Access;
+pub use self::key::{Key, Process};
+pub use self::ownership::{Attachment, BitmapBase, Hold, Migration, OwnerChange, Ownership, Role};
+pub use self::transitions::{KeyState, Step};

@@ -1,0 +1,8 @@
+//! The catalogue's larger tables. Each has private fields, keeps its own indexes up to date, and checks its own invariants.
+
+mod disks;
+mod labels;
+mod layers;
+
+pub use disks::Disks;
+pub use layers::{LayerRecord, Layers};

@@ -1,0 +1,19 @@
+//! What the parts of the replicated state share: why an event is refused, the cluster's [`Format`], and small checks.
+//!
+//! The state remembers the [`Refusal`] of each recent command, so that enum is encoded as one, with the few ids that it
+//! names.
+
+mod changes;
+mod format;
+mod outcome;
+mod refusal;
+mod token;
+mod unfinished;
+pub mod words;
+
+pub use changes::changed_keys;
+pub use format::{Feature, Format};
+pub use outcome::{Outcome, apply_each, check_name, require};
+pub use refusal::{Refusal, TokenRefusal, UnsafeToStop};
+pub use token::{BadToken, Token};
+pub use unfinished::{CopyId, SnapshotId, Unfinished};

@@ -1,0 +1,56 @@
+//! Finds the moves that concern a drive. An entry may have the departures or rejoins of hundreds of drives, and a wave
+//! has tens of thousands of moves, so those are visited once for each entry.
+
+use paddock_types::{DriveId, SlotId};
+use rustc_hash::FxHashMap;
+
+use super::Change;
+use crate::{Move, Topology};
+
+/// Making the index takes about as long as this many searches without it.
+const SEARCHES_BEFORE_INDEX: usize = 32;
+
+/// The slots in which each drive has had a part in a move during this entry.
+#[derive(Default)]
+pub(super) struct MoveIndex(FxHashMap<DriveId, Vec<SlotId>>);
+
+impl Change<'_> {
+    /// It takes the place of any move that the slot has.
+    pub(super) fn open_move(&mut self, slot: SlotId, moving: Move) {
+        self.state.slots.set_move(slot, Some(moving));
+        if let Some(index) = self.scratch.move_index.get_mut() {
+            index.add(self.state, slot, moving);
+        }
+    }
+
+    /// The open moves in which the drive has a part, and perhaps some more, in order of slot.
+    pub(super) fn moves_near(&self, drive: DriveId) -> impl Iterator<Item = (SlotId, Move)> {
+        let mut slots = if self.scratch.move_searches.replace(self.scratch.move_searches.get() + 1)
+            < SEARCHES_BEFORE_INDEX
+        {
+            self.state.moves_of(drive).map(|(slot, _)| slot).collect()
+        } else {
+            let index = self.scratch.move_index.get_or_init(|| MoveIndex::of(self.state));
+            index.0.get(&drive).cloned().unwrap_or_default()
+        };
+        slots.sort_unstable();
+        slots.dedup();
+        slots.into_iter().filter_map(|slot| Some((slot, self.state.move_in(slot)?)))
+    }
+}
+
+impl MoveIndex {
+    fn of(state: &Topology) -> Self {
+        let mut index = Self::default();
+        state.moves().for_each(|(slot, moving)| index.add(state, slot, moving));
+        index
+    }
+
+    fn add(&mut self, state: &Topology, slot: SlotId, moving: Move) {
+        let homes = state.slots.drives(slot).expect("only slots in use move");
+        let others = [state.stand_in_of(slot), moving.incoming().or(moving.stand_in())];
+        for drive in homes.into_iter().chain(others.into_iter().flatten().filter(|it| !homes.contains(it))) {
+            self.0.entry(drive).or_default().push(slot);
+        }
+    }
+}

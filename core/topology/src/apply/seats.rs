@@ -1,0 +1,123 @@
+//! Applies what rejoins and the drives' reports mean for their seats (rejoin rule).
+
+use std::collections::BTreeSet;
+
+use imbl::OrdSet;
+use paddock_state_base::{Outcome, require};
+use paddock_types::{DriveId, Epoch, Losses, SlotId, Watermark};
+
+use super::Change;
+use crate::{DriveArrival, SeatChange, Standing, Verdict};
+
+impl Change<'_> {
+    /// Gives the drive's seats the standing that its drive has earned. Call this before the member is updated. Returns
+    /// whether the drive has lost data.
+    pub(super) fn review_seats(&mut self, drive: DriveId, arrival: &DriveArrival) -> bool {
+        let record = self.state.expect_drive(drive);
+        let verdict = self.state.judge(arrival, record);
+        if verdict == Verdict::Behind {
+            self.replace_store(drive, arrival);
+            return true;
+        }
+        let lost = match &arrival.losses {
+            Losses::Slots(slots) => slots.clone(),
+            Losses::None | Losses::All => Vec::new(),
+        };
+        if verdict == Verdict::Unproven {
+            self.state.slots.doubt_drive(drive, self.epoch, false);
+            self.call_off_fills_from(drive);
+        }
+        if !lost.is_empty() {
+            self.lose_seats(drive, lost.iter().copied());
+            self.state.slots.note_loss(drive, None);
+        }
+        !lost.is_empty()
+    }
+
+    /// The drive has come with another store, or one that has gone back. It loses every seat. If that store is the one
+    /// that it had before, it regains those that are still lost.
+    fn replace_store(&mut self, drive: DriveId, arrival: &DriveArrival) {
+        let (drive, record) = (drive, self.state.expect_drive(drive));
+        let replaced = self.state.former_store(arrival, record, self.state.doubted_at(drive).is_none());
+        let former = self.state.slots.former_store(drive).cloned();
+        let is_earlier_state = self.state.is_earlier_state(arrival, drive);
+        self.state.members.update_drive(drive, |record| record.is_earlier_state = is_earlier_state);
+        let lost = self.lose_seats(drive, Vec::from_iter(self.state.slots_of(drive)));
+        self.state.slots.change_stand_in(drive, SeatChange::FellBehind, self.epoch);
+        if let Some((former, slots)) = former {
+            let verdict = self.state.judge_former(arrival, former);
+            for slot in slots.into_iter().filter(|_| verdict != Verdict::Behind) {
+                self.put_back(drive, slot, verdict);
+            }
+        }
+        self.state.slots.note_loss(drive, replaced.map(|store| (store, lost)));
+    }
+
+    /// Whatever move the slot has was planned for a lost seat.
+    fn put_back(&mut self, drive: DriveId, slot: SlotId, verdict: Verdict) {
+        self.change_seat_of(drive, slot, SeatChange::PutBack);
+        if verdict == Verdict::Unproven {
+            self.change_seat_of(drive, slot, SeatChange::Doubted);
+        }
+        self.call_off(slot);
+    }
+
+    /// Returns those of the slots in which the drive held a seat.
+    fn lose_seats(&mut self, drive: DriveId, slots: impl IntoIterator<Item = SlotId>) -> OrdSet<SlotId> {
+        let held = OrdSet::from_iter(slots.into_iter().filter(|&slot| self.state.is_holder(drive, slot)));
+        for &slot in &held {
+            self.change_seat_of(drive, slot, SeatChange::FellBehind);
+        }
+        held
+    }
+
+    pub fn verified(
+        &mut self,
+        (drive, rejoin_epoch): (DriveId, Epoch),
+        as_of: Epoch,
+        except: &[SlotId],
+        watermark: Watermark,
+    ) -> Outcome {
+        self.reporter(drive, rejoin_epoch)?;
+        let except = BTreeSet::from_iter(except.iter().copied());
+        require(self.state.slots.would_verify(drive, as_of, &except))?;
+        self.state.slots.verify_drive(drive, as_of, &except);
+        self.rely_on_report(drive, watermark);
+        self.scratch.causes.name(self.state.drive_name(drive), "verified");
+        Ok(())
+    }
+
+    pub fn verify_stand_in(&mut self, drive: DriveId, rejoin_epoch: Epoch, id: SlotId) -> Outcome {
+        self.reporter(drive, rejoin_epoch)?;
+        let slot = self.state.slot(id).filter(|slot| slot.stand_in() == Some(drive));
+        require(slot.and_then(|slot| slot.standing_of(drive)) == Some(Standing::Unverified))?;
+        self.change_seat_of(drive, id, SeatChange::Verified);
+        self.scratch.causes.name(self.state.drive_name(drive), "verified");
+        Ok(())
+    }
+
+    /// The cluster now relies on what the drive has resynced, so a copy of it from before must be noticed.
+    pub(super) fn rely_on_report(&mut self, drive: DriveId, watermark: Watermark) {
+        _ = self.watermark(drive, watermark);
+        self.state.members.update_drive(drive, |record| record.last_report = record.watermark);
+    }
+
+    /// Refuses a report unless it is of the drive's latest rejoin, and no quorum has been forced since. A forced quorum
+    /// uses the numbers of epochs again, so a report from before it could pass for one of a later move or mark.
+    pub(super) fn reporter(&self, drive: DriveId, rejoin_epoch: Epoch) -> Outcome {
+        self.current_drive(drive, rejoin_epoch)?;
+        require(rejoin_epoch >= self.state.forced_at())
+    }
+
+    pub(super) fn change_seat_of(&mut self, drive: DriveId, slot: SlotId, change: SeatChange) {
+        let seat = self.state.slot(slot).and_then(|it| it.seat_of(drive)).expect("the drive has a seat");
+        self.change_seat(slot, seat, change);
+    }
+
+    pub(super) fn change_seat(&mut self, slot: SlotId, seat: usize, change: SeatChange) {
+        self.state.slots.change(slot, seat, change, self.epoch);
+        if self.state.zone_conflicts.contains(&slot) && !self.state.has_zone_conflict(slot) {
+            self.state.zone_conflicts.remove(&slot);
+        }
+    }
+}

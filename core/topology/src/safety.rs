@@ -1,0 +1,218 @@
+//! When a slot may move (joint-quorum rule), and which nodes may stop together.
+//!
+//! The balancer plans by these conditions and `apply` enforces them, so the two cannot disagree.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_state_base::UnsafeToStop;
+use paddock_state_base::words::natural;
+use paddock_types::{DriveId, NodeId, Position, SlotId};
+use rustc_hash::FxHashMap;
+
+use crate::member::host_of;
+use crate::{Intent, Member, MemberState, Move, PlannedMove, Seat, Slot, Topology};
+
+impl Topology {
+    /// The slot's move as a step towards its target. A levelling is none, nor is a fill of a seat by its home drive.
+    pub fn planned_move(&self, slot: SlotId) -> Option<PlannedMove> {
+        let moving = self.slots.moving(slot)?;
+        let (outgoing_replica, incoming_replica) =
+            (self.slots.drives(slot)?[moving.seat], moving.incoming()?);
+        (outgoing_replica != incoming_replica).then_some(PlannedMove {
+            slot,
+            outgoing_replica,
+            incoming_replica,
+        })
+    }
+
+    /// Whether a step towards the target may begin, as far as the slot's present move goes. It may displace a home
+    /// drive's fill, or a levelling that vacates the same seat. A full drive or a broken link could keep those from ever ending.
+    pub fn is_free_to_move(&self, step: PlannedMove) -> bool {
+        self.slot(step.slot).is_some_and(|slot| {
+            let is_levelled =
+                |it: Move| it.successor().is_none() && slot.seat_of(step.outgoing_replica) == Some(it.seat);
+            slot.is_home_fill() || slot.moving.is_none_or(is_levelled)
+        })
+    }
+
+    /// Whether the step leads to the slot's present target.
+    pub fn is_wanted(&self, step: PlannedMove) -> bool {
+        self.slots.drives(step.slot).is_some_and(|replicas| {
+            let target = self.target_nodes(step.slot, Some(replicas));
+            self.leads_to_nodes(target.unwrap_or(replicas.map(DriveId::host)), replicas, step)
+        })
+    }
+
+    /// Whether the step leads to the target's nodes and keeps three zones. Any drive of such a node will do, and a copy
+    /// may move among them. A failed drive's copy may also stay in its node, which the target then no longer avoids.
+    pub fn leads_to(&self, target: [DriveId; 3], replicas: [DriveId; 3], step: PlannedMove) -> bool {
+        self.leads_to_nodes(target.map(DriveId::host), replicas, step)
+    }
+
+    fn leads_to_nodes(&self, target: [NodeId; 3], replicas: [DriveId; 3], step: PlannedMove) -> bool {
+        let (from, to) = (step.outgoing_replica.host(), step.incoming_replica.host());
+        let hosts = replicas.map(DriveId::host);
+        let shares_zone = |&node: &NodeId| self.expect_member(node).zone == self.expect_member(to).zone;
+        replicas.contains(&step.outgoing_replica)
+            && !replicas.contains(&step.incoming_replica)
+            && (target.contains(&to) || (from == to && self.is_out(step.outgoing_replica)))
+            && self.is_target(step.incoming_replica)
+            && (from == to
+                || !(target.contains(&from) || hosts.iter().filter(|&&node| node != from).any(shares_zone)))
+    }
+
+    /// Whether a step that leads to the target may begin now.
+    pub fn may_open(&self, step: PlannedMove) -> bool {
+        self.is_present(step.incoming_replica)
+            && !self.is_cut_off(step.incoming_replica)
+            && self.host_of(step.incoming_replica).maintenance.is_none()
+            // A node that is merely away keeps its seats until it is `Out`.
+            && (self.is_present(step.outgoing_replica) || !self.is_target(step.outgoing_replica))
+            && self.slot(step.slot).is_some_and(|slot| self.can_bear_move(slot, step))
+    }
+
+    fn can_bear_move(&self, slot: Slot, step: PlannedMove) -> bool {
+        let is_source = |seat: Seat| seat.holder().is_some_and(|drive| self.is_present(drive));
+        let staying = || slot.seats.into_iter().filter(|seat| seat.drive != step.outgoing_replica);
+        // The joint quorum needs a holder that stays, so the move would stall a slot that has one absent. But a stand-in
+        // for a drive that is out must make way even then, since it may be in the zone of the slot's other target.
+        let must_make_way =
+            slot.seats.iter().any(|it| it.drive == step.outgoing_replica && it.stand_in.is_some())
+                && self.is_out(step.outgoing_replica);
+        let shares_zone = |drive| self.host_of(drive).zone == self.host_of(step.incoming_replica).zone;
+        (staying().all(is_source) || self.is_stalled(step.slot) || must_make_way)
+            && slot.stand_in() != Some(step.incoming_replica)
+            && !staying().filter_map(|seat| seat.stand_in).any(shares_zone)
+            && slot.replica_set().can_fill_from(|drive| self.is_present(drive))
+    }
+
+    pub fn may_retire(&self, node: NodeId) -> bool {
+        self.expect_member(node).intent == Intent::Remove
+            && !self.is_host_out(node)
+            && self.host_slot_count(node) == 0
+            && self.host_stand_in_count(node) == 0
+    }
+
+    /// When the latest of the present reservations was made.
+    pub fn last_reservation(&self) -> Option<Position> {
+        self.members.last_reservation()
+    }
+
+    /// Splits the cluster into waves that are safe to stop one at a time. They are its zones.
+    pub fn waves(&self) -> Vec<Vec<NodeId>> {
+        let mut zones: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
+        for (node, member) in self.members().filter(|(_, member)| member.state != MemberState::Out) {
+            zones.entry(natural(&member.zone)).or_default().insert(natural(&member.name), node);
+        }
+        zones.into_values().map(|wave| wave.into_values().collect()).collect()
+    }
+
+    /// Checks that every slot keeps a quorum without the wave, the slots of disks yet to be created included.
+    pub(crate) fn check_wave(&self, wave: &BTreeSet<NodeId>, renews: bool) -> Result<(), UnsafeToStop> {
+        let Some(first) = wave.first().map(|&node| self.expect_member(node)) else { return Ok(()) };
+        for (id, other) in self.members() {
+            let (node, peer) = (first.name.clone(), other.name.clone());
+            let elsewhere = other.zone != first.zone;
+            match other.state {
+                _ if elsewhere && wave.contains(&id) => return Err(UnsafeToStop::SpansZones { node, peer }),
+                _ if other.maintenance.is_some() && (elsewhere || (wave.contains(&id) && !renews)) => {
+                    return Err(UnsafeToStop::Reserved { node, peer });
+                }
+                MemberState::Away if elsewhere => return Err(UnsafeToStop::PeerAway { node, peer }),
+                MemberState::Up if elsewhere && self.has_only_absent_drives(id) => {
+                    return Err(UnsafeToStop::PeerAway { node, peer });
+                }
+                MemberState::CatchingUp if !wave.contains(&id) => {
+                    return Err(UnsafeToStop::PeerCatchingUp { node, peer });
+                }
+                _ => {}
+            }
+        }
+        // Every node makes this check just before the wave's epoch, and I/O waits for the slowest. So the
+        // usual case must not visit every slot.
+        if self.has_three_copies_in_three_zones() { Ok(()) } else { self.check_quorums_without(wave) }
+    }
+
+    /// Whether every slot would have three intact copies in three zones, if the nodes that are away came
+    /// back.
+    fn has_three_copies_in_three_zones(&self) -> bool {
+        self.zone_conflicts.is_empty()
+            && self.slots.are_all_verified()
+            && self.drives().all(|(drive, it)| {
+                (it.state != MemberState::Out && it.outage.is_none()) || self.slot_count(drive) == 0
+            })
+    }
+
+    /// Finds the slots with two replicas in one zone, by visiting every slot. Only a change of a node's zone
+    /// can make such a slot.
+    pub fn find_zone_conflicts(&mut self) {
+        let mut numbers = BTreeMap::new();
+        let mut number = |zone| {
+            let next = numbers.len();
+            *numbers.entry(zone).or_insert(next)
+        };
+        let zones: FxHashMap<_, _> =
+            self.members().map(|(node, member)| (node, number(&member.zone))).collect();
+        let zone_conflicts = self
+            .slots()
+            .filter(|(_, replicas)| has_duplicate(replicas.map(|drive| zones.get(&drive.host()))));
+        self.zone_conflicts = zone_conflicts.map(|(slot, _)| slot).collect();
+    }
+
+    /// The zone of the nodes that already run on the host of this address.
+    pub(crate) fn zone_at(&self, address: &str) -> Option<&String> {
+        let host = host_of(address)?;
+        let mut members = self.members().map(|(_, member)| member);
+        members.find(|it| it.state != MemberState::Out && it.host() == Some(host)).map(|it| &it.zone)
+    }
+
+    /// Whether the node has a slot with two replicas in one zone.
+    pub fn has_zone_conflicts(&self, node: NodeId) -> bool {
+        self.zone_conflicts
+            .iter()
+            .any(|&slot| self.slots.drives(slot).is_some_and(|it| it.map(DriveId::host).contains(&node)))
+    }
+
+    pub(crate) fn has_zone_conflict(&self, slot: SlotId) -> bool {
+        self.slots
+            .drives(slot)
+            .is_some_and(|replicas| has_duplicate(replicas.map(|drive| &self.host_of(drive).zone)))
+    }
+
+    fn check_quorums_without(&self, wave: &BTreeSet<NodeId>) -> Result<(), UnsafeToStop> {
+        let stays = |drive: DriveId, slot| {
+            !wave.contains(&drive.host())
+                && self.is_present(drive)
+                && self.is_verified(drive, slot)
+                && self.host_of(drive).maintenance.is_none()
+        };
+        let mut endangered = self.slots().filter_map(|(slot, homes)| {
+            // A stand-in counts if it is in the wave, or if its home drive is about to relieve it.
+            let counted = |seat: Seat| {
+                let is_relieved = self.is_present(seat.drive) && !self.has_lost_data_on(seat.drive);
+                seat.stand_in.filter(|it| is_relieved || wave.contains(&it.host())).unwrap_or(seat.drive)
+            };
+            let replicas = self
+                .stand_in_of(slot)
+                .and_then(|_| self.slot(slot))
+                .map_or(homes, |it| it.seats.map(counted));
+            let node = replicas.into_iter().find(|drive| wave.contains(&drive.host()))?;
+            Some((node, replicas.into_iter().find(|&peer| peer != node && !stays(peer, slot))?))
+        });
+        let Some((node, peer)) = endangered.next() else { return Ok(()) };
+        let slots = 1 + endangered.count();
+        Err(UnsafeToStop::LosesQuorum { node: self.name_of(node.host()), peer: self.drive_name(peer), slots })
+    }
+
+    pub fn expect_member(&self, node: NodeId) -> &Member {
+        self.member(node).expect("replicas and targets are members, and members are never forgotten")
+    }
+
+    pub fn is_host_out(&self, node: NodeId) -> bool {
+        self.expect_member(node).state == MemberState::Out
+    }
+}
+
+fn has_duplicate<T: Eq>([a, b, c]: [T; 3]) -> bool {
+    a == b || a == c || b == c
+}

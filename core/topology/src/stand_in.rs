@@ -1,0 +1,148 @@
+//! Which drives get stand-ins, and how those are chosen (stand-in rule).
+//!
+//! Suppose that A is about to stop. It is levelled away, and S gets its seat. S starts empty, so it is a replica that has
+//! missed every earlier write. If B then fails, C has every earlier write, and C or S has each later one.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use paddock_types::{DriveId, Epoch, NodeId, SlotId};
+use rustc_hash::{FxHashMap, FxHashSet};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{MemberState, Move, ReplicaSet, Reports, Seat, Standing, Topology, store_of};
+
+/// A stand-in's writes stop where a move's do, so a drive that is this full would soon refuse them.
+const CROWDED_PERCENT: u8 = 85;
+
+/// The drives that may stand in.
+#[derive(Debug, Default)]
+pub struct Spares {
+    /// Grouped by zone.
+    drives: Vec<DriveId>,
+    /// Where the drives of each node's zone are in that list.
+    zones: FxHashMap<NodeId, Range<usize>>,
+    /// A stand-in discards its old copy, which could be needed to repair these.
+    damaged: FxHashSet<SlotId>,
+    epoch: Epoch,
+}
+
+impl Topology {
+    pub fn stand_in_of(&self, slot: SlotId) -> Option<DriveId> {
+        self.slots.stand_ins().of(slot)
+    }
+
+    /// As [`Slot::stands_in`](crate::Slot::stands_in), and cheaper.
+    pub fn stands_in(&self, drive: DriveId, slot: SlotId) -> bool {
+        self.stand_in_of(slot) == Some(drive) || self.move_in(slot).and_then(Move::stand_in) == Some(drive)
+    }
+
+    /// The slots in which the drive stands in, in order.
+    pub fn stand_in_slots(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
+        self.slots.stand_ins().slots(drive)
+    }
+
+    pub fn stand_in_count(&self) -> usize {
+        self.slots.stand_ins().len()
+    }
+
+    /// In how many slots the node's drives stand in.
+    pub fn host_stand_in_count(&self, node: NodeId) -> usize {
+        self.drives_of(node).map(|(drive, _)| self.stand_in_slots(drive).count()).sum()
+    }
+
+    /// Whether the drive's node is reserved for maintenance, and the drive has not rejoined since.
+    pub fn is_stopping(&self, drive: DriveId) -> bool {
+        self.stopping_since(drive).is_some()
+    }
+
+    /// The nodes that are too full to stand in, in order.
+    pub fn crowded_nodes(&self, reports: &Reports) -> Vec<NodeId> {
+        let is_crowded = |&node: &NodeId| {
+            let stores = self.drives_of(node).filter_map(|(drive, _)| store_of(reports, drive));
+            stores.flat_map(|store| store.utilization.limits()).any(|(_, percent)| percent >= CROWDED_PERCENT)
+        };
+        self.members().map(|(node, _)| node).filter(is_crowded).collect()
+    }
+
+    /// Whether the seat is to get a stand-in, or another one because that is about to stop too. Only a reservation
+    /// appoints one, so a seat that has become vacant since then stays so.
+    pub fn wants_stand_in(&self, seat: Seat) -> bool {
+        self.stopping_since(seat.drive)
+            .is_some_and(|epoch| seat.standing != Standing::Vacant || seat.since <= epoch)
+            && seat.stand_in.is_none_or(|drive| self.is_stopping(drive))
+    }
+
+    /// Whether the seat's stand-in has left or rejoined. It never catches up, so it is then levelled away.
+    pub fn has_failed_stand_in(&self, seat: Seat) -> bool {
+        seat.stand_in.is_some_and(|drive| {
+            seat.standing != Standing::Verified || self.has_left_since(drive, seat.since)
+        })
+    }
+
+    pub(crate) fn has_left_since(&self, drive: DriveId, epoch: Epoch) -> bool {
+        !self.is_present(drive) || self.expect_drive(drive).rejoin_epoch >= epoch
+    }
+
+    pub(crate) fn may_stand_in(&self, drive: DriveId) -> bool {
+        let record = self.expect_drive(drive);
+        record.state == MemberState::Up
+            && self.is_target(drive)
+            && record.rejoin_epoch >= self.forced_at()
+            && !self.is_cut_off(drive)
+            && self.host_of(drive).maintenance.is_none()
+    }
+
+    fn stopping_since(&self, drive: DriveId) -> Option<Epoch> {
+        let (reserved_in, record) = (self.host_of(drive).maintenance?.epoch, self.expect_drive(drive));
+        (record.rejoin_epoch <= reserved_in && record.state != MemberState::Out).then_some(reserved_in)
+    }
+}
+
+impl Spares {
+    /// `crowded` is in order.
+    pub fn of(state: &Topology, crowded: &[NodeId]) -> Self {
+        let mut by_zone = BTreeMap::<_, Vec<_>>::new();
+        for (node, member) in state.members() {
+            by_zone.entry(&member.zone).or_default().push(node);
+        }
+        let damaged = state.listed_blocks().map(|block| block.object.slot).collect();
+        let mut spares = Self { damaged, epoch: state.epoch(), ..Self::default() };
+        for nodes in by_zone.into_values() {
+            let (start, roomy) =
+                (spares.drives.len(), nodes.iter().filter(|it| crowded.binary_search(it).is_err()));
+            let drives = roomy.flat_map(|&node| state.drives_of(node)).map(|(drive, _)| drive);
+            spares.drives.extend(drives.filter(|&drive| state.may_stand_in(drive)));
+            let zone = start..spares.drives.len();
+            spares.zones.extend(nodes.into_iter().map(|node| (node, zone.clone())));
+        }
+        spares
+    }
+
+    /// A stand-in for one of these home drives, in neither zone of the other two. It is in the home drive's own zone
+    /// only if no other is left, since that zone's nodes may be reserved next.
+    pub fn pick(&self, slot: SlotId, homes: [DriveId; ReplicaSet::COPIES], seat: usize) -> Option<DriveId> {
+        if self.drives.is_empty() || self.is_damaged(slot) {
+            return None;
+        }
+        let mut taken = homes.map(|home| self.zones[&home.host()].clone());
+        self.pick_outside(slot, taken.clone()).or_else(|| {
+            taken[seat] = 0..0;
+            self.pick_outside(slot, taken)
+        })
+    }
+
+    pub fn is_damaged(&self, slot: SlotId) -> bool {
+        self.damaged.contains(&slot)
+    }
+
+    fn pick_outside(&self, slot: SlotId, mut taken: [Range<usize>; ReplicaSet::COPIES]) -> Option<DriveId> {
+        taken.sort_by_key(|zone| (zone.start, zone.end));
+        // Two homes share a zone after an operator has changed one's.
+        let distinct = || taken.chunk_by(PartialEq::eq).map(|same| &same[0]);
+        let left = self.drives.len() - distinct().map(Range::len).sum::<usize>();
+        let draw = xxh3_64_with_seed(&slot.0.to_le_bytes(), self.epoch.0).checked_rem(left as u64)?;
+        let skip = |nth, zone: &Range<usize>| if nth < zone.start { nth } else { nth + zone.len() };
+        Some(self.drives[distinct().fold(usize::try_from(draw).ok()?, skip)])
+    }
+}
