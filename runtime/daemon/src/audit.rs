@@ -10,7 +10,7 @@ use std::{io, mem};
 use paddock_audit_log::{AuditFiles, Segment};
 use paddock_membership::{AuditRecord, View};
 use paddock_types::NodeId;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
@@ -26,6 +26,11 @@ const APPEND_TIMEOUT: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(2);
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// Reads of the log take only a few of the process's threads for blocking work. A guest that opens its disk waits for one
+/// of those, and so does the goodbye. Answers have turns of their own, since other nodes' searches wait for them.
+static SEARCHES: Semaphore = Semaphore::const_new(2);
+static ANSWERS: Semaphore = Semaphore::const_new(1);
 
 /// Which records to read.
 pub struct AuditQuery {
@@ -50,9 +55,7 @@ pub(crate) async fn read(shared: Arc<Shared>, view: Arc<View>, query: AuditQuery
     if shared.log.as_ref().is_some_and(|log| log.send(LogJob::Answer(answer)).is_ok()) {
         _ = timeout(APPEND_TIMEOUT, answered).await;
     }
-    spawn_blocking(move || Reader::new(&shared, &view).search(&query))
-        .await
-        .expect("a panic ends the process")
+    in_turn(&SEARCHES, move || Reader::new(&shared, &view).search(&query)).await
 }
 
 /// Keeps the files whole while this node is a voter. So the log outlives the nodes that wrote it, and others know whom to ask.
@@ -72,7 +75,16 @@ pub(crate) async fn keep_whole_on_voters(shared: Arc<Shared>) {
 
 /// What this node's files have of a segment.
 pub(crate) async fn own_records(shared: Arc<Shared>, segment: u64) -> Vec<AuditRecord> {
-    spawn_blocking(move || files_of(&shared).read(Segment(segment))).await.expect("a panic ends the process")
+    in_turn(&ANSWERS, move || files_of(&shared).read(Segment(segment))).await
+}
+
+/// The turn lasts until `work` ends, even if its caller has given up.
+async fn in_turn<T: Send + 'static>(
+    turns: &'static Semaphore,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let turn = turns.acquire().await;
+    spawn_blocking(move || (work(), turn).0).await.expect("a panic ends the process")
 }
 
 fn files_of(shared: &Shared) -> &AuditFiles {

@@ -120,6 +120,8 @@ impl Collector for ProcessCollector {
             "When this process's credential expires",
             expires.as_secs(),
         )?;
+        let help = "Lines that the log's reader did not take in time, or that could not be written";
+        out.counter("dropped_log_lines", help, crate::logging::dropped_lines())?;
         encode_cluster(&mut out, shared.plane.views.latest().as_deref())?;
         let Some(drives) = &shared.drives else { return Ok(()) };
         let lease = drives.lease() - shared.plane.clock.now();

@@ -1,13 +1,36 @@
 //! Tells systemd how the process is doing, through `sd_notify`. Without systemd these functions do nothing.
+//!
+//! A notification waits while systemd does not read. So it goes through a [`Spool`]: the main thread also accepts the
+//! links of guests' gateways.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use std::{env, io};
 
 use sd_notify::NotifyState;
 use tokio::time::sleep;
 
+use crate::spool::{Sink, Spool};
+
+static NOTIFICATIONS: OnceLock<Arc<Spool>> = OnceLock::new();
+
 /// Each step of the start asks for this much more time. Recovering a large store can outlast the default timeout,
 /// and killing the process would not help.
 const START_TIMEOUT_MICROS: u32 = 600_000_000;
+
+pub(crate) fn connect() -> io::Result<()> {
+    if env::var_os("NOTIFY_SOCKET").is_some() {
+        _ = NOTIFICATIONS.set(Spool::start("systemd", ServiceManager)?);
+    }
+    Ok(())
+}
+
+/// Waits until systemd has taken the notifications so far, or for a second at most.
+pub(crate) fn flush() {
+    if let Some(spool) = NOTIFICATIONS.get() {
+        spool.flush();
+    }
+}
 
 pub(crate) fn starting(status: &str) {
     notify(&[NotifyState::Status(status), NotifyState::ExtendTimeoutUsec(START_TIMEOUT_MICROS)]);
@@ -39,7 +62,16 @@ pub(crate) async fn feed_watchdog(longest_turn: impl Fn() -> Duration) {
 }
 
 fn notify(states: &[NotifyState<'_>]) {
-    if let Err(error) = sd_notify::notify(states) {
-        tracing::warn!("cannot reach the service manager: {error}");
+    if let Some(spool) = NOTIFICATIONS.get() {
+        spool.push(Vec::from_iter(states.iter().map(ToString::to_string)).join("\n").into());
+    }
+}
+
+struct ServiceManager;
+
+impl Sink for ServiceManager {
+    fn write(&mut self, states: &[u8]) -> io::Result<()> {
+        sd_notify::notify(&[NotifyState::Custom(&String::from_utf8_lossy(states))])
+            .inspect_err(|error| tracing::warn!("cannot reach the service manager: {error}"))
     }
 }

@@ -1,12 +1,16 @@
 //! The commands that a service manager runs: `node run`, `gateway run` and `gateway keep`.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{process, thread};
 
 use paddock_admin_types::{Kind, Problem};
 use paddock_daemon::{Config, DaemonError, LogFormat};
 
 use super::DEFAULT_NODE_CONFIG;
 use crate::context::{Context, Outcome, failed};
+
+const LAST_LINE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -60,8 +64,7 @@ impl RunGateway {
 
 impl RunKeeper {
     pub(crate) fn run(self, context: &Context) -> Outcome {
-        start_logging(context);
-        paddock_keeper::run(&self.socket).map_err(failed("stopped"))
+        with_log(context, || paddock_keeper::run(&self.socket).map_err(failed("stopped")))
     }
 }
 
@@ -72,14 +75,24 @@ fn serve(context: &Context, file: &Path, run: impl FnOnce(&Config) -> Result<(),
         let message = format!("--config is for an admin.toml, and {} is not one", named.display());
         return Err(Problem::new(Kind::Invalid, "usage", message).next("give that file without --config"));
     }
-    start_logging(context);
-    run(&load(file)?).map_err(failed("stopped"))
+    with_log(context, || run(&load(file)?).map_err(failed("stopped")))
 }
 
-fn start_logging(context: &Context) {
+fn with_log(context: &Context, run: impl FnOnce() -> Outcome) -> Outcome {
     let is_json =
         context.is_json() || std::env::var_os("PADDOCK_LOG_FORMAT").is_some_and(|format| format == "json");
-    paddock_daemon::log_to_stderr(if is_json { LogFormat::Json } else { LogFormat::Text });
+    paddock_daemon::log_to_stderr(if is_json { LogFormat::Json } else { LogFormat::Text })
+        .map_err(|error| failed("stopped")(DaemonError::System(error)))?;
+    let outcome = run();
+    paddock_daemon::flush_log();
+    if outcome.is_err() {
+        // The error is printed next. If nobody reads it, the process must end all the same, or it is never restarted.
+        _ = thread::Builder::new().spawn(|| {
+            thread::sleep(LAST_LINE_TIMEOUT);
+            process::exit(1)
+        });
+    }
+    outcome
 }
 
 pub(super) fn load(file: &Path) -> Outcome<Config> {

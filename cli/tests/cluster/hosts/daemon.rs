@@ -1,17 +1,16 @@
 //! A node as a process: what it refuses to start on, what it tells systemd, and how it stops.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::process::Command;
 use std::time::Duration;
 
 use paddock_membership::Format;
-use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::{Resource, Rlimit, prlimit};
 
 use super::{Site, free_address, join_gateway, node_arguments};
-use crate::rig::{PADDOCK, WAIT_TIMEOUT, until};
+use crate::rig::{Background, PADDOCK, WAIT_TIMEOUT, until};
 
 #[test]
 fn a_node_tells_systemd_that_it_serves_that_it_lives_and_that_it_stops() {
@@ -84,15 +83,9 @@ fn a_node_stops_at_whichever_moment_of_installing_its_handlers_it_is_told_to() {
 fn a_gateway_worker_that_hangs_triggers_the_watchdog() {
     let mut site = Site::with_nodes(3);
     let systemd = UnixDatagram::bind(site.path("notify")).unwrap();
-    // The log is a pipe that nobody reads. Once it is full, whoever has something to say hangs.
-    mkfifoat(CWD, site.path("pipe"), Mode::RWXU).unwrap();
-    let mut pipe = File::options().read(true).write(true).open(site.path("pipe")).unwrap();
     site.run("disk create vm 64M");
     site.stop("n1");
-    site.start_after(
-        "n1",
-        "export NOTIFY_SOCKET=$PWD/notify WATCHDOG_USEC=600000 WATCHDOG_PID=$$; exec 2>pipe",
-    );
+    site.start_after("n1", "export NOTIFY_SOCKET=$PWD/notify WATCHDOG_USEC=600000 WATCHDOG_PID=$$");
     let hears_within = |timeout| {
         systemd.set_read_timeout(Some(timeout)).unwrap();
         let mut message = [0; 256];
@@ -104,9 +97,17 @@ fn a_gateway_worker_that_hangs_triggers_the_watchdog() {
     client.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x02vm").unwrap();
     client.read_exact(&mut [0; 28]).unwrap();
 
-    rustix::io::ioctl_fionbio(&pipe, true).unwrap();
-    while pipe.write(b" ").is_ok() {}
-    // The worker will complain of this.
+    // The worker hangs in its next read of a socket. No other thread is traced.
+    let threads = fs::read_dir(format!("/proc/{}/task", site.pid("n1").as_raw_nonzero())).unwrap().flatten();
+    let is_worker = |it: &fs::DirEntry| {
+        fs::read_to_string(it.path().join("comm")).is_ok_and(|it| it.starts_with("gateway"))
+    };
+    let worker = threads.filter(is_worker).last().unwrap();
+    let mut strace = Command::new("strace");
+    strace.args(["-o", "/dev/null", "-e", "inject=recvfrom:delay_enter=600s", "-p"]).arg(worker.file_name());
+    let _strace = Background::spawn(&mut strace);
+    let status = || fs::read_to_string(worker.path().join("status")).unwrap();
+    until("the worker is traced", || !status().contains("TracerPid:\t0"));
     client.write_all(&[0xff; 28]).unwrap();
     until("it is triggered", || hears_within(WAIT_TIMEOUT).unwrap().starts_with(b"WATCHDOG=trigger"));
     until("the watchdog starves", || hears_within(Duration::from_secs(2)).is_none());

@@ -10,6 +10,7 @@ mod rogue;
 mod security;
 mod setup;
 mod shortages;
+mod side_outputs;
 mod storage;
 mod twins;
 mod voters;
