@@ -24,6 +24,8 @@ my $MAPPED = '/run/paddock-proxmox';
 my $STREAM = 'raw+size';
 # How long a start waits for the gateway of a disk's last host to return, or for that host's hold to end.
 our $HOLD_SECONDS = 60;
+# Has a folder for each Proxmox host, with the configurations of that host's guests.
+our $HOSTS = '/etc/pve/nodes';
 
 sub api ($class) {
     my $version = PVE::Storage::APIVER();
@@ -307,15 +309,32 @@ my sub may_run_on ($scfg, $disk, $host) {
     return 0;
 }
 
+# Whether Proxmox knows that host, and none of its guests names the disk. Proxmox gives a guest to another host only once
+# the guest has stopped, or its host is fenced.
+my sub has_no_guest_with ($host, $disk) {
+    return 0 if !-d "$HOSTS/$host";
+    my $volid = $disk =~ s/\.([^.]+)\z/:$1/r;
+    for my $path (glob("$HOSTS/$host/{lxc,qemu-server}/*.conf")) {
+        open(my $file, '<', $path) or die "cannot read $path: $!\n";
+        return 0 if any {/(?<![\w.-])\Q$volid\E(?![\w-])/} <$file>;
+    }
+    return 1;
+}
+
 # A second guest would find the disk changing under it, and then take it from the first. One that has just stopped may
-# still be listed for a moment.
+# still be listed for a moment. Proxmox names a source only when it starts a VM that migrates.
 my sub refuse_second_guest ($scfg, $disk) {
     return if $ENV{PVE_MIGRATED_FROM} || $disk =~ /@/ || is_always_mapped($disk);
     my $writer;
     for (1 .. 10) {
         $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@* or return;
         return if $writer->{host} eq PVE::INotify::nodename();
-        return if $writer->{token} ? !$writer->{connected} : !may_run_on($scfg, $disk, $writer->{host});
+        if ($writer->{token}) {
+            # A mapped device also has no connection while its gateway restarts.
+            return if !$writer->{connected} && has_no_guest_with($writer->{host}, $disk);
+        } elsif (!may_run_on($scfg, $disk, $writer->{host})) {
+            return;
+        }
         sleep(0.2);
     }
     die "$disk is in use on $writer->{host}; stop its guest there, or run `paddock disk take-over $disk`\n";
@@ -331,8 +350,8 @@ my sub paddock_from_source ($scfg, $disk, @command) {
     };
 }
 
-# If another host uses the disk, this one becomes its standby, which takes the disk with its first write. A copy only
-# reads, and so takes nothing. After a host's death, its VM must get all its disks at once, as their only client.
+# If the disk's guest comes from another host, this one becomes its standby, which takes the disk with its first write.
+# After a host's death, its VM must get all its disks at once, as their only client.
 sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my ($disk, $host) = (export_of($storeid, $volname, $snapshot), PVE::INotify::nodename());
     trust_for($scfg, disk($storeid, $volname));
@@ -344,8 +363,7 @@ sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     }
     end_old_migration($scfg, $disk);
     return $class->map_volume($storeid, $scfg, $volname) if is_always_mapped($disk);
-    # Proxmox sets this at each start of a VM, to nothing unless that migrates.
-    refuse_second_guest($scfg, $disk) if exists $ENV{PVE_MIGRATED_FROM};
+    refuse_second_guest($scfg, $disk);
     my $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@* or return 1;
     if ($writer->{host} ne $host) {
         return 1 if !$writer->{token} && !may_run_on($scfg, $disk, $writer->{host});

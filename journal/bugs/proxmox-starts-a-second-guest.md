@@ -13,18 +13,23 @@ The plugin took every activation beside another host's writer for a migration.
 At each start, qemu-server 9.2.26 sets `PVE_MIGRATED_FROM` before it activates the volumes: to the source's name, or else to nothing. We read that in its source, and ran no Proxmox.
 If it is empty, the plugin refuses a disk that another host uses. It also refuses to map one outside a migration, as for a container. A cloud-init drive is exempt, since Proxmox leaves those mapped.
 
-## What remains
+## Hot-plugs
 
-A hot-plug does not set the variable, and still gets a standby's place. Commit 7c4735d6 refused every activation that named no source, which cured that too.
-But an outside check of the plugin migrates without setting the variable, and that migration was then refused. The variable is meant for network scripts, and is no part of the storage API. So the plugin now refuses only where it knows of a start.
-The test that found the bug does not set the variable either. Unchanged, it still shows the bug.
+A hot-plug does not set the variable, and at first still got a standby's place. Commit 7c4735d6 refused every activation that named no source, and was withdrawn, because an outside check migrates without setting the variable.
+That was the wrong way round: the check did not call the plugin as Proxmox does. The rule is back. The variable is no part of the storage API, but if Proxmox ever drops it, migrations are refused, which loses nothing.
 
-Only the gateway can tell those two callers apart, by QEMU's `-incoming`. That would change who may be a standby everywhere, and was not tried.
+## Containers
+
+A mapped volume has a token, which has no connection while its gateway restarts. The plugin took such a token for a dead host's, and let a second guest start. Three cures were weighed:
+
+- **Refuse beside every token of another host.** Then no container, and no VM with a TPM, would restart by itself after a host's death.
+- **Wait for the hold.** A host that reboots has its gateway back and its token still idle, so time does not tell the cases apart.
+- **Ask Proxmox.** It moves a guest's configuration to another host's folder only once the guest has stopped or its host is fenced. So an idle token is left over exactly if no guest of its host names the volume. This was built. A host that Proxmox does not know keeps its token.
 
 ## Cost
 
-A start and a mapping take one more command.
+An activation and a mapping take one more command. The folders of `/etc/pve/nodes` are imitated in the tests, since no Proxmox ran.
 
 ## Tests
 
-"neither a VM nor a container starts on a disk that a VM uses on another host", in `vms.t`, fails without the fix. `a_volume_that_a_vm_uses_is_not_hot_plugged_on_another_host` is expected to fail.
+`a_volume_that_a_vm_uses_is_not_hot_plugged_on_another_host` fails without the fix. So do "neither a VM nor a container starts on a disk that a VM uses on another host" and "a container keeps its volume while that is not connected", in `vms.t`.

@@ -5,7 +5,6 @@ use std::path::Path;
 use std::process::Command;
 
 use paddock_admin_client::AdminConfig;
-use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri};
 
 use crate::nbd::{reconfigure, small_cluster};
@@ -48,5 +47,5 @@ fn a_volume_that_a_vm_uses_is_not_hot_plugged_on_another_host() {
     succeed(&mut perl(&rig, &["-MProxmox", "-MPaddockPlugin", "-e", ACTIVATION]));
 
     let second = Client::open(&Uri::unix(rig.process("g2").socket, "pool.vm-1-a/second"), WAIT_TIMEOUT);
-    expect_failure("both have it", || assert!(second.is_err(), "both have it"));
+    assert!(second.is_err(), "both have it");
 }

@@ -4,6 +4,7 @@
 
 use v5.36;
 
+use File::Path qw(make_path);
 use Test::More;
 use Time::HiRes qw(sleep);
 
@@ -14,6 +15,7 @@ use Vm;
 my ($bin, $config, $g1, $g2, $folder) = map {/(.*)/} @ARGV;
 %ENV = (PATH => "$bin:/usr/bin");
 my ($plugin, $scfg) = ('PVE::Storage::Custom::PaddockPlugin', { type => 'paddock', 'paddock-config' => $config });
+{ no warnings 'once'; $PVE::Storage::Custom::PaddockPlugin::HOSTS = "$folder/nodes" }
 
 sub on ($host) { ($Proxmox::HOST, $scfg->{'paddock-socket'}) = ($host, { g1 => $g1, g2 => $g2 }->{$host}) }
 
@@ -22,6 +24,13 @@ sub start ($volume, @more) {
     local $ENV{PVE_MIGRATED_FROM} = @more ? 'g1' : '';
     $plugin->activate_volume('pool', $scfg, $volume);
     return Vm->start($plugin->qemu_blockdev_options($scfg, 'pool', $volume), @more);
+}
+
+# Proxmox keeps each guest's configuration in the folder of the host that it belongs to.
+sub configure ($host, $guest, $text) {
+    make_path(map {"$folder/nodes/$host/$_"} qw(lxc qemu-server));
+    open(my $file, '>', "$folder/nodes/$host/$guest.conf") or die $!;
+    print $file $text;
 }
 
 sub holds ($byte, $volume, $snapshot = undef) {
@@ -75,6 +84,21 @@ subtest 'neither a VM nor a container starts on a disk that a VM uses on another
     undef $first;
     on('g2');
     start($volume)->io('read -q -P 1 0 4k');
+    on('g1');
+};
+
+subtest "a container keeps its volume while that is not connected, until Proxmox has moved it to another host" => sub {
+    my $root = $plugin->alloc_image('mapped', $scfg, 106, 'raw', undef, 4);
+    is(system("paddock --config $folder/admin.toml attachment create mapped.$root --host g1 >/dev/null"), 0);
+    my $activate = sub { $plugin->activate_volume('mapped', $scfg, $root) };
+    on('g2');
+    like(refusal($activate), qr/in use on g1/, 'Proxmox does not know that host');
+    configure('g1', 'lxc/106', "rootfs: mapped:$root,size=4K\n");
+    configure('g1', 'qemu-server/107', "scsi0: mapped:${root}1\nscsi1: un-mapped:$root\n");
+    like(refusal($activate), qr/in use on g1/);
+    like(refusal(sub { $plugin->map_volume('mapped', $scfg, $root) }), qr/in use on g1/);
+    unlink("$folder/nodes/g1/lxc/106.conf");
+    is(refusal($activate), 'none');
     on('g1');
 };
 
@@ -133,6 +157,7 @@ subtest "a migration whose destination has died keeps the disk neither from grow
     $strand->();
     is(refusal(sub { $plugin->volume_resize($scfg, 'pool', $state, 16 << 20) }), 'none');
     $strand->();
+    configure('g1', 'lxc/1', '');
     on('g2');
     {
         # Its VM may also have moved there, and not have written yet.
