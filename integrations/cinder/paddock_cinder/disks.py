@@ -17,6 +17,7 @@ PASSING = ("snapshot_pending", "clone_pending", "overtaken")
 GONE = ("no_such_disk", "no_such_snapshot")
 # Removing this token only waits until the hosts of all removed tokens are fenced.
 NIL_TOKEN = "0-000000000000000000000000"
+INSTANCE_SEPARATOR = " for "
 
 
 class Disks:
@@ -85,21 +86,20 @@ class Disks:
                 raise Refused({"code": "in_use", "message": message, "next": "detach it there first"})
         return self.attach(disk, host, label, read_only=True)
 
-    def connected_hosts(self, disk: str, label: str) -> list[str]:
-        return [it["host"] for it in self._attachments(disk) if it["label"] == label and it["connected"]]
+    def tokens(self, disk: str, *kinds: str) -> list[Json]:
+        """A label is a kind, and may go on with `INSTANCE_SEPARATOR` and an instance's id."""
+        labelled = [(it, *it["label"].partition(INSTANCE_SEPARATOR)) for it in self._attachments(disk) if it["label"]]
+        return [{**it, "kind": kind, "instance": instance} for it, kind, _, instance in labelled if kind in kinds]
 
-    def has_token(self, disk: str, label: str) -> bool:
-        return any(it["label"] == label for it in self._attachments(disk))
-
-    def detach(self, disk: str, host: str | None, *labels: str) -> None:
-        """Returns once the host, or with None every host, can no longer write under these labels."""
+    def detach(self, disk: str, host: str | None, *kinds: str) -> None:
+        """Returns once the host, or with None every host, can no longer write with tokens of these kinds."""
         # A token that an interrupted call has removed is not listed, although its host may still write.
-        if not self.remove_tokens(disk, host, *labels):
+        if not self.remove_tokens(disk, host, *kinds):
             self._change("DELETE", f"/attachments/{NIL_TOKEN}")
 
-    def remove_tokens(self, disk: str, host: str | None, *labels: str) -> bool:
+    def remove_tokens(self, disk: str, host: str | None, *kinds: str) -> bool:
         """Returns whether there were any."""
-        own = [it for it in self._attachments(disk) if it["label"] in labels and host in (None, it["host"])]
+        own = [it for it in self.tokens(disk, *kinds) if host in (None, it["host"])]
         # Removing the writer first would promote its standby.
         for it in sorted(own, key=lambda it: it["role"] == "writer"):
             self._change("DELETE", f"/attachments/{it['token']}")

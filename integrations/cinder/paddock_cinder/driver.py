@@ -16,8 +16,15 @@ from oslo_config import cfg
 from oslo_log import log
 
 from paddock_cinder.api import Api, Refused
-from paddock_cinder.disks import Disks, Json
-from paddock_cinder.records import Records, clear_placeholders, has_forgotten, placeholders, store_placeholders
+from paddock_cinder.disks import INSTANCE_SEPARATOR, Disks, Json
+from paddock_cinder.records import (
+    Records,
+    clear_placeholders,
+    instance_of,
+    is_of_another,
+    placeholders,
+    store_placeholders,
+)
 
 LOG = log.getLogger(__name__)
 GIB = 1 << 30
@@ -35,7 +42,7 @@ OPTIONS = [
 ]
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
-# The labels of the driver's tokens.
+# The kinds of the driver's tokens, with which their labels begin.
 CONNECTION = "cinder"
 READER = "cinder reader"
 IMAGE_COPY = "cinder image"
@@ -161,24 +168,29 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     @_reported
     def initialize_connection(self, volume: Volume, connector: Json, **kwargs: Any) -> Json:
-        """Cinder allows a second attachment only for the same instance, so one on another host is for its migration."""
+        """A second attachment must be for the same instance, so one on another host is for its migration."""
+        host = connector["host"]
         self._disks.remove_tokens(volume.name, None, IMAGE_COPY)
         self._apply_limits(volume)
         with lockutils.lock(f"paddock-{volume.id}"):
             for placeholder in placeholders(volume):
-                if placeholder["host"] != connector["host"]:
+                if placeholder["host"] != host:
                     self._end(volume, placeholder)
-            for host in self._disks.connected_hosts(volume.name, CONNECTION):
-                # An admin can reset the records under a running instance. A second must not pass for its migration.
-                if host != connector["host"] and has_forgotten(volume, host):
-                    message = f"{volume.name} is in use on {host}, of which Cinder has no record"
-                    raise Refused({"code": "in_use", "message": message, "next": "force a detachment first"})
-            store_placeholders(volume, connector["host"])
+            tokens = self._disks.tokens(volume.name, CONNECTION, READER)
+            for token in tokens:
+                if is_of_another(volume, token):
+                    message = f"{volume.name} is in use on {token['host']}, and may not be the same instance's there"
+                    advice = "force a detachment first, or delete the volume's attachments to other instances"
+                    raise Refused({"code": "in_use", "message": message, "next": advice})
+            store_placeholders(volume, host)
+            # The attachments of one host share a token, also one that does not name their instance.
+            named = next((it["instance"] for it in tokens if it["host"] == host), instance_of(volume))
+            suffix = named and INSTANCE_SEPARATOR + named
             # Cinder gives no mode if one call creates and connects the attachment, as for a migration.
-            if _is_read_only(volume, connector) or self._disks.has_token(volume.name, READER):
-                issued = self._disks.attach_reader(volume.name, connector["host"], READER)
+            if _is_read_only(volume, connector) or any(it["kind"] == READER for it in tokens):
+                issued = self._disks.attach_reader(volume.name, host, READER + suffix)
             else:
-                issued = self._disks.attach_writer(volume.name, connector["host"], CONNECTION)
+                issued = self._disks.attach_writer(volume.name, host, CONNECTION + suffix)
             self._records.begin(volume, connector)
         address, port = issued["portal"].rsplit(":", 1)
         data = {"target_nqn": issued["nqn"], "vol_uuid": issued["uuid"], "portals": [[address, port, "tcp"]]}

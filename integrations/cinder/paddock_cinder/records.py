@@ -86,10 +86,24 @@ def _replace_connector(record: VolumeAttachment, connector: str | None, status: 
     record.conditional_update({"attach_status": status, "connector": connector}, expected, reflect_changes=False)
 
 
-def has_forgotten(volume: Volume, host: str) -> bool:
-    """Whether Cinder has attachments of the volume, and none of them can be this host's."""
+def instance_of(volume: Volume) -> str:
+    """The instance that Cinder is attaching the volume to. Its own copies and its older API name none."""
+    newest = max(_of_volume(volume), key=lambda it: it.created_at, default=None)
+    return (newest and newest.instance_uuid) or ""
+
+
+def is_of_another(volume: Volume, token: Json) -> bool:
+    """Whether the token may belong to somebody else than the instance that Cinder is attaching the volume to.
+
+    An admin can reset the records or the volume's status under a running instance. A second instance must then neither
+    share its token, nor pass for its migration.
+    """
     records = _of_volume(volume)
-    return bool(records) and not any(_is_of_older_api(it) or (it.connector or {}).get("host") == host for it in records)
+    instances = {it.instance_uuid for it in records}
+    if token["instance"]:
+        return instances != {token["instance"]}
+    hosts = [token["host"] if _is_of_older_api(it) else (it.connector or {}).get("host") for it in records]
+    return len(instances) > 1 or token["host"] not in hosts
 
 
 def _is_of_older_api(record: VolumeAttachment) -> bool:

@@ -3,6 +3,7 @@
 import ssl
 import subprocess
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from unittest import mock
@@ -17,6 +18,8 @@ from cinder.db import migration  # noqa: E402
 from cinder.volume import api, manager, qos_specs, volume_types, volume_utils  # noqa: E402
 from paddock_cinder.api import Api  # noqa: E402
 from paddock_cinder.driver import GIB, IMAGE_COPY, _copy  # noqa: E402
+
+FIRST, SECOND = str(uuid.uuid4()), str(uuid.uuid4())
 
 
 class Backend:
@@ -53,9 +56,9 @@ class Backend:
         self.driver.initialize_connection(volume, {"host": host})
         return self.cluster.uri(volume.name, host)
 
-    def attachment(self, volume, host, mode="null"):
+    def attachment(self, volume, host, mode="null", instance=None):
         """Has Cinder's own manager make an attachment, and returns its record."""
-        record = objects.VolumeAttachment(self.context, volume_id=volume.id, attach_mode=mode)
+        record = objects.VolumeAttachment(self.context, volume_id=volume.id, attach_mode=mode, instance_uuid=instance)
         record.create()
         self.manager.attachment_update(self.context, volume, {"host": host}, record.id)
         return record
@@ -135,6 +138,7 @@ def test_every_call_can_be_repeated_and_a_deleted_volume_can_be_restored(backend
     driver, volume, clone = backend.driver, backend.volume(pattern=1), backend.record()
     snapshot = backend.snapshot(volume)
     cluster.run(f"disk snapshot {volume.name} nightly")
+    backend.reserve(volume)
     for call, *arguments in [
         (driver.create_volume, volume),
         (driver.create_snapshot, snapshot),
@@ -178,7 +182,9 @@ def test_clones_of_a_volume_in_use_and_of_its_snapshot_outlive_both(backend):
 @pytest.mark.parametrize("ended", ["g1", "g2", None])
 def test_ending_either_side_of_a_migration_fences_it_and_a_forced_detach_fences_both(backend, ended):
     volume = backend.volume(pattern=1)
-    uris = {host: backend.attach(volume, host) for host in ("g1", "g2")}
+    for host in "g1", "g2":
+        backend.attachment(volume, host, instance=FIRST)
+    uris = {host: backend.cluster.uri(volume.name, host) for host in ("g1", "g2")}
     assert works(uris["g2"], "read -P 1 0 1M") and works(uris["g1"], "write -P 2 0 1M")
 
     backend.driver.terminate_connection(volume, ended and {"host": ended})
@@ -193,9 +199,10 @@ def test_an_instance_migrates_although_an_earlier_one_has_lost_the_volume_and_ru
     with subprocess.Popen(earlier, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as qemu:
         assert qemu.stdout.read(8) == b"qemu-io>"
         backend.driver.terminate_connection(volume, {"host": "g1"})
-        backend.attach(volume, "g2")
+        backend.attachment(volume, "g2", instance=SECOND)
 
-        assert backend.driver.initialize_connection(volume, {"host": "n1"})["data"]["target_nqn"]
+        backend.attachment(volume, "n1", instance=SECOND)
+        assert backend.cluster.uri(volume.name, "n1")
 
 
 def test_a_host_keeps_the_volume_until_the_last_of_its_attachments_ends(backend):
@@ -367,13 +374,58 @@ def test_a_volume_whose_records_were_reset_under_an_instance_is_not_attached_to_
         backend.attachment(volume, "g2")
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="nothing shows the first instance")
 @pytest.mark.parametrize("host", ["g1", "g2"])
-def test_a_forgotten_instance_keeps_its_volume_on_its_own_host_and_while_it_is_not_connected(backend, host):
+@pytest.mark.parametrize("first", [FIRST, None], ids=["named", "unnamed"])
+def test_a_forgotten_instance_keeps_its_volume_on_its_own_host_and_while_it_is_not_connected(backend, host, first):
     volume = backend.volume()
-    backend.attachment(volume, "g1").destroy()
-    with pytest.raises(exception.VolumeBackendAPIException):
-        backend.attachment(volume, host)
+    backend.attachment(volume, "g1", instance=first).destroy()
+    # Cinder's own copies and backups come without a record.
+    with pytest.raises(exception.VolumeBackendAPIException, match="in use on g1"):
+        backend.attach(volume, host)
+    with pytest.raises(exception.VolumeBackendAPIException, match="in use on g1"):
+        backend.attachment(volume, host, instance=SECOND)
+    assert works(backend.cluster.uri(volume.name, "g1"), "write 0 4k")
+
+
+@pytest.mark.parametrize("host", ["g1", "g2"])
+@pytest.mark.parametrize("mode", ["rw", "ro"])
+def test_an_instance_keeps_its_volume_if_only_the_volume_s_status_was_reset(backend, host, mode):
+    volume = backend.volume()
+    backend.attachment(volume, "g1", mode, FIRST)
+    with pytest.raises(exception.VolumeBackendAPIException, match="in use on g1"):
+        backend.attachment(volume, host, instance=SECOND)
+
+
+def test_a_forgotten_instance_gets_its_token_again_with_a_new_record(backend, cluster):
+    volume = backend.volume()
+    backend.attachment(volume, "g1", instance=FIRST).destroy()
+    uri = cluster.uri(volume.name, "g1")
+    record = backend.attachment(volume, "g1", instance=FIRST)
+    assert cluster.uri(volume.name, "g1") == uri
+    backend.end(record)
+    assert not works(uri, "write 0 4k")
+
+
+def test_an_instance_whose_token_does_not_name_it_is_resized_and_migrates(backend, cluster):
+    volume = backend.volume()
+    earlier = backend.attachment(volume, "g1")
+    earlier.instance_uuid = FIRST
+    earlier.save()
+    uri = cluster.uri(volume.name, "g1")
+    for host in "g1", "g2":
+        backend.attachment(volume, host, instance=FIRST)
+    assert cluster.uri(volume.name, "g1") == uri
+    assert works(cluster.uri(volume.name, "g2"), "read 0 4k") and works(uri, "write 0 4k")
+
+
+@pytest.mark.parametrize("host", ["g1", "g2"])
+def test_a_copy_that_cinder_has_no_record_of_keeps_its_volume(backend, host):
+    volume = backend.volume()
+    backend.attach(volume, "g1")
+    with pytest.raises(exception.VolumeBackendAPIException, match="in use on g1"):
+        backend.attach(volume, host)
+    with pytest.raises(exception.VolumeBackendAPIException, match="in use on g1"):
+        backend.attachment(volume, host, instance=FIRST)
 
 
 def test_an_image_copy_first_fences_one_that_has_outlived_its_service(backend, cluster):
