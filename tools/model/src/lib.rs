@@ -14,6 +14,7 @@ mod drive;
 mod faults;
 mod gateway;
 mod layers;
+pub mod one_writer;
 mod resync;
 mod switch;
 mod world;
