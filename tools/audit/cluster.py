@@ -8,6 +8,7 @@ import random
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 import urllib.request
@@ -89,6 +90,7 @@ class Cluster:
     def attempt(self, *words, config="admin.toml", typed=""):
         """Runs a `paddock` command that may fail. `typed` is its standard input."""
         environment = {**os.environ, "PADDOCK_CONFIG": str(self.dir / config)}
+        environment["PADDOCK_DIRECT_CLIENTS"] = f"python3,{Path(sys.executable).name}"
         if words[0] in ("init", "join"):  # These hosts' notes then go away with the folder.
             environment["PADDOCK_VOLATILE"] = str(self.dir)
         command = [self.program, *map(str, words)]

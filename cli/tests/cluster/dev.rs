@@ -40,7 +40,7 @@ fn a_cluster_admits_the_programs_that_were_listed_when_it_last_came_up() {
     let dev = Dev::up(&scratch, "cluster", "--nodes 3");
     dev.admin("disk create vm 4M");
     let is_admitted = || {
-        let mut script = Script::start("own = socket.create_server(('127.0.0.1', 0))", &[]);
+        let mut script = Script::start("python3", &[]);
         script.opens_at(&dev.manifest().gateways[0].socket, "vm")
     };
     assert!(!is_admitted());

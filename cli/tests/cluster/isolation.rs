@@ -1,7 +1,7 @@
 //! Runs a test in a process of its own.
 //!
-//! A gateway takes a process that has accepted a connection for a proxy. A test that plays a server would so change
-//! how the clients of every other test are treated.
+//! A gateway goes by a process's name. A test that plays a proxy gives its name up, and would so change how the clients
+//! of every other test are treated.
 
 use std::process::{Command, Stdio};
 use std::{env, thread};

@@ -122,7 +122,7 @@ fn a_guest_that_was_saved_at_the_destination_of_a_cancelled_migration_is_not_res
     await_release(&rig);
     refusal_of_arrival(&uri(&rig, "g2", "vm"));
     for option in ["-loadvm", "-loadstate"] {
-        assert!(!Script::start("", &[option]).opens(&rig, "g2", "vm"), "{option}");
+        assert!(!Script::start("qemu-kvm", &[option]).opens(&rig, "g2", "vm"), "{option}");
     }
 }
 
@@ -180,7 +180,7 @@ fn a_disk_that_a_guest_has_lost_is_plugged_into_one_that_has_arrived_and_written
     rig.run("disk create root 4M");
     let _replaced = QemuIo::open(&rig, "g1", "vm", 3);
     rig.run("disk take-over vm --yes");
-    let mut hypervisor = Script::start("", &["-incoming"]);
+    let mut hypervisor = Script::start("qemu-kvm", &["-incoming"]);
     assert!(!hypervisor.opens(&rig, "g2", "vm"));
 
     assert!(hypervisor.opens(&rig, "g2", "root"));
@@ -310,7 +310,7 @@ fn successor_that_has_arrived(rig: &Rig) -> (Script, String) {
     rig.run("disk take-over vm --yes");
     let source = rig.issue("vm --host n1");
     let export = rig.issue("vm --host g2 --standby --from n1").export;
-    let mut successor = Script::start("", &["-incoming"]);
+    let mut successor = Script::start("qemu-kvm", &["-incoming"]);
     assert!(successor.opens(rig, "g2", &export));
     rig.withdraw(&source);
     successor.write();
@@ -333,7 +333,7 @@ fn a_token_that_is_awaited_lets_its_own_hypervisor_back_in_and_no_other_that_rec
 fn a_host_without_its_notes_lets_only_an_awaited_token_s_own_hypervisor_back_in() {
     let is_let_in = |is_rightful: bool| {
         let rig = cluster();
-        let other = Script::start("", &["-incoming"]);
+        let other = Script::start("qemu-kvm", &["-incoming"]);
         let (successor, export) = successor_that_has_arrived(&rig);
         rig.kill(&["g2"]).unwrap();
         succeed(tool("find g2 -name admissions-* -delete").current_dir(rig.dir()));
@@ -446,7 +446,7 @@ fn a_guest_whose_snapshot_was_removed_does_not_arrive_at_a_later_one_of_the_same
     let reader = QemuIo::open(&rig, "g1", "vm@latest", 3);
     rig.run("disk remove vm@latest --yes");
     rig.run("disk snapshot vm latest");
-    let arrives = || Script::start("", &["-incoming"]).opens(&rig, "g2", "vm@latest");
+    let arrives = || Script::start("qemu-kvm", &["-incoming"]).opens(&rig, "g2", "vm@latest");
 
     assert!(!arrives(), "it has migrated");
     drop(reader);
@@ -537,7 +537,7 @@ fn a_guest_that_reads_a_snapshot_migrates_although_a_named_reader_has_lost_an_ea
     rig.run("disk remove vm@latest --yes");
     rig.run("disk snapshot vm latest");
 
-    let arrives = Script::start("", &["-incoming"]).opens(&rig, "g2", "vm@latest");
+    let arrives = Script::start("qemu-kvm", &["-incoming"]).opens(&rig, "g2", "vm@latest");
 
     expect_failure("is refused", || assert!(arrives, "the destination is refused"));
 }

@@ -175,7 +175,7 @@ impl Admissions {
             (ConnectionState::Fenced, _) => client.has_lost = true,
             (ConnectionState::Open(_), _) => {
                 // The end of a process that is no relay shows, and a token waits for its admin.
-                let needs_hold = ending == Ending::Vanished || (ending == Ending::Broken && key.is_name());
+                let needs_hold = ending == Ending::Broken && key.is_name();
                 let step = if needs_hold { Step::Break } else { Step::Await };
                 (client.has_lost, client.absence) = (true, Some(step));
                 client.newest_lost = client.newest_lost.max(serial);

@@ -98,9 +98,6 @@ impl Admissions {
         let is_alive = |it: &Connection| !matches!(it.state, ConnectionState::Closing);
         let step = match client.fate {
             _ if self.connections_of(key).any(|it| it.is_open() || it.is_opening()) => return None,
-            Fate::Ended if client.absence == Some(Step::Break) && matches!(key, Key::Program(..)) => {
-                Step::Break
-            }
             Fate::Ended => Step::End,
             Fate::OfAnotherBoot => Step::Lapse,
             // The host's next gateway process may have it connected already.

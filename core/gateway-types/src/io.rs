@@ -23,8 +23,6 @@ pub enum Ending {
     /// The network or a relay ended the connection, or a client that may reconnect all the same. The host keeps the
     /// disk for a name until its hold ends, and for a process until that ends.
     Broken,
-    /// The client's process ended without a word, and may have been a relay. The host keeps the disk until its hold ends.
-    Vanished,
 }
 
 /// What a gateway's host can tell of a client that has no connection.

@@ -2,8 +2,6 @@
 //!
 //! Where TLS is required, nothing is revealed before TLS has started, not even the names of the exports.
 
-use std::mem;
-
 use bytes::{Buf, BufMut, BytesMut};
 
 use crate::numbers::{
@@ -34,8 +32,6 @@ pub struct Handshake {
     structured_replies: bool,
     /// An export's name, and the metadata context that the client chose for that export.
     context: Option<(String, String)>,
-    /// The first byte of the next answer has been put out already.
-    has_begun_answer: bool,
 }
 
 /// Where a connection stands with TLS.
@@ -86,14 +82,6 @@ impl Handshake {
             option: 0,
             structured_replies: false,
             context: None,
-            has_begun_answer: false,
-        }
-    }
-
-    /// Puts out the first byte of the next answer before the client has asked. It is zero whatever the question.
-    pub fn begin_answer(&mut self) {
-        if !mem::replace(&mut self.has_begun_answer, true) {
-            self.output.put_u8(0);
         }
     }
 
@@ -169,7 +157,7 @@ impl Handshake {
     /// pass to the transmission.
     pub fn open(mut self, name: &str, export: Export) -> (Transmission, Vec<u8>) {
         if self.option == opt::EXPORT_NAME {
-            self.put_first_field(export.size);
+            self.output.put_u64(export.size);
             self.output.put_u16(self.flags_of(export));
             if self.client_flags.is_some_and(|flags| flags & handshake_flag::NO_ZEROES == 0) {
                 self.output.put_bytes(0, OLD_PADDING_BYTES);
@@ -311,15 +299,8 @@ impl Handshake {
         self.reply(error, &[&message.as_bytes()[..end]]);
     }
 
-    fn put_first_field(&mut self, field: u64) {
-        let bytes = field.to_be_bytes();
-        let (sent, rest) = bytes.split_at(mem::take(&mut self.has_begun_answer).into());
-        assert!(matches!(sent, [] | [0]), "an answer has begun with the wrong byte");
-        self.output.put_slice(rest);
-    }
-
     fn reply(&mut self, kind: u32, parts: &[&[u8]]) {
-        self.put_first_field(magic::OPTION_REPLY);
+        self.output.put_u64(magic::OPTION_REPLY);
         self.output.put_u32(self.option);
         self.output.put_u32(kind);
         self.output.put_u32(length_of(parts));

@@ -124,7 +124,7 @@ fn read(pid: u32, file: &str) -> io::Result<Option<String>> {
 }
 
 /// Whether a file of a process in `/proc` cannot be read because that has gone, or is another user's.
-pub fn is_hidden(error: &io::Error) -> bool {
+fn is_hidden(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::NOENT | Errno::SRCH | Errno::ACCESS | Errno::PERM))
 }
 

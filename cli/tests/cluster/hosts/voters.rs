@@ -312,7 +312,7 @@ fn a_guest_that_is_older_than_its_gateway_gets_a_further_disk_after_a_forced_quo
 fn founded_with_this_test_as_a_hypervisor() -> Site {
     let site = Site::founded();
     let mut config = Config::load(&site.path("n1/node.toml")).unwrap();
-    config.nbd.hypervisors = Some(vec![env!("CARGO_CRATE_NAME").to_owned()]);
+    config.nbd.hypervisors = vec![crate::scratch::OWN_NAME.to_owned()];
     config.save(&site.path("n1/node.toml")).unwrap();
     site
 }

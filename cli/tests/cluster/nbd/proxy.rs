@@ -4,7 +4,7 @@ use std::net::Shutdown;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use crate::isolation::assert_in_own_process;
 
@@ -17,6 +17,7 @@ pub(crate) struct Proxy {
 impl Proxy {
     pub(crate) fn start(path: PathBuf, server: PathBuf) -> Self {
         assert_in_own_process();
+        fs::write("/proc/self/comm", "proxy").unwrap();
         let proxy =
             Self { listener: Arc::new(UnixListener::bind(&path).unwrap()), path, clients: Arc::default() };
         let (listener, clients) = (proxy.listener.clone(), proxy.clients.clone());

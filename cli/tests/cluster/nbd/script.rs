@@ -1,4 +1,4 @@
-//! An NBD client in a process of its own, of a program that the gateway does not know.
+//! An NBD client in a process of its own that goes by any program's name.
 
 use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Write};
 use std::path::Path;
@@ -8,8 +8,8 @@ use super::raw;
 use crate::rig::{Background, Rig};
 
 /// Each line has the bytes to send, how many to await, and perhaps the socket of a new connection.
-const PROGRAM: &str = "import socket, sys
-exec(sys.argv[1])
+const PROGRAM: &str = "import pathlib, socket, sys
+pathlib.Path('/proc/self/comm').write_text(sys.argv[1])
 connections = []
 for line in sys.stdin:
     request, length, *path = line.split()
@@ -27,11 +27,10 @@ pub(crate) struct Script {
 }
 
 impl Script {
-    /// `first` is Python that it runs at its start.
-    pub(crate) fn start(first: &str, arguments: &[&str]) -> Self {
+    pub(crate) fn start(program: &str, arguments: &[&str]) -> Self {
         let ((its_input, input), (output, its_output)) = (io::pipe().unwrap(), io::pipe().unwrap());
         let mut python = Command::new("python3");
-        python.args(["-c", PROGRAM, first]).args(arguments).stdin(its_input).stdout(its_output);
+        python.args(["-c", PROGRAM, program]).args(arguments).stdin(its_input).stdout(its_output);
         Self { _process: Background::spawn(&mut python), input, output: BufReader::new(output) }
     }
 

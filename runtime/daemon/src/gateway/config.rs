@@ -48,9 +48,10 @@ pub struct GatewayConfig {
     /// The programs whose processes may write one disk together through `socket`, by their names in `ps`. By
     /// default only fio. Never name one that reconnects, nor a proxy.
     pub shared_writers: Option<Vec<String>>,
-    /// Words in the names of the programs whose process is one VM, and so is no proxy.
-    pub hypervisors: Option<Vec<String>>,
-    /// More programs that use a disk themselves, by their names in `ps`. They add to those that Paddock knows.
+    /// More programs whose process is one VM, by their names in `ps`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub hypervisors: Vec<String>,
+    /// More programs that may open a disk by its plain name, because they use it themselves. Never name a proxy.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub direct_clients: Vec<String>,
     // Off by default, because it needs certificates, and the unix socket needs none. It gains NBD for other hosts,
@@ -76,7 +77,7 @@ impl GatewayConfig {
             tls: self.tls.clone(),
             programs: Programs {
                 shared_writers: self.shared_writers.clone().unwrap_or(usual.shared_writers),
-                hypervisors: self.hypervisors.clone().unwrap_or(usual.hypervisors),
+                hypervisors: [usual.hypervisors, self.hypervisors.clone()].concat(),
                 direct_clients: [usual.direct_clients, self.direct_clients.clone()].concat(),
             },
         }

@@ -8,8 +8,6 @@ mod config;
 mod listener;
 mod negotiation;
 mod programs;
-mod read_ahead;
-mod relays;
 mod requests;
 mod server;
 

@@ -14,9 +14,7 @@ pub(crate) struct Requests {
     /// Only `NBD_CMD_DISC` shows that the client is done with the disk. The socket's end may be a relay's doing, and
     /// the client behind that then reconnects.
     pub(crate) must_disconnect: bool,
-    /// The client is known only as this process, which may be a relay. Its end then says nothing of the guest behind it.
-    pub(crate) possible_relay: Option<Process>,
-    /// The peer has read ahead, as a proxy does that copies bytes.
+    /// The peer on the unix socket is not listed, and so may be a proxy.
     pub(crate) is_relayed: bool,
     /// The client shows a token, and is this very process. Its end therefore closes the disk.
     pub(crate) token_s_client: Option<Process>,
@@ -76,8 +74,6 @@ impl Protocol for Requests {
             Ending::Closed
         } else if self.must_disconnect {
             Ending::Broken
-        } else if self.possible_relay.is_some_and(keys::is_ending) {
-            Ending::Vanished
         } else {
             Ending::Closed
         }

@@ -18,7 +18,6 @@ use rustls::ServerConfig;
 
 use crate::listener::{self, PathListener};
 use crate::negotiation::{Negotiation, Progress};
-use crate::programs::PlainNames;
 use crate::{Config, StartError, Tls};
 
 const LISTENERS: Token = Token(0);
@@ -41,7 +40,7 @@ pub struct Server {
     tcp: Option<TcpListener>,
     /// Applies to `tcp` only.
     tls: Option<Arc<ServerConfig>>,
-    plain_names: PlainNames,
+    config: Config,
     pool: Arc<WorkerPool>,
     barrier: ReadBarrier,
     mailbox: Arc<Mailbox<ToServer>>,
@@ -98,7 +97,7 @@ impl Server {
             unix,
             tcp,
             tls,
-            plain_names: PlainNames::new(config.programs.clone(), config.socket.clone().unwrap_or_default()),
+            config: config.clone(),
             barrier: pool.read_barrier(),
             pool,
             negotiations: BTreeMap::new(),
@@ -172,7 +171,7 @@ impl Server {
                 match accepted {
                     Ok((socket, tls)) => {
                         has_accepted = true;
-                        match Negotiation::new(socket, tls, self.mailbox.clone(), &self.plain_names) {
+                        match Negotiation::new(socket, tls, self.mailbox.clone(), &self.config) {
                             Ok(negotiation) => self.add(negotiation),
                             Err(error) => tracing::debug!(%error, "cannot greet an NBD client"),
                         }
@@ -203,12 +202,10 @@ impl Server {
 
     fn step(&mut self, token: Token, now: Instant) {
         let Some(negotiation) = self.negotiations.get_mut(&token) else { return };
-        let progress = negotiation.step(&self.pool, &mut self.barrier, &mut self.plain_names, now).and_then(
-            |progress| {
-                negotiation.socket.update_interest(self.poll.registry())?;
-                Ok(progress)
-            },
-        );
+        let progress = negotiation.step(&self.pool, &mut self.barrier, now).and_then(|progress| {
+            negotiation.socket.update_interest(self.poll.registry())?;
+            Ok(progress)
+        });
         if negotiation.unsent_bytes() < LONG_ANSWER_BYTES {
             self.long_answers.remove(&token);
         } else if self.long_answers.insert(token) && self.long_answers.len() > MAX_LONG_ANSWERS {

@@ -29,7 +29,7 @@ pub trait Protocol: Send {
         true
     }
 
-    /// Whether the socket's peer is known to be a proxy, which can keep its client's close back.
+    /// Whether the socket's peer may be a proxy, which can keep its client's close back.
     fn is_relayed(&self) -> bool {
         false
     }

@@ -797,18 +797,6 @@ fn a_replaced_guest_stays_out_although_its_proxy_leads_it_to_another_gateway() {
     assert!(cluster.open_as(1, cluster.gateway(2), "web-1").is_err(), "the replaced guest was let in");
 }
 
-/// Of a relay that it does not recognise, the gateway sees just what it sees of a VM that is killed, and of the next.
-#[test]
-fn a_relay_that_is_not_recognised_frees_its_guest_s_disk_when_it_ends_and_its_successor_is_a_new_client() {
-    let (mut cluster, first_relay, block) = monday(Sim::new());
-    cluster.close(first_relay);
-    let elsewhere = cluster.gateway(2);
-    change_at(&mut cluster, elsewhere, block);
-
-    let second_relay = cluster.try_open(first_relay.gateway, block);
-    expect_failure("was let in", || assert!(second_relay.is_err(), "the replaced guest was let in"));
-}
-
 #[test]
 fn a_disk_is_free_although_its_client_has_gone_unseen() {
     let (mut cluster, gone, block) = monday_over_tcp();
