@@ -56,7 +56,7 @@ impl Vouching {
                 // A stand-in that came after the attachment has acknowledged writes only to this gateway.
                 let has_only_own_writes =
                     seat.stand_in.is_some() && seat.since > epoch && disk.history.rewritten_at <= position;
-                let last_seen = io.rollbacks.last_seen(drive).filter(|(seen, _)| Some(seen.boot) >= boot);
+                let last_seen = io.progress.last_seen(drive).filter(|(seen, _)| Some(seen.boot) >= boot);
                 let is_late_enough =
                     last_seen.is_some_and(|(_, at)| at >= position.max(disk.history.rewritten_at));
                 if (has_only_own_writes || is_late_enough)

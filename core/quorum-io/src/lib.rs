@@ -9,11 +9,17 @@
 //! | --- | --- |
 //! | [`operation`] | Takes one piece of I/O from its block lock to its result. |
 //! | [`quorum`] | Reads from and writes to the replicas of one slot. `quorum::read` explains the read path. |
+//! | `filter` | Keeps a read from returning a version that is too old for its floor, or too late for its layer. |
+//! | [`floors`] | Remembers the stamps of the latest writes. |
+//! | [`progress`] | Remembers how far each drive has come, and what the voters have heard of that. |
 //! | [`object_map`] | Remembers what is unwritten, so that the replicas need not be asked. |
 //!
 //! Comments cite the rules in `docs/design.md` by name.
 
+mod filter;
+pub mod floors;
 pub mod numbered;
 pub mod object_map;
 pub mod operation;
+pub mod progress;
 pub mod quorum;

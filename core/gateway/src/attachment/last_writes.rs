@@ -11,7 +11,7 @@ use std::task::Poll;
 
 use paddock_gateway_types::{Context, Proposals};
 use paddock_membership::{Disk, Floor, Format};
-use paddock_quorum_io::quorum::floors;
+use paddock_quorum_io::floors;
 use paddock_quorum_io::quorum::state::QuorumIo;
 use paddock_types::{BLOCK_BYTES, Time};
 use paddock_wire::{Class, FencingToken};
@@ -47,7 +47,11 @@ impl LastWrites {
         if cx.view.format() < Format::THIRD {
             return Poll::Ready(());
         }
-        if self.unheard.as_ref().is_some_and(|it| !io.floors.has_unheard_before(&cx.view, disk, it.round)) {
+        if self
+            .unheard
+            .as_ref()
+            .is_some_and(|it| !io.floors.has_unheard_before(&cx.view, &io.progress, disk, it.round))
+        {
             *self = Self::default();
         }
         if let Some(unheard) = self.unheard.as_mut().filter(|it| it.is_stopping != cx.is_stopping) {
@@ -62,7 +66,7 @@ impl LastWrites {
         self.proposals.want(cx, floors::events(token, &unheard.newest));
         if unheard.are_too_many && self.ask_at <= cx.now {
             self.ask_at = cx.now + cx.tuning.resend;
-            io.floors.ask_for_heartbeats(cx, [disk], Class::Ordinary);
+            ask_for_heartbeats(cx, io, disk);
         }
         if unheard.are_too_many || !unheard.newest.is_empty() { Poll::Pending } else { Poll::Ready(()) }
     }
@@ -72,11 +76,11 @@ impl LastWrites {
         let is_plain_close =
             !cx.is_stopping && !disk.history.needs_seal() && disk.ownership.migration().is_none();
         if is_plain_close && !io.tracker.may_lack_writes(cx, &disk.slots()) {
-            io.floors.ask_for_heartbeats(cx, [disk], Class::Ordinary);
+            ask_for_heartbeats(cx, io, disk);
             io.floors.note_three_copies(&cx.view, disk.id);
         }
         let waited = cx.now - *self.since.get_or_insert(cx.now);
-        if io.floors.unheard_drives(&cx.view, disk).is_empty() || waited >= cx.tuning.resend {
+        if io.unheard_drives(cx, disk).is_empty() || waited >= cx.tuning.resend {
             return Poll::Ready(());
         }
         // The third answer to the last write is usually on its way.
@@ -84,7 +88,7 @@ impl LastWrites {
             self.ask_at = cx.now + cx.tuning.hedge_min;
         } else if self.ask_at <= cx.now {
             self.ask_at = cx.now + cx.tuning.retry;
-            io.floors.ask_for_heartbeats(cx, [disk], Class::Ordinary);
+            ask_for_heartbeats(cx, io, disk);
         }
         Poll::Pending
     }
@@ -102,15 +106,20 @@ impl LastWrites {
 impl UnheardWrites {
     fn of(cx: &Context, io: &mut QuorumIo, disk: &Disk) -> Self {
         let most = if cx.is_stopping { MAX_FLOORS } else { MAX_FLOORS_AT_ONCE };
-        let mut newest = io.floors.newest_unheard(&cx.view, disk, most + 1);
+        let mut newest = io.floors.newest_unheard(&cx.view, &io.progress, disk, most + 1);
         let (count, end) = (newest.len(), disk.size.div_ceil(BLOCK_BYTES as u64));
         newest.truncate(most);
         newest.retain(|floor| floor.blocks.end <= end && !is_logged(cx, disk, floor));
         let room = MAX_FLOORS.saturating_sub(cx.view.logged_floors(disk.top).count());
         let are_too_many = count > most || newest.len() > room;
         newest.truncate(room);
-        Self { round: io.floors.next_round(), newest, are_too_many, is_stopping: cx.is_stopping }
+        Self { round: io.heartbeats.next_round(), newest, are_too_many, is_stopping: cx.is_stopping }
     }
+}
+
+fn ask_for_heartbeats(cx: &mut Context, io: &mut QuorumIo, disk: &Disk) {
+    let drives = io.unheard_drives(cx, disk);
+    io.heartbeats.ask(cx, &drives, Class::Ordinary);
 }
 
 fn is_logged(cx: &Context, disk: &Disk, floor: &Floor) -> bool {

@@ -4,8 +4,8 @@ use paddock_gateway_types::Context;
 use paddock_types::{BlockRange, Generation, ObjectIndex};
 
 use super::{Scope, SharedMap, Stack};
+use crate::floors::Place;
 use crate::operation::target::IoTarget;
-use crate::quorum::floors::Place;
 use crate::quorum::state::QuorumIo;
 
 /// The maps of all that a block status or a discard looks at.

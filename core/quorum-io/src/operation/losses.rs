@@ -9,10 +9,10 @@ use paddock_types::{BLOCK_BYTES, Blocks, Version};
 use super::Operation;
 use super::piece::Purpose;
 use super::target::IoTarget;
-use crate::quorum::floors;
 use crate::quorum::resolver::{ReadRepair, ReadResult};
 use crate::quorum::spec::ReadLevel;
 use crate::quorum::state::QuorumIo;
+use crate::{filter, floors};
 
 /// Damage that a quorum has is logged only so that status names it. That must not crowd the floors which reads need, but
 /// has room beyond those that short stalls leave behind.
@@ -46,7 +46,7 @@ impl Operation {
         let (IoTarget::Disk(token), Ok((_, top))) = (self.io_target, self.io_target.resolve(&cx.view)) else {
             return Poll::Ready(());
         };
-        let is_below_floor = |it: Version| it == floors::missing(it.stamp);
+        let is_below_floor = |it: Version| it == filter::missing(it.stamp);
         let is_lost = |it: Version| match self.piece.purpose {
             Purpose::Read if self.read_level == ReadLevel::Quorum => it.is_damaged(),
             Purpose::Read => is_below_floor(it),

@@ -342,7 +342,7 @@ impl Operation {
         if (written, write.cause) == (Written::OnQuorum, WriteCause::Guest)
             && let Ok((_, top)) = self.io_target.resolve(&cx.view)
         {
-            io.floors.note_write(&cx.view, cx.now, top, write.index, &write.blocks);
+            io.note_write(cx, (top, write.index), &write.blocks);
         }
         match (written, write.cause) {
             // This copies a version that exists, so it does no harm if it lands late.

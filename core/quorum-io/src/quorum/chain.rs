@@ -13,10 +13,10 @@ use paddock_gateway_types::{Context, IoError, Need, WaitReason};
 use paddock_types::{BlockRange, Blocks, DiskId, DriveId, LayerId, ObjectIndex, Version};
 use paddock_wire::{Reply, RequestId, Target};
 
+use crate::floors::Place;
 use crate::object_map::lineage::Presence;
 use crate::object_map::{SharedMap, Stack};
 use crate::quorum::call::QuorumCall;
-use crate::quorum::floors::Place;
 use crate::quorum::listing::Listing;
 use crate::quorum::overlay::overlay;
 use crate::quorum::read::QuorumRead;

@@ -8,16 +8,12 @@
 
 pub mod call;
 pub mod chain;
-pub mod floors;
 mod health;
-mod heartbeats;
-mod late_stamps;
 pub mod listing;
 pub(crate) mod overlay;
 mod ranking;
 pub mod read;
 pub(crate) mod resolver;
-pub mod rollbacks;
 pub mod spec;
 mod spread;
 pub mod state;

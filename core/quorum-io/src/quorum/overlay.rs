@@ -5,7 +5,7 @@ use std::iter;
 use paddock_gateway_types::IoError;
 use paddock_types::{Blocks, BlocksBuilder, Content, Version};
 
-use crate::quorum::floors;
+use crate::filter;
 
 /// Whether a lower layer, such as a clone's base, shows through: the block is unwritten, is a flattening's copy that
 /// has been damaged, is below a floor that the lower layer reaches, or was restored from a replica that had missed the lower layer's version.
@@ -13,7 +13,7 @@ fn shows_through(above: Version, below: Version) -> bool {
     above == Version::UNWRITTEN
         || above.stamp < below.stamp
         || (above.is_damaged() && above.is_same_write(below))
-        || above == floors::missing(below.stamp)
+        || above == filter::missing(below.stamp)
 }
 
 /// What shows of `below` through `above`.

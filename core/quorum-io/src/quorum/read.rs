@@ -19,7 +19,7 @@
 //!   data.
 //! - **The winner is damaged.** A and B have v2, and both copies fail their checksums. The read waits for C,
 //!   even through a reboot, since C may have a good copy. It never returns v1 (damage rule).
-//! - **The winner is below its [floor](super::floors).** A and B have lost v2, which this gateway saw them acknowledge. The
+//! - **The winner is below its [floor](crate::floors).** A and B have lost v2, which this gateway saw them acknowledge. The
 //!   read goes on as if their copies of v2 were damaged (floor rule).
 //! - **The data does not match its checksum.** The read goes on as if that replica had not answered (version rule).
 //! - **The disk is unclean.** A dead gateway may have left v2 on C alone. If a read returned v1 from A and B,
@@ -36,9 +36,9 @@ use paddock_types::{Blocks, DriveId, LayerId};
 use paddock_wire::{Reply, ReplyBody, RequestBody, Target};
 use smallvec::SmallVec;
 
+use crate::filter::Filter;
+use crate::floors::Place;
 use crate::quorum::call::QuorumCall;
-use crate::quorum::floors::Place;
-use crate::quorum::late_stamps;
 use crate::quorum::overlay::shows_damage;
 use crate::quorum::ranking::{self, Candidate};
 use crate::quorum::resolver::{DamagePolicy, ReadPolicy, ReadRepair, ReadResolver, ReadResult, Resolution};
@@ -222,12 +222,11 @@ impl QuorumRead {
             && !matches!(target, Target::OwnCopy(_))
         {
             let place = Place { layer: self.layer, index, range, since };
-            if wanted != Wanted::Beneath
-                && let Some(raised) = io.floors.enforce(&cx.view, place, &found.blocks)
-            {
-                found.blocks = raised;
-            }
-            late_stamps::hide(&cx.view.bounds_of(self.layer, disk), index, found);
+            let filter = match wanted {
+                Wanted::Beneath => Filter::beneath_floors(&cx.view, place, disk),
+                _ => Filter::of(&cx.view, &io.floors, place, disk),
+            };
+            filter.apply(found);
         }
         resolution
     }

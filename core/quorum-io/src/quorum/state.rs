@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_gateway_types::Context;
-use paddock_membership::MoveKind;
-use paddock_types::{DiskId, Generation, ObjectIndex, Stamp, Time};
+use paddock_membership::{Disk, MoveKind};
+use paddock_types::{Blocks, DiskId, DriveId, Generation, LayerId, ObjectIndex, Stamp, Time};
 
+use crate::floors::{Floors, HeartbeatRequests};
 use crate::object_map::ObjectMaps;
-use crate::quorum::floors::Floors;
-use crate::quorum::rollbacks::Rollbacks;
+use crate::progress::Progress;
 use crate::quorum::tracker::ReplicaTracker;
 
 const MAX_ABANDONED: usize = 1 << 16;
@@ -17,8 +17,9 @@ const MAX_ABANDONED: usize = 1 << 16;
 #[derive(Debug, Default)]
 pub struct QuorumIo {
     pub tracker: ReplicaTracker,
-    pub rollbacks: Rollbacks,
+    pub progress: Progress,
     pub floors: Floors,
+    pub heartbeats: HeartbeatRequests,
     pub object_maps: ObjectMaps,
     /// The stamps of orphan writes that this gateway knows were never acknowledged, and for whose second copy
     /// there is no space. A read may undo those. Forgetting one is safe: a read then tries to repair it, and
@@ -35,6 +36,25 @@ impl QuorumIo {
     pub(crate) fn draw_stamp(&mut self, generation: Generation) -> Stamp {
         self.sequence += 1;
         Stamp { generation, sequence: self.sequence }
+    }
+
+    /// Notes a write to the layer that a quorum has acknowledged.
+    pub(crate) fn note_write(&mut self, cx: &Context, object: (LayerId, ObjectIndex), blocks: &Blocks) {
+        let round = self.heartbeats.note_write(cx);
+        self.floors.note_write(&cx.view, cx.now, round, object, blocks);
+    }
+
+    /// The running drives that the voters must hear before they would notice the loss of the disk's writes.
+    pub fn unheard_drives(&self, cx: &Context, disk: &Disk) -> BTreeSet<DriveId> {
+        self.floors.unheard_drives(&cx.view, &self.progress, disk)
+    }
+
+    /// Asks for the heartbeats of these disks' drives, if no write has come for a lease.
+    pub fn ask_about_old_writes(&mut self, cx: &mut Context, disks: impl Iterator<Item = DiskId>) {
+        self.heartbeats.tick(cx, |cx| {
+            let disks = disks.filter_map(|id| cx.view.disk(id));
+            disks.flat_map(|disk| self.floors.unheard_drives(&cx.view, &self.progress, disk)).collect()
+        });
     }
 
     pub(crate) fn abandon(&mut self, stamp: Stamp) {

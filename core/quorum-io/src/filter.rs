@@ -1,0 +1,107 @@
+//! Says which versions a read may return. A *floor* is the oldest stamp that a block may have (floor rule). A *bound*
+//! excludes the writes that followed an entry which a forced quorum has given up (bound rule).
+//!
+//! | The version that the replicas have | The read takes it for |
+//! | --- | --- |
+//! | is below the block's floor | a damaged copy of the floor's write |
+//! | is late in a sealed layer, where it has replaced the right data | damaged |
+//! | is late beyond the disk's end, where it has replaced nothing | unwritten |
+
+use std::iter;
+
+use paddock_membership::{Bound, State};
+use paddock_types::{BLOCK_BYTES, BlocksBuilder, DiskId, Stamp, Version};
+use smallvec::SmallVec;
+
+use crate::floors::{Floors, Place};
+use crate::quorum::resolver::{ReadRepair, ReadResult};
+
+/// What a read finds in place of a version that is below this floor.
+pub(crate) fn missing(floor: Stamp) -> Version {
+    Version::untagged(floor).damaged()
+}
+
+/// The floors and bounds of one place. Nearly always there are none.
+#[derive(Debug, Default)]
+pub(crate) struct Filter {
+    /// The number of the first block on its disk.
+    first: u64,
+    /// One for each block, or none at all.
+    floors: SmallVec<[Stamp; 16]>,
+    bounds: Vec<Bound>,
+}
+
+impl Filter {
+    pub(crate) fn of(view: &State, floors: &Floors, place: Place, reader: DiskId) -> Self {
+        let (mut filter, numbers) = (Self::beneath_floors(view, place, reader), place.numbers());
+        let offset = |number: u64| {
+            usize::try_from(number.clamp(numbers.start, numbers.end) - numbers.start)
+                .expect("it is within an object")
+        };
+        for (run, stamp) in floors.at(view, place) {
+            filter.floors.resize(place.range.count().into(), Stamp::default());
+            for floor in &mut filter.floors[offset(run.start)..offset(run.end)] {
+                *floor = stamp.max(*floor);
+            }
+        }
+        filter
+    }
+
+    /// For a recovery, which asks for older data. It must not take later data for that.
+    pub(crate) fn beneath_floors(view: &State, place: Place, reader: DiskId) -> Self {
+        let bounds = view.bounds_of(place.layer, reader);
+        Self { first: place.numbers().start, floors: SmallVec::new(), bounds }
+    }
+
+    /// Replaces the versions that must not show.
+    pub(crate) fn apply(&self, found: &mut ReadResult) {
+        let stored =
+            || iter::zip(0.., found.blocks.iter()).map(|(nth, (_, version, data))| (nth, version, data));
+        if (self.floors.is_empty() && self.bounds.is_empty())
+            || stored().all(|(nth, version, data)| self.shown(nth, version, data) == version)
+        {
+            return;
+        }
+        let mut blocks = BlocksBuilder::new(found.blocks.start);
+        for (nth, version, data) in stored() {
+            let shown = self.shown(nth, version, data);
+            blocks.push(shown, data.filter(|_| shown == version));
+            if let Some(repair @ ReadRepair::WriteBack) = found.repairs.get_mut(nth)
+                && shown != version
+            {
+                *repair = ReadRepair::None;
+            }
+        }
+        if found.repairs.iter().all(|&it| it == ReadRepair::None) {
+            found.repairs.clear();
+        }
+        found.blocks = blocks.finish().with_checksum();
+    }
+
+    /// What shows of the place's `nth` block.
+    fn shown(&self, nth: usize, stored: Version, data: Option<&[u8]>) -> Version {
+        let (version, data) = match self.floors.get(nth) {
+            Some(&floor) if stored.stamp < floor => (missing(floor), None),
+            _ => (stored, data),
+        };
+        let (offset, generation) = ((self.first + nth as u64) * BLOCK_BYTES as u64, version.stamp.generation);
+        let is_beyond = |bound: &Bound| matches!(*bound, Bound::Size(end, before) if generation < before && offset >= end);
+        let has_data_from =
+            |end| data.is_some_and(|data| (offset..).zip(data).any(|(at, &byte)| at >= end && byte != 0));
+        let is_late = |bound: &Bound| match *bound {
+            Bound::Seal(_, sealed) => generation >= sealed,
+            Bound::RollBack(_, ref left) => left.contains(&generation),
+            // A disk may end within a block, which no drive can cut.
+            Bound::Size(end, before) => {
+                generation < before && end < offset + BLOCK_BYTES as u64 && has_data_from(end)
+            }
+        };
+        if version == Version::UNWRITTEN || self.bounds.iter().any(is_beyond) {
+            Version::UNWRITTEN
+        } else if !self.bounds.iter().any(is_late) {
+            version
+        } else {
+            version.damaged()
+        }
+    }
+}

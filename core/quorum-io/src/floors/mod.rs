@@ -1,0 +1,234 @@
+//! Remembers the stamps of this gateway's latest writes, so that no read returns an older block (floor rule).
+//!
+//! The cluster notices that a drive has lost a write only once the voters have heard that drive's next heartbeat. If both
+//! drives that acknowledged a write lose it before that, only the gateway knows that it existed. The write's stamp is
+//! the block's *floor*, and a version below the floor counts as a damaged copy of that write.
+
+mod batch;
+mod heartbeats;
+mod holders;
+mod overrides;
+mod place;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
+
+use paddock_membership::{Disk, Event, Floor, State};
+use paddock_types::{Blocks, DiskId, DriveId, LayerId, ObjectIndex, SlotId, Stamp, Time, Version};
+use paddock_wire::FencingToken;
+
+use self::batch::{Batch, Origin};
+pub use self::heartbeats::HeartbeatRequests;
+use self::holders::Holders;
+use self::overrides::Overrides;
+pub(crate) use self::place::{Place, runs};
+use crate::progress::Progress;
+
+/// By this sweep after a write, its drives have had a later heartbeat answered, or have been reported gone. Sweeps are at
+/// least a lease apart, and come only with answers, so a blackout does not count.
+const SWEEPS_UNTIL_HEARD: u64 = 4;
+/// A disk keeps at most this many batches for one slot, and as many again that are in doubt.
+const MAX_BATCHES: usize = 4;
+const MAX_RUNS_IN_A_BATCH: usize = 4096;
+/// Beyond this many batches in doubt, over all disks, the oldest are forgotten.
+const MAX_BATCHES_IN_DOUBT: usize = 1024;
+/// The voters drop a gateway's event of over 1 KiB.
+const MAX_IN_AN_EVENT: usize = 24;
+
+#[derive(Debug, Default)]
+pub struct Floors {
+    /// Oldest first. Each slot has its own, so that the writes to others push out nothing while its drives are down.
+    batches: BTreeMap<(DiskId, SlotId), Vec<Batch>>,
+    sweeps: u64,
+    sweep_at: Time,
+}
+
+impl Floors {
+    /// Notes a write to the layer that a quorum has acknowledged, after this `round` of requests for heartbeats.
+    pub(crate) fn note_write(
+        &mut self,
+        view: &State,
+        now: Time,
+        round: u64,
+        (layer, index): (LayerId, ObjectIndex),
+        blocks: &Blocks,
+    ) {
+        if let Some(batch) = self.open_batch(view, now, (layer, index), |slot| Holders::of(view, slot)) {
+            (batch.is_checked, batch.round) = (false, round);
+            let written = runs(index, blocks).filter(|&(_, version)| version != Version::UNWRITTEN);
+            batch.stamps.extend(written.map(|(run, version)| (run, version.stamp)));
+        }
+    }
+
+    /// Notes the damaged versions among these, which must have been acknowledged. The next read may miss their only copy.
+    /// Returns whether any is news.
+    pub(crate) fn note_damage(
+        &mut self,
+        view: &State,
+        now: Time,
+        layer: LayerId,
+        index: ObjectIndex,
+        blocks: &Blocks,
+    ) -> bool {
+        let Some(Batch { stamps, .. }) = self.open_batch(view, now, (layer, index), |_| Holders::default())
+        else {
+            return false;
+        };
+        let mut is_news = false;
+        for (run, version) in runs(index, blocks).filter(|(_, version)| version.is_damaged()) {
+            is_news |= stamps.get(&run.start) != Some(&version.stamp);
+            stamps.insert(run, version.stamp);
+        }
+        is_news
+    }
+
+    /// The floors at the place, whether this gateway remembers them or the log has them. They may reach beyond it.
+    pub(crate) fn at(&self, view: &State, place: Place) -> impl Iterator<Item = (Range<u64>, Stamp)> {
+        let Place { layer, index, since, .. } = place;
+        let batches =
+            view.disk_of_layer(layer).and_then(|disk| self.batches.get(&(disk.id, disk.slot_of(index))));
+        let logged = view.logged_floors(layer).filter(move |it| it.overlaps(&place.numbers()));
+        (batches.into_iter().flatten())
+            .filter(move |it| it.stamps.overlaps(&place.numbers()) && it.shows_in(view, layer))
+            .flat_map(move |it| it.stamps.overlapping(place.numbers()))
+            .map(|(run, &stamp)| (run.clone(), stamp))
+            .chain(logged.map(|it| (it.blocks.clone(), it.stamp)))
+            .filter(move |(_, stamp)| since.is_none_or(|since| stamp.generation >= since))
+    }
+
+    pub(crate) fn has_any(&self, view: &State, place: Place) -> bool {
+        self.at(view, place).next().is_some()
+    }
+
+    pub fn has_unchecked(&self, view: &State, disk: DiskId) -> bool {
+        self.of(disk).any(|it| it.needs_check(view))
+    }
+
+    /// The disk's objects whose writes must be looked for now, and the latest stamp of those.
+    pub fn take_unchecked(&mut self, view: &State, disk: DiskId) -> (BTreeSet<ObjectIndex>, Stamp) {
+        let (mut objects, mut latest) = (BTreeSet::new(), Stamp::default());
+        for batch in self.of_mut(disk).filter(|it| it.needs_check(view)) {
+            batch.is_checked = true;
+            for (run, &stamp) in batch.stamps.iter() {
+                objects.extend(place::objects(run));
+                latest = latest.max(stamp);
+            }
+        }
+        (objects, latest)
+    }
+
+    /// The running drives that the voters must hear before they would notice the loss of the disk's writes.
+    pub(crate) fn unheard_drives(&self, view: &State, progress: &Progress, disk: &Disk) -> BTreeSet<DriveId> {
+        let awaited = self.unwatched(view, progress, disk).flat_map(|it| it.awaited(view, progress));
+        awaited.map(|(drive, _)| drive).collect()
+    }
+
+    /// The floors of the disk's newest writes whose loss nobody else would notice.
+    pub fn newest_unheard(&self, view: &State, progress: &Progress, disk: &Disk, most: usize) -> Vec<Floor> {
+        let runs = self.unwatched(view, progress, disk).flat_map(|it| it.stamps.iter());
+        let mut floors = Vec::from_iter(runs.map(|(blocks, &stamp)| Floor { blocks: blocks.clone(), stamp }));
+        floors.sort_by_key(|it| Reverse(it.stamp));
+        floors.truncate(most);
+        floors
+    }
+
+    pub fn has_unheard_before(&self, view: &State, progress: &Progress, disk: &Disk, round: u64) -> bool {
+        self.unwatched(view, progress, disk).any(|it| it.round < round)
+    }
+
+    /// Notes that the running holders have all the disk's writes. A batch with three of those survives the loss of two.
+    pub fn note_three_copies(&mut self, view: &State, disk: DiskId) {
+        for batch in self.of_mut(disk) {
+            batch.is_checked |= batch.origin.holders.are_three_running(view);
+        }
+    }
+
+    /// Spares the disk's next attachment the check of the writes that the voters have heard of.
+    pub fn note_detachment(&mut self, view: &State, progress: &Progress, disk: DiskId) {
+        for batch in self.of_mut(disk) {
+            batch.is_checked |= batch.is_watched(view, progress);
+        }
+    }
+
+    fn of(&self, disk: DiskId) -> impl Iterator<Item = &Batch> {
+        self.batches.range(slots_of(disk)).flat_map(|(_, batches)| batches)
+    }
+
+    fn of_mut(&mut self, disk: DiskId) -> impl Iterator<Item = &mut Batch> {
+        self.batches.range_mut(slots_of(disk)).flat_map(|(_, batches)| batches)
+    }
+
+    fn unwatched(&self, view: &State, progress: &Progress, disk: &Disk) -> impl Iterator<Item = &Batch> {
+        self.of(disk.id)
+            .filter(|it| !it.is_checked && !it.is_watched(view, progress) && it.shows_in(view, disk.top))
+    }
+
+    fn open_batch(
+        &mut self,
+        view: &State,
+        now: Time,
+        (layer, index): (LayerId, ObjectIndex),
+        holders_of: impl FnOnce(SlotId) -> Holders,
+    ) -> Option<&mut Batch> {
+        if self.sweep_at <= now {
+            self.sweep(view, now);
+        }
+        let (disk, overrides) = view.disk_of_layer(layer).zip(Overrides::of(view, layer))?;
+        let slot = disk.slot_of(index);
+        let origin = Origin { layer, slot, overrides, holders: holders_of(slot) };
+        let batches = self.batches.entry((disk.id, slot)).or_default();
+        let is_open = |it: &Batch| {
+            it.origin == origin
+                && it.stamps.len() < MAX_RUNS_IN_A_BATCH
+                && (it.began == self.sweeps || origin.holders.is_empty())
+        };
+        if let Some(open) = batches.iter().rposition(is_open) {
+            return batches.get_mut(open);
+        }
+        let is_alike = |it: &Batch| it.is_in_doubt(view) == origin.holders.are_in_doubt(view);
+        if let Some(oldest) = batches.iter().position(is_alike)
+            && batches.iter().filter(|it| is_alike(it)).count() >= MAX_BATCHES
+        {
+            batches.remove(oldest);
+        }
+        let (stamps, is_checked, round) = Default::default();
+        batches.push(Batch { origin, began: self.sweeps, stamps, is_checked, round });
+        batches.last_mut()
+    }
+
+    /// Forgets the writes whose loss the cluster would notice by now.
+    fn sweep(&mut self, view: &State, now: Time) {
+        (self.sweeps, self.sweep_at) = (self.sweeps + 1, now + view.settings().lease);
+        let in_doubt = self.batches.values().flatten().filter(|it| it.is_in_doubt(view));
+        let mut beginnings = Vec::from_iter(in_doubt.map(|it| it.began));
+        beginnings.sort_unstable();
+        let too_old = beginnings.into_iter().nth_back(MAX_BATCHES_IN_DOUBT);
+        self.batches.retain(|_, batches| {
+            batches.retain(|it| {
+                self.sweeps < it.began + SWEEPS_UNTIL_HEARD
+                    || (it.is_in_doubt(view) && Some(it.began) > too_old)
+            });
+            for batch in batches.iter_mut() {
+                batch.origin.overrides.follow_flattening(view, batch.origin.layer);
+            }
+            !batches.is_empty()
+        });
+    }
+}
+
+/// The events that log these floors.
+pub fn events(
+    FencingToken { disk, generation }: FencingToken,
+    floors: &[Floor],
+) -> impl Iterator<Item = Event> {
+    floors.chunks(MAX_IN_AN_EVENT).map(move |floors| Event::LogFloors {
+        disk,
+        generation,
+        floors: floors.to_vec(),
+    })
+}
+
+fn slots_of(disk: DiskId) -> RangeInclusive<(DiskId, SlotId)> {
+    (disk, SlotId(0))..=(disk, SlotId(u32::MAX))
+}
