@@ -7,7 +7,8 @@
 //! mark. But the transfer waits while any drive may yet have a good one, because its end lets the source go.
 //!
 //! The work goes from coarse to fine, so that its cost follows the data that is stored: it lists the objects
-//! in each slot, finds the written blocks of each object, and copies those. A reconciliation copies within its layer,
+//! in each slot, finds the written blocks of each object, and copies those. It also visits the objects that have floors,
+//! since no drive may list those (floor rule). A reconciliation copies within its layer,
 //! and only the blocks that a [survey](paddock_quorum_io::quorum::survey) finds unsettled. After an honest gateway there are none.
 
 use std::collections::BTreeSet;
@@ -66,7 +67,7 @@ pub struct Copier {
     lineages: Vec<Lineage>,
     /// What is left to do in the current lineage, the next step last.
     steps: Vec<Step>,
-    /// The objects that earlier lineages have listed. An object is copied through all lineages at once.
+    /// The objects that earlier lineages have listed, or that have floors. An object is copied through all lineages at once.
     listed: BTreeSet<ObjectIndex>,
     running: Vec<RunningStep>,
     /// When to start the next step, or to propose the end again.
@@ -121,7 +122,7 @@ impl Copier {
                 self.ended(cx, ended.step, result);
             }
             // A stop waits until the replicas have answered everything, which more copying would put off.
-            let Some(step) = (!cx.is_stopping).then(|| self.next(cx)).flatten() else { break };
+            let Some(step) = (!cx.is_stopping).then(|| self.next(cx, io)).flatten() else { break };
             let id = operations.new_job(Job::Transfer(self.disk));
             self.running.push(RunningStep::new(id, (self.disk, self.transfer), step));
         }
@@ -172,9 +173,16 @@ impl Copier {
     }
 
     /// The next step to run, if one may start now. Its result goes to [`Copier::ended`].
-    fn next(&mut self, cx: &Context) -> Option<Step> {
+    fn next(&mut self, cx: &Context, io: &QuorumIo) -> Option<Step> {
         while self.running.is_empty() && self.steps.is_empty() {
             let lineage = self.lineages.pop()?;
+            if let Some(base) =
+                source(&cx.view, self.transfer, lineage).filter(|_| !self.transfer.from.is_reconciliation())
+            {
+                let unlisted =
+                    io.floors.objects(&cx.view, base).into_iter().filter(|&it| self.listed.insert(it));
+                self.steps.extend(unlisted.map(|index| Step::FindBlocks { index }));
+            }
             let slots = cx.view.disk_of(lineage).map(Disk::slots).unwrap_or_default();
             self.steps.extend(slots.into_iter().map(|slot| Step::List {
                 lineage,

@@ -101,6 +101,15 @@ impl Floors {
         self.at(view, place).next().is_some()
     }
 
+    /// The objects in which a read of this layer has floors. A drive lists no object whose only write it has lost.
+    pub fn objects(&self, view: &State, layer: LayerId) -> BTreeSet<ObjectIndex> {
+        let Some(disk) = view.disk_of_layer(layer) else { return BTreeSet::new() };
+        let remembered =
+            self.of(disk.id).filter(|it| it.shows_in(view, layer)).flat_map(|it| it.stamps.iter());
+        let runs = remembered.map(|(run, _)| run).chain(view.logged_floors(layer).map(|it| &it.blocks));
+        runs.flat_map(place::objects).filter(|index| index.offset() < disk.size).collect()
+    }
+
     pub fn has_unchecked(&self, view: &State, disk: DiskId) -> bool {
         self.of(disk).any(|it| it.needs_check(view))
     }
