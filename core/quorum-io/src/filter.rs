@@ -10,11 +10,21 @@
 use std::iter;
 
 use paddock_membership::{Bound, State};
-use paddock_types::{BLOCK_BYTES, BlocksBuilder, DiskId, Stamp, Version};
+use paddock_types::{BLOCK_BYTES, BlocksBuilder, Content, DiskId, Generation, Stamp, Tag, Version};
 use smallvec::SmallVec;
 
 use crate::floors::{Floors, Place};
 use crate::quorum::resolver::{ReadRepair, ReadResult};
+
+/// What a clone finds in place of a version that is too late for its base.
+///
+/// The late stamp itself would outrank the clone's own writes, and fail them too. This one is below every write, also
+/// once it has become the block's floor or a flattening's mark. Yet it [hides](crate::quorum::overlay) the lower bases.
+pub(crate) const LATE_IN_BASE: Version = Version {
+    stamp: Stamp { generation: Generation(0), sequence: 1 },
+    tag: Tag::NONE,
+    content: Content::Damaged,
+};
 
 /// What a read finds in place of a version that is below this floor.
 pub(crate) fn missing(floor: Stamp) -> Version {
@@ -29,6 +39,8 @@ pub(crate) struct Filter {
     /// One for each block, or none at all.
     floors: SmallVec<[Stamp; 16]>,
     bounds: Vec<Bound>,
+    /// The place is in a base of the reader.
+    is_base: bool,
 }
 
 impl Filter {
@@ -50,7 +62,8 @@ impl Filter {
     /// For a recovery, which asks for older data. It must not take later data for that.
     pub(crate) fn beneath_floors(view: &State, place: Place, reader: DiskId) -> Self {
         let bounds = view.bounds_of(place.layer, reader);
-        Self { first: place.numbers().start, floors: SmallVec::new(), bounds }
+        let is_base = !bounds.is_empty() && view.disk_of_layer(place.layer).is_some_and(|it| it.id != reader);
+        Self { first: place.numbers().start, floors: SmallVec::new(), bounds, is_base }
     }
 
     /// Replaces the versions that must not show.
@@ -100,6 +113,8 @@ impl Filter {
             Version::UNWRITTEN
         } else if !self.bounds.iter().any(is_late) {
             version
+        } else if self.is_base {
+            LATE_IN_BASE
         } else {
             version.damaged()
         }

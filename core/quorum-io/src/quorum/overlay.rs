@@ -10,6 +10,10 @@ use crate::filter;
 /// Whether a lower layer, such as a clone's base, shows through: the block is unwritten, is a flattening's copy that
 /// has been damaged, is below a floor that the lower layer reaches, or was restored from a replica that had missed the lower layer's version.
 fn shows_through(above: Version, below: Version) -> bool {
+    // The write that a late one has replaced may have been newer than anything below.
+    if above == filter::LATE_IN_BASE {
+        return false;
+    }
     above == Version::UNWRITTEN
         || above.stamp < below.stamp
         || (above.is_damaged() && above.is_same_write(below))

@@ -14,7 +14,7 @@ use crate::layers::{finish_transfers, remove_snapshot, take_snapshot};
 use crate::{MOMENT, minutes, monday, set_intent};
 
 /// Nothing is deleted during a story, since that leaves a record too.
-fn six_nodes() -> Sim {
+pub(crate) fn six_nodes() -> Sim {
     Sim::new().nodes(6).tune(|tunings| tunings.replica.reclaim_delay = minutes(10))
 }
 
@@ -25,7 +25,7 @@ pub(crate) fn watch_losses(cluster: &mut Cluster) {
 }
 
 /// A voter that is not one of the block's replicas, and gets no entries from now on.
-fn leave_a_voter_behind(cluster: &mut Cluster, block: Block) -> (HostId, Interception) {
+pub(crate) fn leave_a_voter_behind(cluster: &mut Cluster, block: Block) -> (HostId, Interception) {
     if cluster.state().format() >= Format::THIRD {
         watch_losses(cluster);
     }
@@ -36,7 +36,7 @@ fn leave_a_voter_behind(cluster: &mut Cluster, block: Block) -> (HostId, Interce
 }
 
 /// After a blackout, which ends the interceptions, only that voter has its log.
-fn force_back_to(cluster: &mut Cluster, stale: HostId, held: &[Interception]) {
+pub(crate) fn force_back_to(cluster: &mut Cluster, stale: HostId, held: &[Interception]) {
     go_back_to(cluster, stale, |cluster| {
         cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
         for &interception in held {
