@@ -1,6 +1,6 @@
 //! A temporary folder for a test's cluster, and a permit to run it.
 //!
-//! A machine runs one such test for every four cores. With more, the clusters would starve each other and miss
+//! A machine runs one such test for every two cores. With more, the clusters would starve each other and miss
 //! their leases.
 
 use std::cell::RefCell;
@@ -63,7 +63,7 @@ impl Permit {
     }
 
     fn wait() -> Self {
-        let limit = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
+        let limit = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
         let taken = PERMITS.0.lock().unwrap_or_else(PoisonError::into_inner);
         *PERMITS.1.wait_while(taken, |taken| *taken >= limit).unwrap() += 1;
         Self
