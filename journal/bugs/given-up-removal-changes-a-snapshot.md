@@ -73,5 +73,5 @@ The bound now holds while any layer outside the chain overlaps it in time: `a_sn
 
 A clone has no bound if an earlier release had removed its snapshot, and coalesced the layer above that. Take two runs with a write in the disk's second generation. In one, the clone's snapshot has begun that generation. In the other, a reopening has, and the snapshot follows the write. It and a later one are removed.
 Once the clone's purge has merged the layers and is undone, the drives and the records of the layers are the same, and the write is right only in the second run.
-`a_clone_whose_purge_was_given_up_shows_no_later_data_although_an_earlier_release_lost_its_bound` is expected to fail.
+So such a base [now fails its reads](clone-without-a-bound-shows-later-data.md).
 A generation that began after the clone was made [has a bound](clone-shows-writes-from-after-it-was-made.md).

@@ -5,7 +5,7 @@
 //! | --- | --- |
 //! | is below the block's floor | a damaged copy of the floor's write |
 //! | is late in a sealed layer, where it has replaced the right data | damaged |
-//! | is late beyond the disk's end, where it has replaced nothing | unwritten |
+//! | is late beyond the end of its disk or sealed layer, where it has replaced nothing | unwritten |
 
 use std::iter;
 
@@ -45,7 +45,7 @@ pub(crate) struct Filter {
 
 impl Filter {
     pub(crate) fn of(view: &State, floors: &Floors, place: Place, reader: DiskId) -> Self {
-        let (mut filter, numbers) = (Self::beneath_floors(view, place, reader), place.numbers());
+        let (mut filter, numbers) = (Self::of_bounds(view, place, reader), place.numbers());
         let offset = |number: u64| {
             usize::try_from(number.clamp(numbers.start, numbers.end) - numbers.start)
                 .expect("it is within an object")
@@ -59,8 +59,14 @@ impl Filter {
         filter
     }
 
-    /// For a recovery, which asks for older data. It must not take later data for that.
-    pub(crate) fn beneath_floors(view: &State, place: Place, reader: DiskId) -> Self {
+    /// For a recovery, in which the operator asks for whatever data is left. It takes no write that is known to be late.
+    pub(crate) fn for_recovery(view: &State, place: Place, reader: DiskId) -> Self {
+        let mut filter = Self::of_bounds(view, place, reader);
+        filter.bounds.retain(|it| !it.is_guess());
+        filter
+    }
+
+    fn of_bounds(view: &State, place: Place, reader: DiskId) -> Self {
         let bounds = view.bounds_of(place.layer, reader);
         let is_base = !bounds.is_empty() && view.disk_of_layer(place.layer).is_some_and(|it| it.id != reader);
         Self { first: place.numbers().start, floors: SmallVec::new(), bounds, is_base }
@@ -98,16 +104,23 @@ impl Filter {
             _ => (stored, data),
         };
         let (offset, generation) = ((self.first + nth as u64) * BLOCK_BYTES as u64, version.stamp.generation);
-        let is_beyond = |bound: &Bound| matches!(*bound, Bound::Size(end, before) if generation < before && offset >= end);
         let has_data_from =
             |end| data.is_some_and(|data| (offset..).zip(data).any(|(at, &byte)| at >= end && byte != 0));
         let is_late = |bound: &Bound| match *bound {
-            Bound::Seal(_, sealed) => generation >= sealed,
-            Bound::RollBack(_, ref left) => left.contains(&generation),
+            Bound::KnownSeal(..) => false,
+            Bound::Seal(_, sealed) | Bound::GuessedSeal(_, sealed) => generation >= sealed,
+            Bound::RollBack(_, ref left) | Bound::GuessedRollBack(_, ref left) => left.contains(&generation),
             // A disk may end within a block, which no drive can cut.
             Bound::Size(end, before) => {
                 generation < before && end < offset + BLOCK_BYTES as u64 && has_data_from(end)
             }
+        };
+        let is_beyond = |bound: &Bound| match *bound {
+            Bound::Size(end, before) => generation < before && offset >= end,
+            Bound::KnownSeal(sealed, end) => {
+                offset >= end && self.bounds.iter().any(|it| it.sealed() == Some(sealed) && is_late(it))
+            }
+            _ => false,
         };
         if version == Version::UNWRITTEN || self.bounds.iter().any(is_beyond) {
             Version::UNWRITTEN
@@ -117,6 +130,61 @@ impl Filter {
             LATE_IN_BASE
         } else {
             version.damaged()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_types::LayerId;
+
+    use super::*;
+
+    const LAYER: LayerId = LayerId(1);
+    /// The block under test is the disk's second.
+    const OFFSET: u64 = BLOCK_BYTES as u64;
+
+    fn written_in(generation: u64) -> Version {
+        Version::untagged(Stamp { generation: Generation(generation), sequence: 1 })
+    }
+
+    #[test]
+    fn a_version_shows_only_between_its_floor_and_its_bounds() {
+        let stored = written_in(5);
+        let (sound, damaged, unwritten) =
+            ([stored; 2], [stored.damaged(), LATE_IN_BASE], [Version::UNWRITTEN; 2]);
+        let seal = |sealed| Bound::Seal(LAYER, Generation(sealed));
+        let roll_back = |from, to| Bound::RollBack(LAYER, Generation(from)..Generation(to));
+        let known = |sealed, end| Bound::KnownSeal(Generation(sealed), end);
+        let cases = [
+            // The generation of the floor, the bounds, and what shows in the reader's own layer and in a base.
+            (5, vec![], sound),
+            (6, vec![], [written_in(6).damaged(); 2]),
+            (0, vec![seal(6)], sound),
+            (0, vec![seal(5)], damaged),
+            (0, vec![roll_back(3, 5), roll_back(6, 8)], sound),
+            (0, vec![roll_back(5, 6)], damaged),
+            (0, vec![Bound::Size(OFFSET, Generation(5))], sound),
+            (0, vec![Bound::Size(OFFSET, Generation(6)), seal(5)], unwritten),
+            (0, vec![Bound::Size(OFFSET + 1, Generation(6))], damaged),
+            (0, vec![seal(5), known(5, OFFSET)], unwritten),
+            (0, vec![seal(5), known(5, OFFSET + 1)], damaged),
+            (0, vec![seal(5), known(3, OFFSET)], damaged),
+            (0, vec![seal(6), known(3, OFFSET), roll_back(3, 4)], sound),
+            (0, vec![roll_back(3, 6), known(3, OFFSET)], unwritten),
+            (0, vec![Bound::GuessedSeal(LAYER, Generation(5))], damaged),
+            (0, vec![Bound::GuessedRollBack(LAYER, Generation(3)..Generation(6)), known(3, OFFSET)], damaged),
+        ];
+        for (floor, bounds, expected) in cases {
+            let found = [false, true].map(|is_base| {
+                let floors = [written_in(floor).stamp].into_iter().collect();
+                Filter { first: 1, floors, bounds: bounds.clone(), is_base }.shown(
+                    0,
+                    stored,
+                    Some(&[7; BLOCK_BYTES]),
+                )
+            });
+            assert_eq!(found, expected, "floor {floor}, {bounds:?}");
         }
     }
 }

@@ -51,5 +51,9 @@ impl Change<'_> {
         }
         self.disk_mut(id).history.rolled_back = Some(now);
         self.note_rewrite(id);
+        let guesses = self.state.guessed_bounds(self.state.disk(id).expect("it was just changed"));
+        if !guesses.is_empty() {
+            self.state.bounds.entry(id).or_default().extend(guesses);
+        }
     }
 }

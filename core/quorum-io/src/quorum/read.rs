@@ -223,7 +223,7 @@ impl QuorumRead {
         {
             let place = Place { layer: self.layer, index, range, since };
             let filter = match wanted {
-                Wanted::Beneath => Filter::beneath_floors(&cx.view, place, disk),
+                Wanted::Beneath => Filter::for_recovery(&cx.view, place, disk),
                 _ => Filter::of(&cx.view, &io.floors, place, disk),
             };
             filter.apply(found);

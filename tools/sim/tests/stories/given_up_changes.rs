@@ -129,7 +129,7 @@ fn overwritten_snapshot(is_top: bool) -> (Cluster, Block) {
     (cluster, block)
 }
 
-fn read_on_another_host(cluster: &mut Cluster, block: Block) -> Result<&'static str, IoError> {
+pub(crate) fn read_on_another_host(cluster: &mut Cluster, block: Block) -> Result<&'static str, IoError> {
     let guest = cluster.open(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block.plus(1)), "");
     let read = cluster.begin_read(guest, block);
@@ -227,10 +227,14 @@ fn read_beneath_a_coalesced_layer(is_watched: bool, is_cloned_first: bool) -> Re
 }
 
 /// Both snapshots are removed. The command then frees the clone's base, and is given up once the replicas have merged that.
-fn give_up_a_merge_after(cluster: &mut Cluster, block: Block, command: Command) {
+pub(crate) fn give_up_a_merge_after(cluster: &mut Cluster, block: Block, command: Command) {
     for name in ["first", "second"] {
         remove_snapshot(cluster, block, name);
     }
+    give_up_a_merge_by(cluster, block, command);
+}
+
+pub(crate) fn give_up_a_merge_by(cluster: &mut Cluster, block: Block, command: Command) {
     finish_transfers(cluster);
     let (stale, entries) = leave_a_voter_behind(cluster, block);
     cluster.command(command);
@@ -252,24 +256,6 @@ fn a_clone_whose_purge_was_given_up_shows_no_later_data_of_a_layer_that_was_coal
 #[test]
 fn such_a_clone_shows_nothing_of_a_generation_that_began_after_it_was_made() {
     assert_eq!(read_beneath_a_coalesced_layer(false, true), Err(IoError::Damaged));
-}
-
-#[test]
-fn a_clone_whose_purge_was_given_up_shows_no_later_data_although_an_earlier_release_lost_its_bound() {
-    expect_failure("tuesday", || {
-        assert_eq!(read_beneath_a_coalesced_layer(false, false), Err(IoError::Damaged))
-    });
-}
-
-#[test]
-fn a_clone_whose_flattening_was_given_up_shows_no_later_data_although_an_earlier_release_lost_its_bound() {
-    let (mut cluster, guest, block) = monday(six_nodes());
-    take_snapshot(&mut cluster, block, "first");
-    cluster.write(guest, block.plus(1), "tuesday");
-    take_snapshot(&mut cluster, block, "second");
-    let clone = cluster.clone_disk(block, "first", "web-2");
-    give_up_a_merge_after(&mut cluster, block.plus(1), Command::Flatten { disk: clone.disk });
-    expect_failure("nobody wrote", || _ = read_on_another_host(&mut cluster, clone.plus(1)));
 }
 
 #[test]

@@ -4,6 +4,7 @@
 use paddock_gateway::IoError;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster};
+use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::damage::try_read;
 use crate::given_up_changes::{force_back_to, leave_a_voter_behind, six_nodes};
@@ -92,4 +93,60 @@ fn such_a_write_lets_no_lower_base_show_through() {
     assert_eq!(try_read(&mut cluster, guest, clone), Err(IoError::Damaged));
     flatten(&mut cluster, clone);
     assert_eq!(try_read(&mut cluster, guest, clone), Err(IoError::Damaged));
+}
+
+/// The origin grows after its snapshot. The snapshot's removal is given up, once its layer has taken a write in the range
+/// that the origin had gained. Returns the origin's first block, and that one.
+fn write_beyond_the_end_of_a_snapshot() -> (Cluster, Block, Block) {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    let layer = take_snapshot(&mut cluster, block, "first");
+    cluster.close(guest);
+    grow(&mut cluster, block);
+    finish_transfers(&mut cluster);
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    remove_snapshot(&mut cluster, block, "first");
+    cluster.wait_until(|cluster| cluster.disk(block).top == layer);
+    cluster.run_for(MOMENT);
+    let (guest, gained) = (cluster.open(guest.gateway, block), block.plus(16 * u64::from(OBJECT_BLOCKS)));
+    cluster.write(guest, gained, "tuesday");
+    force_back_to(&mut cluster, stale, &[entries]);
+    cluster.accept_loss();
+    cluster.settle();
+    (cluster, block, gained)
+}
+
+fn grow(cluster: &mut Cluster, block: Block) {
+    cluster.command(Command::GrowDisk { disk: block.disk, size: 17 * OBJECT_BYTES });
+    cluster.wait_until(|cluster| cluster.disk(block).size > OBJECT_BYTES);
+}
+
+#[test]
+fn the_range_that_a_clone_gains_reads_as_zeroes_although_its_origin_has_written_there_later() {
+    for is_flattened in [false, true] {
+        let (mut cluster, block, gained) = write_beyond_the_end_of_a_snapshot();
+        let clone = cluster.clone_disk(block, "first", "web-2");
+        remove_snapshot(&mut cluster, block, "first");
+        grow(&mut cluster, clone);
+        if is_flattened {
+            flatten(&mut cluster, clone);
+        }
+
+        let guest = cluster.open(cluster.gateway(2), clone);
+        assert_eq!([clone, clone.plus(gained.number)].map(|it| cluster.read(guest, it)), ["monday", ""]);
+    }
+}
+
+#[test]
+fn a_roll_back_leaves_zeroes_beyond_the_end_of_such_a_snapshot() {
+    let (mut cluster, block, gained) = write_beyond_the_end_of_a_snapshot();
+    cluster.command(Command::RollBack { disk: block.disk, snapshot: "first".into() });
+    cluster.run_for(MOMENT);
+    remove_snapshot(&mut cluster, block, "first");
+    finish_transfers(&mut cluster);
+
+    // The checks know of no roll-back, and would take the disk's own zeroes for stale.
+    take_snapshot(&mut cluster, block, "later");
+    let clone = cluster.clone_disk(block, "later", "web-2");
+    let guest = cluster.open(cluster.gateway(2), clone);
+    assert_eq!([clone, clone.plus(gained.number)].map(|it| cluster.read(guest, it)), ["monday", ""]);
 }

@@ -1,0 +1,119 @@
+//! Release 0.2.0 kept no bounds when it coalesced layers. After a forced quorum, the state guesses at those on the safe
+//! side (bound rule).
+
+use paddock_gateway::IoError;
+use paddock_membership::{Command, Event, Format};
+use paddock_sim::story::{Block, Cluster};
+
+use crate::damage::try_read;
+use crate::given_up_changes::{
+    force_back_to, give_up_a_merge_after, give_up_a_merge_by, leave_a_voter_behind, read_on_another_host,
+    six_nodes, watch_losses,
+};
+use crate::layers::{finish_transfers, merge_on, remove_snapshot, take_snapshot};
+use crate::recovering::recover;
+use crate::{MOMENT, monday};
+
+fn upgrade(cluster: &mut Cluster) {
+    finish_transfers(cluster);
+    cluster.propose_as_node(cluster.nodes()[0], Event::RaiseFormat(Format::FOURTH));
+    cluster.wait_until(|cluster| cluster.state().format() == Format::FOURTH);
+}
+
+/// Returns a disk and its clone, whose base says "monday". The origin has then written "tuesday" into the block at this
+/// distance. Release 0.3.0 has coalesced the origin's layers so many more times.
+fn clone_without_a_bound(distance: u64, later_coalesces: usize) -> (Cluster, Block, Block) {
+    let (mut cluster, guest, block) = monday(six_nodes().in_format_3());
+    take_snapshot(&mut cluster, block, "first");
+    cluster.write(guest, block.plus(distance), "tuesday");
+    take_snapshot(&mut cluster, block, "second");
+    let clone = cluster.clone_disk(block, "first", "web-2");
+    for name in ["first", "second"] {
+        remove_snapshot(&mut cluster, block, name);
+    }
+    finish_transfers(&mut cluster);
+    watch_losses(&mut cluster);
+    for _ in 0..later_coalesces {
+        take_snapshot(&mut cluster, block, "hourly");
+        remove_snapshot(&mut cluster, block, "hourly");
+        finish_transfers(&mut cluster);
+    }
+    upgrade(&mut cluster);
+    (cluster, block, clone)
+}
+
+#[test]
+fn a_clone_whose_purge_was_given_up_shows_no_later_data_although_an_earlier_release_lost_its_bound() {
+    for later_coalesces in [0, 2] {
+        let (mut cluster, block, clone) = clone_without_a_bound(0, later_coalesces);
+        give_up_a_merge_by(&mut cluster, block, Command::purge(clone.disk, true));
+        assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
+    }
+}
+
+#[test]
+fn a_clone_whose_flattening_was_given_up_shows_no_later_data_although_an_earlier_release_lost_its_bound() {
+    let (mut cluster, block, clone) = clone_without_a_bound(1, 0);
+    give_up_a_merge_by(&mut cluster, block.plus(1), Command::Flatten { disk: clone.disk });
+    assert_eq!(read_on_another_host(&mut cluster, clone.plus(1)), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_recovery_gives_such_a_clone_its_sound_blocks_back() {
+    let (mut cluster, block, clone) = clone_without_a_bound(2, 0);
+    give_up_a_merge_by(&mut cluster, block, Command::purge(clone.disk, true));
+    let guest = cluster.open(cluster.gateway(2), clone);
+    assert_eq!(try_read(&mut cluster, guest, clone), Err(IoError::Damaged));
+
+    recover(&mut cluster, clone);
+    assert_eq!(cluster.read(guest, clone), "monday");
+}
+
+#[test]
+fn a_base_whose_seal_is_known_keeps_its_sound_blocks() {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    watch_losses(&mut cluster);
+    take_snapshot(&mut cluster, block, "first");
+    cluster.write(guest, block.plus(2), "tuesday");
+    take_snapshot(&mut cluster, block, "second");
+    let clone = cluster.clone_disk(block, "first", "web-2");
+    give_up_a_merge_after(&mut cluster, block.plus(2), Command::purge(clone.disk, true));
+    assert_eq!(read_on_another_host(&mut cluster, clone), Ok("monday"));
+}
+
+/// The snapshot "kept" lies on "base" by a roll-back, whose layer has been coalesced. The lost entries merge the other
+/// branch into "base".
+#[test]
+fn a_snapshot_shows_no_data_of_another_branch_although_an_earlier_release_lost_the_bound_of_its_roll_back() {
+    let (mut cluster, guest, block) = monday(six_nodes().in_format_3());
+    let roll_back = |cluster: &mut Cluster, name: &str| {
+        finish_transfers(cluster);
+        cluster.command(Command::RollBack { disk: block.disk, snapshot: name.into() });
+        cluster.run_for(MOMENT);
+    };
+    take_snapshot(&mut cluster, block, "base");
+    cluster.write(guest, block, "tuesday");
+    cluster.close(guest);
+    take_snapshot(&mut cluster, block, "left");
+    roll_back(&mut cluster, "base");
+    take_snapshot(&mut cluster, block, "right");
+    take_snapshot(&mut cluster, block, "kept");
+    remove_snapshot(&mut cluster, block, "right");
+    upgrade(&mut cluster);
+
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    roll_back(&mut cluster, "left");
+    for name in ["kept", "base"] {
+        remove_snapshot(&mut cluster, block, name);
+    }
+    for node in cluster.replicas(block) {
+        merge_on(&mut cluster, node);
+    }
+    force_back_to(&mut cluster, stale, &[entries]);
+    cluster.accept_loss();
+    cluster.allow_errors(block);
+
+    let clone = cluster.clone_disk(block, "kept", "web-2");
+    let guest = cluster.open(cluster.gateway(2), clone);
+    assert_eq!(try_read(&mut cluster, guest, clone), Err(IoError::Damaged));
+}
