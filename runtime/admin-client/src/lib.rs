@@ -144,6 +144,11 @@ impl Client {
         self.sockets.get(gateway).unwrap_or(&self.socket)
     }
 
+    /// The project to which the credential is limited.
+    pub fn project(&self) -> Option<&str> {
+        self.credential.identity().scope.project.as_deref()
+    }
+
     pub fn cluster(&self) -> ClusterId {
         self.credential.cluster()
     }

@@ -23,7 +23,7 @@ super::json! {
         /// closes it.
         #[serde(default)]
         pub restricted: bool,
-        /// A project's credential made the disk, so it needs a token except at a gateway that the project trusts.
+        /// The disk needs a token, except at a gateway that its project trusts. A project's credential or a restore made it.
         #[serde(default)]
         pub private: bool,
         /// No client has ever opened the disk, and it never was a clone. So it is all zeroes, unless release 0.1.0 has
@@ -178,6 +178,9 @@ super::json! {
         pub size: u64,
         #[serde(default)]
         pub labels: BTreeMap<String, String>,
+        /// Make the disk private from its first moment, as a project's credential always does.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub private: bool,
     }
 
     #[serde(deny_unknown_fields)]

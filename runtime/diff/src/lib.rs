@@ -9,6 +9,7 @@
 //! A full backup ends with its magic line again. Otherwise damage to the first would make it pass for a raw image.
 
 mod checksum;
+mod settings;
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
@@ -18,10 +19,13 @@ use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::checksum::Checksum;
+pub use self::settings::{Privacy, Settings};
 
 /// The most bytes that one record changes.
 pub const MAX_RECORD_BYTES: u32 = 16 << 20;
-pub const FULL_MAGIC: &[u8; MAGIC_BYTES] = b"paddock full 3\n";
+pub const FULL_MAGIC: &[u8; MAGIC_BYTES] = b"paddock full 4\n";
+/// Up to release 0.3.0, a full backup had no [`Settings`].
+pub const BARE_FULL_MAGIC: &[u8; MAGIC_BYTES] = b"paddock full 3\n";
 const DIFF_MAGIC: &[u8; MAGIC_BYTES] = b"paddock diff 3\n";
 const MAGIC_BYTES: usize = 15;
 
@@ -38,6 +42,12 @@ pub enum Record<'a> {
         length: u32,
     },
     End,
+    /// The header that follows [`BARE_FULL_MAGIC`].
+    BareFull {
+        source: String,
+        snapshot: Option<String>,
+        size: u64,
+    },
     Full(Full),
 }
 
@@ -71,6 +81,8 @@ pub struct Full {
     pub snapshot: Option<String>,
     /// In bytes.
     pub size: u64,
+    /// `None` if the release that made the backup kept none.
+    pub settings: Option<Settings>,
 }
 
 /// How much of the snapshot `from` a diff's checksum covers. The checksum proves that a diff is applied to
@@ -130,7 +142,7 @@ impl Record<'_> {
         match *self {
             Self::Data { offset, data } => offset..offset.saturating_add(data.len() as u64),
             Self::Zeroes { offset, length } => offset..offset.saturating_add(length.into()),
-            Self::Diff(_) | Self::Full(_) | Self::End => 0..0,
+            Self::Diff(_) | Self::BareFull { .. } | Self::Full(_) | Self::End => 0..0,
         }
     }
 }
@@ -196,6 +208,7 @@ impl<W: Write> Writer<W> {
 pub struct Reader<R> {
     file: R,
     header: Header,
+    trailer: &'static [u8],
     body: Vec<u8>,
     checksum: u64,
     /// Where the last change ended.
@@ -205,19 +218,22 @@ pub struct Reader<R> {
 impl<R: Read> Reader<R> {
     pub fn new(mut file: R) -> Result<Self, DiffError> {
         let (magic, mut body) = (read_array(&mut file)?, Vec::new());
-        if ![DIFF_MAGIC, FULL_MAGIC].contains(&&magic) {
+        if ![DIFF_MAGIC, FULL_MAGIC, BARE_FULL_MAGIC].contains(&&magic) {
             return Err(DiffError::Foreign);
         }
         let checksum = read_record(&mut file, &mut body, 0)?;
-        let header = match postcard::from_bytes(&body) {
-            Ok(Record::Diff(diff)) => Header::Diff(diff),
-            Ok(Record::Full(full)) => Header::Full(full),
+        let (header, trailer): (_, &[u8]) = match (&magic, postcard::from_bytes(&body)) {
+            (DIFF_MAGIC, Ok(Record::Diff(diff))) => (Header::Diff(diff), &[]),
+            (FULL_MAGIC, Ok(Record::Full(full))) => (Header::Full(full), FULL_MAGIC),
+            (BARE_FULL_MAGIC, Ok(Record::BareFull { source, snapshot, size })) => {
+                (Header::Full(Full { source, snapshot, size, settings: None }), BARE_FULL_MAGIC)
+            }
             _ => return Err(DiffError::Damaged),
         };
-        if header.magic().0 != magic || !header.has_plain_names() {
+        if !header.has_plain_names() {
             return Err(DiffError::Damaged);
         }
-        Ok(Self { file, header, body, checksum, reached: 0 })
+        Ok(Self { file, header, trailer, body, checksum, reached: 0 })
     }
 
     pub fn header(&self) -> &Header {
@@ -235,7 +251,7 @@ impl<R: Read> Reader<R> {
                 Ok(Some(change))
             }
             Ok(Record::End) => {
-                let ((_, trailer), mut rest) = (self.header.magic(), Vec::new());
+                let (trailer, mut rest) = (self.trailer, Vec::new());
                 self.file.by_ref().take(trailer.len() as u64 + 1).read_to_end(&mut rest)?;
                 match rest.strip_prefix(trailer) {
                     Some([]) => Ok(None),
@@ -329,7 +345,7 @@ mod tests {
     #[test]
     fn a_backup_that_is_cut_or_damaged_at_any_byte_is_refused() {
         let changes = [Record::Data { offset: 4096, data: &[1; 4096] }];
-        let full = Header::Full(Full { source: "vm".into(), snapshot: None, size: SIZE });
+        let full = Header::Full(Full { source: "vm".into(), snapshot: None, size: SIZE, settings: None });
         for mut file in [write("tuesday", &changes), write_with(full, &changes)] {
             check(&file).unwrap();
             for at in 0..file.len() {

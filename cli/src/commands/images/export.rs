@@ -14,7 +14,7 @@ use paddock_diff::{Check, Checksum, Diff, Full, Header, Record, Writer};
 use paddock_nbd_client::{self as nbd, Map};
 
 use super::files::{Output, file_error};
-use super::{Copier, check_still_open, checksum_of_ranges, copy, snapshot_of};
+use super::{Copier, check_still_open, checksum_of_ranges, copy, settings, snapshot_of};
 use crate::commands::snapshots::{SnapshotName, await_reconciliation};
 use crate::context::Outcome;
 
@@ -58,11 +58,12 @@ impl Copier<'_> {
         let (mut source, disk, snapshot) = match name.parse::<SnapshotName>() {
             Ok(name) => {
                 let (source, disk) = self.open_snapshot(&name, options)?;
-                (source, disk.name.clone(), snapshot_of(&disk, &name.snapshot).cloned())
+                let snapshot = snapshot_of(&disk, &name.snapshot).cloned();
+                (source, disk, snapshot)
             }
             Err(_) => {
                 self.await_unused(name, &format!("paddock disk snapshot {name} SNAPSHOT, and export that"))?;
-                (self.open(name)?, self.admin.disk(name)?.name, None)
+                (self.open(name)?, self.admin.disk(name)?, None)
             }
         };
         let (size, mut checksum) = (source.export().size, Checksum::default());
@@ -73,12 +74,13 @@ impl Copier<'_> {
         } else if options.raw {
             write_dense_image(&mut source, &ranges, &mut checksum, output)?
         } else {
+            let snapshot = snapshot.as_ref().map(|it| it.name.clone());
             let full =
-                Full { source: disk.clone(), snapshot: snapshot.as_ref().map(|it| it.name.clone()), size };
+                Full { source: disk.name.clone(), snapshot, size, settings: Some(settings::of(&disk)) };
             write_backup(Header::Full(full), &mut source, &ranges, &mut checksum, output)?
         };
         if let Some(snapshot) = &snapshot {
-            self.note_checksum(&disk, snapshot, checksum);
+            self.note_checksum(&disk.name, snapshot, checksum);
         }
         Ok(bytes)
     }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use paddock_diff::FULL_MAGIC;
+use paddock_diff::{BARE_FULL_MAGIC, FULL_MAGIC};
 
 use self::Format::{Archive, Compressed, Diff, Full, Image, Other};
 use self::Place::{At, BeforeEnd};
@@ -77,6 +77,7 @@ const SIGNATURES: &[(Format, Place, &[u8])] = &[
     (Other("a web page"), At(0), b"<HTML"),
     (Other("a web page"), At(0), b"<html"),
     (Full, BeforeEnd(FULL_MAGIC.len()), FULL_MAGIC),
+    (Full, BeforeEnd(BARE_FULL_MAGIC.len()), BARE_FULL_MAGIC),
 ];
 
 /// The endings of names by which people and programs would take a file for something that Paddock does not write.
@@ -95,7 +96,7 @@ impl Format {
             };
             bytes.is_some_and(|bytes| bytes.starts_with(signature))
         });
-        let is_cut_within_magic = FULL_MAGIC.starts_with(head);
+        let is_cut_within_magic = FULL_MAGIC.starts_with(head) || BARE_FULL_MAGIC.starts_with(head);
         let unsigned = is_cut_within_magic.then_some(Full).or(is_tar_header(head).then_some(Archive("tar")));
         found.map(|&(format, ..)| format).or(unsigned)
     }

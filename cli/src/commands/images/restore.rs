@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::{env, slice};
 
-use paddock_admin_types::{Kind, NewDiff, NewImport, Problem, Snapshot};
+use paddock_admin_types::{Disk, Kind, NewDiff, NewImport, Problem, Snapshot};
 use paddock_diff::{Check, Checksum, Diff, DiffError, Header, Reader, Record, Writer};
 use paddock_nbd_client::{self as nbd, BULK_REQUEST_BYTES, Map, Uri};
 use paddock_types::BLOCK_BYTES;
@@ -71,7 +71,9 @@ impl Copier<'_> {
             }
             None => self.import_image(input, stream, name, size),
             Some(Format::Full) => {
-                self.import_backup(input, Reader::new(stream).map_err(bad_backup)?, name, size)
+                let backup = Reader::new(stream).map_err(bad_backup)?;
+                input.catch_signals()?;
+                self.import_backup(backup, name, size)
             }
             Some(format) => {
                 let uri = Uri::unix(&self.socket, self.in_this_cluster(name)).to_string();
@@ -115,7 +117,10 @@ impl Copier<'_> {
             ErrorKind::UnexpectedEof => wrong_size("shorter"),
             _ => file_error(input.path)(error),
         };
-        self.fill_new_disk(input, name, size.checked_next_multiple_of(512).unwrap_or(size), |disk| {
+        let (rounded, labels) =
+            (size.checked_next_multiple_of(512).unwrap_or(size), self.labels.clone().into());
+        input.catch_signals()?;
+        self.fill_new_disk(name, &NewImport { size: rounded, labels, private: false }, |disk, _| {
             let written = if input.length.is_some() {
                 write_image(disk, &input.data(size), |offset, piece| {
                     input.file.read_exact_at(piece, offset).map_err(failed)
@@ -136,7 +141,6 @@ impl Copier<'_> {
 
     fn import_backup(
         &self,
-        input: &Input,
         mut backup: Reader<impl Read>,
         name: &str,
         size: Option<u64>,
@@ -146,41 +150,44 @@ impl Copier<'_> {
             return Err(Problem::new(Kind::Invalid, "wrong_size", message)
                 .next("leave out --size; for a larger disk, run paddock disk grow afterwards"));
         }
-        self.fill_new_disk(input, name, backup.header().size(), |disk| {
-            let written = write_backup(disk, &mut backup)?;
-            match backup.header().snapshot() {
-                Some(snapshot) => self.finish_with_snapshot(name, snapshot, disk, Some(written.checksum))?,
-                None => self.admin.finish_import(name, self.id.0)?,
-            }
-            Ok(written.data_bytes)
-        })
+        let restored = self.settings_to_restore(backup.header());
+        let imported =
+            self.fill_new_disk(name, &restored.new_disk(backup.header().size()), |disk, listed| {
+                restored.before_writing(self.admin, listed)?;
+                let written = write_backup(disk, &mut backup)?;
+                restored.before_finishing(self.admin, listed)?;
+                match backup.header().snapshot() {
+                    Some(snapshot) => {
+                        self.finish_with_snapshot(name, snapshot, disk, Some(written.checksum))?
+                    }
+                    None => self.admin.finish_import(name, self.id.0)?,
+                }
+                Ok(written.data_bytes)
+            })?;
+        restored.after_finishing(self.admin, name, imported.id);
+        Ok(imported)
     }
 
     /// Creates an unfinished disk, and has `fill` write and finish it. Removes it if that fails.
     fn fill_new_disk(
         &self,
-        input: &Input,
         name: &str,
-        size: u64,
-        fill: impl FnOnce(&mut nbd::Client) -> Outcome<u64>,
+        new: &NewImport,
+        fill: impl FnOnce(&mut nbd::Client, &Disk) -> Outcome<u64>,
     ) -> Outcome<Imported> {
-        input.catch_signals()?;
         // An import that was killed a moment ago may still have the name.
         if self.admin.disk(name).is_ok_and(|disk| disk.unfinished.is_some()) {
             _ = self.await_unused(name, "");
         }
-        let new = self.admin.begin_import(
-            name,
-            self.id.0,
-            &NewImport { size, labels: self.labels.clone().into() },
-        )?;
+        let new = self.admin.begin_import(name, self.id.0, new)?;
         let filled = self.open(name).and_then(|mut disk| {
             // The name may have gone to another disk before the open.
-            if self.admin.disk(name)?.unfinished.is_none_or(|unfinished| unfinished.copy != self.id.0) {
+            let listed = self.admin.disk(name)?;
+            if listed.unfinished.as_ref().is_none_or(|unfinished| unfinished.copy != self.id.0) {
                 let message = format!("{name} was replaced during the import");
                 return Err(Problem::new(Kind::Conflict, "copy_lost_disk", message));
             }
-            fill(&mut disk)
+            fill(&mut disk, &listed)
         });
         if filled.is_err() {
             _ = self.admin.abandon_import(name, self.id.0);
@@ -368,7 +375,7 @@ fn write_backup(disk: &mut nbd::Client, backup: &mut Reader<impl Read>) -> Outco
                 writer.write(offset, data).map_err(nbd_error)?;
             }
             Record::Zeroes { offset, length } => writer.zero(offset, length).map_err(nbd_error)?,
-            Record::Diff(_) | Record::Full(_) | Record::End => unreachable!("only changes are handed over"),
+            _ => unreachable!("only changes are handed over"),
         }
         written.data_bytes += data_bytes(&change);
         bar.set_position(change.range().end);

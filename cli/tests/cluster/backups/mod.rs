@@ -1,6 +1,7 @@
 //! Full backups, diffs and raw images through pipes.
 
 mod s3;
+mod settings;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};

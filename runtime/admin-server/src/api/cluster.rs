@@ -48,6 +48,8 @@ pub(crate) struct Cluster {
     /// Keeps the commands of a batch in their order, and from taking a thread each.
     pub(super) dry_runs: Arc<Mutex<()>>,
     pub(super) last_count: Arc<super::usage::LastCount>,
+    /// The disks that this request makes are private, whoever asks.
+    pub(super) makes_private_disks: bool,
 }
 
 /// A command that has taken effect, and a view that includes it.
@@ -106,6 +108,7 @@ impl Cluster {
             request: Arc::default(),
             dry_runs: Arc::default(),
             last_count: Arc::default(),
+            makes_private_disks: false,
         }
     }
 
@@ -260,7 +263,11 @@ impl Cluster {
         if destroys_unseen && view.format() < Format::THIRD {
             command = self.logged_refusal(ApiError::from(Refusal::Overtaken).0);
         }
-        let event = view.event_for(command, provenance);
+        let event = if self.makes_private_disks {
+            Event::PrivateCreation(command, provenance)
+        } else {
+            view.event_for(command, provenance)
+        };
         // The voters silently drop an event that is too large or of too new a format, so it is refused here.
         self.handle.view().admits(&event)?;
         if !fits_an_entry(&event) {

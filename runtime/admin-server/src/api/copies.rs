@@ -24,6 +24,7 @@ pub(super) async fn begin_import(
 ) -> JsonResult<Disk> {
     let new = NewDisk { name, size: import.size, labels: parse_labels(&import.labels) };
     let command = Command::BeginImport { new, copy: CopyId(copy) };
+    let cluster = Cluster { makes_private_disks: import.private, ..cluster };
     changed_disk(&cluster.command(key.with(&import), |_| Ok(command)).await?)
 }
 

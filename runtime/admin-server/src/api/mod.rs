@@ -91,6 +91,7 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
             request: Arc::default(),
             dry_runs: Arc::default(),
             last_count: last_count.clone(),
+            makes_private_disks: false,
         };
         let router = router
             .clone()

@@ -1,0 +1,88 @@
+//! Carries a disk's project, labels, limits and privacy into a full backup, and back to the restored disk.
+//!
+//! A backup is only a file, which anybody may have made. So each setting is restored by an ordinary command, which the
+//! cluster checks against the caller's credential.
+
+use paddock_admin_client::Client;
+use paddock_admin_types::{Attachment, Disk, Kind, Limits, NewImport, Problem};
+use paddock_diff::{Full, Header, Privacy, Settings};
+
+use super::Copier;
+use crate::context::Outcome;
+
+pub(super) struct Restored {
+    settings: Settings,
+    /// The backup had no settings.
+    is_default: bool,
+}
+
+pub(super) fn of(disk: &Disk) -> Settings {
+    let Limits { operations_per_second, bytes_per_second, burst_seconds } = disk.limits;
+    let privacy = match disk {
+        Disk { restricted: true, .. } => Privacy::Restricted,
+        Disk { private: true, .. } => Privacy::Private,
+        _ => Privacy::Open,
+    };
+    Settings { labels: disk.labels.clone(), privacy, operations_per_second, bytes_per_second, burst_seconds }
+}
+
+impl Copier<'_> {
+    /// A project's credential restores into its own project, and the command's labels replace the backup's.
+    pub(super) fn settings_to_restore(&self, header: &Header) -> Restored {
+        let kept = if let Header::Full(Full { settings, .. }) = header { settings.clone() } else { None };
+        let mut restored = Restored { is_default: kept.is_none(), settings: kept.unwrap_or_default() };
+        let labels = &mut restored.settings.labels;
+        labels.extend(self.admin.project().map(|project| ("project".to_owned(), project.to_owned())));
+        labels.append(&mut self.labels.clone().into());
+        restored
+    }
+}
+
+impl Restored {
+    pub(super) fn new_disk(&self, size: u64) -> NewImport {
+        NewImport {
+            size,
+            labels: self.settings.labels.clone(),
+            private: self.settings.privacy != Privacy::Open,
+        }
+    }
+
+    /// A restricted disk is closed to its project's trusted gateways too, so it is attached to the copy's alone.
+    pub(super) fn before_writing(&self, admin: &Client, disk: &Disk) -> Outcome {
+        if self.settings.privacy != Privacy::Restricted {
+            return Ok(());
+        }
+        let gateway = disk.attached_to.clone().ok_or_else(|| {
+            Problem::new(Kind::Conflict, "copy_lost_disk", format!("{} was taken from the import", disk.name))
+        })?;
+        admin.attach_disk(&disk.exact_name(), &Attachment { gateway, socket: None }).map(drop)
+    }
+
+    /// The limits come last, since they would slow the copy down.
+    pub(super) fn before_finishing(&self, admin: &Client, disk: &Disk) -> Outcome {
+        let Settings { operations_per_second, bytes_per_second, burst_seconds, .. } = self.settings;
+        if operations_per_second.or(bytes_per_second).is_none() {
+            return Ok(());
+        }
+        let limits = Limits { operations_per_second, bytes_per_second, burst_seconds };
+        admin.limit_disk(&disk.exact_name(), &limits).map(drop)
+    }
+
+    /// The disk is whole by now, so nothing here fails the import.
+    pub(super) fn after_finishing(&self, admin: &Client, name: &str, id: u64) {
+        if self.settings.privacy == Privacy::Restricted {
+            match admin.detach_disk(&format!("{name}:{id}"), false) {
+                Ok(_) => remark!(
+                    "{name} is attached to no gateway\n  to use it: paddock disk attach {name} --to GATEWAY"
+                ),
+                Err(problem) => remark!("{name} is still attached to this host's gateway: {problem}"),
+            }
+        } else if self.is_default && admin.project().is_none() {
+            remark!(
+                "{name} is private, since its backup does not say who may open it\n  \
+                 to give it to a project: paddock disk label {name} project=PROJECT\n  \
+                 to open it to every gateway: paddock disk detach {name} --to-anyone"
+            );
+        }
+    }
+}
