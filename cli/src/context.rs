@@ -3,15 +3,19 @@
 //! Results go to stdout, as text or as one JSON value. Remarks, questions and progress go to stderr, so that they
 //! never mix with what a script parses.
 
+use std::cell::Cell;
 use std::fmt::{self, Display};
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
-use indicatif::{HumanDuration, ProgressBar, ProgressState, ProgressStyle};
+use indicatif::{HumanDuration, MultiProgress, ProgressBar, ProgressState, ProgressStyle};
 use paddock_admin_client::Client;
 use paddock_admin_types::{Kind, Problem};
 use serde::Serialize;
+
+const BAR: &str = "[{bar:30}] {percent}%{left}  {wide_msg}";
 
 pub(crate) type Outcome<T = ()> = Result<T, Problem>;
 
@@ -100,7 +104,51 @@ pub(crate) fn spinner(message: &'static str) -> ProgressBar {
 
 /// Like [`spinner`], for work of a known size.
 pub(crate) fn progress_bar(length: u64) -> ProgressBar {
-    animate(ProgressBar::new(length), "[{bar:30}] {percent}%{left}  {wide_msg}")
+    animate(ProgressBar::new(length), BAR)
+}
+
+/// How long work shows that it goes on.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reporting {
+    /// Only on a terminal.
+    Bar,
+    /// Without a terminal, it writes a line now and then.
+    BarOrLog,
+}
+
+/// A [`progress_bar`] for a named task, of which several may run at once.
+pub(crate) struct Progress {
+    bar: ProgressBar,
+    /// `None` if it writes no lines.
+    last_line: Cell<Option<Instant>>,
+}
+
+impl Progress {
+    const LINE_INTERVAL: Duration = Duration::from_secs(10);
+
+    pub(crate) fn new(task: String, reporting: Reporting) -> Self {
+        static BARS: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
+        let bar = animate(BARS.add(ProgressBar::new(0)).with_message(task), BAR);
+        let writes_lines = bar.is_hidden() && reporting == Reporting::BarOrLog;
+        Self { bar, last_line: Cell::new(writes_lines.then(Instant::now)) }
+    }
+
+    pub(crate) fn add_steps(&self, steps: u64) {
+        self.bar.inc_length(steps);
+    }
+
+    pub(crate) fn advance(&self, steps: u64) {
+        self.set_position(self.bar.position() + steps);
+    }
+
+    pub(crate) fn set_position(&self, done: u64) {
+        self.bar.set_position(done);
+        if self.last_line.get().is_some_and(|last| last.elapsed() > Self::LINE_INTERVAL) {
+            self.last_line.set(Some(Instant::now()));
+            let percent = u128::from(done) * 100 / u128::from(self.bar.length().unwrap_or(0).max(1));
+            remark!("{}: {percent}%, about {:#} left", self.bar.message(), HumanDuration(self.bar.eta()));
+        }
+    }
 }
 
 fn animate(bar: ProgressBar, template: &str) -> ProgressBar {

@@ -2,6 +2,7 @@
 
 mod attachment;
 mod audit;
+mod backup;
 mod credential;
 mod dev;
 mod disk;
@@ -46,6 +47,8 @@ pub(crate) enum Command {
     /// List, restore and purge removed disks
     #[command(subcommand)]
     Trash(trash::Command),
+    /// Back disks up to S3 or a folder, by policy or at once, and restore them
+    Backup(backup::Args),
     /// Issue and remove the tokens with which clients use disks
     #[command(subcommand)]
     Attachment(attachment::Command),
@@ -117,6 +120,7 @@ impl Command {
             Self::Web(command) => command.run(context),
             Self::Disk(command) => command.run(context),
             Self::Trash(command) => command.run(context),
+            Self::Backup(command) => command.run(context),
             Self::Attachment(command) => command.run(context),
             Self::Node(command) => command.run(context),
             Self::Drive(command) => command.run(context),

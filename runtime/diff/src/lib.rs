@@ -9,6 +9,7 @@
 //! A full backup ends with its magic line again. Otherwise damage to the first would make it pass for a raw image.
 
 mod checksum;
+mod merge;
 mod settings;
 
 use std::io::{self, Read, Write};
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::checksum::Checksum;
+pub use self::merge::Merge;
 pub use self::settings::{Privacy, Settings};
 
 /// The most bytes that one record changes.
@@ -157,6 +159,10 @@ pub enum DiffError {
         "more bytes follow the backup's end\n  next:  keep each backup in a file of its own, and restore them one by one"
     )]
     Overlong,
+    #[error("its parts are not a full backup and whole diffs of one disk")]
+    NoChain,
+    #[error("its parts do not add up to the snapshot that was backed up")]
+    OtherContents,
     #[error(transparent)]
     File(io::Error),
 }
@@ -203,8 +209,15 @@ impl<W: Write> Writer<W> {
     }
 }
 
-/// Reads a backup. Each change that it hands over is intact, but the backup is known to be whole only once
+/// A backup that is being read. Each change that it hands over is intact, but the backup is known to be whole only once
 /// [`next_change`](Self::next_change) has returned `None`.
+pub trait Changes {
+    fn header(&self) -> &Header;
+
+    /// The next [`Record::Data`] or [`Record::Zeroes`], or `None` at a valid end of the backup.
+    fn next_change(&mut self) -> Result<Option<Record<'_>>, DiffError>;
+}
+
 pub struct Reader<R> {
     file: R,
     header: Header,
@@ -235,13 +248,14 @@ impl<R: Read> Reader<R> {
         }
         Ok(Self { file, header, trailer, body, checksum, reached: 0 })
     }
+}
 
-    pub fn header(&self) -> &Header {
+impl<R: Read> Changes for Reader<R> {
+    fn header(&self) -> &Header {
         &self.header
     }
 
-    /// The next [`Record::Data`] or [`Record::Zeroes`], or `None` at a valid end of the backup.
-    pub fn next_change(&mut self) -> Result<Option<Record<'_>>, DiffError> {
+    fn next_change(&mut self) -> Result<Option<Record<'_>>, DiffError> {
         self.checksum = read_record(&mut self.file, &mut self.body, self.checksum)?;
         match postcard::from_bytes(&self.body) {
             Ok(change @ (Record::Data { .. } | Record::Zeroes { .. }))

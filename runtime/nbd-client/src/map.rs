@@ -58,8 +58,13 @@ impl Mapper {
 
     /// The wanted ranges among the export's first `size` bytes, in order.
     pub fn ranges(&mut self, size: u64) -> Result<Vec<Range<u64>>, Error> {
-        let (mut ranges, mut at) = (Vec::<Range<u64>>::new(), 0);
-        while at < size {
+        self.some_ranges(&mut (0..size), usize::MAX)
+    }
+
+    /// The first wanted ranges of `rest`, which is shortened by what they cover. It stops asking once it has `enough`.
+    pub fn some_ranges(&mut self, rest: &mut Range<u64>, enough: usize) -> Result<Vec<Range<u64>>, Error> {
+        let (mut ranges, mut at, size) = (Vec::<Range<u64>>::new(), rest.start, rest.end);
+        while at < size && ranges.len() < enough {
             let extents =
                 self.ask(at, (size - at).min(MAX_QUERY_BYTES).try_into().expect("bounded above"))?;
             for mut extent in extents.chunks_exact(8) {
@@ -74,6 +79,7 @@ impl Mapper {
                 }
             }
         }
+        rest.start = at;
         Ok(ranges)
     }
 

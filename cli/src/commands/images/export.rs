@@ -5,23 +5,24 @@
 //! the checksum.
 
 use std::io::{self, BufWriter, Write};
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::thread;
 
-use paddock_admin_types::{Disk, Kind, Problem};
+use paddock_admin_types::{Disk, Kind, Problem, Snapshot};
+use paddock_backup::settings_of;
 use paddock_diff::{Check, Checksum, Diff, Full, Header, Record, Writer};
 use paddock_nbd_client::{self as nbd, Map};
 
 use super::files::{Output, file_error};
-use super::{Copier, check_still_open, checksum_of_ranges, copy, settings, snapshot_of};
+use super::{Copier, check_still_open, checksum_of_ranges, copy, snapshot_of};
 use crate::commands::snapshots::{SnapshotName, await_reconciliation};
 use crate::context::Outcome;
 
 /// Gathers small runs into one write.
 const BUFFER_BYTES: usize = 64 << 10;
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub(crate) struct ExportOptions {
     /// An earlier snapshot of the same disk
     #[arg(long, value_name = "SNAPSHOT")]
@@ -41,6 +42,16 @@ pub(crate) struct ExportOptions {
     /// Write a raw image to a pipe too, or a file whose name promises another format
     #[arg(long)]
     pub(super) raw: bool,
+}
+
+/// The two snapshots of a diff.
+pub(super) struct OpenDiff {
+    name: SnapshotName,
+    source: nbd::Client,
+    base: nbd::Client,
+    pub(super) from: Snapshot,
+    pub(super) to: Snapshot,
+    pub(super) header: Diff,
 }
 
 /// Each of these returns the bytes of data that it copied.
@@ -66,23 +77,65 @@ impl Copier<'_> {
                 (self.open(name)?, self.admin.disk(name)?, None)
             }
         };
-        let (size, mut checksum) = (source.export().size, Checksum::default());
-        let ranges = self.map(name, Map::Data, size)?;
-        check_still_open(&mut source)?;
+        let (mut checksum, failed) = (Checksum::default(), file_error(output.path));
         let bytes = if !output.is_pipe() {
-            write_sparse_image(&mut source, &ranges, &mut checksum, output)?
+            output.file.set_len(source.export().size).map_err(failed)?;
+            self.copy_data(name, &mut source, &mut checksum, |run| match *run {
+                Record::Data { offset, data } => output.file.write_all_at(data, offset).map_err(failed),
+                _ => Ok(()),
+            })?
         } else if options.raw {
-            write_dense_image(&mut source, &ranges, &mut checksum, output)?
+            self.write_dense_image(name, &mut source, &mut checksum, output)?
         } else {
             let snapshot = snapshot.as_ref().map(|it| it.name.clone());
-            let full =
-                Full { source: disk.name.clone(), snapshot, size, settings: Some(settings::of(&disk)) };
-            write_backup(Header::Full(full), &mut source, &ranges, &mut checksum, output)?
+            let pipe = BufWriter::with_capacity(BUFFER_BYTES, &output.file);
+            self.write_full(name, &mut source, (&disk, snapshot), &mut checksum, (pipe, output.path))?
         };
         if let Some(snapshot) = &snapshot {
             self.note_checksum(&disk.name, snapshot, checksum);
         }
         Ok(bytes)
+    }
+
+    pub(super) fn write_full(
+        &self,
+        name: &str,
+        source: &mut nbd::Client,
+        (disk, snapshot): (&Disk, Option<String>),
+        checksum: &mut Checksum,
+        (output, path): (impl Write, &Path),
+    ) -> Outcome<u64> {
+        let (size, settings, failed) = (source.export().size, Some(settings_of(disk)), file_error(path));
+        let header = Header::Full(Full { source: disk.name.clone(), snapshot, size, settings });
+        let mut backup = Writer::new(output, header).map_err(failed)?;
+        let bytes = self.copy_data(name, source, checksum, |run| match run {
+            Record::Zeroes { .. } => Ok(()),
+            _ => backup.push(run).map_err(failed),
+        })?;
+        backup.finish().map(|()| bytes).map_err(failed)
+    }
+
+    /// Writes the holes as zeroes.
+    fn write_dense_image(
+        &self,
+        name: &str,
+        source: &mut nbd::Client,
+        checksum: &mut Checksum,
+        output: &Output,
+    ) -> Outcome<u64> {
+        let (failed, mut pipe, mut end) =
+            (file_error(output.path), BufWriter::with_capacity(BUFFER_BYTES, &output.file), 0);
+        let mut write_at = |offset: u64, data: &[u8]| {
+            io::copy(&mut io::Read::take(io::repeat(0), offset - end), &mut pipe).map_err(failed)?;
+            end = offset + data.len() as u64;
+            pipe.write_all(data).map_err(failed)
+        };
+        let bytes = self.copy_data(name, source, checksum, |run| match *run {
+            Record::Data { offset, data } => write_at(offset, data),
+            _ => Ok(()),
+        })?;
+        write_at(source.export().size, &[])?;
+        pipe.flush().map(|()| bytes).map_err(failed)
     }
 
     fn export_diff(&self, name: &str, since: &str, output: &Output, options: &ExportOptions) -> Outcome<u64> {
@@ -95,47 +148,88 @@ impl Copier<'_> {
             .next(format!("paddock disk snapshot {name} SNAPSHOT, and export {name}@SNAPSHOT"))
         })?;
         let since = since.strip_prefix(&format!("{}@", parsed.disk)).unwrap_or(since);
+        let diff = self.open_diff(parsed.clone(), since, options)?;
+        let (derives, file) =
+            (diff.to.checksum.is_none(), BufWriter::with_capacity(BUFFER_BYTES, &output.file));
+        self.write_changes(diff, derives, (file, output.path)).map(|(bytes, _)| bytes)
+    }
+
+    pub(super) fn open_diff(
+        &self,
+        name: SnapshotName,
+        since: &str,
+        options: &ExportOptions,
+    ) -> Outcome<OpenDiff> {
         let mut base =
-            self.open_existing(&SnapshotName { disk: parsed.disk.clone(), snapshot: since.to_owned() })?;
-        let (mut source, disk) = self.open_snapshot(&parsed, options)?;
-        let ranges = self.map(name, Map::ChangedSince(since), source.export().size)?;
+            self.open_existing(&SnapshotName { disk: name.disk.clone(), snapshot: since.to_owned() })?;
+        let (mut source, disk) = self.open_snapshot(&name, options)?;
+        // The gateway refuses this if the one snapshot does not lie beneath the other.
+        self.map_some(&name.to_string(), Map::ChangedSince(since), &mut (0..0))?;
         check_still_open(&mut source).and_then(|()| check_still_open(&mut base))?;
         let (from, to) =
-            snapshot_of(&disk, since).zip(snapshot_of(&disk, &parsed.snapshot)).ok_or_else(|| {
+            snapshot_of(&disk, since).zip(snapshot_of(&disk, &name.snapshot)).ok_or_else(|| {
                 Problem::new(
                     Kind::Conflict,
                     "copy_lost_disk",
                     format!("{name} or {since} was removed during the export"),
                 )
             })?;
-
-        let checksum = self.checksum_of(&disk.name, from, &mut base)?;
-        let diff = Diff {
+        let header = Diff {
             source: disk.name.clone(),
             from: from.name.clone(),
-            to: parsed.snapshot,
+            to: to.name.clone(),
             size: to.size,
             check: Check::Whole,
-            checksum,
+            checksum: self.checksum_of(&disk.name, from, &mut base)?,
         };
-        let needs_old = to.checksum.is_none() && Checksum::survives_growth(from.size, to.size);
-        // It is not joined if the export fails, which would otherwise have to wait for it.
-        let old = needs_old
-            .then(|| ranges.clone())
-            .map(|ranges| thread::spawn(move || checksum_of_ranges(&mut base, &ranges)));
-        let mut new = Checksum::default();
-        let bytes = write_backup(Header::Diff(diff), &mut source, &ranges, &mut new, output)?;
-        // The diff is whole even if a block that it replaces can no longer be read.
-        if let Some(Ok(old)) = old.map(|old| old.join().expect("a panic ends the process")) {
-            self.note_checksum(&disk.name, to, checksum.replacing(old, new));
+        Ok(OpenDiff { name, source, base, from: from.clone(), to: to.clone(), header })
+    }
+
+    /// If it `derives` the later snapshot's checksum, it also records and returns that.
+    pub(super) fn write_changes(
+        &self,
+        OpenDiff { name, mut source, mut base, from, to, header }: OpenDiff,
+        derives: bool,
+        (output, path): (impl Write, &Path),
+    ) -> Outcome<(u64, Option<Checksum>)> {
+        // A connection is of no use after a failed read, and `base` must stay so. The diff is whole even if a block that it
+        // replaces can no longer be read.
+        let derives = derives && Checksum::survives_growth(from.size, to.size);
+        let reader = derives.then(|| self.open(&format!("{}@{}", name.disk, from.name))).transpose()?;
+        let (mut old, mut new) = (reader.map(|reader| (reader, header.checksum)), Checksum::default());
+        let (name, failed, mut rest, mut bytes) = (name.to_string(), file_error(path), 0..to.size, 0);
+        let bar = self.progress(format!("reading the changes of {name}"));
+        let mut backup = Writer::new(output, Header::Diff(header.clone())).map_err(failed)?;
+        while !rest.is_empty() {
+            let ranges = self.map_some(&name, Map::ChangedSince(&from.name), &mut rest)?;
+            check_still_open(&mut source).and_then(|()| check_still_open(&mut base))?;
+            // It is not joined if the export fails, which would otherwise have to wait for it.
+            let subtracting = old.map(|(mut reader, sum)| {
+                let ranges = ranges.clone();
+                thread::spawn(move || {
+                    let replaced = checksum_of_ranges(&mut reader, &ranges).ok()?;
+                    Some((reader, sum.replacing(replaced, Checksum::default())))
+                })
+            });
+            bytes += copy(&mut source, &ranges, &mut new, &bar, |run| backup.push(run).map_err(failed))?;
+            old = subtracting.and_then(|thread| thread.join().expect("a panic ends the process"));
         }
-        Ok(bytes)
+        backup.finish().map_err(failed)?;
+        let checksum = old.map(|(_, unchanged)| unchanged.replacing(Checksum::default(), new));
+        if let Some(checksum) = checksum {
+            self.note_checksum(&header.source, &to, checksum);
+        }
+        Ok((bytes, checksum))
     }
 
     /// Opens the snapshot, waits until it is reconciled, and looks its disk up. The open comes first, since a
     /// loss that is accepted during the wait cuts off only those who have the snapshot open. So call
     /// [`check_still_open`] before relying on the rest.
-    fn open_snapshot(&self, name: &SnapshotName, options: &ExportOptions) -> Outcome<(nbd::Client, Disk)> {
+    pub(super) fn open_snapshot(
+        &self,
+        name: &SnapshotName,
+        options: &ExportOptions,
+    ) -> Outcome<(nbd::Client, Disk)> {
         let (source, disk) = (self.open_existing(name)?, self.admin.disk(&name.disk)?);
         let snapshot = snapshot_of(&disk, &name.snapshot).ok_or_else(|| {
             Problem::new(Kind::NotFound, "no_such_snapshot", format!("there is no snapshot {name}"))
@@ -150,56 +244,4 @@ impl Copier<'_> {
     fn open_existing(&self, name: &SnapshotName) -> Outcome<nbd::Client> {
         self.open(&name.to_string()).map_err(|refusal| self.admin.disk(&name.disk).err().unwrap_or(refusal))
     }
-}
-
-fn write_backup(
-    header: Header,
-    source: &mut nbd::Client,
-    ranges: &[Range<u64>],
-    checksum: &mut Checksum,
-    output: &Output,
-) -> Outcome<u64> {
-    let (failed, is_full) = (file_error(output.path), matches!(header, Header::Full(_)));
-    let mut backup =
-        Writer::new(BufWriter::with_capacity(BUFFER_BYTES, &output.file), header).map_err(failed)?;
-    let bytes = copy(source, ranges, checksum, |run| match run {
-        Record::Zeroes { .. } if is_full => Ok(()),
-        _ => backup.push(run).map_err(failed),
-    })?;
-    backup.finish().map(|()| bytes).map_err(failed)
-}
-
-fn write_sparse_image(
-    source: &mut nbd::Client,
-    ranges: &[Range<u64>],
-    checksum: &mut Checksum,
-    Output { path, file, .. }: &Output,
-) -> Outcome<u64> {
-    file.set_len(source.export().size).map_err(file_error(path))?;
-    copy(source, ranges, checksum, |run| match *run {
-        Record::Data { offset, data } => file.write_all_at(data, offset).map_err(file_error(path)),
-        _ => Ok(()),
-    })
-}
-
-/// Writes the holes as zeroes.
-fn write_dense_image(
-    source: &mut nbd::Client,
-    ranges: &[Range<u64>],
-    checksum: &mut Checksum,
-    output: &Output,
-) -> Outcome<u64> {
-    let (failed, mut pipe, mut end) =
-        (file_error(output.path), BufWriter::with_capacity(BUFFER_BYTES, &output.file), 0);
-    let mut write_at = |offset: u64, data: &[u8]| {
-        io::copy(&mut io::Read::take(io::repeat(0), offset - end), &mut pipe).map_err(failed)?;
-        end = offset + data.len() as u64;
-        pipe.write_all(data).map_err(failed)
-    };
-    let bytes = copy(source, ranges, checksum, |run| match *run {
-        Record::Data { offset, data } => write_at(offset, data),
-        _ => Ok(()),
-    })?;
-    write_at(source.export().size, &[])?;
-    pipe.flush().map(|()| bytes).map_err(failed)
 }

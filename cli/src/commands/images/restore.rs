@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::{env, slice};
 
 use paddock_admin_types::{Disk, Kind, NewDiff, NewImport, Problem, Snapshot};
-use paddock_diff::{Check, Checksum, Diff, DiffError, Header, Reader, Record, Writer};
+use paddock_diff::{Changes, Check, Checksum, Diff, DiffError, Header, Reader, Record, Writer};
 use paddock_nbd_client::{self as nbd, BULK_REQUEST_BYTES, Map, Uri};
 use paddock_types::BLOCK_BYTES;
 
@@ -23,11 +23,12 @@ use super::{
     snapshot_of,
 };
 use crate::commands::snapshots::{SnapshotName, await_snapshot};
-use crate::context::{Outcome, progress_bar};
+use crate::context::{Outcome, Progress, progress_bar};
 
 /// What a backup has written to its disk.
 #[derive(Default)]
 struct Written {
+    /// Only a diff's, since a full backup may have too many to keep.
     ranges: Vec<Range<u64>>,
     checksum: Checksum,
     data_bytes: u64,
@@ -71,9 +72,9 @@ impl Copier<'_> {
             }
             None => self.import_image(input, stream, name, size),
             Some(Format::Full) => {
-                let backup = Reader::new(stream).map_err(bad_backup)?;
+                let mut backup = Reader::new(stream).map_err(bad_backup)?;
                 input.catch_signals()?;
-                self.import_backup(backup, name, size)
+                self.import_backup(&mut backup, name, size)
             }
             Some(format) => {
                 let uri = Uri::unix(&self.socket, self.in_this_cluster(name)).to_string();
@@ -139,9 +140,9 @@ impl Copier<'_> {
         })
     }
 
-    fn import_backup(
+    pub(super) fn import_backup(
         &self,
-        mut backup: Reader<impl Read>,
+        backup: &mut dyn Changes,
         name: &str,
         size: Option<u64>,
     ) -> Outcome<Imported> {
@@ -154,7 +155,7 @@ impl Copier<'_> {
         let imported =
             self.fill_new_disk(name, &restored.new_disk(backup.header().size()), |disk, listed| {
                 restored.before_writing(self.admin, listed)?;
-                let written = write_backup(disk, &mut backup)?;
+                let written = write_backup(disk, backup, &self.progress(format!("restoring {name}")))?;
                 restored.before_finishing(self.admin, listed)?;
                 match backup.header().snapshot() {
                     Some(snapshot) => {
@@ -285,7 +286,7 @@ impl Copier<'_> {
         let mut disk = self.open(name)?;
         check_still_open(&mut held)?;
         drop(held);
-        let written = write_backup(&mut disk, &mut backup)?;
+        let written = write_backup(&mut disk, &mut backup, &self.progress(format!("changing {name}")))?;
         let old = checksum_of_ranges(&mut base.export, &written.ranges);
         if diff.check == Check::Replaced && old.clone()? != diff.checksum {
             return Err(other_base(name, diff));
@@ -364,9 +365,10 @@ fn write_image(
 }
 
 /// Writes a backup's changes to the disk. It succeeds only if the backup is whole.
-fn write_backup(disk: &mut nbd::Client, backup: &mut Reader<impl Read>) -> Outcome<Written> {
-    let (bar, mut writer, mut written) =
-        (progress_bar(backup.header().size()), disk.bulk_writer(), Written::default());
+fn write_backup(disk: &mut nbd::Client, backup: &mut dyn Changes, bar: &Progress) -> Outcome<Written> {
+    let (mut writer, mut written) = (disk.bulk_writer(), Written::default());
+    let is_diff = matches!(backup.header(), Header::Diff(_));
+    bar.add_steps(backup.header().size());
     while let Some(change) = backup.next_change().map_err(bad_backup)? {
         interrupt::check()?;
         match change {
@@ -381,7 +383,8 @@ fn write_backup(disk: &mut nbd::Client, backup: &mut Reader<impl Read>) -> Outco
         bar.set_position(change.range().end);
         match written.ranges.last_mut() {
             Some(last) if last.end == change.range().start => last.end = change.range().end,
-            _ => written.ranges.push(change.range()),
+            _ if is_diff => written.ranges.push(change.range()),
+            _ => {}
         }
     }
     writer.finish().map_err(nbd_error)?;

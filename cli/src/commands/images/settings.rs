@@ -1,4 +1,4 @@
-//! Carries a disk's project, labels, limits and privacy into a full backup, and back to the restored disk.
+//! Gives a restored disk the project, labels, limits and privacy that its backup has.
 //!
 //! A backup is only a file, which anybody may have made. So each setting is restored by an ordinary command, which the
 //! cluster checks against the caller's credential.
@@ -14,16 +14,6 @@ pub(super) struct Restored {
     settings: Settings,
     /// The backup had no settings.
     is_default: bool,
-}
-
-pub(super) fn of(disk: &Disk) -> Settings {
-    let Limits { operations_per_second, bytes_per_second, burst_seconds } = disk.limits;
-    let privacy = match disk {
-        Disk { restricted: true, .. } => Privacy::Restricted,
-        Disk { private: true, .. } => Privacy::Private,
-        _ => Privacy::Open,
-    };
-    Settings { labels: disk.labels.clone(), privacy, operations_per_second, bytes_per_second, burst_seconds }
 }
 
 impl Copier<'_> {

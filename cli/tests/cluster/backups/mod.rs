@@ -1,5 +1,6 @@
 //! Full backups, diffs and raw images through pipes.
 
+mod points;
 mod s3;
 mod settings;
 

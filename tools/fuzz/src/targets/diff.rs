@@ -2,7 +2,7 @@
 //!
 //! One that the reader accepts must be whole, and must be one that can be restored to its end.
 
-use paddock_diff::{Full, Header, MAX_RECORD_BYTES, Reader, Record, Writer};
+use paddock_diff::{Changes, Full, Header, MAX_RECORD_BYTES, Reader, Record, Writer};
 use paddock_types::{BLOCK_BYTES, is_plain_name};
 
 use crate::Reached;

@@ -1,0 +1,108 @@
+//! The exports and imports of `paddock backup`.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use paddock_admin_client::Client;
+use paddock_admin_types::{Disk, Kind, Problem, Snapshot};
+use paddock_backup::{Cluster, Exported};
+use paddock_diff::{Changes, Checksum, DiffError, Header, Record};
+use paddock_membership::CopyId;
+
+use super::export::ExportOptions;
+use super::{Copier, snapshot_of};
+use crate::commands::labels::NewLabels;
+use crate::commands::snapshots::SnapshotName;
+use crate::context::{Outcome, Reporting};
+
+pub(crate) struct Disks {
+    pub(crate) admin: Client,
+    pub(crate) socket: PathBuf,
+}
+
+/// Keeps the store's own account of a failure, which an import would put down to a bad file.
+struct FromStore<'a> {
+    backup: &'a mut dyn Changes,
+    failure: Option<Problem>,
+}
+
+impl Disks {
+    fn copier(&self) -> Copier<'_> {
+        let (socket, id) = (self.socket.clone(), CopyId(rand::random()));
+        Copier {
+            admin: &self.admin,
+            socket,
+            id,
+            labels: NewLabels::default(),
+            reporting: Reporting::BarOrLog,
+        }
+    }
+}
+
+impl Cluster for Disks {
+    fn admin(&self) -> &Client {
+        &self.admin
+    }
+
+    fn export(
+        &self,
+        disk: &Disk,
+        snapshot: &Snapshot,
+        base: Option<(&Snapshot, Checksum)>,
+        output: &mut dyn Write,
+    ) -> Outcome<Exported> {
+        let (copier, options, output) =
+            (self.copier(), ExportOptions::default(), (output, Path::new("the store")));
+        let name = SnapshotName { disk: disk.exact_name(), snapshot: snapshot.name.clone() };
+        let replaced = |it: &Snapshot| {
+            Problem::new(
+                Kind::Conflict,
+                "other_base",
+                format!("{}@{} is no longer what it was", disk.name, it.name),
+            )
+        };
+        let open = || {
+            let (source, listed) = copier.open_snapshot(&name, &options)?;
+            let same = snapshot_of(&listed, &snapshot.name).filter(|it| it.id == snapshot.id).cloned();
+            Ok::<_, Problem>((source, same.ok_or_else(|| replaced(snapshot))?))
+        };
+        let Some((base, base_checksum)) = base else {
+            let ((mut source, listed), mut checksum) = (open()?, Checksum::default());
+            let header = (disk, Some(snapshot.name.clone()));
+            let data_bytes =
+                copier.write_full(&name.to_string(), &mut source, header, &mut checksum, output)?;
+            copier.note_checksum(&name.disk, &listed, checksum);
+            return Ok(Exported { checksum, data_bytes });
+        };
+        let diff = copier.open_diff(name.clone(), &base.name, &options)?;
+        if diff.to.id != snapshot.id {
+            return Err(replaced(snapshot));
+        }
+        if (diff.from.id, diff.header.checksum) != (base.id, base_checksum) {
+            return Err(replaced(base));
+        }
+        let (data_bytes, derived) = copier.write_changes(diff, true, output)?;
+        let read =
+            || open().and_then(|(mut source, listed)| copier.checksum_of(&disk.name, &listed, &mut source));
+        Ok(Exported { checksum: derived.map_or_else(read, Ok)?, data_bytes })
+    }
+
+    fn import(&self, name: &str, backup: &mut dyn Changes) -> Outcome<u64> {
+        let mut backup = FromStore { backup, failure: None };
+        let imported = self.copier().import_backup(&mut backup, name, None);
+        imported.map(|it| it.id).map_err(|problem| backup.failure.unwrap_or(problem))
+    }
+}
+
+impl Changes for FromStore<'_> {
+    fn header(&self) -> &Header {
+        self.backup.header()
+    }
+
+    fn next_change(&mut self) -> Result<Option<Record<'_>>, DiffError> {
+        self.backup.next_change().map_err(|error| {
+            self.failure = Some(paddock_backup::unreadable(error));
+            DiffError::Damaged
+        })
+    }
+}

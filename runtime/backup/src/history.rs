@@ -1,0 +1,170 @@
+//! One listing of a disk's points, and what follows from that alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+
+use crate::layout::{Mark, POINTS, Point, PointId, Source};
+use crate::{Backups, Result, damaged};
+
+#[derive(Clone, Debug)]
+pub(crate) struct History {
+    pub(crate) source: Source,
+    /// Those of pruned chains too.
+    all: BTreeMap<PointId, Point>,
+    /// Each with its object's name.
+    marks: Vec<(Mark, PointId, String)>,
+}
+
+/// What is known of a point without reading its data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    Stored,
+    /// It, or a point that it builds on, has lost its manifest or could not be read back.
+    Damaged,
+    /// Its manifest is damaged, or has another key.
+    Unreadable,
+}
+
+impl Backups<'_> {
+    pub(crate) fn history(&self, source: &Source) -> Result<History> {
+        Ok(self.histories_under(&source.points())?.pop().unwrap_or_else(|| History::new(source.clone())))
+    }
+
+    pub(crate) fn histories(&self) -> Result<Vec<History>> {
+        self.histories_under(POINTS)
+    }
+
+    fn histories_under(&self, folder: &str) -> Result<Vec<History>> {
+        let mut histories = BTreeMap::new();
+        self.store.list(folder, |object| {
+            if let Some((source, name)) = Source::of(object.location.as_ref()) {
+                histories.entry(source.clone()).or_insert_with(|| History::new(source)).add(name);
+            }
+        })?;
+        Ok(histories.into_values().collect())
+    }
+}
+
+impl History {
+    fn new(source: Source) -> Self {
+        Self { source, all: BTreeMap::new(), marks: Vec::new() }
+    }
+
+    /// An object that is neither a point nor a mark is left alone.
+    fn add(&mut self, name: &str) {
+        self.all.extend(Point::parse(name).map(|point| (point.id, point)));
+        self.marks.extend(
+            Mark::parse(name).map(|(mark, id)| (mark, id, format!("{}/{name}", self.source.points()))),
+        );
+    }
+
+    pub(crate) fn has(&self, mark: Mark, id: PointId) -> bool {
+        self.objects_of_marks(mark, id).next().is_some()
+    }
+
+    pub(crate) fn objects_of_marks(&self, mark: Mark, id: PointId) -> impl Iterator<Item = String> {
+        self.marks.iter().filter(move |it| (it.0, it.1) == (mark, id)).map(|it| it.2.clone())
+    }
+
+    pub(crate) fn pruned_chains(&self) -> BTreeSet<PointId> {
+        self.marks.iter().filter(|it| it.0 == Mark::Pruned).map(|it| it.1).collect()
+    }
+
+    /// Oldest first.
+    pub(crate) fn points(&self) -> impl DoubleEndedIterator<Item = &Point> {
+        self.all.values().filter(|point| !self.has(Mark::Pruned, point.chain))
+    }
+
+    /// Oldest first, and also if the chain is pruned.
+    pub(crate) fn points_of(&self, chain: PointId) -> impl DoubleEndedIterator<Item = &Point> {
+        self.all.values().filter(move |point| point.chain == chain)
+    }
+
+    /// The points that restore this one, from its full backup to itself.
+    pub(crate) fn lineage<'a>(&'a self, mut point: &'a Point) -> Result<Vec<&'a Point>> {
+        let mut lineage = vec![point];
+        while let Some(parent) = point.parent {
+            let missing = || damaged(format!("{}/{parent}.*", self.source.points()), "is missing");
+            point = self.all.get(&parent).ok_or_else(missing)?;
+            lineage.push(point);
+        }
+        lineage.reverse();
+        Ok(lineage)
+    }
+
+    /// Whether nothing in this listing speaks against restoring the point.
+    pub(crate) fn is_sound(&self, point: &Point) -> bool {
+        self.lineage(point).is_ok_and(|lineage| lineage.iter().all(|it| !self.has(Mark::Damaged, it.id)))
+    }
+
+    pub(crate) fn newest_sound(&self, policy: &str) -> Option<&Point> {
+        self.points().rfind(|point| point.policy == policy && self.is_sound(point))
+    }
+
+    /// Whether the point's chain can take a diff from it.
+    pub(crate) fn is_open(&self, point: &Point) -> bool {
+        self.all.contains_key(&point.id)
+            && self.is_sound(point)
+            && !self.has(Mark::Closed, point.chain)
+            && !self.has(Mark::Pruned, point.chain)
+    }
+
+    /// The points that make the chain needless: sound ones of this many snapshots, none of which is older than any of the
+    /// chain's own. They are all of later chains, so no two runners can each delete a chain for the sake of the other's.
+    pub(crate) fn successors(&self, chain: PointId, keep: usize) -> Option<Vec<&Point>> {
+        let newest = self.points_of(chain).next_back()?;
+        let mut successors = Vec::from_iter(self.points().rev().filter(|point| {
+            point.policy == newest.policy
+                && point.chain > chain
+                && point.id.snapshot >= newest.id.snapshot
+                && self.is_sound(point)
+        }));
+        successors.dedup_by_key(|point| point.id.snapshot);
+        successors.truncate(keep);
+        (successors.len() == keep).then_some(successors)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `3/1/2` is a point of snapshot 3, in the chain of snapshot 1, whose parent is of snapshot 2. Anything else is a mark.
+    fn history(objects: &str) -> History {
+        let mut history = History::new(Source { cluster: "c".into(), disk: 1 });
+        for object in objects.split(' ') {
+            history.add(&match Vec::from_iter(object.split('/'))[..] {
+                [id, chain, "full"] => format!("{id}-0.{chain}-0.full.0.nightly.name.alone"),
+                [id, chain, parent] => format!("{id}-0.{chain}-0.{parent}-0.0.nightly.name.alone"),
+                _ => format!("{object}-0.0"),
+            });
+        }
+        history
+    }
+
+    #[test]
+    fn a_chain_is_needless_only_once_later_chains_have_enough_sound_and_newer_points() {
+        for (objects, is_needless) in [
+            ("1/1/full 2/1/1 3/3/full 4/3/3", true),
+            ("1/1/full 2/1/1 3/3/full 4/4/full", true),
+            ("1/1/full 2/1/1 3/3/full", false),
+            ("1/1/full 2/1/1 3/3/full 4/3/3 damaged.3", false),
+            ("1/1/full 2/1/1 3/3/full 4/3/3 pruned.3", false),
+            ("1/1/full 2/1/1 4/3/3 5/3/4", false),
+            ("1/1/full 5/1/1 3/3/full 4/3/3", false),
+        ] {
+            let first = PointId { snapshot: 1, nonce: 0 };
+            assert_eq!(history(objects).successors(first, 2).is_some(), is_needless, "{objects}");
+        }
+    }
+
+    #[test]
+    fn two_points_of_one_snapshot_count_once_and_another_policy_s_not_at_all() {
+        let mut history = history("1/1/full 2/2/full");
+        history.add("2-1.2-1.full.0.nightly.name.alone");
+        history.add("3-0.3-0.full.0.weekly.name.alone");
+        assert!(history.successors(PointId { snapshot: 1, nonce: 0 }, 2).is_none());
+    }
+}

@@ -1,0 +1,156 @@
+//! Scheduled snapshots, and their compressed and encrypted copies in S3 or a folder.
+//!
+//! A *point* is one snapshot of one disk in the store: a full backup, or a diff from its parent. A *chain* is a full backup
+//! with the diffs that build on it. The *runner* keeps no state, so any number may run, and any may be killed. Four rules
+//! make that safe:
+//!
+//! - Every object has a name of its own, with a random part, so none is ever overwritten.
+//! - A point exists only through its manifest, which is written last.
+//! - Chains share nothing, and only whole chains are deleted.
+//! - A chain is deleted because newer ones have been read back, and never because something is missing.
+//!
+//! [`layout`] names the objects, [`send`] makes points, and [`prune`] deletes them.
+
+mod config;
+mod history;
+mod keys;
+mod layout;
+mod objects;
+mod prune;
+mod restore;
+mod runner;
+mod schedule;
+mod scripts;
+mod select;
+mod send;
+mod setup;
+mod status;
+mod store;
+mod verify;
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use paddock_admin_client::Client;
+use paddock_admin_types::{Disk, Kind, Problem, Snapshot};
+use paddock_diff::{Changes, Checksum};
+
+pub use self::config::{Bucket, Config, Policy, Shard};
+pub use self::history::Condition;
+pub use self::prune::Doomed;
+pub use self::restore::{Restored, unreadable};
+pub use self::select::{Listed, Selection};
+pub use self::send::settings_of;
+pub use self::setup::{NewKey, check_key, init};
+pub use self::status::{DiskStatus, PolicyStatus};
+pub use self::verify::Verified;
+
+type Result<T> = std::result::Result<T, Problem>;
+
+/// One store, with the keys to it.
+pub struct Backups<'a> {
+    config: Config,
+    keys: Arc<keys::Keys>,
+    store: store::Store,
+    watcher: &'a dyn Watcher,
+}
+
+/// The disks' side: the admin API, and a gateway for the data.
+pub trait Cluster: Sync {
+    fn admin(&self) -> &Client;
+
+    /// Writes the snapshot as a full backup, or as a diff from a base. That is refused as a conflict unless the base has
+    /// this checksum.
+    fn export(
+        &self,
+        disk: &Disk,
+        snapshot: &Snapshot,
+        base: Option<(&Snapshot, Checksum)>,
+        output: &mut dyn Write,
+    ) -> Result<Exported>;
+
+    /// Makes a disk from a full backup, and returns its id. No disk is left unless the backup turns out to be whole.
+    fn import(&self, name: &str, backup: &mut dyn Changes) -> Result<u64>;
+}
+
+pub struct Exported {
+    /// Of the snapshot's contents. A diff derives it from its base's.
+    pub checksum: Checksum,
+    pub data_bytes: u64,
+}
+
+/// Whoever follows the work: an operator, or a log.
+pub trait Watcher: Sync {
+    fn remark(&self, text: &str);
+
+    /// Shows a task of this many steps until the result is dropped. That is called with the steps that are done.
+    fn progress(&self, task: String, steps: u64) -> Box<dyn Fn(u64) + '_>;
+}
+
+impl<'a> Backups<'a> {
+    /// Reads a `backup.toml` and its keys. The store is not asked anything yet.
+    pub fn open(config: &Path, watcher: &'a dyn Watcher) -> Result<Self> {
+        let config = Config::load(config)?;
+        let keys = Arc::new(keys::Keys::load(&config.key)?);
+        Ok(Self { store: store::Store::open(&config)?, config, keys, watcher })
+    }
+}
+
+/// In seconds since 1970.
+fn now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+/// Stands for a text that the store must not show.
+fn digest(text: &str) -> String {
+    hex::encode(&ring::digest::digest(&ring::digest::SHA256, text.as_bytes()).as_ref()[..8])
+}
+
+const DAMAGED: &str = "backup_damaged";
+
+/// The store has answered, and what it has is wrong. A store that fails to answer is no such case.
+fn damaged(object: impl Display, how: impl Display) -> Problem {
+    Problem::new(Kind::Failed, DAMAGED, "the backup is damaged")
+        .because(format!("the object {object} {how}"))
+        .next("put that object back, or choose another point from paddock backup list")
+}
+
+fn file_error(path: &Path) -> impl Fn(io::Error) -> Problem {
+    move |error| Problem::new(Kind::Failed, "file", format!("{}: {error}", path.display()))
+}
+
+/// One problem for all that have failed. Each has been shown by itself, unless it is the only one.
+fn summarise(mut failures: Vec<Problem>, watcher: &dyn Watcher) -> Result<()> {
+    if failures.len() < 2 {
+        return failures.pop().map_or(Ok(()), Err);
+    }
+    for failure in &failures {
+        watcher.remark(&failure.to_string());
+    }
+    let first = failures.swap_remove(0);
+    Err(Problem {
+        message: format!("{}, and {} more failed as shown above", first.message, failures.len()),
+        ..first
+    })
+}
+
+/// Says what the problem has prevented.
+fn during(task: impl Display, problem: Problem) -> Problem {
+    Problem { message: format!("{task}: {}", problem.message), ..problem }
+}
+
+/// Calls `work` for each item, on this many threads, and returns the results in order.
+fn in_parallel<T: Sync, R: Send>(items: &[T], threads: usize, work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    let queue = std::sync::Mutex::new(items.iter().enumerate());
+    let take = || queue.lock().expect("a panic ends the process").next();
+    let drain = || Vec::from_iter(std::iter::from_fn(take).map(|(index, item)| (index, work(item))));
+    let mut results = std::thread::scope(|scope| {
+        let workers = Vec::from_iter((0..threads.min(items.len())).map(|_| scope.spawn(drain)));
+        Vec::from_iter(workers.into_iter().flat_map(|it| it.join().expect("a panic ends the process")))
+    });
+    results.sort_by_key(|&(index, _)| index);
+    results.into_iter().map(|(_, result)| result).collect()
+}

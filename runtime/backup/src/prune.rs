@@ -1,0 +1,151 @@
+//! Everything that deletes: retention of chains and of snapshots, and `paddock backup forget`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_admin_types::{Disk, Kind, Snapshot};
+use serde::Serialize;
+
+use crate::history::History;
+use crate::layout::{DATA, Mark, PointId, SIGNS, Source};
+use crate::{Backups, Cluster, Result, Selection};
+
+/// No upload that may still get its manifest is silent for this many seconds.
+const LEFTOVER_AGE: i64 = 7 * 86_400;
+
+/// What `forget` is about to delete.
+#[derive(Default, Serialize)]
+pub struct Doomed {
+    pub points: usize,
+    /// Those that never got a manifest.
+    pub uploads: usize,
+    #[serde(skip)]
+    chains: Vec<(Source, PointId)>,
+    #[serde(skip)]
+    folders: Vec<String>,
+}
+
+impl Backups<'_> {
+    /// Deletes the disk's chains that the policy no longer needs.
+    pub(crate) fn prune_chains(&self, history: &History, policy: &str, keep: usize) -> Result<()> {
+        let source = &history.source;
+        for chain in history.pruned_chains() {
+            self.sweep(source, chain)?;
+        }
+        let chains =
+            BTreeSet::from_iter(history.points().filter(|it| it.policy == policy).map(|it| it.chain));
+        let mut read_back = BTreeSet::new();
+        for chain in chains.into_iter().filter(|&chain| history.successors(chain, keep).is_some()) {
+            // A chain that this key does not open is not this runner's to judge.
+            if history.points_of(chain).any(|point| self.manifest(source, point).is_err()) {
+                continue;
+            }
+            if !history.has(Mark::Closed, chain) {
+                self.mark(source, Mark::Closed, chain)?;
+            }
+            let history = self.history(source)?;
+            let Some(successors) = history.successors(chain, keep) else { continue };
+            for successor in successors {
+                for point in history.lineage(successor)? {
+                    if read_back.insert(point.id) && !self.read_back(source, point)? {
+                        return Ok(());
+                    }
+                }
+            }
+            self.delete_chain(source, chain)?;
+        }
+        Ok(())
+    }
+
+    fn delete_chain(&self, source: &Source, chain: PointId) -> Result<()> {
+        self.mark(source, Mark::Pruned, chain)?;
+        self.sweep(source, chain)
+    }
+
+    /// The mark that hides the chain goes last, so that no point is ever listed without its data.
+    fn sweep(&self, source: &Source, chain: PointId) -> Result<()> {
+        self.store.delete_folder(&source.data_of_chain(chain))?;
+        let history = self.history(source)?;
+        let mut objects = Vec::from_iter(history.objects_of_marks(Mark::Closed, chain));
+        for point in history.points_of(chain) {
+            objects.push(source.manifest_of(point));
+            objects.extend(history.objects_of_marks(Mark::Damaged, point.id));
+        }
+        self.store.delete(objects)?;
+        self.store.delete(history.objects_of_marks(Mark::Pruned, chain).collect())
+    }
+
+    /// The chains of one disk, or those whose points are all older than `before`.
+    pub fn chains_to_forget(&self, selection: &Selection, before: Option<u64>) -> Result<Doomed> {
+        let (history, mut doomed) = (self.one_disk(selection, None)?, Doomed::default());
+        for chain in BTreeSet::from_iter(history.points().map(|point| point.chain)) {
+            if history.points_of(chain).all(|point| before.is_none_or(|before| point.time < before)) {
+                doomed.points += history.points_of(chain).count();
+                doomed.chains.push((history.source.clone(), chain));
+            }
+        }
+        Ok(doomed)
+    }
+
+    /// The uploads of runners that were killed, and what is left of chains whose deletion was. Only the lack of a manifest
+    /// shows the first kind, so only an operator deletes those.
+    pub fn leftovers(&self) -> Result<Doomed> {
+        self.check_store()?;
+        // The ages are by the store's clock.
+        let probe = format!("{SIGNS}-time/{:016x}", rand::random::<u64>());
+        self.store.put(&probe, Vec::new())?;
+        let now = self.store.describe(&probe)?.last_modified.timestamp();
+        self.store.delete(vec![probe])?;
+
+        let mut uploads = BTreeMap::<(Source, PointId, PointId), i64>::new();
+        self.store.list(DATA, |object| {
+            if let Some((source, rest)) = Source::of(object.location.as_ref())
+                && let [chain, point, _] = Vec::from_iter(rest.split('/'))[..]
+                && let (Ok(chain), Ok(point)) = (chain.parse(), point.parse())
+            {
+                let written = uploads.entry((source, chain, point)).or_default();
+                *written = object.last_modified.timestamp().max(*written);
+            }
+        })?;
+        let mut doomed = Doomed::default();
+        for history in self.histories()? {
+            for point in history.points() {
+                // A point that has lost its manifest can still be restored by hand.
+                for needed in [point.id, point.chain].into_iter().chain(point.parent) {
+                    uploads.remove(&(history.source.clone(), point.chain, needed));
+                }
+            }
+            doomed
+                .chains
+                .extend(history.pruned_chains().into_iter().map(|chain| (history.source.clone(), chain)));
+        }
+        let old = uploads.into_iter().filter(|&(_, written)| now - written > LEFTOVER_AGE);
+        doomed.folders = old.map(|((source, chain, point), _)| source.data_of(chain, point)).collect();
+        doomed.uploads = doomed.folders.len();
+        Ok(doomed)
+    }
+
+    pub fn forget(&self, Doomed { chains, folders, .. }: &Doomed) -> Result<()> {
+        let progress = self.watcher.progress("deleting".to_owned(), (chains.len() + folders.len()) as u64);
+        let chains = chains.iter().map(|(source, chain)| self.delete_chain(source, *chain));
+        for (outcome, done) in chains.chain(folders.iter().map(|it| self.store.delete_folder(it))).zip(1..) {
+            outcome?;
+            progress(done);
+        }
+        Ok(())
+    }
+}
+
+/// One that is being read stays until the next time, and another runner may have removed one already.
+pub(crate) fn remove_snapshots<'a>(
+    cluster: &dyn Cluster,
+    disk: &Disk,
+    snapshots: impl IntoIterator<Item = &'a Snapshot>,
+) -> Result<()> {
+    for snapshot in snapshots {
+        match cluster.admin().remove_snapshot(&disk.exact_name(), &snapshot.name) {
+            Err(problem) if !matches!(problem.kind, Kind::Conflict | Kind::NotFound) => return Err(problem),
+            _ => {}
+        }
+    }
+    Ok(())
+}

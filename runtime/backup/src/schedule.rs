@@ -1,0 +1,154 @@
+//! Which disks a policy covers, and the snapshots that it takes of them. None of this needs the store.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant, SystemTime};
+
+use paddock_admin_types::{Disk, DiskFilter, Kind, Problem, Snapshot, SnapshotBatch};
+
+use crate::config::Policy;
+use crate::layout::Group;
+use crate::{Backups, Cluster, Result, during};
+
+/// The disks of one request are sealed, and then compared by the nodes, all at once. Guests notice that of many more.
+const DISKS_PER_REQUEST: usize = 16;
+
+/// Disks that are taken at one moment, or one disk that is in no group.
+pub(crate) struct Unit {
+    pub(crate) group: Option<String>,
+    pub(crate) disks: Vec<Disk>,
+}
+
+/// The name of the snapshot that a policy takes for a time, as in `auto.nightly.20270314T020000Z`.
+pub(crate) fn snapshot_name(policy: &str, time: u64) -> String {
+    let date = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(time));
+    format!("auto.{policy}.{}", date.to_string().replace(['-', ':'], ""))
+}
+
+/// Oldest first. A name that only begins like the policy's is somebody else's.
+pub(crate) fn snapshots_of<'a>(disk: &'a Disk, policy: &str) -> Vec<&'a Snapshot> {
+    let pattern = snapshot_name(policy, 0);
+    let (prefix, date) = pattern.split_at(pattern.len() - "19700101T000000Z".len());
+    let is_own = |name: &str| {
+        let rest = name.strip_prefix(prefix).unwrap_or_default();
+        let rest =
+            if policy == crate::config::MANUAL { rest.split('.').next().unwrap_or_default() } else { rest };
+        rest.len() == date.len() && SnapshotBatch::differ_only_in_numbers(rest, date)
+    };
+    disk.snapshots.iter().filter(|snapshot| is_own(&snapshot.name)).collect()
+}
+
+impl Unit {
+    /// Stays the same from one listing to the next.
+    pub(crate) fn key(&self) -> String {
+        self.group
+            .as_ref()
+            .map_or_else(|| format!("disk {}", self.disks[0].id), |name| format!("group {name}"))
+    }
+
+    /// The group, if this snapshot is of the group's moment. A disk that has joined it since was taken later, by itself.
+    pub(crate) fn group_of(&self, snapshot: &Snapshot) -> Option<Group> {
+        let taken =
+            |disk: &Disk| disk.snapshots.iter().find(|it| it.name == snapshot.name).map(|it| it.created);
+        let first = self.disks.iter().filter_map(taken).min().filter(|&first| first == snapshot.created)?;
+        let members = self.disks.iter().filter(|disk| taken(disk) == Some(first));
+        Some(Group {
+            name: self.group.clone()?,
+            members: members.map(|it| (it.id, it.name.clone())).collect(),
+        })
+    }
+}
+
+impl Backups<'_> {
+    /// A disk that is being restored is left out until it is whole.
+    pub(crate) fn units(&self, cluster: &dyn Cluster, policy: &Policy) -> Result<Vec<Unit>> {
+        let filter = DiskFilter { label: Some(policy.label.clone()), ..DiskFilter::default() };
+        let (mut units, mut groups) = (Vec::new(), BTreeMap::<String, Vec<Disk>>::new());
+        for disk in cluster.admin().find_disks(&filter)?.into_iter().filter(|it| it.unfinished.is_none()) {
+            let value = policy.group_by.as_ref().and_then(|key| disk.labels.get(key));
+            // Projects choose their own labels, so two may each have a VM of one name.
+            match (
+                value,
+                disk.labels.get("project").filter(|_| policy.group_by.as_deref() != Some("project")),
+            ) {
+                (Some(value), Some(project)) => {
+                    groups.entry(format!("{project}/{value}")).or_default().push(disk)
+                }
+                (Some(value), None) => groups.entry(value.clone()).or_default().push(disk),
+                (None, _) => units.push(Unit { group: None, disks: vec![disk] }),
+            }
+        }
+        units.extend(groups.into_iter().map(|(name, disks)| Unit { group: Some(name), disks }));
+        units.retain(|unit| self.config.shard.includes(&unit.key()));
+        Ok(units)
+    }
+
+    /// Takes the snapshots that are due, and returns the disks as they are then. A time that was missed is not made up.
+    pub(crate) fn take_due(
+        &self,
+        cluster: &dyn Cluster,
+        (name, policy): (&str, &Policy),
+        patience: Duration,
+        failures: &mut Vec<Problem>,
+    ) -> Result<Vec<Unit>> {
+        let (units, due) = (self.units(cluster, policy)?, policy.last_due(crate::now()));
+        let snapshot = snapshot_name(name, due);
+        // Another runner, whose clock is ahead, may have taken the next one and removed this one.
+        let is_served = |it: &&Snapshot| {
+            it.name == snapshot
+                || (it.name > snapshot && it.created < due + 2 * policy.every && it.created >= due)
+        };
+        let lacking = |unit: &Unit| {
+            let disks = unit.disks.iter().filter(|disk| !snapshots_of(disk, name).iter().any(is_served));
+            Some(Vec::from_iter(disks.map(Disk::exact_name))).filter(|disks| !disks.is_empty())
+        };
+        let groups = Vec::from_iter(units.iter().filter_map(lacking));
+        if groups.is_empty() {
+            return Ok(units);
+        }
+        failures.extend(self.take(cluster, &snapshot, groups, patience)?);
+        self.units(cluster, policy)
+    }
+
+    /// Returns why groups were left without the snapshot. It waits for slow ones only once all have been asked for.
+    pub(crate) fn take(
+        &self,
+        cluster: &dyn Cluster,
+        name: &str,
+        groups: Vec<Vec<String>>,
+        patience: Duration,
+    ) -> Result<Vec<Problem>> {
+        let show = self.watcher.progress(format!("taking {name}"), groups.iter().flatten().count() as u64);
+        let ask = |groups, go_on: &dyn Fn() -> bool| {
+            let batch = SnapshotBatch { name: name.to_owned(), groups, keep: None, prefix: None };
+            cluster.admin().snapshot_disks(&batch, |_| go_on())
+        };
+        let (mut pending, mut refused, mut done, mut groups) =
+            (Vec::new(), Vec::new(), 0, groups.into_iter().peekable());
+        while let Some(first) = groups.next() {
+            let (mut disks, mut part) = (first.len(), vec![first]);
+            while let Some(group) = groups.next_if(|it| disks + it.len() <= DISKS_PER_REQUEST) {
+                disks += group.len();
+                part.push(group);
+            }
+            match ask(part.clone(), &|| false) {
+                Ok(progress) => {
+                    pending.extend(progress.pending);
+                    refused.extend(progress.refused.into_iter().map(|it| (it.disks, it.problem)));
+                }
+                Err(problem) if problem.kind == Kind::Unreachable => return Err(problem),
+                Err(problem) => refused.push((part.concat(), problem)),
+            }
+            done += disks as u64;
+            show(done);
+        }
+        let began = Instant::now();
+        let last = ask(pending, &|| began.elapsed() < patience)?;
+        refused.extend(last.refused.into_iter().map(|it| (it.disks, it.problem)));
+        let slow = Problem::new(Kind::TimedOut, "timed_out", "it is still pending").next("paddock status");
+        refused.extend(last.pending.into_iter().map(|disks| (disks, slow.clone())));
+        let explain = |(disks, problem): (Vec<String>, _)| {
+            during(format!("cannot take {name} of {}", disks.join(", ")), problem)
+        };
+        Ok(refused.into_iter().map(explain).collect())
+    }
+}

@@ -1,0 +1,215 @@
+//! Makes one point: a diff if the policy's newest point can carry one, and otherwise a full backup.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::{Duration, SystemTime};
+
+use paddock_admin_types::{Disk, Kind, Limits, Problem, Snapshot};
+use paddock_diff::{Privacy, Settings};
+
+use crate::config::MANUAL;
+use crate::history::History;
+use crate::layout::{Group, Manifest, Mark, Point, PointId, Source, VERSION};
+use crate::objects::{DIFF_OBJECT_BYTES, FULL_OBJECT_BYTES, Upload};
+use crate::{Backups, Cluster, Result, damaged, digest};
+
+/// A restore reads all the points of a chain at once.
+const MAX_CHAIN_POINTS: usize = 31;
+/// An upload that has been silent for long may be [deleted as a leftover](Backups::leftovers), so it gets no manifest.
+const MAX_PAUSE: Duration = Duration::from_secs(86_400);
+
+/// One snapshot that is to be stored.
+pub(crate) struct Order<'a> {
+    pub(crate) policy: &'a str,
+    /// How many points the policy keeps. No chain is longer, or the store would hold far more.
+    pub(crate) keep: usize,
+    pub(crate) disk: &'a Disk,
+    pub(crate) snapshot: &'a Snapshot,
+    pub(crate) group: Option<&'a Group>,
+}
+
+/// A point that a diff can be made from.
+struct Base<'a> {
+    point: &'a Point,
+    manifest: Manifest,
+    snapshot: &'a Snapshot,
+    /// The chain is long enough, so the diff is only made to check it.
+    ends_chain: bool,
+}
+
+pub(crate) fn source_of(cluster: &dyn Cluster, disk: &Disk) -> Source {
+    Source { cluster: cluster.admin().cluster().to_string(), disk: disk.id }
+}
+
+pub fn settings_of(disk: &Disk) -> Settings {
+    let Limits { operations_per_second, bytes_per_second, burst_seconds } = disk.limits;
+    let privacy = match disk {
+        Disk { restricted: true, .. } => Privacy::Restricted,
+        Disk { private: true, .. } => Privacy::Private,
+        _ => Privacy::Open,
+    };
+    Settings { labels: disk.labels.clone(), privacy, operations_per_second, bytes_per_second, burst_seconds }
+}
+
+impl Backups<'_> {
+    pub(crate) fn send(
+        &self,
+        cluster: &dyn Cluster,
+        history: &History,
+        order: &Order,
+    ) -> Result<(Point, Manifest)> {
+        let Order { disk, snapshot, .. } = *order;
+        let base = self.find_base(history, order)?;
+        if let Some(base) = base.as_ref().filter(|base| !base.ends_chain) {
+            match self.send_point(cluster, &history.source, order, Some(base)) {
+                // The disk may have been rolled back past the base, or another runner has removed that.
+                Err(problem) if matches!(problem.kind, Kind::Conflict | Kind::NotFound) => {
+                    self.watcher.remark(&format!("{} needs a full backup: {}", disk.name, problem.message));
+                }
+                outcome => return outcome,
+            }
+        }
+        // A diff's checksum is derived from the changes, so only a full backup's can show that a change was missed.
+        let derived = base.filter(|base| base.ends_chain).and_then(|base| {
+            let diff = cluster.export(
+                disk,
+                snapshot,
+                Some((base.snapshot, base.manifest.checksum)),
+                &mut io::sink(),
+            );
+            Some((base.point.chain, diff.ok()?.checksum))
+        });
+        let (point, manifest) = self.send_point(cluster, &history.source, order, None)?;
+        if let Some((chain, _)) = derived.filter(|&(_, checksum)| checksum != manifest.checksum) {
+            self.mark(&history.source, Mark::Damaged, chain)?;
+            return Err(Problem::new(Kind::Failed, "chain_differs", "its last chain has missed a change")
+                .because(format!("the chain {chain} does not add up to the new full backup, which is whole"))
+                .next("do not rely on that chain's diffs, and report this as a bug"));
+        }
+        Ok((point, manifest))
+    }
+
+    /// A snapshot is known by its id and its checksum. Its name may have been used again, and an accepted loss changes it.
+    fn find_base<'a>(&self, history: &'a History, order: &Order<'a>) -> Result<Option<Base<'a>>> {
+        let Some(point) = history.points().rfind(|it| it.policy == order.policy) else { return Ok(None) };
+        let snapshot =
+            order.disk.snapshots.iter().find(|it| it.id == point.id.snapshot && it.id < order.snapshot.id);
+        let Some(snapshot) = snapshot.filter(|it| history.is_open(point) && it.size <= order.snapshot.size)
+        else {
+            return Ok(None);
+        };
+        let mut manifests = match self.check_present(&history.source, &history.lineage(point)?) {
+            Err(problem) if problem.code != "store" => {
+                self.watcher.remark(&format!("{} needs a full backup: {problem}", order.disk.name));
+                return Ok(None);
+            }
+            manifests => manifests?,
+        };
+        let mut most_points = order.keep.min(MAX_CHAIN_POINTS);
+        // Disks that began on one night would otherwise have all their full backups on one night too.
+        if order.policy != MANUAL && history.points().all(|it| it.chain == point.chain) {
+            most_points -=
+                usize::try_from(order.disk.id % most_points.div_ceil(2) as u64).expect("it is a remainder");
+        }
+        let diff_bytes = manifests[1..].iter().fold(0, |sum: u64, it| sum.saturating_add(it.data_bytes));
+        let ends_chain = manifests.len() >= most_points || diff_bytes > manifests[0].data_bytes;
+        let manifest = manifests.pop().expect("a lineage has its own point");
+        let ends_chain = ends_chain || manifest.key != self.keys.fingerprint();
+        Ok(Some(Base { point, manifest, snapshot, ends_chain }))
+    }
+
+    /// Reads a lineage's manifests, and fails unless their objects are all there, at the right length. It marks a point that
+    /// has lost some.
+    fn check_present(&self, source: &Source, lineage: &[&Point]) -> Result<Vec<Manifest>> {
+        let mut found = BTreeMap::<String, (u64, u64)>::new();
+        self.store.list(&source.data_of_chain(lineage[0].chain), |object| {
+            let folder = object.location.as_ref().rsplit_once('/').map_or("", |(folder, _)| folder);
+            let (objects, bytes) = found.entry(folder.to_owned()).or_default();
+            (*objects, *bytes) = (*objects + 1, *bytes + object.size);
+        })?;
+        let check = |point: &&Point| {
+            let (manifest, folder) = (self.manifest(source, point)?, source.data_of(point.chain, point.id));
+            if found.get(&folder) != Some(&(manifest.objects, manifest.stored_bytes)) {
+                self.mark(source, Mark::Damaged, point.id)?;
+                return Err(damaged(format!("{folder}/*"), "is missing, or has another length"));
+            }
+            Ok(manifest)
+        };
+        lineage.iter().map(check).collect()
+    }
+
+    fn send_point(
+        &self,
+        cluster: &dyn Cluster,
+        source: &Source,
+        &Order { policy, disk, snapshot, group, .. }: &Order,
+        base: Option<&Base>,
+    ) -> Result<(Point, Manifest)> {
+        let id = PointId { snapshot: snapshot.id, nonce: rand::random() };
+        let point = Point {
+            id,
+            chain: base.map_or(id, |base| base.point.chain),
+            parent: base.map(|base| base.point.id),
+            time: snapshot.created,
+            policy: policy.to_owned(),
+            name_digest: digest(&disk.name),
+            group_digest: group.map(|group| digest(&group.name)),
+        };
+        let object_bytes = if base.is_some() { DIFF_OBJECT_BYTES } else { FULL_OBJECT_BYTES };
+        let folder = source.data_of(point.chain, id);
+        let mut upload = Upload::new(self, folder.clone(), object_bytes);
+        let exported =
+            cluster.export(disk, snapshot, base.map(|it| (it.snapshot, it.manifest.checksum)), &mut upload);
+        let last_write = SystemTime::now();
+        let stored = upload.failure.take().map_or(exported, Err).and_then(|exported| {
+            let (objects, stored_bytes) = upload.finish()?;
+            self.check_upload(&folder, (objects, stored_bytes), last_write)?;
+            Ok(Manifest {
+                version: VERSION,
+                disk: disk.name.clone(),
+                snapshot: snapshot.name.clone(),
+                size: snapshot.size,
+                checksum: exported.checksum,
+                settings: settings_of(disk),
+                group: group.cloned(),
+                key: self.keys.fingerprint(),
+                data_bytes: exported.data_bytes,
+                objects,
+                object_bytes,
+                stored_bytes,
+            })
+        });
+        let manifest = stored.inspect_err(|_| upload.abandon())?;
+        // If this fails, the manifest may be there all the same. So the data stays.
+        self.put_sealed(
+            &source.manifest_of(&point),
+            &serde_json::to_vec(&manifest).expect("it is plain data"),
+        )?;
+        // Whoever prunes a chain closes it first, and then looks for new points. So one of the two sees the other.
+        if let Some(base) = base
+            && !self.history(source)?.is_open(base.point)
+        {
+            self.store.delete(vec![source.manifest_of(&point)])?;
+            self.store.delete_folder(&folder)?;
+            return Err(Problem::new(
+                Kind::Conflict,
+                "chain_closed",
+                "its chain was closed during the upload",
+            ));
+        }
+        Ok((point, manifest))
+    }
+
+    fn check_upload(&self, folder: &str, sent: (u64, u64), last_write: SystemTime) -> Result<()> {
+        let mut found = (0, 0);
+        self.store.list(folder, |object| found = (found.0 + 1, found.1 + object.size))?;
+        if found != sent || last_write.elapsed().is_ok_and(|pause| pause > MAX_PAUSE) {
+            let cause =
+                format!("{folder} has {} of {} objects, or the runner was paused for a day", found.0, sent.0);
+            return Err(
+                Problem::new(Kind::Conflict, "upload_lost", "the upload cannot be relied on").because(cause)
+            );
+        }
+        Ok(())
+    }
+}
