@@ -15,6 +15,8 @@ use paddock_admin_client::Client;
 use paddock_admin_types::{Kind, Problem};
 use serde::Serialize;
 
+pub(crate) use crate::output::{print, print_json};
+
 const BAR: &str = "[{bar:30}] {percent}%{left}  {wide_msg}";
 
 pub(crate) type Outcome<T = ()> = Result<T, Problem>;
@@ -86,15 +88,6 @@ impl Confirmation {
         let answer = io::stdin().lines().next().and_then(Result::ok).unwrap_or_default();
         if answer.trim() == word { Ok(()) } else { Err(refused) }
     }
-}
-
-pub(crate) fn print_json(value: &impl Serialize) {
-    print(serde_json::to_string_pretty(value).expect("results are plain data"));
-}
-
-pub(crate) fn print(text: impl Display) {
-    // A reader such as `head` may leave early, and that is no failure.
-    let _ = writeln!(io::stdout(), "{}", text.to_string().trim_end());
 }
 
 /// Draws only on a terminal, and clears itself when dropped.

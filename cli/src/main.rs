@@ -2,15 +2,12 @@
 
 #![warn(clippy::print_stderr, reason = "it panics if nobody reads; use `remark!`")]
 
-/// Writes a line to stderr. A command goes on although that is a closed pipe, a full file or a terminal that has gone.
-macro_rules! remark {
-    ($($text:tt)*) => {{
-        _ = std::io::Write::write_all(&mut std::io::stderr(), (format!($($text)*) + "\n").as_bytes());
-    }};
-}
+#[macro_use]
+mod output;
 
 mod commands;
 mod context;
+mod conversion_choices;
 mod examples;
 mod format;
 mod paths;
@@ -64,12 +61,7 @@ fn main() -> ExitCode {
         }
         Err(help_or_misuse) => help_or_misuse.exit(),
     };
-    let Err(problem) = outcome else { return ExitCode::SUCCESS };
-    remark!("{} {problem}", console::style("error:").for_stderr().red().bold());
-    if json {
-        context::print_json(&serde_json::json!({ "error": problem }));
-    }
-    ExitCode::from(exit_code(problem.kind))
+    output::finish(outcome, json)
 }
 
 /// What the help, the man pages and the completions are made from.
@@ -88,16 +80,4 @@ fn usage_problem(misuse: &clap::Error) -> Problem {
     let text = misuse.to_string();
     let message = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
     Problem::new(Kind::Invalid, "usage", message).next("add --help")
-}
-
-fn exit_code(kind: Kind) -> u8 {
-    match kind {
-        Kind::Failed => 1,
-        Kind::Invalid => 2,
-        Kind::Unsafe => 3,
-        Kind::Unreachable => 4,
-        Kind::NotFound => 5,
-        Kind::Conflict => 6,
-        Kind::TimedOut => 7,
-    }
 }

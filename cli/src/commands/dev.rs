@@ -70,7 +70,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         folder: Folder,
         #[command(flatten)]
-        choices: super::upgrade::Choices,
+        choices: crate::conversion_choices::Choices,
     },
 }
 
@@ -174,13 +174,7 @@ impl Command {
                 Ok(())
             }
             Self::Upgrade { folder, choices } => {
-                let cluster = Cluster::open(folder.dir)?;
-                let nodes = cluster.manifest()?.nodes;
-                let processes = nodes.iter().map(|node| &node.process);
-                let files =
-                    processes.filter_map(|it| Some((it.name.as_str(), Path::new(it.command.last()?))));
-                choices.whole_cluster(context, &Vec::from_iter(files), &cluster.dir().join("summaries"))?;
-                Ok(cluster.modernize()?)
+                super::upgrade::whole_cluster(context, &Cluster::open(folder.dir)?, &choices)
             }
             Self::Down(folder) => {
                 let cluster = Cluster::open(folder.dir)?;

@@ -71,6 +71,6 @@ fn run(task: &Task) -> Result<(), Box<dyn Error>> {
 
 fn deb(shell: &Shell) -> xshell::Result<()> {
     let target = shell.var("CARGO_TARGET_DIR").unwrap_or_else(|_| "target".into());
-    cmd!(shell, "cargo build --release --locked --bin paddock").run()?;
+    cmd!(shell, "cargo build --release --locked --bins").run()?;
     cmd!(shell, "packaging/build-deb {target}/release/paddock {target}/debian").run()
 }

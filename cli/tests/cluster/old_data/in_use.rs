@@ -90,6 +90,20 @@ fn a_client_that_the_old_gateway_could_not_see_does_not_pass_for_a_new_one() {
 }
 
 #[test]
+fn without_the_converter_format_1_is_refused_with_the_reason_and_a_later_format_needs_none() {
+    let [old, later] = ["varied", "format-2"].map(unpack);
+    let alone = old.path().join("paddock");
+    let alone = alone.display();
+    shell(old.path(), &format!("cp $PADDOCK {alone}"));
+
+    for command in ["upgrade n1/node.toml", "dev upgrade --dir ."] {
+        let refusal = shell(old.path(), &format!("! {alone} {command} 2>&1"));
+        assert!(refusal.contains("put `paddock-upgrade` of this release beside `paddock`"), "{refusal}");
+    }
+    assert!(shell(later.path(), &format!("{alone} dev upgrade --dir .")).contains("nothing is left"));
+}
+
+#[test]
 fn one_node_is_upgraded_from_format_1_before_the_others_have_stopped_for_theirs() {
     let scratch = unpack("varied");
     let output = shell(scratch.path(), "$PADDOCK upgrade n1/node.toml 2>&1");
