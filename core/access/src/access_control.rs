@@ -5,11 +5,14 @@ use std::ops::Deref;
 use imbl::{OrdMap, OrdSet};
 use paddock_catalogue::{Catalogue, Limits};
 use paddock_types::{DiskId, GatewayId, Position};
+use serde::{Deserialize, Serialize};
 
 use crate::{Credentials, LossesByDisk, LossesByName, Owners, StateDigests};
 
 /// Who may use the disks of a [`Catalogue`], and who may give commands. Cloning it is cheap, and shares memory.
-#[derive(Clone, Debug, PartialEq, Eq)]
+///
+/// The fields' order is part of format 4. A new table goes last, as an [added field](paddock_types::added).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessControl {
     pub catalogue: Catalogue,
     pub owners: Owners,

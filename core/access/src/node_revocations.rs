@@ -20,7 +20,7 @@ pub const NODE_PREFIX: &str = "node/";
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RevocationDigest(Option<[u8; 16]>);
 
-/// The digest of the whole state just after each entry that has revoked a node, and has an `Event::DigestState`.
+/// The digest of the whole state just after each entry that has revoked a node, from format 3 on.
 pub type StateDigests = OrdMap<Position, [u8; 16]>;
 
 /// Only the revocations are encoded. A forged snapshot could otherwise have the true digest, and spare its forger.

@@ -6,12 +6,15 @@ use imbl::OrdMap;
 use paddock_state_base::Refusal;
 use paddock_topology::Topology;
 use paddock_types::{DiskId, GatewayId, LayerId};
+use serde::{Deserialize, Serialize};
 
 use crate::{Bound, Disk, Disks, Group, GroupId, Layer, Layers, LoggedFloors, LostHints, Trash};
 
 /// The disks with their layers and snapshots, on top of the [`Topology`] that stores them. Cloning it is cheap, and
 /// shares memory.
-#[derive(Clone, Debug, PartialEq, Eq)]
+///
+/// The fields' order is part of format 4. A new table goes last, as an [added field](paddock_types::added).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalogue {
     pub topology: Topology,
     pub disks: Disks,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use paddock_membership::{
-    AuditRecord, Entry, EpochRecord, Outcome, ProposalId, Settings, State, StateWith, View,
+    AuditRecord, Entry, EpochRecord, NUMBERED_STATE, Outcome, ProposalId, Settings, State, StateWith, View,
 };
 use paddock_types::{Epoch, encoding};
 use serde::{Deserialize, Serialize};
@@ -48,15 +48,41 @@ impl Snapshot {
         LogId { term: self.term, position: self.state.position() }
     }
 
-    /// The bytes for a peer. That may run an older program, which must find the true term before it stops, or its last
-    /// messages would look like another history's.
     pub fn to_wire(&self) -> Vec<u8> {
-        encoding::encode(&StateWith(&self.state, (self.term, &self.history)))
+        self.numbered()
+            .unwrap_or_else(|| encoding::encode(&StateWith(&self.state, (self.term, &self.history))))
     }
 
     pub(crate) fn from_wire(bytes: &[u8]) -> Option<Self> {
+        if encoding::is_numbered(bytes) {
+            return encoding::decode(bytes);
+        }
         let StateWith(state, (term, history)) = encoding::decode(bytes)?;
-        Some(Self { state, term, history })
+        Self { state, term, history }.unless_misread()
+    }
+
+    /// Before format 4, a file has the parts in another order than the wire.
+    pub fn to_file(&self) -> Vec<u8> {
+        self.numbered()
+            .unwrap_or_else(|| encoding::encode(&(StateWith(&self.state, ()), self.term, &self.history)))
+    }
+
+    pub fn from_file(bytes: &[u8]) -> Option<Self> {
+        if encoding::is_numbered(bytes) {
+            return encoding::decode(bytes);
+        }
+        let (StateWith(state, ()), term, history) = encoding::decode(bytes)?;
+        Self { state, term, history }.unless_misread()
+    }
+
+    /// Release 0.3.0 can apply the rise to format 4, and save the result before it stops. That state lacks the rise's
+    /// conversions, so it counts as damaged, and the node fetches another.
+    fn unless_misread(self) -> Option<Self> {
+        (!self.state.has(NUMBERED_STATE)).then_some(self)
+    }
+
+    fn numbered(&self) -> Option<Vec<u8>> {
+        self.state.has(NUMBERED_STATE).then(|| encoding::encode_numbered(self))
     }
 }
 
@@ -128,15 +154,36 @@ mod tests {
 
     use super::*;
 
+    fn in_format(format: Format) -> Snapshot {
+        let state = State::genesis(Settings { format, ..Settings::default() });
+        Snapshot { state, term: u64::MAX, ..Snapshot::blank() }
+    }
+
     #[test]
     fn a_program_of_format_2_finds_the_term_of_a_later_format_s_snapshot_where_it_expects_that() {
-        let [old, new] = [Format::FIRST, Format::THIRD].map(|format| {
-            let state = State::genesis(Settings { format, ..Settings::default() });
-            Snapshot { state, term: u64::MAX, ..Snapshot::blank() }.to_wire()
-        });
+        let [old, new] = [Format::FIRST, Format::THIRD].map(|format| in_format(format).to_wire());
         let term_and_history = postcard::to_stdvec(&(u64::MAX, 0_u8)).unwrap();
 
         assert!(old.ends_with(&term_and_history) && new[..old.len()].ends_with(&term_and_history));
         assert_eq!(Snapshot::from_wire(&new).unwrap().term, u64::MAX);
+    }
+
+    #[test]
+    fn a_snapshot_of_any_format_survives_the_wire_and_the_file_and_is_numbered_only_in_format_4() {
+        for format in [Format::FIRST, Format::THIRD, Format::FOURTH] {
+            let snapshot = in_format(format);
+            let (wire, file) = (snapshot.to_wire(), snapshot.to_file());
+            for (bytes, read) in [(&wire, Snapshot::from_wire(&wire)), (&file, Snapshot::from_file(&file))] {
+                assert_eq!(encoding::is_numbered(bytes), format == Format::FOURTH);
+                assert_eq!(read.map(|it| (it.state, it.term)), Some((snapshot.state.clone(), u64::MAX)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_state_that_release_0_3_0_has_raised_to_format_4_is_not_believed() {
+        let Snapshot { state, term, history } = in_format(Format::FOURTH);
+        assert!(Snapshot::from_file(&encoding::encode(&(StateWith(&state, ()), term, &history))).is_none());
+        assert!(Snapshot::from_wire(&encoding::encode(&StateWith(&state, (term, &history)))).is_none());
     }
 }

@@ -42,8 +42,8 @@ fn main() {
     let mut fleet = Fleet::new(disks);
     fleet.apply(vec![Event::AddVoter(id("n1"))]);
     (0..KEEP).for_each(|night| _ = fleet.night(night));
-    let snapshot = postcard::to_stdvec(&fleet.cluster.state).unwrap();
-    let memory = memory_of(postcard::from_bytes::<State>(&snapshot).unwrap());
+    let snapshot = paddock_types::encoding::encode_numbered(&fleet.cluster.state);
+    let memory = memory_of(paddock_types::encoding::decode::<State>(&snapshot).unwrap());
     println!("the whole state: {} MiB in memory, and {} MiB encoded", memory >> 20, snapshot.len() >> 20);
 
     let mut feed = Feed::new(&fleet.cluster.state, disks.div_ceil(DISKS_PER_GATEWAY * VOTERS));

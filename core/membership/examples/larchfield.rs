@@ -25,9 +25,9 @@ fn main() {
     });
     println!("{} slots in {} MiB", cluster.state.slots().count(), resident_mib() - before);
 
-    let snapshot = timed("encode a snapshot", || postcard::to_stdvec(&cluster.state).unwrap());
+    let snapshot = timed("encode a snapshot", || paddock_types::encoding::encode_numbered(&cluster.state));
     let before = resident_mib();
-    let decoded: State = timed("decode it", || postcard::from_bytes(&snapshot).unwrap());
+    let decoded: State = timed("decode it", || paddock_types::encoding::decode(&snapshot).unwrap());
     println!("{} KiB encoded, {} MiB decoded", snapshot.len() >> 10, resident_mib() - before);
     assert!(decoded == cluster.state);
 

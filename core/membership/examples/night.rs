@@ -37,13 +37,14 @@ fn main() {
     assert!(fleet.cluster.state.disks().all(|disk| disk.history.sealed.len() == KEEP as usize));
     println!("epochs of a night: {}", fleet.cluster.state.epoch().0 - epoch.0);
     println!("its log: {} MiB, applied in {applying:.1?}", bytes >> 20);
-    let snapshot = timed("encoding the state", || postcard::to_stdvec(&fleet.cluster.state).unwrap());
+    let snapshot =
+        timed("encoding the state", || paddock_types::encoding::encode_numbered(&fleet.cluster.state));
     println!(
         "it has {} MiB, and was estimated at {}",
         snapshot.len() >> 20,
         fleet.cluster.state.estimated_bytes() >> 20
     );
-    timed("decoding it", || postcard::from_bytes::<State>(&snapshot).unwrap());
+    timed("decoding it", || paddock_types::encoding::decode::<State>(&snapshot).unwrap());
 
     fleet.take_snapshots(KEEP + 1);
     let mut node = Node::new(fleet);

@@ -12,10 +12,10 @@ use crate::{Command, Entry, Event, Proposal, State};
 impl State {
     /// Whether the leader must add an [`Event::DigestState`] to the next entry, which has these proposals.
     pub fn needs_digest_after(&self, proposals: &[Proposal]) -> bool {
-        self.format() >= Format::THIRD && proposals.iter().any(self.revocation_test())
+        self.format() == Format::THIRD && proposals.iter().any(self.revocation_test())
     }
 
-    /// Ends an entry that has an [`Event::DigestState`].
+    /// Ends every entry in format 4, and before that one with an [`Event::DigestState`].
     pub(crate) fn record_digest(&mut self) {
         if self.has_just_revoked_a_node() {
             self.access.record_state_digest(&self.stable_encoding());

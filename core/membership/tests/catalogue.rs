@@ -122,8 +122,10 @@ fn whatever_the_operator_and_a_gateway_do_the_state_stays_sound_and_can_be_empti
             cluster.state.check_invariants();
         }
         assert_eq!(
-            postcard::from_bytes::<State>(&postcard::to_stdvec(&cluster.state).unwrap()),
-            Ok(cluster.state.clone())
+            paddock_types::encoding::decode::<State>(&paddock_types::encoding::encode_numbered(
+                &cluster.state
+            )),
+            Some(cluster.state.clone())
         );
         for record in cluster.state.clone().disks() {
             for snapshot in &record.history.snapshots {

@@ -32,7 +32,10 @@ fn no_sequence_of_commands_panics_or_leaves_half_of_a_refused_one() {
             had_stand_in = had_stand_in || seats.any(|seat| seat.stand_in.is_some());
         }
         let state = history.cluster.state;
-        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()), Ok(state));
+        assert_eq!(
+            paddock_types::encoding::decode(&paddock_types::encoding::encode_numbered(&state)),
+            Some(state)
+        );
         accepted.extend(history.accepted);
     }
     assert!(had_stand_in, "the histories are too tame");

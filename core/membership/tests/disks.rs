@@ -264,10 +264,10 @@ fn access_and_withdrawn_tokens_survive_the_state_s_encoding() {
     cluster.command(Command::MakeToken { token: Box::default(), clock: 7 }).unwrap();
     cluster.command(Command::WithdrawTokens { serial: Some(7) }).unwrap();
 
-    let bytes = postcard::to_stdvec(&(&cluster.state, "more")).unwrap();
-    let (state, more): (State, &str) = postcard::from_bytes(&bytes).unwrap();
+    let bytes = paddock_types::encoding::encode_numbered(&(&cluster.state, "more"));
+    let (state, more): (State, String) = paddock_types::encoding::decode(&bytes).unwrap();
 
-    assert_eq!((&state, more), (&cluster.state, "more"));
+    assert_eq!((&state, &*more), (&cluster.state, "more"));
     assert_eq!([6, 7, 8].map(|serial| state.is_token_withdrawn(serial)), [false, true, false]);
 }
 

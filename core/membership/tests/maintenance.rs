@@ -190,7 +190,8 @@ fn a_wave_is_refused_while_a_change_of_zone_leaves_two_copies_in_it() {
     cluster.command(Command::SetZone { node: id("n4"), zone: "z1".into() }).unwrap();
     assert!(matches!(refusal(&mut cluster, &["n1", "n2", "n3", "n4"]), UnsafeToStop::LosesQuorum { .. }));
 
-    cluster.state = postcard::from_bytes(&postcard::to_stdvec(&cluster.state).unwrap()).unwrap();
+    cluster.state =
+        paddock_types::encoding::decode(&paddock_types::encoding::encode_numbered(&cluster.state)).unwrap();
     assert!(matches!(refusal(&mut cluster, &["n1", "n2", "n3", "n4"]), UnsafeToStop::LosesQuorum { .. }));
 
     cluster.run_for(seconds(30));

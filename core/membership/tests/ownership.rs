@@ -510,8 +510,8 @@ fn attachments_holds_and_revocations_survive_the_state_s_encoding() {
     cluster.report_gone(second);
     cluster.run_for(seconds(30));
 
-    let bytes = postcard::to_stdvec(&cluster.state).unwrap();
-    assert_eq!(postcard::from_bytes::<State>(&bytes).unwrap(), cluster.state);
+    let bytes = paddock_types::encoding::encode_numbered(&cluster.state);
+    assert_eq!(paddock_types::encoding::decode::<State>(&bytes).unwrap(), cluster.state);
 }
 
 #[test]

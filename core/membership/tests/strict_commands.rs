@@ -88,11 +88,22 @@ fn a_change_of_another_disk_holds_up_no_removal() {
 
 #[test]
 fn a_late_removal_in_a_stored_log_replays_as_it_was_first_applied() {
-    let (mut cluster, disk) = with_snapshots();
+    let settings = Settings { format: Format::THIRD, ..Settings::default() };
+    let mut cluster = Cluster::founded_with(settings, 3, 3).with_disks(2);
+    let disk = cluster.disk("d1").id;
     let stored = Event::command(removal(disk, true), cluster.state.position());
     cluster.command(Command::Snapshot { disk, name: "new".into() }).unwrap();
 
     assert_eq!(cluster.order(stored), Ok(()));
+}
+
+#[test]
+fn a_plain_command_event_has_every_check_in_format_4() {
+    let (mut cluster, disk) = with_snapshots();
+    let late = Event::command(removal(disk, true), cluster.state.position());
+    cluster.command(Command::Snapshot { disk, name: "new".into() }).unwrap();
+
+    assert_eq!(cluster.order(late), Err(Refusal::Overtaken));
 }
 
 #[test]

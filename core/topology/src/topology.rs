@@ -7,6 +7,7 @@ use imbl::{OrdMap, OrdSet};
 use paddock_placement::Placement;
 use paddock_state_base::{Feature, Format};
 use paddock_types::{DriveId, Epoch, GatewayId, HistoryMark, NodeId, Position, SlotId};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockId, EpochRecord, EraStart, GatewayMember, LostEntries, Member, Members, Move, Session, Settings,
@@ -14,7 +15,9 @@ use crate::{
 };
 
 /// The cluster's nodes, drives and gateways, and where each slot is. Cloning it is cheap, and shares memory.
-#[derive(Clone, Debug, PartialEq, Eq)]
+///
+/// The fields' order is part of format 4. A new table goes last, as an [added field](paddock_types::added).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topology {
     pub position: Position,
     pub record: Arc<EpochRecord>,

@@ -1,6 +1,6 @@
 //! Notes the guests that have lost a disk, and could come back with a new key. `owners/replaced.rs` has the rules.
 //!
-//! Nothing here has an effect before `Event::WatchLosses`, or its earlier form.
+//! Nothing here has an effect before format 4, or format 3's `Event::WatchLosses`.
 
 use imbl::{OrdMap, OrdSet};
 use paddock_catalogue::{Attachment, Key, KeyState, Role};

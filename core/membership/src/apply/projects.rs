@@ -21,26 +21,13 @@ impl Change<'_> {
             .inspect_err(|_| (*self.state, self.of_topology.causes) = before)
     }
 
-    /// Applies an [`Event::PrivateCreation`](crate::Event::PrivateCreation).
+    /// The disks that a project's credential makes are private.
     pub(super) fn create_private(&mut self, command: &Command, from: &Provenance) -> Outcome {
         self.strict_command(command, from)?;
         for id in self.disks_made_by(command) {
             let disk = self.disk_mut(id);
             if disk.access == Access::Anyone {
                 disk.access = Access::Private;
-            }
-        }
-        Ok(())
-    }
-
-    /// Applies an [`Event::ProjectCreation`](crate::Event::ProjectCreation).
-    pub(super) fn create_with_ceiling(&mut self, command: &Command, from: &Provenance) -> Outcome {
-        let ceiling = command.disk().and_then(|origin| self.state.ceilings.get(&origin).copied());
-        self.create_private(command, from)?;
-        if let Some(limits) = ceiling {
-            for id in self.disks_made_by(command) {
-                self.disk_mut(id).limits.set(limits);
-                self.access().set_ceiling(id, limits);
             }
         }
         Ok(())

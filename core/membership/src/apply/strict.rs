@@ -1,14 +1,47 @@
-//! The checks that format 3 has added to commands about disks. An [`Event::Command`] lacks them, because a stored log
-//! must replay as it was first applied.
+//! The checks that format 3 has added to commands about disks. Before format 4, an [`Event::Command`] lacks them,
+//! because a stored log must replay as it was first applied.
 
 use paddock_state_base::{Format, Outcome, Refusal};
 use paddock_types::{DiskId, Position};
 
 use super::Change;
+use crate::format::BUILT_IN_RULES;
 use crate::outcomes::Product;
 use crate::{Command, Event, Provenance, State};
 
+/// Which checks a command needs.
+enum Checks {
+    Plain,
+    Strict,
+    /// The strict ones, and the disks that it makes are private.
+    Private,
+}
+
+impl Checks {
+    fn of(command: &Command, from: &Provenance) -> Self {
+        let is_about_disks = command.disks().next().is_some()
+            || command.creates_a_disk()
+            || matches!(command, Command::SetTrash(_));
+        let is_of_project = from.caller.as_ref().is_some_and(|caller| caller.scope.project.is_some());
+        if !is_about_disks {
+            Self::Plain
+        } else if is_of_project && !command.names_of_new_disks().is_empty() {
+            Self::Private
+        } else {
+            Self::Strict
+        }
+    }
+}
+
 impl Change<'_> {
+    pub(super) fn command_with_all_checks(&mut self, command: &Command, from: &Provenance) -> Outcome {
+        match Checks::of(command, from) {
+            Checks::Plain => self.command_within_limits(command, from),
+            Checks::Strict => self.strict_command(command, from),
+            Checks::Private => self.create_private(command, from),
+        }
+    }
+
     /// Whichever step refuses the command, nothing is left of the earlier ones.
     pub(super) fn strict_command(&mut self, command: &Command, from: &Provenance) -> Outcome {
         let (before, causes) = (self.state.clone(), self.of_topology.causes.clone());
@@ -48,16 +81,13 @@ impl Change<'_> {
 impl State {
     /// The event that gives the command all the checks that the cluster's format has.
     pub fn event_for(&self, command: Command, from: Provenance) -> Event {
-        let is_about_disks = command.disks().next().is_some()
-            || command.creates_a_disk()
-            || matches!(command, Command::SetTrash(_));
-        let is_of_project = from.caller.as_ref().is_some_and(|caller| caller.scope.project.is_some());
-        if !is_about_disks || self.format() < Format::THIRD {
-            Event::Command(command, from)
-        } else if is_of_project && !command.names_of_new_disks().is_empty() {
-            Event::PrivateCreation(command, from)
-        } else {
-            Event::StrictCommand(command, from)
+        if self.has(BUILT_IN_RULES) || self.format() < Format::THIRD {
+            return Event::Command(command, from);
+        }
+        match Checks::of(&command, &from) {
+            Checks::Plain => Event::Command(command, from),
+            Checks::Strict => Event::StrictCommand(command, from),
+            Checks::Private => Event::PrivateCreation(command, from),
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use paddock_catalogue::Ownership;
 use paddock_topology::Settings;
-use paddock_types::{NodeId, Position};
+use paddock_types::{NodeId, Position, encoding};
 
 use super::part::{Named, Part, Parts};
 use super::{Coverage, Subject};
@@ -19,7 +19,7 @@ pub struct Assembly {
 
 impl Default for Assembly {
     fn default() -> Self {
-        let state = State { coverage: Some(Coverage::default()), ..State::genesis(Settings::default()) };
+        let state = State { coverage: Some(Coverage::default()), ..State::empty(Settings::default()) };
         Self { state, parts: Parts::new() }
     }
 }
@@ -40,10 +40,10 @@ impl Assembly {
         state.topology_mut().position = position;
         // Two disks may share a slot, so every old record must be gone before a new one comes.
         for (_, bytes) in self.parts.iter().filter(|(id, _)| !parts.contains_key(id)) {
-            state.take_out(postcard::from_bytes(bytes).ok()?);
+            state.take_out(encoding::decode(bytes)?);
         }
         for (_, bytes) in parts.iter().filter(|(id, _)| !self.parts.contains_key(id)) {
-            state.put_in(postcard::from_bytes(bytes).ok()?);
+            state.put_in(encoding::decode(bytes)?);
         }
         Some(Self { state, parts })
     }

@@ -93,7 +93,7 @@ pub(super) struct Named {
 
 impl Part {
     pub(super) fn encode(&self) -> (PartId, Bytes) {
-        let bytes = postcard::to_stdvec(self).expect("writing to memory cannot fail");
+        let bytes = paddock_types::encoding::encode(self);
         (PartId::of(&bytes), bytes.into_boxed_slice().into())
     }
 

@@ -158,8 +158,11 @@ pub fn run(bytes: &[u8]) -> Reached {
     _ = (Health::of(&state, &reports), state.waves());
     let traffic = reports.values().filter_map(|heard| heard.report.gateway.traffic).reduce(Traffic::plus);
     _ = traffic.map(|traffic| traffic.latencies.quantile(0.99));
-    let encoded = postcard::to_stdvec(&state).expect("a state can be encoded");
-    assert!(postcard::from_bytes(&encoded) == Ok(state), "the state does not survive its encoding");
+    let encoded = paddock_types::encoding::encode_numbered(&state);
+    assert!(
+        paddock_types::encoding::decode(&encoded) == Some(state),
+        "the state does not survive its encoding"
+    );
     reached
 }
 

@@ -1,7 +1,9 @@
-//! What the state has gained since format 2, and the state's encoding.
+//! The positional encoding of a state of format 2 or 3. Nothing is ever added here.
 //!
-//! Encodings are positional, so the fields of format 2 never change. From [`Format::THIRD`] on, a list of tables
-//! follows them. Each table begins with its kind, so a state that was stored without some kind still opens.
+//! The fields of format 2 come first. In format 3 a list of tables follows them, each of which begins with its kind.
+//!
+//! The half that writes can go with the first release that does not run beside 0.3.0. The half that reads is needed
+//! for as long as the daemon itself opens what 0.2.0 and 0.3.0 have stored, and so is the digest, for their logs.
 
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -16,7 +18,7 @@ use paddock_state_base::Format;
 use paddock_topology::{
     BlockId, EpochRecord, EraStart, GatewayMember, LostEntries, Members, Session, Settings, Slots, Topology,
 };
-use paddock_types::{DiskId, DriveId, GatewayId, HistoryMark, NodeId, Position};
+use paddock_types::{DiskId, DriveId, GatewayId, HistoryMark, NodeId, Position, encoding};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -39,7 +41,7 @@ struct Additions {
     lost_names: LossesByName,
 }
 
-/// One field of [`Additions`], as it is encoded. A new kind goes last.
+/// One field of [`Additions`], as it is encoded.
 #[derive(PartialEq, Serialize, Deserialize)]
 enum Table {
     LostEntries(LostEntries),
@@ -103,35 +105,19 @@ impl Additions {
     }
 }
 
-/// A state and another value. The value is encoded after the fields of format 2, where a program of that format expects it.
+/// A state in this encoding, and another value, which is encoded between the fields of format 2 and the tables.
 #[derive(Debug)]
 pub struct StateWith<S, T>(pub S, pub T);
 
-impl State {
-    /// Bytes that are the same for one history in every program. So they lack the empty tables, which an earlier
-    /// program may not know, and the words of the epoch's cause and of refusals, which a later one may change.
-    pub(crate) fn stable_encoding(&self) -> Vec<u8> {
-        let (mut base, additions) = take_apart(self);
-        let (mut tables, empty) = (additions.tables(), Additions::default().tables());
-        tables.retain(|table| !empty.contains(table));
+/// See [`State::stable_encoding`]. Empty tables are left out.
+pub(crate) fn stable_encoding(state: &State) -> Vec<u8> {
+    let (mut base, additions) = take_apart(state);
+    let (mut tables, empty) = (additions.tables(), Additions::default().tables());
+    tables.retain(|table| !empty.contains(table));
 
-        Arc::make_mut(&mut base.record).cause.clear();
-        let outcomes = mem::take(&mut base.outcomes);
-        postcard::to_stdvec(&(base, outcomes.without_reasons(), tables))
-            .expect("writing to memory cannot fail")
-    }
-}
-
-impl Serialize for State {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        StateWith(self, ()).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for State {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        StateWith::deserialize(deserializer).map(|StateWith(state, ())| state)
-    }
+    Arc::make_mut(&mut base.record).cause.clear();
+    let outcomes = mem::take(&mut base.outcomes);
+    postcard::to_stdvec(&(base, outcomes.without_reasons(), tables)).expect("writing to memory cannot fail")
 }
 
 impl<T: Serialize> Serialize for StateWith<&State, T> {
@@ -170,7 +156,6 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for StateVisitor<T> {
                 parts.next_element()?.ok_or_else(|| A::Error::invalid_length(2, &self))?;
             additions = tables.into_iter().fold(Additions::default(), Additions::with);
         }
-        // The encoding leaves this index out.
         Ok(StateWith(put_together(base, additions), value))
     }
 }
@@ -200,9 +185,9 @@ struct Base {
     lost_hints: LostHints,
 }
 
-/// Names every field of every part, so that a new one does not compile until it is encoded.
 fn take_apart(state: &State) -> (Base, Additions) {
-    let State { access, outcomes, audited, coverage: _ } = state.clone();
+    assert!(!encoding::has_added(state), "a field or table of format 4 is set before the format has risen");
+    let State { access, outcomes, audited, .. } = state.clone();
     let AccessControl {
         catalogue,
         owners,
@@ -215,8 +200,9 @@ fn take_apart(state: &State) -> (Base, Additions) {
         lost_guests,
         lost_names,
         state_digests,
+        ..
     } = access;
-    let Catalogue { topology, disks, trash, groups, layers, lost_hints, floors, bounds } = catalogue;
+    let Catalogue { topology, disks, trash, groups, layers, lost_hints, floors, bounds, .. } = catalogue;
     let Topology {
         position,
         record,
@@ -226,11 +212,11 @@ fn take_apart(state: &State) -> (Base, Additions) {
         members,
         gateways,
         slots,
-        zone_conflicts: _,
         voters,
         damage,
         lost_entries,
         boot_ids,
+        ..
     } = topology;
     (
         Base {
@@ -271,88 +257,48 @@ fn take_apart(state: &State) -> (Base, Additions) {
     )
 }
 
+/// Starts from an empty state, so that later formats' tables need no line here.
 fn put_together(base: Base, additions: Additions) -> State {
-    let Base {
-        position,
-        record,
-        eras,
-        mark,
-        settings,
-        members,
-        gateways,
-        slots,
-        disks,
-        trash,
-        groups,
-        owners,
-        layers,
-        credentials,
-        quotas,
-        outcomes,
-        audited,
-        voters,
-        damage,
-        lost_hints,
-    } = base;
-    let Additions {
-        lost_entries,
-        ceilings,
-        project_snapshots,
-        trust,
-        lost_tokens,
-        floors,
-        boot_ids,
-        lost_guests,
-        state_digests,
-        bounds,
-        lost_names,
-    } = additions;
-    let mut topology = Topology {
-        position,
-        record,
-        eras,
-        mark,
-        settings,
-        members,
-        gateways,
-        slots,
-        zone_conflicts: OrdSet::new(),
-        voters,
-        damage,
-        lost_entries,
-        boot_ids,
-    };
+    let mut state = State::empty(base.settings);
+    (state.outcomes, state.audited) = (base.outcomes, base.audited);
+
+    let access = &mut state.access;
+    (access.owners, access.credentials, access.quotas) = (base.owners, base.credentials, base.quotas);
+    (access.ceilings, access.trust) = (additions.ceilings, additions.trust);
+    (access.project_snapshots, access.state_digests) = (additions.project_snapshots, additions.state_digests);
+    (access.lost_tokens, access.lost_guests) = (additions.lost_tokens, additions.lost_guests);
+    access.lost_names = additions.lost_names;
+
+    let catalogue = &mut access.catalogue;
+    (catalogue.disks, catalogue.trash, catalogue.groups) = (base.disks, base.trash, base.groups);
+    (catalogue.layers, catalogue.lost_hints) = (base.layers, base.lost_hints);
+    (catalogue.floors, catalogue.bounds) = (additions.floors, additions.bounds);
+
+    let topology = &mut catalogue.topology;
+    (topology.position, topology.record) = (base.position, base.record);
+    (topology.eras, topology.mark) = (base.eras, base.mark);
+    (topology.members, topology.gateways, topology.slots) = (base.members, base.gateways, base.slots);
+    (topology.voters, topology.damage) = (base.voters, base.damage);
+    (topology.lost_entries, topology.boot_ids) = (additions.lost_entries, additions.boot_ids);
+    // The encoding leaves this index out.
     topology.find_zone_conflicts();
-    let catalogue = Catalogue { topology, disks, trash, groups, layers, lost_hints, floors, bounds };
-    let access = AccessControl {
-        catalogue,
-        owners,
-        credentials,
-        quotas,
-        ceilings,
-        project_snapshots,
-        trust,
-        lost_tokens,
-        lost_guests,
-        lost_names,
-        state_digests,
-    };
-    State { access, outcomes, audited, coverage: None }
+    state
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Settings;
 
     #[test]
     fn a_state_survives_its_encoding_and_has_the_bytes_of_format_2_until_the_format_rises() {
         for format in [Format::FIRST, Format::THIRD] {
             let state = State::genesis(Settings { format, ..Settings::default() });
-            let bytes = postcard::to_stdvec(&(&state, "next")).unwrap();
+            let bytes = postcard::to_stdvec(&(StateWith(&state, ()), "next")).unwrap();
             let of_format_2 = postcard::to_stdvec(&(take_apart(&state).0, "next")).unwrap();
             assert_eq!(bytes == of_format_2, format == Format::FIRST);
-            assert_eq!(postcard::from_bytes(&bytes), Ok((state, "next")));
+            let (StateWith(decoded, ()), next): (StateWith<State, ()>, &str) =
+                postcard::from_bytes(&bytes).unwrap();
+            assert_eq!((decoded, next), (state, "next"));
         }
     }
 }
