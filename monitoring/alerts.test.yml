@@ -194,6 +194,19 @@ tests:
               summary: "The drive n2/3 is far slower than its like."
               runbook: runbooks.md#drives_slow
 
+  - name: a host runs without its port for metrics
+    interval: 1m
+    input_series:
+      - { series: 'paddock_cluster_exception{instance="a",code="SERVICES_DOWN"}', values: '1x3' }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: "PaddockServiceDown"
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "A host runs without a listener or a file that its configuration names."
+              runbook: runbooks.md#services_down
+
   - name: a credential has a month left
     interval: 1m
     input_series:

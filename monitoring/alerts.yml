@@ -101,6 +101,14 @@ groups:
           summary: "The drive {{ $labels.drive }} has failed: {{ $labels.path }}{{ with $labels.serial }}, serial {{ . }}{{ end }}."
           runbook: runbooks.md#drives_failed
 
+      - alert: PaddockServiceDown
+        expr: max(paddock_cluster_exception{code="SERVICES_DOWN"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A host runs without a listener or a file that its configuration names."
+          runbook: runbooks.md#services_down
+
       - alert: PaddockLinkBroken
         expr: max by (name) (paddock_cluster_culprit{code="LINKS_BROKEN"}) == 1
         labels: { severity: warning }

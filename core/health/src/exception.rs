@@ -6,8 +6,8 @@ use std::fmt;
 
 use paddock_membership::words::{count, list, natural, span};
 use paddock_membership::{
-    BlockId, Disk, Drive, DriveInfo, Intent, Member, MemberState, Reports, Seat, SpaceEstimate, State,
-    Trouble, store_of,
+    BlockId, Disk, Drive, DriveInfo, Intent, Member, MemberState, Reports, Seat, Service, SpaceEstimate,
+    State, Trouble, store_of,
 };
 use paddock_types::{DriveId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,7 @@ codes! {
     LinksBroken = "LINKS_BROKEN", Warning, "look at the MTU, cable, switch port and firewall of those hosts; stop no other zone until then";
     DrivesSlow = "DRIVES_SLOW", Warning, "paddock top, and look at those drives and their hosts; if it lasts, paddock drive replace";
     DrivesFailed = "DRIVES_FAILED", Warning, "paddock drive replace, or paddock drive remove; their copies are made anew meanwhile";
+    ServicesDown = "SERVICES_DOWN", Warning, "those hosts' logs say why; each tries again every second, and needs no restart";
     RecoveryHeld = "RECOVERY_HELD", Warning, "add nodes, or remove disks and purge the trash";
     NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks and purge the trash";
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
@@ -107,6 +108,7 @@ pub(crate) fn find(
     found.in_drives(reports);
     found.in_outages();
     found.in_culprits(culprits);
+    found.in_services(reports);
     found.in_blocks();
     found.in_guests(reports, health);
     found.in_ownership();
@@ -294,6 +296,15 @@ impl ExceptionList<'_> {
             Some(describe(state.drive_label(slow.drive), &state.drive(slow.drive)?.info, &trouble))
         });
         self.described(Code::DrivesSlow, "far slower than their like for a minute", drives.collect());
+    }
+
+    fn in_services(&mut self, reports: &Reports) {
+        let hosts = running(self.state).filter_map(|peer| {
+            let keys = Vec::from_iter(reports.get(&peer)?.report.services_down.iter().map(Service::key));
+            let name = (!keys.is_empty()).then(|| self.state.peer_name(peer))?;
+            Some((name.clone(), format!("{name} ({})", keys.join(", "))))
+        });
+        self.described(Code::ServicesDown, "running without a part of their configuration", hosts.collect());
     }
 
     fn in_blocks(&mut self) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Format, GatewayReport, Missing, Probed, Rates, Report, Traffic};
+use paddock_membership::{Format, GatewayReport, Missing, Probed, Rates, Report, Services, Traffic};
 use paddock_types::Time;
 
 const RATE_WINDOW: Duration = Duration::from_secs(3);
@@ -13,6 +13,7 @@ pub struct Reports {
     /// Each with the time since which its worker may have acknowledged further writes.
     gateway_workers: Vec<(GatewayReport, Time)>,
     credential_expires_soon: bool,
+    services_down: Services,
 }
 
 impl Reports {
@@ -27,6 +28,10 @@ impl Reports {
 
     pub fn set_credential_expires_soon(&mut self, expires_soon: bool) {
         self.credential_expires_soon = expires_soon;
+    }
+
+    pub fn set_services_down(&mut self, services: Services) {
+        self.services_down = services;
     }
 
     /// The cluster sees all workers as one gateway.
@@ -56,6 +61,7 @@ impl Reports {
             format,
             rates: Rates::default(),
             credential_expires_soon: self.credential_expires_soon,
+            services_down: self.services_down,
             ..Report::default()
         }
     }

@@ -28,6 +28,7 @@ mod report;
 mod safety;
 mod seat;
 mod seats;
+mod services;
 mod settings;
 mod slot;
 mod slot_users;
@@ -58,6 +59,7 @@ pub use report::{
 };
 pub use seat::{Seat, SeatChange, Standing};
 pub use seats::can_serve;
+pub use services::{Service, Services};
 pub use settings::{Recovery, Settings};
 pub use slot::{Move, MoveKind, Pass, Slot};
 pub use space::SpaceEstimate;

@@ -12,7 +12,7 @@ use paddock_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Intent, MemberState, PerDrive, Probed, Topology, Traffic};
+use crate::{Intent, MemberState, PerDrive, Probed, Services, Topology, Traffic};
 
 /// The latest report that the voters have received from each process.
 pub type Reports = BTreeMap<Peer, ReceivedReport>;
@@ -130,6 +130,9 @@ pub struct Report {
     /// The latest maintenance reservation that the node can do without: since it learned of that, it has been answered
     /// by a majority of all voters, none of them reserved.
     pub outlasts_reservation: Position,
+    /// What its configuration asks for, and it cannot provide.
+    #[serde(default, with = "paddock_types::added")]
+    pub services_down: Services,
 }
 
 impl Report {
@@ -152,6 +155,7 @@ impl Report {
             format: self.format.min(Format::NEWEST),
             credential_expires_soon: self.credential_expires_soon,
             outlasts_reservation: Position::default(),
+            services_down: self.services_down,
         }
     }
 }

@@ -4,13 +4,15 @@
 //! has been revoked.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use paddock_credentials::{Identity, Invitation, Role, Scope};
+use paddock_credentials::{Authority, Identity, Invitation, Role, Scope};
 use paddock_event_loop::unix_time;
 use paddock_membership::{
     self as membership, Caller, Command, EnrolledAs, Enrolment, Event, Outcome, ProposalId, Provenance,
-    TokenRefusal, View,
+    Service, TokenRefusal, View,
 };
 use paddock_net::Directory;
 use paddock_net::enrolment::{Enrolled, Proof, Refusal, Request};
@@ -19,6 +21,7 @@ use paddock_types::NodeId;
 use tokio::time::timeout;
 use tracing::info;
 
+use crate::DaemonError;
 use crate::shared::Shared;
 
 /// Less than the listener allows for a whole enrolment.
@@ -28,7 +31,7 @@ pub(crate) async fn issue(
     shared: &Shared,
     Request { proof, public_key }: Request,
 ) -> Result<Enrolled, Refusal> {
-    let authority = shared.authority.as_ref().ok_or(Refusal::NotAnIssuer)?;
+    let authority = shared.authority.get().ok_or(Refusal::NotAnIssuer)?;
     let view = shared.plane.views.latest().ok_or(Refusal::NotReady)?;
     let (role, name, serial, basis, scope) = match &proof {
         Proof::Token { token, name, .. } => {
@@ -121,4 +124,14 @@ fn explain(refusal: &membership::Refusal, name: &str) -> Refusal {
         membership::Refusal::Forgotten => Refusal::NotReady,
         _ => Refusal::Invalid,
     }
+}
+
+/// A node stores and votes without the authority. Until that has been read, hosts cannot join through this node.
+pub(crate) async fn load_authority(path: PathBuf, shared: Arc<Shared>) {
+    let load = || async {
+        let authority = Authority::load(&path)?;
+        let is_ours = authority.fingerprint() == shared.credential.authority();
+        if is_ours { Ok(authority) } else { Err(DaemonError::OtherAuthority(path.clone())) }
+    };
+    _ = shared.authority.set(shared.obtain(Service::Authority, load).await);
 }

@@ -55,7 +55,7 @@ impl Handle {
 
     /// `None` unless this node keeps the cluster's signing key.
     pub fn authority(&self) -> Option<&Authority> {
-        self.0.authority.as_ref()
+        self.0.authority.get()
     }
 
     pub fn is_revoked(&self, identity: &Identity) -> bool {

@@ -17,7 +17,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use paddock_event_loop::Exposition;
-use paddock_membership::{MemberState, StoreReport, View};
+use paddock_membership::{MemberState, Service, StoreReport, View};
 use paddock_process::{Condition, DriveStatus};
 use paddock_replica::{Counters, ResyncBytes};
 use paddock_types::Utilization;
@@ -49,12 +49,13 @@ pub(crate) fn registry(shared: Weak<Shared>) -> Registry {
     registry
 }
 
-pub(crate) async fn listen(address: SocketAddr) -> Result<TcpListener, DaemonError> {
+async fn listen(address: SocketAddr) -> Result<TcpListener, DaemonError> {
     TcpListener::bind(address).await.map_err(|source| DaemonError::Metrics { address, source })
 }
 
 /// The port needs no credential, so each connection is limited to one request, a small buffer and a short time.
-pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
+pub(crate) async fn serve(address: SocketAddr, shared: Arc<Shared>) {
+    let listener = shared.obtain(Service::Metrics, || listen(address)).await;
     let scrapes = Arc::new(Semaphore::new(MAX_SCRAPES));
     while let Ok(permit) = Arc::clone(&scrapes).acquire_owned().await {
         let Ok((stream, peer)) = listener.accept().await else {
@@ -122,6 +123,14 @@ impl Collector for ProcessCollector {
         )?;
         let help = "Lines that the log's reader did not take in time, or that could not be written";
         out.counter("dropped_log_lines", help, crate::logging::dropped_lines())?;
+        let down = shared.services_down.all();
+        let down = Service::ALL.map(|service| (service.key(), u64::from(down.contains(service))));
+        out.gauges(
+            "service_down",
+            "Whether the process cannot provide what this key of its configuration asks for",
+            "key",
+            down,
+        )?;
         encode_cluster(&mut out, shared.plane.views.latest().as_deref())?;
         let Some(drives) = &shared.drives else { return Ok(()) };
         let lease = drives.lease() - shared.plane.clock.now();

@@ -12,11 +12,14 @@ use paddock_event_loop::Stopwatch;
 
 use crate::drives::Drives;
 use crate::log_thread::LogJob;
+use crate::services::ServicesDown;
 use crate::web_pages::PageHandler;
 
 pub(crate) struct Shared {
     pub(crate) plane: Arc<ControlPlane<Control>>,
-    pub(crate) authority: Option<Authority>,
+    /// Is set once its file has been read.
+    pub(crate) authority: OnceLock<Authority>,
+    pub(crate) services_down: ServicesDown,
     /// These three are `None` in a standalone gateway.
     pub(crate) audit: Option<AuditFiles>,
     pub(crate) drives: Option<Arc<Drives>>,

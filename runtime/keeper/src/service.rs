@@ -1,20 +1,20 @@
 //! The keeper's one thread: it accepts links, notices gateways that let go, and closes their sockets when that is safe.
 
 use std::collections::BTreeMap;
-use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::fd::OwnedFd;
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
-use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use paddock_socket_file::SocketFile;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::socket_acceptconn;
+use rustix::net::{SocketFlags, accept_with};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::link::{self, Closed, Files, LogId};
@@ -32,6 +32,12 @@ pub enum StartError {
     Listen { path: PathBuf, source: io::Error },
     #[error("cannot start the keeper: {0}")]
     Other(#[from] io::Error),
+}
+
+enum Listener {
+    /// systemd owns its file.
+    Passed(UnixListener),
+    Own(Box<SocketFile>),
 }
 
 struct Held {
@@ -56,11 +62,12 @@ pub fn run(path: &Path) -> Result<(), StartError> {
     let mut links = systemd::inherited()?;
     let passed = links.extract_if(.., |file| socket_acceptconn(file) == Ok(true)).next();
     let is_started_on_demand = passed.is_some();
-    let listener = match passed {
-        Some(listener) => listener.into(),
-        None => listen(path).map_err(|source| StartError::Listen { path: path.to_owned(), source })?,
+    let mut listener = match passed.map(UnixListener::from) {
+        Some(listener) => listener.set_nonblocking(true).map(|()| Listener::Passed(listener))?,
+        None => SocketFile::bind(path, 0o600)
+            .map(|socket| Listener::Own(socket.into()))
+            .map_err(|source| StartError::Listen { path: path.to_owned(), source })?,
     };
-    listener.set_nonblocking(true)?;
     let mut held = Vec::from_iter(links.into_iter().map(Held::new));
     let mut last_busy = Instant::now();
     loop {
@@ -75,6 +82,11 @@ pub fn run(path: &Path) -> Result<(), StartError> {
             }
         }
         held.extend(accept(&listener));
+        if let Listener::Own(socket) = &mut listener
+            && let Err(error) = socket.restore()
+        {
+            tracing::warn!("cannot listen on {}: {error}", path.display());
+        }
         let has_idled = is_started_on_demand && last_busy.elapsed() >= IDLE_EXIT;
         if !held.is_empty() {
             last_busy = Instant::now();
@@ -84,19 +96,17 @@ pub fn run(path: &Path) -> Result<(), StartError> {
     }
 }
 
-fn listen(path: &Path) -> io::Result<UnixListener> {
-    let is_socket = path.symlink_metadata().is_ok_and(|file| file.file_type().is_socket());
-    if is_socket && UnixStream::connect(path).is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
-    {
-        fs::remove_file(path)?;
+impl AsFd for Listener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        match self {
+            Self::Passed(listener) => listener.as_fd(),
+            Self::Own(socket) => socket.as_fd(),
+        }
     }
-    let listener = UnixListener::bind(path)?;
-    fs::set_permissions(path, Permissions::from_mode(0o600))?;
-    Ok(listener)
 }
 
 /// Returns whether each of `held` has an event.
-fn wait(listener: &UnixListener, held: &[Held]) -> io::Result<Vec<bool>> {
+fn wait(listener: &Listener, held: &[Held]) -> io::Result<Vec<bool>> {
     let mut sources = Vec::from_iter(held.iter().map(|held| match &held.stage {
         Stage::AwaitingFiles | Stage::Finished => PollFd::new(&held.link, PollFlags::IN),
         Stage::Served(_) => PollFd::new(&held.link, PollFlags::RDHUP),
@@ -111,11 +121,9 @@ fn wait(listener: &UnixListener, held: &[Held]) -> io::Result<Vec<bool>> {
     }
 }
 
-fn accept(listener: &UnixListener) -> Option<Held> {
-    let stored = listener.accept().and_then(|(link, _)| {
-        let link = link.into();
-        systemd::store(&link).map(|()| link)
-    });
+fn accept(listener: &Listener) -> Option<Held> {
+    let accepted = accept_with(listener, SocketFlags::CLOEXEC).map_err(io::Error::from);
+    let stored = accepted.and_then(|link| systemd::store(&link).map(|()| link));
     match stored {
         Ok(link) => return Some(Held::new(link)),
         Err(error) if error.kind() == ErrorKind::WouldBlock => {}

@@ -51,11 +51,16 @@ impl Prepare {
         give(&config.credential)?;
         let Some(node) = &config.node else { return Ok(()) };
         // A missing data folder is not created. Its drive may not be mounted yet, and the node would start empty.
-        for path in [Some(&node.data), node.authority.as_ref()].into_iter().flatten() {
-            give(path)?;
-        }
-        // A path with another serial number may be the system's drive by now. And the node starts without a dead drive.
-        for path in node.all_drives().iter().filter_map(DriveConfig::locate).filter(|path| path.exists()) {
+        give(&node.data)?;
+        // A path with another serial number may be the system's drive by now. And the node starts without a dead drive,
+        // or without the authority.
+        let drives = node.all_drives();
+        for path in drives
+            .iter()
+            .filter_map(DriveConfig::locate)
+            .filter(|path| path.exists())
+            .chain(node.authority.clone())
+        {
             if let Err(problem) = give(&path) {
                 remark!("warning: {problem}");
             }

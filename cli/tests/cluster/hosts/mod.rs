@@ -8,6 +8,7 @@ mod requests;
 mod revocation;
 mod rogue;
 mod security;
+mod services;
 mod setup;
 mod shortages;
 mod side_outputs;

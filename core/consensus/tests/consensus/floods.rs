@@ -133,6 +133,7 @@ fn the_voters_believe_a_gateway_about_no_store_no_resync_and_no_other_host_s_dis
     let traffic = Traffic { waiting: [(own, 5), (private, 9)].into_iter().collect(), ..Traffic::default() };
     let lies = Report {
         credential_expires_soon: false,
+        services_down: Default::default(),
         stores: [(
             paddock_types::NodeId(0).drive(1),
             StoreReport { used_bytes: u64::MAX, slots_behind: 32, ..StoreReport::default() },

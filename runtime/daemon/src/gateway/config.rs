@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, SocketAddrV4};
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use paddock_frontend_nbd::Programs;
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,10 @@ impl GatewayConfig {
         self.socket.is_some() || self.listen.is_some() || self.vhost_folder.is_some() || self.nvme.is_some()
     }
 
+    pub(crate) fn keeper_socket(&self) -> &Path {
+        self.keeper_socket.as_deref().unwrap_or(paddock_keeper::DEFAULT_SOCKET.as_ref())
+    }
+
     pub(super) fn pool(&self) -> paddock_client::Settings {
         paddock_client::Settings { workers: self.workers, reconnect_on_growth: self.reconnect_on_growth }
     }
@@ -73,8 +77,6 @@ impl GatewayConfig {
         let usual = Programs::default();
         paddock_frontend_nbd::Config {
             socket: self.socket.clone(),
-            listen: self.listen,
-            tls: self.tls.clone(),
             programs: Programs {
                 shared_writers: self.shared_writers.clone().unwrap_or(usual.shared_writers),
                 hypervisors: [usual.hypervisors, self.hypervisors.clone()].concat(),

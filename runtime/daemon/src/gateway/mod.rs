@@ -5,6 +5,7 @@
 mod admission_file;
 mod config;
 mod environment;
+mod front_end;
 
 use std::io;
 use std::panic::{self, AssertUnwindSafe};
@@ -22,21 +23,16 @@ use tokio::sync::watch;
 use self::admission_file::AdmissionFile;
 pub use self::config::GatewayConfig;
 use self::environment::DaemonEnvironment;
+use self::front_end::FrontEnd;
 use crate::Handle;
 
 /// The running gateway. It has no thread unless it listens, and no worker until a disk is opened.
 pub(crate) struct Gateways {
     pool: Arc<WorkerPool>,
-    servers: Vec<ServerThread>,
+    front_ends: Vec<FrontEnd>,
     admission_file: AdmissionFile,
     /// Has seen only the notes that were loaded.
     admission_notes: watch::Receiver<Notes>,
-}
-
-/// The thread on which a front end accepts its clients.
-struct ServerThread {
-    stop: Box<dyn FnOnce() + Send>,
-    thread: JoinHandle<()>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -62,28 +58,8 @@ impl Gateways {
         let admission_file = AdmissionFile(state_folder.join(format!("admissions-{}", handle.name())));
         pool.admission_notes().send_replace(admission_file.load());
         let admission_notes = pool.admission_notes().subscribe();
-        let mut servers = Vec::new();
-        // This comes first, because scripts take the NBD socket for the sign that a gateway serves.
-        if let Some(address) = config.nvme {
-            let server =
-                paddock_frontend_nvme::Server::bind(address, paddock_keeper::inherited()?, pool.clone())?;
-            let stopper = server.stopper();
-            let thread = spawn("nvme-server".into(), || server.run())?;
-            servers.push(ServerThread { stop: Box::new(|| stopper.stop()), thread });
-        }
-        if let Some(server) = paddock_frontend_nbd::Server::bind(&config.nbd(), pool.clone())? {
-            let stopper = server.stopper();
-            let thread = spawn("nbd-server".into(), || server.run())?;
-            servers.push(ServerThread { stop: Box::new(|| stopper.stop()), thread });
-        }
-        if let Some(folder) = &config.vhost_folder {
-            let keeper = config.keeper_socket.as_deref().unwrap_or(paddock_keeper::DEFAULT_SOCKET.as_ref());
-            let server = paddock_frontend_vhost::Server::bind(folder, keeper, pool.clone())?;
-            let stopper = server.stopper();
-            let thread = spawn("vhost-server".into(), || server.run())?;
-            servers.push(ServerThread { stop: Box::new(|| stopper.stop()), thread });
-        }
-        Ok(Self { pool, servers, admission_file, admission_notes })
+        let front_ends = front_end::start_all(config, &pool, &handle.0)?;
+        Ok(Self { pool, front_ends, admission_file, admission_notes })
     }
 
     /// Runs the background jobs that fall to this process, if it is a node. Never returns.
@@ -104,10 +80,7 @@ impl Gateways {
     /// Finishes the I/O in flight, hangs up and detaches every disk. A disk that is still attached at the deadline
     /// is left as a crash would leave it, which costs a consistency check (unclean-disk rule) and nothing else.
     pub(crate) fn stop(self, deadline: Instant) {
-        for ServerThread { stop, thread } in self.servers {
-            stop();
-            thread.join().expect("a panic stops the process");
-        }
+        self.front_ends.into_iter().for_each(FrontEnd::stop);
         if !self.pool.stop(deadline) {
             tracing::warn!(
                 "stopping with disks still attached: each gets a consistency check when it is next attached"

@@ -16,11 +16,8 @@ use crate::Programs;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Config {
-    /// The path of a unix socket.
+    /// The host's unix socket, to which a refusal may point.
     pub socket: Option<PathBuf>,
-    /// A TCP address. It must be a loopback address unless `tls` is set.
-    pub listen: Option<SocketAddr>,
-    pub tls: Option<Tls>,
     pub programs: Programs,
 }
 
@@ -41,8 +38,6 @@ pub enum StartError {
          next:  listen on a loopback address, or set up [nbd.tls]"
     )]
     Exposed(SocketAddr),
-    #[error("cannot listen on {}: another process does\n  next:  stop it, or choose another path", .0.display())]
-    SocketInUse(PathBuf),
     #[error("cannot listen on {address}: {source}")]
     Listen { address: String, source: io::Error },
     #[error("cannot read {} for NBD over TLS: {source}", .path.display())]

@@ -1,91 +1,88 @@
-//! Listening sockets. A socket file that a dead gateway left behind is replaced; that of a live gateway never is.
+//! A listening socket. Each has a server of its own, so that one which cannot listen keeps no client from another.
 
-use std::fs::{self, Permissions};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::os::fd::{AsFd, AsRawFd};
+use std::path::Path;
+use std::sync::Arc;
 
-use mio::net::{TcpListener, UnixListener, UnixStream};
+use mio::net::{TcpListener, UnixStream};
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use paddock_frontend_stream::Socket;
+use paddock_socket_file::SocketFile;
+use rustls::ServerConfig;
 
-use crate::StartError;
+use crate::{StartError, Tls};
 
-/// A listening unix socket, whose file is removed when it is dropped.
+/// The socket's permissions are all that guards the disks: its owner and its group may connect.
+const SOCKET_MODE: u32 = 0o660;
+
 #[derive(Debug)]
-pub(crate) struct PathListener {
-    listener: UnixListener,
-    path: PathBuf,
+pub struct Listener(Kind);
+
+#[derive(Debug)]
+enum Kind {
+    Unix(SocketFile),
+    Tcp(TcpListener, Option<Arc<ServerConfig>>),
 }
 
-impl PathListener {
-    pub(crate) fn bind(path: &Path) -> Result<Self, StartError> {
-        let cannot = |source| StartError::Listen { address: path.display().to_string(), source };
-        // The usual folder is under /run, which is empty after a boot.
-        if let Some(folder) = path.parent() {
-            fs::create_dir_all(folder).map_err(cannot)?;
+impl Listener {
+    pub fn unix(path: &Path) -> Result<Self, StartError> {
+        Ok(Self(Kind::Unix(SocketFile::bind(path, SOCKET_MODE).map_err(cannot_listen(path.display()))?)))
+    }
+
+    pub fn tcp(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, StartError> {
+        if tls.is_none() && !address.ip().is_loopback() {
+            return Err(StartError::Exposed(address));
         }
-        if fs::symlink_metadata(path).is_ok_and(|found| found.file_type().is_socket()) {
-            match UnixStream::connect(path) {
-                Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
-                    fs::remove_file(path).map_err(cannot)?
-                }
-                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(cannot(error)),
-                _ => return Err(StartError::SocketInUse(path.to_owned())),
-            }
-        }
-        let listener = Self { listener: UnixListener::bind(path).map_err(cannot)?, path: path.to_owned() };
-        // The socket's permissions are all that guards the disks: its owner and its group may connect.
-        fs::set_permissions(path, Permissions::from_mode(0o660)).map_err(cannot)?;
-        Ok(listener)
+        let tls = tls.map(Tls::load).transpose()?;
+        Ok(Self(Kind::Tcp(TcpListener::bind(address).map_err(cannot_listen(address))?, tls)))
     }
 
     pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.listener, token, Interest::READABLE)
+        match &mut self.0 {
+            Kind::Unix(file) => {
+                registry.register(&mut SourceFd(&file.as_fd().as_raw_fd()), token, Interest::READABLE)
+            }
+            Kind::Tcp(listener, _) => registry.register(listener, token, Interest::READABLE),
+        }
     }
 
-    pub(crate) fn accept(&self) -> io::Result<UnixStream> {
-        Ok(self.listener.accept()?.0)
+    /// The client, and the TLS that it must start.
+    pub(crate) fn accept(&self) -> io::Result<(Socket, Option<Arc<ServerConfig>>)> {
+        match &self.0 {
+            Kind::Unix(file) => {
+                let stream = file.accept()?;
+                stream.set_nonblocking(true)?;
+                Ok((Socket::unix(UnixStream::from_std(stream))?, None))
+            }
+            Kind::Tcp(listener, tls) => Ok((Socket::tcp(listener.accept()?.0)?, tls.clone())),
+        }
+    }
+
+    /// Listens anew if the socket's file is gone.
+    pub(crate) fn restore(&mut self, registry: &Registry, token: Token) -> Result<(), StartError> {
+        let Kind::Unix(file) = &mut self.0 else { return Ok(()) };
+        file.restore().map_err(|source| cannot_listen(file.path().display())(source))?;
+        // A new socket whose registration has failed must get another try.
+        match self.register(registry, token) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error.into()),
+            _ => Ok(()),
+        }
     }
 }
 
-impl Drop for PathListener {
-    /// Runs while the socket still listens, so no newer gateway can have put its own socket at the path.
-    fn drop(&mut self) {
-        let _ = fs::remove_file(&self.path);
-    }
-}
-
-pub(crate) fn bind_tcp(address: SocketAddr, has_tls: bool) -> Result<TcpListener, StartError> {
-    if !has_tls && !address.ip().is_loopback() {
-        return Err(StartError::Exposed(address));
-    }
-    TcpListener::bind(address).map_err(|source| StartError::Listen { address: address.to_string(), source })
+fn cannot_listen(address: impl ToString) -> impl FnOnce(io::Error) -> StartError {
+    move |source| StartError::Listen { address: address.to_string(), source }
 }
 
 #[cfg(test)]
 mod tests {
-    use rustix::fs::{CWD, FileType, Mode, mknodat};
-
     use super::*;
 
     #[test]
-    fn a_dead_gateways_socket_is_replaced_but_not_a_live_ones_nor_a_file() {
-        let folder = tempfile::tempdir().unwrap();
-        let (socket, file) = (folder.path().join("nbd.sock"), folder.path().join("notes"));
-        PathListener::bind(&folder.path().join("not/yet/made.sock")).unwrap();
-        // A listener that is dropped would live on in a child that another test is just starting.
-        mknodat(CWD, &socket, FileType::Socket, Mode::RWXU, 0).unwrap();
-        let _live = PathListener::bind(&socket).unwrap();
-        assert!(matches!(PathListener::bind(&socket), Err(StartError::SocketInUse(_))));
-
-        fs::write(&file, "precious").unwrap();
-        assert!(PathListener::bind(&file).is_err());
-        assert_eq!(fs::read(&file).unwrap(), b"precious");
-    }
-
-    #[test]
     fn disks_are_never_offered_to_the_network_without_tls() {
-        assert!(matches!(bind_tcp("0.0.0.0:0".parse().unwrap(), false), Err(StartError::Exposed(_))));
+        assert!(matches!(Listener::tcp("0.0.0.0:0".parse().unwrap(), None), Err(StartError::Exposed(_))));
     }
 }

@@ -4,23 +4,20 @@
 //! clients that connect and then stall cannot lock out the clients that do not.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mio::net::TcpListener;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Poll, Token};
 use paddock_client::{ReadBarrier, WorkerPool};
 use paddock_event_loop::{Mailbox, Subscription};
-use paddock_frontend_stream::Socket;
-use rustls::ServerConfig;
+use paddock_socket_file::CHECK_INTERVAL;
 
-use crate::listener::{self, PathListener};
 use crate::negotiation::{Negotiation, Progress};
-use crate::{Config, StartError, Tls};
+use crate::{Config, Listener, StartError};
 
-const LISTENERS: Token = Token(0);
+const LISTENER: Token = Token(0);
 const MAILBOX: Token = Token(1);
 const MAX_NEGOTIATIONS: usize = 4096;
 const MAX_ACCEPTS_PER_TURN: usize = 64;
@@ -30,16 +27,11 @@ const LONG_ANSWER_BYTES: usize = 32 << 10;
 const MAX_LONG_ANSWERS: usize = 16;
 /// How often to try again while a handshake waits for the read barrier, or while accepting fails.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
-/// How often to look for handshakes that have timed out.
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Listens for NBD clients. The caller gives it a thread, on which to [`run`](Self::run).
 pub struct Server {
     poll: Poll,
-    unix: Option<PathListener>,
-    tcp: Option<TcpListener>,
-    /// Applies to `tcp` only.
-    tls: Option<Arc<ServerConfig>>,
+    listener: Listener,
     config: Config,
     pool: Arc<WorkerPool>,
     barrier: ReadBarrier,
@@ -49,7 +41,7 @@ pub struct Server {
     /// Tokens only grow, so the first is the oldest.
     negotiations: BTreeMap<Token, Negotiation>,
     last_token: Token,
-    /// What gets a step in the next turn. The listeners and the mailbox may be among them.
+    /// What gets a step in the next turn. The listener and the mailbox may be among them.
     runnable: BTreeSet<Token>,
     /// What gets a step after [`RETRY_INTERVAL`].
     to_retry: BTreeSet<Token>,
@@ -73,30 +65,16 @@ impl Stopper {
 }
 
 impl Server {
-    /// `None` if the configuration names nowhere to listen.
-    pub fn bind(config: &Config, pool: Arc<WorkerPool>) -> Result<Option<Self>, StartError> {
-        let tls = config.tls.as_ref().map(Tls::load).transpose()?;
-        let mut tcp = config.listen.map(|address| listener::bind_tcp(address, tls.is_some())).transpose()?;
-        let mut unix = config.socket.as_deref().map(PathListener::bind).transpose()?;
-        if unix.is_none() && tcp.is_none() {
-            return Ok(None);
-        }
+    pub fn new(mut listener: Listener, config: &Config, pool: Arc<WorkerPool>) -> Result<Self, StartError> {
         let poll = Poll::new()?;
-        if let Some(unix) = &mut unix {
-            unix.register(poll.registry(), LISTENERS)?;
-        }
-        if let Some(tcp) = &mut tcp {
-            poll.registry().register(tcp, LISTENERS, Interest::READABLE)?;
-        }
+        listener.register(poll.registry(), LISTENER)?;
         let mailbox = Arc::new(Mailbox::new(poll.registry(), MAILBOX)?);
         let waker = Arc::clone(&mailbox);
-        Ok(Some(Self {
+        Ok(Self {
             mailbox,
             views: pool.environment().views().subscribe(move || waker.wake()),
             poll,
-            unix,
-            tcp,
-            tls,
+            listener,
             config: config.clone(),
             barrier: pool.read_barrier(),
             pool,
@@ -105,20 +83,21 @@ impl Server {
             runnable: BTreeSet::new(),
             to_retry: BTreeSet::new(),
             long_answers: BTreeSet::new(),
-        }))
+        })
     }
 
     pub fn stopper(&self) -> Stopper {
         Stopper(self.mailbox.clone())
     }
 
-    /// Returns once it has been [stopped](Stopper::stop).
-    pub fn run(mut self) {
+    /// Returns once it has been [stopped](Stopper::stop). Each second it tells `report` whether clients can still reach it.
+    pub fn run(mut self, mut report: impl FnMut(Result<(), StartError>)) {
         let mut events = Events::with_capacity(256);
-        let mut retried = Instant::now();
+        let (mut retried, mut checked) = (Instant::now(), Instant::now());
         loop {
-            let timeout = self.timeout();
-            paddock_event_loop::wait(&mut self.poll, &mut events, timeout).expect("cannot wait for events");
+            let timeout = self.timeout().min(CHECK_INTERVAL.saturating_sub(checked.elapsed()));
+            paddock_event_loop::wait(&mut self.poll, &mut events, Some(timeout))
+                .expect("cannot wait for events");
             for event in &events {
                 self.runnable.insert(event.token());
                 if let Some(negotiation) = self.negotiations.get_mut(&event.token()) {
@@ -133,7 +112,7 @@ impl Server {
             }
             for token in mem::take(&mut self.runnable) {
                 match token {
-                    LISTENERS => self.accept(),
+                    LISTENER => self.accept(),
                     MAILBOX => {
                         for message in self.mailbox.take() {
                             match message {
@@ -146,50 +125,43 @@ impl Server {
                 }
             }
             self.drop_overdue_and_excess(now);
+            if now >= checked + CHECK_INTERVAL {
+                checked = now;
+                report(self.listener.restore(self.poll.registry(), LISTENER));
+            }
         }
     }
 
-    fn timeout(&self) -> Option<Duration> {
+    fn timeout(&self) -> Duration {
         if !self.runnable.is_empty() {
-            Some(Duration::ZERO)
+            Duration::ZERO
         } else if !self.to_retry.is_empty() {
-            Some(RETRY_INTERVAL)
-        } else if !self.negotiations.is_empty() {
-            Some(EXPIRY_INTERVAL)
+            RETRY_INTERVAL
         } else {
-            None
+            Duration::MAX
         }
     }
 
     fn accept(&mut self) {
         for _ in 0..MAX_ACCEPTS_PER_TURN {
-            let Self { unix, tcp, tls, .. } = &mut *self;
-            let by_path = unix.as_ref().map(|listener| Ok((Socket::unix(listener.accept()?)?, None)));
-            let by_tcp = tcp.as_ref().map(|listener| Ok((Socket::tcp(listener.accept()?.0)?, tls.clone())));
-            let mut has_accepted = false;
-            for accepted in [by_path, by_tcp].into_iter().flatten() {
-                match accepted {
-                    Ok((socket, tls)) => {
-                        has_accepted = true;
-                        match Negotiation::new(socket, tls, self.mailbox.clone(), &self.config) {
-                            Ok(negotiation) => self.add(negotiation),
-                            Err(error) => tracing::debug!(%error, "cannot greet an NBD client"),
-                        }
-                    }
-                    Err::<_, io::Error>(error) if error.kind() == ErrorKind::WouldBlock => {}
-                    // The process is most likely out of file descriptors. Events are edge-triggered, so none
-                    // will come for the connections that are queued already.
-                    Err(error) => {
-                        tracing::debug!(%error, "cannot accept an NBD client");
-                        self.to_retry.insert(LISTENERS);
+            match self.listener.accept() {
+                Ok((socket, tls)) => {
+                    match Negotiation::new(socket, tls, self.mailbox.clone(), &self.config) {
+                        Ok(negotiation) => self.add(negotiation),
+                        Err(error) => tracing::debug!(%error, "cannot greet an NBD client"),
                     }
                 }
-            }
-            if !has_accepted {
-                return;
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                // The process is most likely out of file descriptors. Events are edge-triggered, so none
+                // will come for the connections that are queued already.
+                Err(error) => {
+                    tracing::debug!(%error, "cannot accept an NBD client");
+                    self.to_retry.insert(LISTENER);
+                    return;
+                }
             }
         }
-        self.runnable.insert(LISTENERS);
+        self.runnable.insert(LISTENER);
     }
 
     fn add(&mut self, mut negotiation: Negotiation) {

@@ -21,7 +21,7 @@ pub enum StartError {
     Exposed(SocketAddrV4),
     #[error(
         "cannot serve NVMe/TCP on {0}: systemd does not hold that port, so any user could take it during a restart\n  \
-         next:  see `systemctl status paddock-nvme.socket`, or set `nvme` to a port below {FIRST_PUBLIC_PORT}, or remove that line"
+         next:  see `systemctl status paddock-nvme.socket` and then restart this service, or set `nvme` to a port below {FIRST_PUBLIC_PORT}, or remove that line"
     )]
     Unguarded(SocketAddrV4),
     #[error("cannot serve NVMe/TCP on {0}: {1}\n  next:  change or remove `nvme` in the configuration")]

@@ -15,6 +15,7 @@ mod control;
 mod custody;
 mod device;
 mod flag;
+mod folder;
 mod mapping;
 mod messages;
 mod queue;
