@@ -5,21 +5,13 @@ use std::time::{Duration, SystemTime};
 
 use comfy_table::{Table, presets};
 pub(crate) use paddock_membership::words::{count, list};
-pub(crate) use paddock_units::{parse_size, size};
+pub(crate) use paddock_units::{parse_capacity, parse_size, size};
 
 pub(crate) const DEFAULT_PORT: u16 = 7400;
 
 pub(crate) fn parse_address(text: &str) -> Result<SocketAddr, &'static str> {
     let address = text.parse().or_else(|_| text.parse().map(|ip| SocketAddr::new(ip, DEFAULT_PORT)));
     address.map_err(|_| "give an IP address, such as 10.0.0.1 or 10.0.0.1:7400")
-}
-
-/// A size without a unit is in bytes, so `500` would make a drive that is always full.
-pub(crate) fn parse_capacity(text: &str) -> Result<u64, String> {
-    match parse_size(text).map_err(|error| error.to_string())? {
-        bytes if bytes < 1 << 20 => Err(format!("that is only {}; give a size such as 500G", size(bytes))),
-        bytes => Ok(bytes),
-    }
 }
 
 /// The library reads `5M` as five months, but somebody who has just typed `50G` means minutes.

@@ -98,3 +98,52 @@ fn a_garbled_file_loads_or_is_refused_by_its_path() {
     }
     assert!(refused > 1500);
 }
+
+#[test]
+fn a_value_that_makes_no_sense_is_refused_with_its_key_and_what_to_do() {
+    let folder = tempfile::tempdir().unwrap();
+    let cases = [
+        ("# store_memory = ", "store_memory = 2", "that is only 2 B"),
+        ("capacity = ", "capacity = '500'", "that is only 500 B"),
+        ("data = ", "data = '~/data'", "only a shell expands"),
+        ("data = ", "data = '$HOME/data'", "only a shell expands"),
+        ("data = ", "data = '/var/lib/paddock '", "stray space"),
+        ("data = ", r#"data = "data\new""#, "control character"),
+        ("socket = ", "socket = ''", "is empty"),
+        ("# vhost_folder = ", "vhost_folder = ''", "is empty"),
+        ("# vhost_folder = ", "vhost_folder = '.'", "also the folder of `credential`"),
+        ("# vhost_folder = ", "vhost_folder = '/run/paddock/'", "also the folder of `socket`"),
+        ("# vhost_folder = ", "vhost_folder = '/run'", "also the folder of `keeper_socket`"),
+        ("metrics = ", "metrics = 0", "port 0"),
+        ("# listen = ", "listen = '127.0.0.1:0'", "port 0"),
+        ("contacts = ", "contacts = ['0.0.0.0:7400']", "no node can be"),
+        ("weight = ", "weight = 0", "at least 1"),
+        ("zone = ", "zone = 'rack-2 '", "is no name"),
+    ];
+    for (start, line, reason) in cases {
+        let lines = Config::EXAMPLE.lines().map(|it| if it.starts_with(start) { line } else { it });
+        let refusal = load(folder.path(), Vec::from_iter(lines).join("\n")).expect_err(line).to_string();
+        let key = line.split(' ').next().unwrap();
+        assert!(refusal.contains(key) && refusal.contains(reason), "{line}: {refusal}");
+    }
+}
+
+#[test]
+fn an_odd_data_folder_that_a_node_already_has_stays_in_use() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::create_dir_all(folder.path().join("~/data")).unwrap();
+
+    let config = load(folder.path(), Config::EXAMPLE.replace("/var/lib/paddock", "~/data")).unwrap();
+
+    assert_eq!(config.node.unwrap().data, folder.path().join("~/data"));
+}
+
+#[test]
+fn a_file_from_windows_loads_or_its_encoding_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let text = format!("\u{feff}{}", Config::EXAMPLE.replace('\n', " \r\n"));
+    assert_eq!(load(folder.path(), &text).unwrap(), load(folder.path(), Config::EXAMPLE).unwrap());
+
+    let utf_16 = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    assert!(load(folder.path(), utf_16).unwrap_err().to_string().contains("not UTF-8"));
+}

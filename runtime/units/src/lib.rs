@@ -10,6 +10,14 @@ pub fn parse_size(text: &str) -> Result<u64, SizeError> {
     parse_size::Config::new().with_binary().parse_size(text).map_err(|_| SizeError(text.to_owned()))
 }
 
+/// Parses the size of a store or of its memory. One without a unit is in bytes, so `500` would make a drive that is always full.
+pub fn parse_capacity(text: &str) -> Result<u64, String> {
+    match parse_size(text).map_err(|error| error.to_string())? {
+        bytes if bytes < 1 << 20 => Err(format!("that is only {}; give a size such as 500G", size(bytes))),
+        bytes => Ok(bytes),
+    }
+}
+
 /// Formats a number of bytes with a binary unit and at most one decimal place, such as `1.5 GiB`.
 pub fn size(bytes: u64) -> String {
     humansize::format_size(bytes, humansize::BINARY.decimal_places(1))

@@ -1,5 +1,7 @@
 //! A process's configuration file. `paddock.example.toml` explains every field.
 
+mod checks;
+
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -9,7 +11,7 @@ use paddock_membership::Format;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{DaemonError, DriveConfig, GatewayConfig};
+use crate::{DaemonError, DriveConfig, GatewayConfig, NbdTls};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -86,7 +88,7 @@ impl Config {
         std::env::var_os("STATE_DIRECTORY").map_or_else(beside, PathBuf::from)
     }
 
-    pub const EXAMPLE: &str = include_str!("../paddock.example.toml");
+    pub const EXAMPLE: &str = include_str!("../../paddock.example.toml");
 
     pub fn new(credential: PathBuf) -> Self {
         let (contacts, metrics, source, hold_format, node, nbd) = Default::default();
@@ -95,18 +97,17 @@ impl Config {
 
     /// Relative paths in the file are resolved against its folder.
     pub fn load(path: &Path) -> Result<Self, DaemonError> {
-        let text = fs::read_to_string(path).map_err(DaemonError::file(path))?;
+        let bytes = fs::read(path).map_err(DaemonError::file(path))?;
         let malformed = |source| DaemonError::Config { path: path.into(), source: Box::new(source) };
+        let text = String::from_utf8(bytes)
+            .map_err(|_| malformed(Error::custom("it is not UTF-8; save it in that encoding")))?;
         let mut config: Self = toml::from_str(&text).map_err(malformed)?;
         let folder = path.parent().unwrap_or(Path::new(""));
-        for path in config.paths() {
-            *path = folder.join(&path);
+        let senseless = |reason| malformed(Error::custom(reason));
+        for (key, path) in config.paths() {
+            *path = checks::resolve(key, folder, path).map_err(senseless)?;
         }
-        config
-            .node
-            .as_ref()
-            .map_or(Ok(()), NodeConfig::check_drives)
-            .map_err(|it| malformed(Error::custom(it)))?;
+        checks::check(&config).map_err(senseless)?;
         Ok(config)
     }
 
@@ -131,22 +132,27 @@ impl Config {
         self.hold_format.map_or(Format::NEWEST, |held| held.min(Format::NEWEST))
     }
 
-    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        let node = self.node.iter_mut().flat_map(|node| {
-            let own =
-                [Some(&mut node.data), node.device.as_mut(), node.authority.as_mut(), node.notes.as_mut()];
-            own.into_iter().flatten().chain(node.drives.iter_mut().map(|drive| &mut drive.path))
-        });
-        let tls = self
-            .nbd
-            .tls
-            .iter_mut()
-            .flat_map(|tls| [&mut tls.certificate, &mut tls.key, &mut tls.client_authority]);
-        node.chain(tls)
-            .chain(&mut self.nbd.socket)
-            .chain(&mut self.nbd.vhost_folder)
-            .chain(&mut self.nbd.keeper_socket)
-            .chain([&mut self.credential])
+    /// Each with its key.
+    fn paths(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
+        let mut paths = vec![
+            ("credential", Some(&mut self.credential)),
+            ("socket", self.nbd.socket.as_mut()),
+            ("vhost_folder", self.nbd.vhost_folder.as_mut()),
+            ("keeper_socket", self.nbd.keeper_socket.as_mut()),
+        ];
+        if let Some(NbdTls { certificate, key, client_authority }) = &mut self.nbd.tls {
+            paths.extend([
+                ("certificate", Some(certificate)),
+                ("key", Some(key)),
+                ("client_authority", Some(client_authority)),
+            ]);
+        }
+        if let Some(NodeConfig { data, device, authority, notes, drives, .. }) = &mut self.node {
+            paths.extend([("data", Some(data)), ("device", device.as_mut())]);
+            paths.extend([("authority", authority.as_mut()), ("notes", notes.as_mut())]);
+            paths.extend(drives.iter_mut().map(|drive| ("path", Some(&mut drive.path))));
+        }
+        paths.into_iter().filter_map(|(key, path)| Some((key, path?)))
     }
 }
 
@@ -199,14 +205,12 @@ fn explained(text: &str) -> String {
 
 /// A number of bytes, or a size as the command line reads it: every suffix is a power of 1024.
 pub(crate) fn size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
-    let bytes = match toml::Value::deserialize(deserializer)? {
-        toml::Value::Integer(bytes) => bytes.try_into().ok(),
-        toml::Value::String(text) => paddock_units::parse_size(&text).ok(),
-        _ => None,
+    let text = match toml::Value::deserialize(deserializer)? {
+        toml::Value::Integer(bytes) => bytes.to_string(),
+        toml::Value::String(text) => text,
+        _ => return Err(D::Error::custom(r#"this is not a size; write one like "500G" or "10 TiB""#)),
     };
-    bytes
-        .map(Some)
-        .ok_or_else(|| D::Error::custom(r#"this is not a size; write one like "500G" or "10 TiB""#))
+    paddock_units::parse_capacity(&text).map(Some).map_err(D::Error::custom)
 }
 
 /// Where a process keeps what must outlast its data folder: beside the credential, unless systemd has made that
