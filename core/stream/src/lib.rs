@@ -3,10 +3,12 @@
 mod cover;
 mod outbox;
 mod payload;
+mod portion;
 
 pub use cover::Cover;
 pub use outbox::Outbox;
 pub use payload::Payload;
+pub use portion::Portion;
 
 /// Splits the first bytes off `input`.
 pub fn take<'a>(input: &mut &'a [u8], at_most: usize) -> &'a [u8] {

@@ -11,7 +11,7 @@ use mio::event::Event;
 use paddock_client::{
     ClientContext, Disconnect, Ending, Export, Frontend, Io, IoError, Outcome, ReceiveStatus, Time,
 };
-use paddock_stream::Cover;
+use paddock_stream::{Cover, Portion};
 use smallvec::SmallVec;
 
 use crate::{Protocol, Socket, Step};
@@ -37,6 +37,7 @@ pub struct Connection<P> {
     backlog: Bytes,
     backlog_cover: Cover,
     unsent_cover: Cover,
+    portion: Portion,
     input: Input,
     /// The client may have closed its socket before a snapshot, with a write still in the network. A closed socket answers
     /// any byte with a reset. So the next write is held until the client's host has acknowledged one.
@@ -67,6 +68,7 @@ impl<P: Protocol> Connection<P> {
             backlog: backlog.into(),
             backlog_cover: Cover::default(),
             unsent_cover: Cover::default(),
+            portion: Portion::default(),
             must_probe: false,
             held_write: None,
             payload_awaited_since: None,
@@ -190,7 +192,7 @@ impl<P: Protocol> Frontend for Connection<P> {
     }
 
     fn send(&mut self, context: &mut ClientContext<'_>) -> Result<bool, Disconnect> {
-        let mut allowed_bytes = context.max_copy_bytes();
+        let mut allowed_bytes = context.max_copy_bytes().min(self.portion.bytes());
         if !self.socket.is_congested() && !self.unsent_cover.matches(allowed_bytes, self.protocol.unsent()) {
             return Err(Disconnect::FlippedBit);
         }
@@ -204,6 +206,7 @@ impl<P: Protocol> Frontend for Connection<P> {
             pieces.push(IoSlice::new(part));
         }
         let bytes = self.socket.write(&pieces)?;
+        self.portion.learn(pieces.iter().map(|piece| piece.len()).sum(), bytes);
         drop(pieces);
         let freed_bytes = self.protocol.sent(bytes);
         self.unsent_cover.update(bytes, self.protocol.unsent());
