@@ -44,6 +44,9 @@ The gateway sends the socket and the log over a link of their own, and the keepe
 descriptor store need hold only the link, and a new keeper finds everything in it. `FDPOLL=0` is needed, or systemd drops the link when the gateway ends.
 A socket unit starts the keeper, and it ends after ten idle seconds. Hosts that never migrate so run none, and an upgrade needs no restart of it.
 
+Without systemd nothing holds the link, so killing keeper and gateway gave a guest wrong memory. Such a keeper now confirms no link, and the disk pauses as it does without a keeper.
+`--without-systemd` takes the old risk, and `paddock dev up` passes it. Leaving the socket in flight in one of QEMU's own was rejected: it would stay open, but with nobody to answer, QEMU would hang at its next message.
+
 ## Random trials
 
 An emulated guest of 64 MiB kept reading under QEMU 10.0, with one disk or two, and its buffers were compared on both sides after each migration. The fault came at a random

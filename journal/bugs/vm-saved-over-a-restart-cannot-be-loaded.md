@@ -1,4 +1,4 @@
-# A VM that is saved while its gateway restarts cannot be loaded (open)
+# A VM that is saved while its gateway restarts cannot be loaded
 
 ## How it showed
 
@@ -14,6 +14,24 @@ In the trial f9f9cdb5, a ring that was first started while QEMU logged pages did
 
 The gateway gets the same messages and the same rings from a paused guest as from a running one that waits for its request. So the trial let one restart stall a running guest for its whole migration, and we removed it.
 
-## Test
+## Fix
 
-`a_guest_that_is_saved_while_its_gateway_restarts_is_restored` is expected to fail. `a_guest_whose_migration_began_while_its_gateway_was_away_is_served_during_the_copy` passes, and failed with the trial.
+That trial missed that a hang-up is safe for both guests. QEMU then reads the index from the guest's memory. With the gateway killed a second time by hand, 3 of 3 saves loaded, against 0 of 3.
+So after a reconnection the gateway answers what waits. If the guest queues nothing more within a second, or if QEMU shares its log first, the gateway hangs up once. The next connection has nothing to answer.
+
+A hang-up does not do for a save that is under way at the reconnection. It would throw the log's marks away, and the save can end before QEMU has reconnected.
+There the trial's rule is back: nothing is answered until the guest shows that it runs. It applies only if no migration of the disk is prepared, which is what the trial lacked to tell a save from a live migration.
+
+## Cost
+
+A running guest that falls idle just after its gateway's restart reconnects once more, and a request in that second waits for it.
+A running guest whose memory is being saved, and whose gateway restarts meanwhile, waits for its requests until it queues another or the save ends.
+
+## What remains
+
+If a migration is prepared and the gateway returns during the copy, it must answer, and a paused VM then cannot be loaded. A migration so fails, with the VM still at its source. A save fails in the same way only if a prepared migration was left standing.
+
+## Tests
+
+`a_guest_that_is_saved_while_its_gateway_restarts_is_restored` and `a_paused_guest_is_migrated_although_its_gateway_has_restarted_and_answered_a_request` were expected failures. `a_guest_that_is_saved_after_its_gateway_has_restarted_during_its_pause_is_restored` is new.
+`a_guest_whose_migration_began_while_its_gateway_was_away_is_served_during_the_copy` failed with the trial, and still passes.

@@ -27,6 +27,8 @@ pub(crate) struct WorkerResources {
     pub(crate) budget: WorkerBudget,
     pub(crate) stats: Arc<WorkerStats>,
     pub(crate) poll_until: Time,
+    /// A request was not admitted for a reason whose end raises no event.
+    pub(crate) must_poll: bool,
     /// The I/O that the core has not answered yet. Its key here is its tag in the core, and is called a ticket
     /// to tell it from the front end's own tag.
     in_flight: Slab<InFlight>,
@@ -60,6 +62,7 @@ impl WorkerResources {
             budget: WorkerBudget::default(),
             stats,
             poll_until: Time::ZERO,
+            must_poll: false,
             in_flight: Slab::new(),
         }
     }
@@ -99,6 +102,10 @@ impl ClientContext<'_> {
     /// takes memory or is submitted. After a refusal, leave the request where it is and return
     /// [`ReceiveStatus::Deferred`](crate::ReceiveStatus::Deferred).
     pub fn admit(&mut self, cost: RequestCost) -> bool {
+        if !self.usage.guest.inboxes.are_empty() {
+            self.worker.must_poll = true;
+            return false;
+        }
         if self.core.is_backed_up(self.usage.id) || !self.budgets().can_afford() {
             return false;
         }
@@ -143,6 +150,11 @@ impl ClientContext<'_> {
     /// See [`Gateway::objection_to_loaded_guest`].
     pub fn objection_to_loaded_guest(&self, is_first: bool) -> Option<OpenError> {
         self.core.objection_to_loaded_guest(self.usage.id, is_first)
+    }
+
+    /// See [`Gateway::is_migrating`].
+    pub fn is_migrating(&self) -> bool {
+        self.core.is_migrating(self.usage.id)
     }
 
     /// Says that the client no longer waits for the I/O with these tags. That still gets a result, but may not be done.

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use tokio::sync::watch;
 
-use crate::{Notes, Process, denial_marks, keys};
+use crate::{Inboxes, Notes, Process, denial_marks, keys};
 
 static GUESTS: Mutex<BTreeMap<Process, Arc<Guest>>> = Mutex::new(BTreeMap::new());
 
@@ -14,6 +14,8 @@ static GUESTS: Mutex<BTreeMap<Process, Arc<Guest>>> = Mutex::new(BTreeMap::new()
 #[derive(Default)]
 pub struct Guest {
     process: Option<Process>,
+    /// Those of its devices that may yet show, as the guest arrives, that it must be denied.
+    pub inboxes: Inboxes,
     has_written: AtomicBool,
     has_begun_to_leave: AtomicBool,
     /// It has been denied, and has not been seen to reset a device since. Its writes fail meanwhile.
@@ -118,6 +120,7 @@ impl Guest {
                 return false;
             }
             self.has_written.store(true, Ordering::Relaxed);
+            self.inboxes.clear();
         }
         true
     }

@@ -54,7 +54,17 @@ enum Stage {
 }
 
 /// Listens at `path`, unless systemd has passed a socket. After SIGTERM or SIGINT it returns once it holds nothing.
-pub fn run(path: &Path) -> Result<(), StartError> {
+///
+/// Without systemd, a kill of both keeper and gateway would close a socket. So the keeper then confirms no link, and
+/// migrating disks pause, unless it `may_be_alone`.
+pub fn run(path: &Path, may_be_alone: bool) -> Result<(), StartError> {
+    let confirms = may_be_alone || systemd::is_present();
+    if !confirms {
+        tracing::warn!(
+            "systemd does not hold this keeper's files, so disks on vhost-user-blk pause while their VMs migrate; \
+             run it as a unit with NotifyAccess=main and FileDescriptorStoreMax, or see `paddock gateway keep --help`"
+        );
+    }
     let is_stopping = Arc::new(AtomicBool::new(false));
     for signal in [SIGTERM, SIGINT] {
         signal_hook::flag::register(signal, is_stopping.clone())?;
@@ -73,7 +83,7 @@ pub fn run(path: &Path) -> Result<(), StartError> {
     loop {
         let has_events = wait(&listener, &held)?;
         for (held, _) in held.iter_mut().zip(has_events).filter(|&(_, has_event)| has_event) {
-            held.advance();
+            held.advance(confirms);
         }
         close_orphans_with_empty_logs(&mut held);
         for finished in held.extract_if(.., |it| matches!(it.stage, Stage::Finished)) {
@@ -165,7 +175,7 @@ impl Held {
     }
 
     /// Acts on the event that this stage has waited for.
-    fn advance(&mut self) {
+    fn advance(&mut self, confirms: bool) {
         let hang_up = |files: &Files| {
             files.hang_up();
             Stage::Finished
@@ -173,7 +183,9 @@ impl Held {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Finished) {
             Stage::AwaitingFiles => match link::peek_files(&self.link) {
                 Ok(Some(files)) => {
-                    link::confirm(&self.link);
+                    if confirms {
+                        link::confirm(&self.link);
+                    }
                     Stage::Served(files)
                 }
                 Ok(None) => Stage::AwaitingFiles,

@@ -18,6 +18,11 @@ pub fn inherited() -> io::Result<Vec<OwnedFd>> {
     Ok(sd_notify::listen_fds()?.map(|number| unsafe { OwnedFd::from_raw_fd(number) }).collect())
 }
 
+/// Whether a service manager listens to this process.
+pub(crate) fn is_present() -> bool {
+    std::env::var_os("NOTIFY_SOCKET").is_some()
+}
+
 pub(crate) fn store(link: &OwnedFd) -> io::Result<()> {
     // By default systemd drops a descriptor whose peer has hung up, which is just when this one is needed.
     let name = name_of(link)?;

@@ -329,7 +329,13 @@ impl Provisioner<'_> {
 
     fn keeper(&self) -> Result<Process, Error> {
         let socket = self.keeper_socket();
-        let command = [&self.program.to_string_lossy(), "gateway", "keep", &socket.to_string_lossy()];
+        let command = [
+            &self.program.to_string_lossy(),
+            "gateway",
+            "keep",
+            "--without-systemd",
+            &socket.to_string_lossy(),
+        ];
         Ok(Process {
             name: KEEPER.to_owned(),
             pid: None,

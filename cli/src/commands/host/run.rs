@@ -47,6 +47,9 @@ pub(crate) struct RunKeeper {
     /// Where to listen: the `keeper_socket` of the gateway's configuration
     #[arg(default_value = paddock_keeper::DEFAULT_SOCKET)]
     socket: PathBuf,
+    /// Let migrating disks go on without systemd; a guest then gets wrong memory if keeper and gateway are both killed
+    #[arg(long)]
+    without_systemd: bool,
 }
 
 impl RunNode {
@@ -64,7 +67,9 @@ impl RunGateway {
 
 impl RunKeeper {
     pub(crate) fn run(self, context: &Context) -> Outcome {
-        with_log(context, || paddock_keeper::run(&self.socket).map_err(failed("stopped")))
+        with_log(context, || {
+            paddock_keeper::run(&self.socket, self.without_systemd).map_err(failed("stopped"))
+        })
     }
 }
 

@@ -1,6 +1,8 @@
 //! What QEMU makes of a gateway, a keeper or a quorum that goes away while its guest reads over vhost-user-blk.
 
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -9,7 +11,7 @@ use serde_json::json;
 
 use super::reader::Reader;
 use crate::nbd::{small_cluster, tool};
-use crate::rig::{Background, Rig, succeed, until};
+use crate::rig::{Background, PADDOCK, Rig, succeed, until};
 
 /// The guest reads the first. The second shares its log.
 const DISKS: [&str; 2] = ["vm", "idle"];
@@ -303,7 +305,11 @@ fn a_replaced_guest_is_refused_although_its_gateway_restarts_just_before_it_is_l
 
     loaded.reader.monitor.run_snapshot_job("snapshot-load");
 
-    expect_failure("the guest is served", || assert_is_refused_once_it_runs(&rig, &mut loaded));
+    if loaded.loses_a_stopped_device() {
+        assert_is_cut_off_once_it_runs(&mut loaded);
+    } else {
+        expect_failure("the guest is served", || assert_is_refused_once_it_runs(&rig, &mut loaded));
+    }
 }
 
 #[test]
@@ -368,17 +374,36 @@ fn a_guest_that_may_have_wrong_memory_is_refused_although_its_destination_s_gate
     rig.start(&["g2"]).unwrap();
     rig.kill(&["keeper", "g1"]).unwrap();
 
-    assert_is_refused_on_arrival(&rig, &mut source, &mut destination);
+    source.reader.arrives_at(&mut destination.reader);
+
+    if destination.loses_a_stopped_device() {
+        assert_is_cut_off_once_it_runs(&mut destination);
+    } else {
+        assert_is_refused_once_it_runs(&rig, &mut destination);
+    }
 }
 
+/// The keeper of `paddock dev` is told to take that risk.
 #[test]
 fn a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_killed() {
     let rig = cluster();
+    rig.kill(&["keeper"]).unwrap();
+    let socket = rig.process("keeper").socket;
+    let keeper = Background::spawn(
+        Command::new(PADDOCK).args(["gateway", "keep"]).arg(&socket).env_remove("NOTIFY_SOCKET"),
+    );
+    until("the keeper listens", || UnixStream::connect(&socket).is_ok());
     let (mut source, mut destination) = begin_migration(&rig, &DISKS[..1]);
-    source.reader.keeps_reading();
-    rig.kill(&["keeper", "g1"]).unwrap();
+    let reads = source.reader.reads();
+    until("the guest has filled its buffers, or its disk is paused", || {
+        source.reader.reads() > reads + 200 || has_logged(&rig, "g1", "until a keeper answers")
+    });
+    drop(keeper);
+    rig.kill(&["g1"]).unwrap();
 
-    expect_failure("have other data", || source.reader.arrives_intact_at(&mut destination.reader));
+    source.reader.arrives_intact_at(&mut destination.reader);
+    destination.reader.tell("cont");
+    destination.reader.keeps_reading();
 }
 
 /// Such a client closes only by ending, which its gateway notices a moment later.
@@ -418,23 +443,35 @@ fn a_guest_whose_migration_is_cancelled_after_its_gateway_was_killed_is_served_a
 #[test]
 fn a_paused_guest_is_migrated_although_its_gateway_has_restarted_and_answered_a_request() {
     let rig = cluster();
-    let mut source = waiting_for_its_gateway(&rig);
-    source.reader.tell("stop");
-    rig.start(&["g1"]).unwrap();
-    rig.await_service().unwrap();
-    until("the read is answered", || {
-        rig.metric("g1", r#"paddock_gateway_request_seconds_count{kind="read"}"#) > 0
-    });
+    let mut source = answered_during_its_pause(&rig);
 
     rig.run("disk migrate vm --to g2");
     let mut destination = Vm::start(&rig, "g2", &DISKS[..1], "-S -incoming unix:migration");
     source.reader.begin_migration();
 
+    source.reader.arrives_intact_at(&mut destination.reader);
+    drop(source);
+    destination.reader.tell("cont");
+    destination.reader.keeps_reading();
+}
+
+/// The gateway sees the same as of a guest that runs, and must serve that.
+#[test]
+fn a_paused_guest_is_migrated_although_its_gateway_returns_during_the_copy() {
+    let rig = cluster();
+    let mut source = waiting_for_its_gateway(&rig);
+    source.reader.tell("stop");
+    rig.run("disk migrate vm --to g2");
+    let mut destination = Vm::start(&rig, "g2", &DISKS[..1], "-S -incoming unix:migration");
+    source.reader.begin_migration();
+    rig.start(&["g1"]).unwrap();
+    await_an_answer(&rig);
+
     // The destination ends, since the state that it is sent is older than the queue in the guest's memory.
     // Only the destination is sure to show that, since the source may have sent everything by then.
+    source.reader.monitor.ask("migrate-set-parameters", &json!({ "max-bandwidth": 1 << 30 }));
     expect_failure("did not answer query-status", || {
         until("the guest is loaded", || destination.reader.tell("query-status")["status"] == "paused");
-        source.reader.arrives_intact_at(&mut destination.reader)
     });
     until("the migration has ended", || {
         matches!(source.reader.tell("query-migrate")["status"].as_str(), Some("completed" | "failed"))
@@ -453,18 +490,80 @@ fn a_guest_that_is_saved_while_its_gateway_restarts_is_restored() {
     until("the save is under way", || source.reader.tell("query-migrate")["status"] == "active");
     rig.start(&["g1"]).unwrap();
     rig.await_service().unwrap();
-    until("the read is answered", || {
-        rig.metric("g1", r#"paddock_gateway_request_seconds_count{kind="read"}"#) > 0
-    });
+    source.await_socket(true);
+    // By its end, a gateway that answers during the save has done so.
+    let beside = rig.issue("vm --host g1 --read-only");
+    crate::tokens::open(&beside).unwrap().read(0, 8 << 20).unwrap();
+    rig.run(&format!("attachment remove {}", beside.attachment.token.unwrap()));
+
+    assert_is_restored(&rig, source);
+}
+
+#[test]
+fn a_guest_that_is_saved_after_its_gateway_has_restarted_during_its_pause_is_restored() {
+    for is_at_once in [true, false] {
+        let rig = cluster();
+        let mut source = answered_during_its_pause(&rig);
+        if !is_at_once {
+            source.await_socket(false);
+            source.await_socket(true);
+        }
+
+        source.reader.monitor.ask("migrate", &json!({ "uri": "exec:cat > saved" }));
+
+        assert_is_restored(&rig, source);
+        let log = fs::read_to_string(rig.process("g1").log).unwrap();
+        assert_eq!(log.matches("may be paused").count(), 1, "the gateway hangs up once");
+    }
+}
+
+#[test]
+fn a_guest_that_was_paused_before_its_gateway_restarted_is_served_once_it_runs() {
+    let rig = cluster();
+    let mut vm = Vm::start(&rig, "g1", &DISKS[..1], "");
+    vm.reader.keeps_reading();
+    vm.reader.tell("stop");
+    rig.stop(&["g1"]).unwrap();
+    vm.await_socket(false);
+    rig.start(&["g1"]).unwrap();
+    vm.await_socket(true);
+
+    let reads = vm.reader.reads() + 1;
+    vm.reader.tell("cont");
+
+    if vm.loses_a_stopped_device() {
+        expect_failure("never served", || assert!(vm.is_served_soon(reads), "the guest is never served"));
+    } else {
+        vm.reader.keeps_reading();
+    }
+}
+
+#[track_caller]
+fn assert_is_restored(rig: &Rig, mut source: Vm) {
     source.reader.monitor.ask("migrate-set-parameters", &json!({ "max-bandwidth": 1 << 30 }));
     until("the guest is saved", || source.reader.tell("query-migrate")["status"] == "completed");
     drop(source);
     until("the disk is free", || !rig.admin().disk("vm").unwrap().in_use);
 
-    let mut restored = Vm::start(&rig, "g1", &DISKS[..1], "-S -incoming defer");
-    expect_failure("did not answer", || {
-        restored.reader.monitor.ask("migrate-incoming", &json!({ "uri": "exec:cat saved" }));
-        until("the guest is loaded", || restored.reader.tell("query-status")["status"] == "paused");
+    let mut restored = Vm::start(rig, "g1", &DISKS[..1], "-S -incoming defer");
+    restored.reader.monitor.ask("migrate-incoming", &json!({ "uri": "exec:cat saved" }));
+    until("the guest is loaded", || restored.reader.tell("query-status")["status"] == "paused");
+    restored.reader.tell("cont");
+    restored.reader.keeps_reading();
+}
+
+fn answered_during_its_pause(rig: &Rig) -> Vm {
+    let mut vm = waiting_for_its_gateway(rig);
+    vm.reader.tell("stop");
+    rig.start(&["g1"]).unwrap();
+    await_an_answer(rig);
+    vm
+}
+
+fn await_an_answer(rig: &Rig) {
+    rig.await_service().unwrap();
+    until("the read is answered", || {
+        rig.metric("g1", r#"paddock_gateway_request_seconds_count{kind="read"}"#) > 0
     });
 }
 
@@ -526,15 +625,8 @@ fn a_vm_that_reconnects_while_there_is_no_quorum_runs_on_and_is_served_afterward
 
     vm.reader.monitor.ask("yank", &json!({ "instances": [{ "type": "chardev", "id": "d0" }] }));
 
-    let mut await_socket = |wanted: bool| {
-        until("QEMU has noticed", || {
-            let devices = vm.reader.tell("query-chardev");
-            let socket = devices.as_array().unwrap().iter().find(|it| it["label"] == "d0").unwrap();
-            socket["filename"].as_str().unwrap().starts_with("disconnected") != wanted
-        });
-    };
-    await_socket(false);
-    await_socket(true);
+    vm.await_socket(false);
+    vm.await_socket(true);
     for command in ["stop", "cont"] {
         vm.reader.tell(command);
     }
@@ -575,6 +667,14 @@ fn assert_is_refused_once_it_runs(rig: &Rig, destination: &mut Vm) {
     until("the guest is refused or served", || is_refused() || destination.reader.reads() > reads);
     rig.run("disk info vm");
     assert!(destination.reader.reads() <= reads, "the guest is served with wrong memory");
+}
+
+/// For a guest that its own QEMU keeps from the gateway, which therefore logs no refusal.
+#[track_caller]
+fn assert_is_cut_off_once_it_runs(vm: &mut Vm) {
+    let reads = vm.reader.reads() + 1;
+    vm.reader.tell("cont");
+    assert!(!vm.is_served_soon(reads), "the guest is served with wrong memory");
 }
 
 /// The destination of a migration whose socket has closed. It has the idle disk at this gateway.
@@ -625,9 +725,11 @@ fn begin_migration(rig: &Rig, disks: &[&str]) -> (Vm, Vm) {
 }
 
 fn await_pause(rig: &Rig) {
-    until("the gateway has said why the disk is paused", || {
-        fs::read_to_string(rig.process("g1").log).unwrap().contains("until a keeper answers")
-    });
+    until("the gateway has said why the disk is paused", || has_logged(rig, "g1", "until a keeper answers"));
+}
+
+fn has_logged(rig: &Rig, name: &str, words: &str) -> bool {
+    fs::read_to_string(rig.process(name).log).unwrap().contains(words)
 }
 
 struct Vm {
@@ -644,6 +746,27 @@ impl Drop for Vm {
 }
 
 impl Vm {
+    #[track_caller]
+    fn await_socket(&mut self, is_connected: bool) {
+        until("QEMU has noticed", || {
+            let devices = self.reader.tell("query-chardev");
+            let socket = devices.as_array().unwrap().iter().find(|it| it["label"] == "d0").unwrap();
+            socket["filename"].as_str().unwrap().starts_with("disconnected") != is_connected
+        });
+    }
+
+    /// Before 8.2, QEMU never sets a device up again whose socket has closed while it was stopped.
+    fn loses_a_stopped_device(&mut self) -> bool {
+        let version = &self.reader.tell("query-version")["qemu"];
+        (version["major"].as_u64(), version["minor"].as_u64()) < (Some(8), Some(2))
+    }
+
+    /// Whether the guest gets past this many reads, while QEMU has time to reconnect three times.
+    fn is_served_soon(&mut self, reads: u32) -> bool {
+        thread::sleep(Duration::from_secs(3));
+        self.reader.reads() > reads
+    }
+
     fn memory(&self) -> fs::File {
         let mut files =
             fs::read_dir(format!("/proc/{}/fd", self.qemu.id())).unwrap().map(|it| it.unwrap().path());

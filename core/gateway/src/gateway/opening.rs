@@ -91,6 +91,12 @@ impl Gateway {
         objection_to_arrival(&self.cx.view, status, client.key.process())
     }
 
+    /// Whether a migration of the client's disk has been prepared.
+    pub fn is_migrating(&self, client: ClientId) -> bool {
+        let disk = self.clients.get(&client).and_then(|it| self.cx.view.disk(it.target?.0));
+        disk.is_some_and(|disk| disk.ownership.migration().is_some())
+    }
+
     /// Says that either side has hung up, although requests may still be read from the connection. During a
     /// migration, its writes may then be given up.
     pub fn note_hang_up(&mut self, client: ClientId) {

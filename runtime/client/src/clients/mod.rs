@@ -339,6 +339,7 @@ impl Clients {
             self.to_send.push(key);
         }
         self.may_receive |= self.resources.budget.has_hit_quota();
+        self.must_poll |= std::mem::take(&mut self.resources.must_poll);
     }
 
     /// Takes the core's answer to one I/O.

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use paddock_client::{ClientContext, Disconnect, Export, Guest, keys, secondary_token};
+use paddock_client::{ClientContext, Disconnect, Export, Guest, Inbox, keys, secondary_token};
 use vhost::vhost_user::message::FrontendReq;
 use vm_memory::GuestMemoryBackend;
 
@@ -25,6 +25,7 @@ use crate::VhostError;
 use crate::alarm::Alarm;
 use crate::custody::Custody;
 use crate::device::Device;
+use crate::doubt::Doubt;
 use crate::flag::Flag;
 use crate::messages::Messages;
 use crate::queue::{Jump, Queue};
@@ -56,11 +57,19 @@ pub(crate) struct Control {
     has_stopped_rings: bool,
     /// The hypervisor has been told to read the configuration since the device was last started.
     has_announced: bool,
-    /// The guest comes from another hypervisor, and may have brought a flag to a device that has yet to be started. QEMU
-    /// starts all devices before it heeds an announcement.
-    awaits_other_devices: bool,
+    guest: Arc<Guest>,
+    /// Set while the guest comes from another hypervisor, and may have brought a flag to this device or to another.
+    arrival: Option<Arrival>,
+    /// Set until the guest is known to run.
+    doubt: Option<Doubt>,
     /// The hypervisor's arguments have shown that it receives a guest, which was therefore judged at its admission.
     is_receiver: bool,
+}
+
+struct Arrival {
+    inbox: Arc<Inbox>,
+    /// QEMU heeds an announcement only once it has sent the messages that start all devices.
+    has_started_all_devices: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,14 +94,16 @@ impl Control {
         let device = Arc::new(Mutex::new(Device::new(guess, registry.clone(), secondary_token(token))));
         let guest = Guest::of(keys::peer_of(&stream)?);
         let is_receiver = guest.receiver().is_some();
-        let (awaits_other_devices, flag) = (guest.incoming().is_some(), Flag::new(guest));
+        let arrival = guest
+            .incoming()
+            .map(|_| Arrival { inbox: guest.inboxes.add(stream.clone()), has_started_all_devices: false });
         let messages = Messages::new(stream, device.clone())?;
         let alarm = Alarm::new(&registry, secondary_token(token))?;
         registry.register(&mut SourceFd(&messages.stream.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self {
             device,
             messages,
-            custody: Custody::new(disk, keeper, flag),
+            custody: Custody::new(disk, keeper, Flag::new(guest.clone())),
             alarm,
             registry,
             token,
@@ -103,7 +114,9 @@ impl Control {
             are_rings_paused: true,
             has_stopped_rings: false,
             has_announced: false,
-            awaits_other_devices,
+            guest,
+            arrival,
+            doubt: Some(Doubt::default()),
             is_receiver,
         })
     }
@@ -152,6 +165,15 @@ impl Control {
         context: Option<&ClientContext<'_>>,
     ) -> Result<Progress, Disconnect> {
         let had_message = self.has_message;
+        if let Some(arrival) = &self.arrival {
+            arrival.inbox.set_being_read(had_message);
+        }
+        // A new hypervisor starts its rings only as its guest runs.
+        if self.custody.flag.is_hypervisor_new
+            || (self.doubt.is_some() && Doubt::is_dispelled(&lock(&self.device)))
+        {
+            self.doubt = None;
+        }
         let progress = if self.is_open && lock(&self.device).log.catch_up() {
             Progress::More
         } else if had_message {
@@ -163,11 +185,13 @@ impl Control {
         if let Some(context) = context.filter(|_| had_message) {
             self.judge_loaded_guest(context);
         }
+        let awaited_other_devices = self.follow_arrival();
+        let is_in_doubt = self.follow_doubt()?;
         let is_logging = lock(&self.device).is_logging();
-        if had_message || is_logging || self.custody.flag.is_refused_anywhere() {
-            self.run_or_pause_rings()?;
+        if had_message || is_logging || awaited_other_devices || self.custody.flag.is_refused_anywhere() {
+            self.run_or_pause_rings(is_in_doubt && !context.is_some_and(ClientContext::is_migrating))?;
         }
-        if is_logging || progress == Progress::Draining {
+        if is_logging || awaited_other_devices || is_in_doubt || progress == Progress::Draining {
             self.alarm.set(CHECK_INTERVAL)?;
         }
         Ok(progress)
@@ -199,7 +223,9 @@ impl Control {
             // QEMU does not ask for that when it reconnects, until it is told to.
             Some(FrontendReq::GET_CONFIG) => {
                 self.custody.flag.is_hypervisor_new |= lock(&self.device).memory.num_regions() == 0;
-                self.awaits_other_devices &= !self.has_announced;
+                if let Some(arrival) = &mut self.arrival {
+                    arrival.has_started_all_devices |= self.has_announced;
+                }
             }
             Some(FrontendReq::RESET_OWNER) => self.custody.flag.clear(&lock(&self.device))?,
             Some(FrontendReq::GET_VRING_BASE) => {
@@ -212,6 +238,10 @@ impl Control {
                 self.custody.flag.clear(&lock(&self.device))?;
             }
             Some(FrontendReq::SET_LOG_BASE) => {
+                if self.doubt.is_some() && Doubt::calls_for_hang_up(&lock(&self.device)) {
+                    self.messages.discard();
+                    return Err(VhostError::MayBePaused.into());
+                }
                 if let Some(log) = &message.file {
                     self.custody.prepare(&self.messages.stream, log, &lock(&self.device));
                 }
@@ -239,16 +269,40 @@ impl Control {
         }
     }
 
-    fn run_or_pause_rings(&mut self) -> Result<(), VhostError> {
+    /// Ends the arrival once every device has shown its flag. Returns whether only other devices stood in its way.
+    fn follow_arrival(&mut self) -> bool {
+        let Some(arrival) = &self.arrival else { return false };
+        self.custody.refuses_guest(&lock(&self.device));
+        arrival.inbox.set_being_read(false);
+        let has_started_all_devices = arrival.has_started_all_devices;
+        if has_started_all_devices && self.guest.inboxes.are_empty() {
+            self.arrival = None;
+        }
+        has_started_all_devices
+    }
+
+    /// Returns whether requests have waited, of a guest that may be paused.
+    fn follow_doubt(&mut self) -> Result<bool, VhostError> {
+        let Some(doubt) = &mut self.doubt else { return Ok(false) };
+        let device = lock(&self.device);
+        if !Doubt::is_dispelled(&device) && doubt.has_run_out(&device) {
+            self.messages.discard();
+            return Err(VhostError::MayBePaused);
+        }
+        Ok(Doubt::matters(&device))
+    }
+
+    fn run_or_pause_rings(&mut self, may_be_saved_while_paused: bool) -> Result<(), VhostError> {
         let device = &mut *lock(&self.device);
         if !device.log.is_enabled() {
             self.custody.flag.clear(device).map_err(VhostError::Flag)?;
         }
         let must_pause = !self.custody.follow(&self.messages.stream, device)
             || self.custody.refuses_guest(device)
-            || (self.awaits_other_devices
+            || (self.arrival.is_some()
                 && self.custody.flag.is_hypervisor_new
                 && self.messages.can_announce())
+            || (may_be_saved_while_paused && device.is_log_wanted)
             || !self.is_open;
         let were_paused = mem::replace(&mut self.are_rings_paused, must_pause);
         if !must_pause {

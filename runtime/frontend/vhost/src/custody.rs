@@ -110,7 +110,7 @@ impl Custody {
             tracing::warn!(
                 disk = self.disk,
                 cause = cause.map(tracing::field::display),
-                "the disk is paused while its VM migrates, until a keeper answers: run `paddock gateway keep {}`",
+                "the disk is paused while its VM migrates, until a keeper answers: run `paddock gateway keep {}` under systemd",
                 self.keeper.display()
             );
         }

@@ -14,6 +14,7 @@ mod connection;
 mod control;
 mod custody;
 mod device;
+mod doubt;
 mod flag;
 mod folder;
 mod mapping;
@@ -51,6 +52,8 @@ pub(crate) enum VhostError {
     MemoryLost,
     #[error("the hypervisor was told that the disk is writable before it turned out to be read-only")]
     WrongFeatures,
+    #[error("its VM may be paused, and must reconnect to learn of the answers, or it could not be saved")]
+    MayBePaused,
 }
 
 impl From<VhostError> for Disconnect {

@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
+use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
@@ -87,6 +88,14 @@ impl Messages {
             self.back_channel = message.file;
         }
         Ok(())
+    }
+
+    /// Closing with a message unread would reset the connection, and QEMU aborts at that while it turns its log on.
+    pub(crate) fn discard(&self) {
+        let _ = self.stream.shutdown(Shutdown::Read);
+        while let Ok((1.., _)) = rustix::net::recv(&self.stream, &mut [0; MAX_MSG_SIZE], RecvFlags::DONTWAIT)
+        {
+        }
     }
 
     pub(crate) fn can_announce(&self) -> bool {

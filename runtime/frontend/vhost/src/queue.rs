@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -24,8 +25,16 @@ pub(crate) struct Queue {
     pub(crate) is_logged: bool,
     /// The ring's index when the hypervisor last stopped the queue.
     stopped_at: Option<u16>,
+    /// The ring's indices when the hypervisor last started the queue.
+    started_at: Indices,
     /// Set at a start, until the guest has been judged.
     pub(crate) jump: Option<Jump>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Indices {
+    available: u16,
+    used: u16,
 }
 
 /// A ring has started neither at zero, as after a reset, nor where it had stopped. Unless the hypervisor has merely
@@ -51,6 +60,7 @@ impl Queue {
             // A ring that is stopped before it has run must still know its index.
             self.ring.start(memory)?;
             let index = self.ring.stop();
+            self.started_at = Indices { available: self.available_index(memory)?, used: index };
             if index != 0 && Some(index) != self.stopped_at {
                 self.jump =
                     Some(if self.stopped_at.is_some() { Jump::AfterStop } else { Jump::AtFirstStart });
@@ -61,6 +71,25 @@ impl Queue {
 
     pub(crate) fn is_started(&self) -> bool {
         self.kick.is_some()
+    }
+
+    /// Whether the guest has queued a request since the start, or the hypervisor has stopped the queue for a pause.
+    pub(crate) fn has_shown_a_running_guest(&self, memory: &Memory) -> bool {
+        self.stopped_at.is_some()
+            || (self.is_started()
+                && self.available_index(memory).is_ok_and(|it| it != self.started_at.available))
+    }
+
+    pub(crate) fn had_requests_at_start(&self) -> bool {
+        self.started_at.available != self.started_at.used
+    }
+
+    pub(crate) fn has_answered(&self) -> bool {
+        self.is_started() && self.ring.queue.next_used() != self.started_at.used
+    }
+
+    fn available_index(&self, memory: &Memory) -> Result<u16, QueueError> {
+        Ok(self.ring.queue.avail_idx(memory.as_ref(), Ordering::Acquire)?.0)
     }
 
     /// Runs the rings of all queues that the hypervisor has started. This writes the guest's memory.
