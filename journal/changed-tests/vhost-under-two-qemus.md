@@ -1,4 +1,4 @@
-# vhost-user-blk under QEMU 7.2, saved VMs, and late repeats
+# vhost-user-blk under QEMU 7.2, and saved VMs
 
 | Test | Change | Why |
 | --- | --- | --- |

@@ -28,6 +28,11 @@ impl Api {
         Self { credential: Credential::load(credential).unwrap(), node }
     }
 
+    /// The headers with which a request that is made now can be repeated, as one element of a call's `headers`.
+    pub(crate) fn key(&self, key: &str) -> String {
+        format!("idempotency-key: {key}\r\npaddock-seen: {}", self.call("GET /position", &[], "").1)
+    }
+
     /// Sends a request such as `GET /disks`. Returns the status and the body, or 0 if the node hangs up.
     pub(crate) fn call(&self, request: &str, headers: &[&str], body: &str) -> (u16, Value) {
         self.begin(request, headers, body).finish()

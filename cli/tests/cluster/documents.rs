@@ -39,13 +39,14 @@ fn the_operator_s_guide_can_be_followed_from_top_to_bottom_under_load() {
 fn the_control_plane_s_example_makes_and_attaches_a_clone_and_can_be_repeated_at_another_node() {
     let rig = Rig::new();
     let page = include_str!("../../../docs/commands.md");
-    let script = blocks(page, "sh").find(|block| block.starts_with("api()")).unwrap();
+    let script = blocks(page, "sh").find(|block| block.starts_with("ask()")).unwrap();
 
-    for node in ["n1", "n5"] {
-        let script =
-            script.replace("10.0.0.1", &rig.process(node).address.to_string()).replace("hv-17", "g1");
-        succeed(Command::new("sh").args(["-ec", &script]).current_dir(rig.dir()).env("no_proxy", "*"));
-    }
+    let [first, other] = ["n1", "n5"].map(|node| rig.process(node).address.to_string());
+    let twice =
+        format!(r#"curl() {{ command curl "$@" >&2 && command curl --connect-to ::{other}:7400 "$@"; }}"#);
+
+    let script = format!("{twice}\n{}", script.replace("10.0.0.1", &first).replace("hv-17", "g1"));
+    succeed(Command::new("sh").args(["-ec", &script]).current_dir(rig.dir()).env("no_proxy", "*"));
 
     assert_eq!(rig.client("web-2").read(0, 4096).unwrap(), [0; 4096]);
 }

@@ -282,7 +282,8 @@ fn a_copy_of_a_request_that_comes_after_its_reservation_has_ended_approves_nothi
     let config = AdminConfig::load(&rig.admin_config()).unwrap();
     let api = Api::new(&config.credential, config.nodes[0].parse().unwrap());
     let wave = json!({"nodes": ["n1"], "lasts_seconds": 3600}).to_string();
-    let begin = || api.call("POST /maintenance/begin", &["idempotency-key: 4f1c"], &wave);
+    let key = api.key("4f1c");
+    let begin = || api.call("POST /maintenance/begin", &[&key], &wave);
     until("the request has its answer", || [200, 409].contains(&begin().0));
     rig.run("maintenance end n1");
 
@@ -297,7 +298,8 @@ fn a_large_wave_that_was_refused_is_not_reserved_by_a_late_copy_of_that_request(
     let api = Api::new(&config.credential, config.nodes[0].parse().unwrap());
     // The refusal names every node, and so is as long as for a zone of 200.
     let wave = json!({"nodes": vec!["n1"; 300], "lasts_seconds": 3600}).to_string();
-    let begin = || api.call("POST /maintenance/begin", &["idempotency-key: 4f1c"], &wave);
+    let key = api.key("4f1c");
+    let begin = || api.call("POST /maintenance/begin", &[&key], &wave);
     let first = begin();
     assert_eq!(first.1["kind"], "unsafe", "{first:?}");
 

@@ -211,6 +211,8 @@ fn a_late_repeat_of_a_night_makes_no_room_in_the_quota_again() {
     shop.run("disk create web 16M");
     let api = Api::new(&shop.config.with_file_name("admin.pem"), rig.member("n1").address.parse().unwrap());
 
+    let mut keys = std::collections::BTreeMap::new();
+
     // The quota is too small for night 9.
     for (night, quota, status) in [
         (1, 48, 200),
@@ -224,10 +226,8 @@ fn a_late_repeat_of_a_night_makes_no_room_in_the_quota_again() {
     ] {
         rig.run(&format!("project quota shop {quota}M"));
         let batch = format!(r#"{{"groups": [["web"]], "name": "night-{night}", "keep": 2}}"#);
-        assert_eq!(
-            api.call("POST /snapshot-batches", &[&format!("idempotency-key: {night}")], &batch).0,
-            status
-        );
+        let key = keys.entry(night).or_insert_with(|| api.key(&night.to_string()));
+        assert_eq!(api.call("POST /snapshot-batches", &[key], &batch).0, status);
     }
 
     assert!(rig.admin().disk("web").unwrap().snapshots.iter().map(|it| &it.name).eq(["night-4", "night-5"]));
@@ -334,7 +334,8 @@ fn neither_a_repeat_nor_a_clone_shows_a_project_the_disk_of_another() {
     let rig = small();
     let shop = Limited::join(&rig, "shop-script", "--project shop");
     let api = Api::new(&shop.config.with_file_name("admin.pem"), rig.member("n1").address.parse().unwrap());
-    let create = || api.call("POST /disks", &["idempotency-key: 1"], r#"{"name": "web", "size": 1048576}"#);
+    let key = api.key("1");
+    let create = || api.call("POST /disks", &[&key], r#"{"name": "web", "size": 1048576}"#);
     assert_eq!(create().0, 200);
 
     rig.run("disk label web project=bank");

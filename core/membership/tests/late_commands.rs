@@ -47,23 +47,6 @@ fn a_roll_back_is_not_applied_again_after_its_outcome_was_forgotten() {
     assert_eq!(cluster.disk("d1").top, top);
 }
 
-/// Without `Paddock-Seen`, each copy of a request names the position at which that copy arrived.
-#[test]
-fn a_late_repeat_that_does_not_name_its_first_position_is_not_applied_again() {
-    let (mut cluster, roll_back) = with_snapshot();
-    let first = cluster.give(roll_back.clone());
-    cluster.deliver(&first).unwrap();
-    let top = cluster.disk("d1").top;
-    cluster.flood();
-
-    let repeat = Proposal { id: first.id, ..cluster.give(roll_back) };
-    _ = cluster.deliver(&repeat);
-
-    paddock_known_issue::expect_failure("applied twice", || {
-        assert_eq!(cluster.disk("d1").top, top, "applied twice")
-    });
-}
-
 /// Neither is compared with the commands that have passed it, so only its remembered outcome can stop a repeat.
 #[test]
 fn a_disk_or_snapshot_that_was_removed_is_not_made_again_by_a_repeat() {

@@ -355,10 +355,10 @@ impl Transport {
         let mut builder = http::Request::builder()
             .method(&request.method)
             .uri(format!("https://{address}{path}"))
-            .header(CONTENT_TYPE, "application/json")
-            .header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", request.idempotency_key));
+            .header(CONTENT_TYPE, "application/json");
         if let Some(seen) = request.seen {
-            builder = builder.header(SEEN_HEADER, seen);
+            let key = format!("{:032x}", request.idempotency_key);
+            builder = builder.header(IDEMPOTENCY_KEY_HEADER, key).header(SEEN_HEADER, seen);
         }
         let (caller, method) = (self.credential.identity(), request.method.as_str());
         let signed = SignedRequest { caller, method, path: &path, body: &request.body };

@@ -2,8 +2,8 @@
 //!
 //! The API is versioned HTTP and JSON on each node's port, for clients with an admin credential. Any node
 //! answers, and only once it has applied every change that was made before the request. A request that
-//! changes something may carry an `Idempotency-Key`: repeated with the same key, at the same node or another,
-//! it takes effect once and has the same outcome.
+//! changes something may carry an `Idempotency-Key` and a `Paddock-Seen`: repeated with both, at the same node or
+//! another, it takes effect once and has the same outcome.
 
 mod api;
 mod web;

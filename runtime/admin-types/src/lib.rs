@@ -55,7 +55,7 @@ pub use top::{BusyDisk, DrivePace, Top};
 pub const DEFAULT_SOCKET: &str = "/run/paddock/nbd.sock";
 
 /// A request header. A change that is repeated with the same key, at the same node or another, takes effect
-/// once and has the same outcome.
+/// once and has the same outcome. It needs [`SEEN_HEADER`] too.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// A request header, with the position that the client saw before it asked for a change. The change is refused if
 /// what it names has been opened or changed since.

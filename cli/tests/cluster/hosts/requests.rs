@@ -67,7 +67,8 @@ fn a_late_purge_spares_a_disk_with_a_snapshot_that_its_caller_never_saw() {
 fn a_repeated_request_for_a_token_gets_the_first_token_with_its_expiry() {
     let site = Site::with_nodes(1);
     let wanted = r#"{"role": "admin", "lasts_seconds": 1}"#;
-    let create = || site.api().call("POST /tokens", &["idempotency-key: 51ab"], wanted);
+    let key = site.api().key("51ab");
+    let create = || site.api().call("POST /tokens", &[&key], wanted);
     let first = create();
     let expires = first.1["expires"].as_u64().unwrap();
 
@@ -90,7 +91,8 @@ fn a_change_that_gets_no_answer_says_that_its_outcome_is_unknown() {
 #[test]
 fn a_repeat_gets_the_same_answer_after_its_disk_was_removed_and_the_name_reused() {
     let site = Site::with_nodes(3);
-    let create = || site.api().call("POST /disks", &["idempotency-key: 4f1c"], NEW_DISK);
+    let key = site.api().key("4f1c");
+    let create = || site.api().call("POST /disks", &[&key], NEW_DISK);
     let first = create();
     assert_eq!(first.0, 200);
 
@@ -104,7 +106,8 @@ fn a_repeat_gets_the_same_answer_after_its_disk_was_removed_and_the_name_reused(
 #[test]
 fn a_removal_that_found_no_disk_is_not_carried_out_when_it_is_repeated_after_one_was_made() {
     let site = Site::with_nodes(3);
-    let remove = || site.api().call("DELETE /disks/vm", &["idempotency-key: 9a07"], "");
+    let key = site.api().key("9a07");
+    let remove = || site.api().call("DELETE /disks/vm", &[&key], "");
     let first = remove();
     assert_eq!(first.0, 404);
 
@@ -112,6 +115,20 @@ fn a_removal_that_found_no_disk_is_not_carried_out_when_it_is_repeated_after_one
 
     assert_eq!(remove(), first);
     site.run("disk info vm");
+}
+
+#[test]
+fn a_key_without_a_position_is_refused_since_its_late_repeat_could_not_be_recognised() {
+    let site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    site.run("disk snapshot vm empty");
+    site.write_and_close("vm", b"monday");
+
+    let roll_back = "POST /disks/vm/snapshots/empty/rollback";
+    let (status, problem) = site.api().call(roll_back, &["idempotency-key: 4f1c"], "");
+
+    assert_eq!((status, problem["code"].as_str()), (400, Some("position_missing")));
+    assert_eq!(site.client("n2", "vm").read(0, 6).unwrap(), b"monday");
 }
 
 #[test]
@@ -198,13 +215,12 @@ fn a_roll_back_that_names_no_position_and_is_held_up_spares_what_was_written_sin
 fn a_removal_that_names_no_position_and_arrives_late_is_refused_and_may_be_sent_again() {
     let site = Site::with_nodes(3);
     site.run("disk create vm 4M");
-    let key = ["idempotency-key: 77be"];
-    let held_up = site.api().hold_up("DELETE /disks/vm", &key);
+    let held_up = site.api().hold_up("DELETE /disks/vm", &[]);
 
     site.write_and_close("vm", b"monday");
     let (status, problem) = held_up.finish();
 
     assert_eq!((status, problem["code"].as_str()), (503, Some("held_up")));
     site.run("disk info vm");
-    assert_eq!(site.api().call("DELETE /disks/vm", &key, "").0, 200);
+    assert_eq!(site.api().call("DELETE /disks/vm", &[], "").0, 200);
 }

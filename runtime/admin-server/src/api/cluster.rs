@@ -91,11 +91,11 @@ pub(super) struct IdempotencyKey {
 #[expect(dead_code, reason = "it is only used in the OpenAPI description")]
 pub(super) struct IdempotencyKeyHeader(
     /// Any unique text. If one of the cluster's last 4,096 commands, or of the last minute's 65,536, had the same key,
-    /// its outcome is returned and nothing is changed.
+    /// its outcome is returned and nothing is changed. It is refused without `Paddock-Seen`.
     Option<String>,
     /// What `GET /position` answered before the request was first sent. However long the request is delayed, it
-    /// then takes effect at most once, and not on anything that was opened or changed since. Without it,
-    /// each copy of the request spares what was opened or changed after that copy was sent.
+    /// then takes effect at most once, and not on anything that was opened or changed since. Without it, a request
+    /// spares what was opened or changed after it was sent, and must not be repeated.
     Option<u64>,
 );
 
@@ -432,6 +432,9 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
         let seen = parts.headers.get(SEEN_HEADER).map(|seen| {
             seen.to_str().ok().and_then(|seen| seen.parse().ok()).map(Generation).ok_or_else(bad_position)
         });
+        if key.is_some() && seen.is_none() {
+            return Err(position_missing().into());
+        }
         let key = Self { id, seen: seen.transpose()? };
         // A limited credential must neither learn the outcome of another's request, nor decide it beforehand.
         let scope = parts.extensions.get::<Identity>().map(|caller| &caller.scope);
@@ -452,6 +455,12 @@ fn held_up() -> Problem {
     Problem::new(Kind::Unreachable, "held_up", "the request may be out of date, and was not carried out")
         .because("what it names has been opened or changed, perhaps after it was sent")
         .next("if it is still wanted, send it again")
+}
+
+fn position_missing() -> Problem {
+    Problem::new(Kind::Invalid, "position_missing", "the request has an Idempotency-Key, but no Paddock-Seen")
+        .because("the cluster forgets old keys, so a late repeat could take effect a second time")
+        .next("GET /v1/position once, and send that number as Paddock-Seen with every copy of the request")
 }
 
 fn bad_position() -> Problem {

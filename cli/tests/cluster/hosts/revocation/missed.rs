@@ -39,7 +39,8 @@ fn a_repeated_detachment_waits_for_no_node_that_has_confirmed_the_first() {
     let rig = Rig::with(&Options { nodes: 3, lease: Duration::from_secs(30), ..rig::options() });
     rig.run("disk create web-1 1G");
     let api = Api::new(&rig.dir().join("admin.pem"), rig.member("n1").address.parse().unwrap());
-    let detach = || api.call("POST /disks/web-1/detach", &["idempotency-key: 4f1c"], "").0;
+    let key = api.key("4f1c");
+    let detach = || api.call("POST /disks/web-1/detach", &[&key], "").0;
     until("it is confirmed", || detach() == 200);
     let nodes = rig.admin().nodes().unwrap();
     let follower = nodes.iter().find(|it| it.name != "n1" && it.voter != Some(VoterState::Leading)).unwrap();
