@@ -17,7 +17,7 @@ mod owners;
 mod projects;
 
 pub use access_control::AccessControl;
-pub use apply::{Change, Scratch};
+pub use apply::{Change, Scratch, commands};
 pub use credentials::{Caller, Credentials, EnrolledAs, Enrolment, JoinToken};
 pub use import::{ImportedCredentials, ImportedKey};
 pub use node_revocations::{NODE_PREFIX, RevocationDigest, StateDigests};

@@ -3,6 +3,7 @@
 use std::ops::Deref;
 
 use imbl::OrdMap;
+use paddock_placement::max_slots;
 use paddock_state_base::Refusal;
 use paddock_topology::Topology;
 use paddock_types::{DiskId, GatewayId, LayerId};
@@ -92,5 +93,15 @@ impl Catalogue {
     /// The disk that an event names.
     pub fn find_disk(&self, id: DiskId) -> Result<&Disk, Refusal> {
         self.disk(id).ok_or(Refusal::NoSuchDisk)
+    }
+
+    /// For messages: the disk's name, or its id if it is gone.
+    pub fn disk_name(&self, id: DiskId) -> String {
+        self.disk(id).map_or_else(|| format!(":{}", id.0), |it| it.name.clone())
+    }
+
+    /// About how many slots deleting the disk visits.
+    pub fn work_of_disk(&self, disk: DiskId) -> usize {
+        self.disk(disk).map_or(0, |disk| max_slots(disk.size))
     }
 }

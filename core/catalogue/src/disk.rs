@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use paddock_placement::{Salts, Stripes};
+use paddock_placement::{Salts, Stripes, max_slots};
 use paddock_state_base::Unfinished;
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
@@ -200,8 +200,21 @@ pub struct NewDisk {
     pub labels: Labels,
 }
 
+/// The cost of creating a disk, in slots, beside that of counting it in its own.
+const SLOTS_PER_NEW_DISK: usize = 128;
+
 impl NewDisk {
     pub fn new(name: &str, size: u64) -> Self {
         Self { name: name.into(), size, labels: Labels::default() }
+    }
+
+    /// The disk as the arguments of a command.
+    pub fn in_words(&self) -> String {
+        self.labels.in_words(format!("{} {}", self.name, self.size))
+    }
+
+    /// About how many slots creating the disk visits.
+    pub fn work(&self) -> usize {
+        SLOTS_PER_NEW_DISK + max_slots(self.size)
     }
 }

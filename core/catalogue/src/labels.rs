@@ -77,13 +77,13 @@ impl Labels {
         if self.0.len() > Self::MAX { Err(Refusal::TooManyLabels { max: Self::MAX }) } else { Ok(()) }
     }
 
-    /// An upper estimate of their size on the wire.
-    pub fn bytes(&self) -> usize {
-        self.iter().map(|label| label.key().len() + label.value().len() + 6).sum()
-    }
-
     pub fn project(&self) -> Option<&str> {
         self.get(PROJECT_KEY)
+    }
+
+    /// The text of a command, with an option for each label.
+    pub(crate) fn in_words(&self, text: String) -> String {
+        self.iter().fold(text, |text, label| format!("{text} --label {label}"))
     }
 }
 

@@ -26,7 +26,7 @@ mod owners;
 mod removal;
 mod tables;
 
-pub use apply::Change;
+pub use apply::{Change, commands};
 pub use bounds::Bound;
 pub use catalogue::Catalogue;
 pub use disk::{Disk, Layer, Limits, Moment, NewDisk, Writers};

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use paddock_access::commands::{credentials, disks, hosts};
 use paddock_access::{Caller, Enrolment, JoinToken, NewToken};
-use paddock_catalogue::{Access, Labels, Limits, NewDisk, Removal, Retention};
-use paddock_state_base::{CopyId, Format, SnapshotId, Token};
-use paddock_topology::{Era, Intent};
+use paddock_catalogue::{Access, Labels, Limits, NewDisk, Removal, Retention, commands as catalogue};
+use paddock_state_base::{CopyId, Format, Rules, SnapshotId, Token};
+use paddock_topology::{Era, Intent, commands as topology};
 use paddock_types::{DiskId, DriveId, GatewayId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
+use crate::apply::{accept_loss as losses, for_whole_state};
 
 /// Who gave a command, and what they knew then (command rule).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,50 +26,52 @@ pub struct Provenance {
     pub time: u64,
 }
 
-/// What an operator can ask of the cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Command {
-    CreateDisk(NewDisk),
+/// Makes the enum [`Command`] from a list of its variants, each with the call that gives its [`Rules`].
+macro_rules! commands {
+    ($(
+        $(#[$doc:meta])* $name:ident
+        $(($value:ident: $value_type:ty))?
+        $({ $($(#[$field_doc:meta])* $field:ident: $field_type:ty),* $(,)? })?
+        => $rules:expr,
+    )*) => {
+        /// What an operator can ask of the cluster.
+        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        pub enum Command {
+            $($(#[$doc])* $name $(($value_type))? $({ $($(#[$field_doc])* $field: $field_type),* })?,)*
+        }
+
+        impl Command {
+            pub(crate) fn rules(&self) -> Rules<'_, State> {
+                match self {
+                    $(Self::$name $(($value))? $({ $($field),* })? => for_whole_state($rules),)*
+                }
+            }
+        }
+    };
+}
+
+// A command is encoded by its place in this list, so a new one goes at the end.
+commands! {
+    CreateDisk(new: NewDisk) => catalogue::create_disk(new),
     /// Refused while a client uses the disk or one of its snapshots, unless forced. Its clones go on working.
-    RemoveDisk {
-        disk: DiskId,
-        how: Removal,
-    },
-    GrowDisk {
-        disk: DiskId,
-        size: u64,
-    },
+    RemoveDisk { disk: DiskId, how: Removal } => disks::remove_disk(*disk, *how),
+    GrowDisk { disk: DiskId, size: u64 } => catalogue::grow_disk(*disk, *size),
     /// Takes the disk from its owner, running or not, and bars that host from it. If an operator
     /// attached the disk, it is now detached.
-    TakeOver {
-        disk: DiskId,
-    },
+    TakeOver { disk: DiskId } => hosts::take_over(*disk),
     /// Drains a node, removes it, or puts it back in service. A node that is being removed gets no grace
     /// period. An operator's removal is a [`Self::RemoveNode`], which says more.
-    SetIntent {
-        node: NodeId,
-        intent: Intent,
-    },
+    SetIntent { node: NodeId, intent: Intent } => topology::set_intent(*node, *intent),
     /// Moves the drive's seats to other drives, and then does without it.
-    RemoveDrive {
-        drive: DriveId,
-    },
+    RemoveDrive { drive: DriveId } => topology::remove_drive(*drive),
     /// Calls off a removal that has not ended.
-    KeepDrive {
-        drive: DriveId,
-    },
-    SetWeight {
-        node: NodeId,
-        weight: u32,
-    },
-    SetZone {
-        node: NodeId,
-        zone: String,
-    },
-    SetGrace(Duration),
-    PauseRecovery(bool),
+    KeepDrive { drive: DriveId } => topology::keep_drive(*drive),
+    SetWeight { node: NodeId, weight: u32 } => topology::set_weight(*node, *weight),
+    SetZone { node: NodeId, zone: String } => topology::set_zone(*node, zone),
+    SetGrace(grace: Duration) => topology::set_grace(*grace),
+    PauseRecovery(paused: bool) => topology::pause_recovery(*paused),
     /// In bytes a second, for each receiving node.
-    CapRecovery(Option<u64>),
+    CapRecovery(cap: Option<u64>) => topology::cap_recovery(*cap),
     /// Carries out the [`LossPlan`](crate::LossPlan) for these nodes (no-silent-loss rule). Refused unless that
     /// still has this fingerprint. The absent ones are removed by force, as by [`Self::RemoveNode`].
     AcceptLoss {
@@ -76,12 +80,9 @@ pub enum Command {
         whole_copies: bool,
         fingerprint: u64,
         clock: u64,
-    },
+    } => losses::accept_loss(nodes, *whole_copies, *fingerprint, *clock),
     /// Revokes the subject's credentials with serials up to this one.
-    Revoke {
-        subject: String,
-        through: u64,
-    },
+    Revoke { subject: String, through: u64 } => credentials::revoke(subject, *through),
     /// Checks that the nodes are safe to stop and reserves them, in one step. See
     /// [`MaintenanceReservation`](crate::MaintenanceReservation).
     BeginMaintenance {
@@ -91,27 +92,16 @@ pub enum Command {
         /// Replaces the reservations that these nodes have, where otherwise those would refuse the command. A longer
         /// grace period stays.
         renews: bool,
-    },
-    EndMaintenance {
-        nodes: Vec<NodeId>,
-    },
+    } => topology::begin_maintenance(nodes, *lasts, *grace, *renews),
+    EndMaintenance { nodes: Vec<NodeId> } => topology::end_maintenance(nodes),
     /// Takes a snapshot: at once if the disk is detached and clean, and otherwise once its gateway has
     /// quiesced it.
-    Snapshot {
-        disk: DiskId,
-        name: String,
-    },
+    Snapshot { disk: DiskId, name: String } => catalogue::snapshot(*disk, name),
     /// Removes a snapshot, or withdraws a pending one. Its clones go on working.
-    RemoveSnapshot {
-        disk: DiskId,
-        name: String,
-    },
+    RemoveSnapshot { disk: DiskId, name: String } => disks::remove_snapshot(*disk, name),
     /// Rolls the disk back to a snapshot, which discards what was written since. Later snapshots stay.
     /// Refused while an attachment protects the disk.
-    RollBack {
-        disk: DiskId,
-        snapshot: String,
-    },
+    RollBack { disk: DiskId, snapshot: String } => disks::roll_back(*disk, snapshot),
     /// Without a snapshot, it clones the disk as it is. The clone is then unfinished for as long as a snapshot
     /// would be pending.
     Clone {
@@ -121,180 +111,97 @@ pub enum Command {
         /// By default, and at least, the size of what is cloned.
         size: Option<u64>,
         labels: Labels,
-    },
+    } => catalogue::clone(*disk, snapshot.as_deref(), name, *size, labels),
     /// Copies the blocks that a clone reads from its base into the clone, in the background.
-    Flatten {
-        disk: DiskId,
-    },
+    Flatten { disk: DiskId } => catalogue::flatten(*disk),
     /// Has the disk's lost blocks overwritten with the older data that lies beneath their marks (damage rule).
-    Recover {
-        disk: DiskId,
-    },
+    Recover { disk: DiskId } => catalogue::recover(*disk),
     /// Begins a migration, which lets `to` open the disk beside its owner. `None` cancels the migration.
-    Migrate {
-        disk: DiskId,
-        to: Option<GatewayId>,
-    },
-    LimitDisk {
-        disk: DiskId,
-        limits: Limits,
-    },
+    Migrate { disk: DiskId, to: Option<GatewayId> } => hosts::migrate(*disk, *to),
+    LimitDisk { disk: DiskId, limits: Limits } => catalogue::limit_disk(*disk, *limits),
     /// Says who may open the disk. It ends no attachment that protects the disk: that needs `TakeOver`.
     /// Attaching the disk to a host readmits that host.
-    SetAccess {
-        disk: DiskId,
-        access: Access,
-    },
+    SetAccess { disk: DiskId, access: Access } => hosts::set_access(*disk, *access),
     /// Draws the serial of a new token. `clock` is the least that it may be.
-    MakeToken {
-        token: Box<JoinToken>,
-        clock: u64,
-    },
+    MakeToken { token: Box<JoinToken>, clock: u64 } => credentials::make_token(token, *clock),
     /// The token with this serial admits no more hosts, or with `None`, no token that was made until now.
-    WithdrawTokens {
-        serial: Option<u64>,
-    },
+    WithdrawTokens { serial: Option<u64> } => credentials::withdraw_tokens(*serial),
     /// Admits a token's bearer. The caller is the admin who made the token.
-    Enrol(Enrolment),
+    Enrol(enrolment: Enrolment) => credentials::enrol(enrolment),
     /// Revokes all credentials that the subject has, and all that an existing token could get it. `clock` covers
     /// those that the log does not know of.
-    RevokeAll {
-        subject: String,
-        clock: u64,
-    },
+    RevokeAll { subject: String, clock: u64 } => credentials::revoke_all(subject, *clock),
     /// Only makes the caller's credential known, so that a revocation is sure to cover it.
-    Introduce,
+    Introduce => credentials::introduce(),
     /// Stands in for a request that a node refused before it became a command, so that no other copy of the request
     /// can take effect, and a repeat is refused alike. The texts are the node's, and mean nothing here.
-    Refuse {
-        request: String,
-        problem: String,
-    },
+    Refuse { request: String, problem: String } => credentials::refuse(request, problem),
     /// Only enters in the audit log what a node has done by itself at the caller's request.
-    Note(String),
+    Note(request: String) => credentials::record_request(request),
     /// Takes every disk of the host from it, and bars the host from those disks. With `force` that includes
     /// the disks that it has opened since the command was given, so only a later command can void this one.
-    Evict {
-        host: GatewayId,
-        force: bool,
-    },
+    Evict { host: GatewayId, force: bool } => hosts::evict(*host, *force),
     /// Lifts the host's bar on the disk of this name, or all its bars. The operator thereby says that the
     /// old guests have stopped. A key that lost one of those disks, and may be such a guest's, stays revoked
     /// until its client has closed or ended, unless `force` is set.
-    Readmit {
-        host: GatewayId,
-        disk: Option<String>,
-        force: bool,
-    },
-    SetHold(Duration),
+    Readmit { host: GatewayId, disk: Option<String>, force: bool }
+        => hosts::readmit(*host, disk.as_deref(), *force),
+    SetHold(hold: Duration) => hosts::set_hold(*hold),
     /// See [`State::quota`](paddock_access::AccessControl::quota).
-    SetQuota {
-        project: String,
-        bytes: Option<u64>,
-    },
+    SetQuota { project: String, bytes: Option<u64> } => credentials::set_quota(project, *bytes),
     /// Gives the disk to its migration's destination. Refused while the writer protects the disk.
-    FinishMigration {
-        disk: DiskId,
-    },
+    FinishMigration { disk: DiskId } => hosts::finish_migration(*disk),
     /// Creates a disk that is [unfinished](crate::Unfinished), so that only this copy may open it. It replaces the disk
     /// of an import that is not connected.
-    BeginImport {
-        new: NewDisk,
-        copy: CopyId,
-    },
+    BeginImport { new: NewDisk, copy: CopyId } => disks::begin_import(new, *copy),
     /// Marks the disk as [unfinished](crate::Unfinished), and grows it to `size` if it is smaller. Refused
     /// unless this copy has the disk open. The copy has found the disk equal to its snapshot `base`.
-    BeginApply {
-        disk: DiskId,
-        size: u64,
-        copy: CopyId,
-        base: Option<SnapshotId>,
-    },
+    BeginApply { disk: DiskId, size: u64, copy: CopyId, base: Option<SnapshotId> }
+        => disks::begin_apply(*disk, *size, *copy, *base),
     /// Takes the snapshot, if one is named, and then lets other clients open the disk. Refused unless this copy has
     /// marked the disk, and still has it open.
-    FinishCopy {
-        disk: DiskId,
-        copy: CopyId,
-        snapshot: Option<String>,
-    },
+    FinishCopy { disk: DiskId, copy: CopyId, snapshot: Option<String> }
+        => disks::finish_copy(*disk, *copy, snapshot.as_deref()),
     /// Undoes an import or a diff. Refused unless this copy has marked the disk, and has not finished it.
-    AbandonCopy {
-        disk: DiskId,
-        copy: CopyId,
-    },
+    AbandonCopy { disk: DiskId, copy: CopyId } => disks::abandon_copy(*disk, *copy),
     /// Records the checksum of a snapshot's contents, which a copy has worked out.
-    NoteChecksum {
-        disk: DiskId,
-        snapshot: SnapshotId,
-        checksum: [u8; 16],
-    },
+    NoteChecksum { disk: DiskId, snapshot: SnapshotId, checksum: [u8; 16] }
+        => catalogue::record_checksum(*disk, *snapshot, *checksum),
     /// Sets the intent to remove the node, and may be repeated. Only `force` gives up a last good copy that the node may
     /// have. `clock` covers those of its credentials that the log does not know of.
-    RemoveNode {
-        node: NodeId,
-        force: bool,
-        clock: u64,
-    },
+    RemoveNode { node: NodeId, force: bool, clock: u64 } => topology::remove_node(*node, *force, *clock),
     /// Attaches a new token, unless the export has one for that host and label.
-    CreateToken {
-        disk: DiskId,
-        token: Box<NewToken>,
-    },
+    CreateToken { disk: DiskId, token: Box<NewToken> } => hosts::create_token(*disk, token),
     /// Ends the token's attachment, even under a running client. It may be repeated, and is never out of date.
-    RemoveToken(Token),
+    RemoveToken(token: Token) => hosts::remove_token(*token),
     /// Creates all of the disks, or none.
-    CreateDisks(Vec<NewDisk>),
+    CreateDisks(disks: Vec<NewDisk>) => catalogue::create_disks(disks),
     /// Refused while a client uses the disk or one of its snapshots.
-    RenameDisk {
-        disk: DiskId,
-        name: String,
-    },
+    RenameDisk { disk: DiskId, name: String } => disks::rename_disk(*disk, name),
     /// Sets some labels, and removes those with the keys in `unset`. The others stay.
-    LabelDisk {
-        disk: DiskId,
-        set: Labels,
-        unset: Vec<String>,
-    },
+    LabelDisk { disk: DiskId, set: Labels, unset: Vec<String> } => catalogue::label_disk(*disk, set, unset),
     /// Takes a disk out of the trash, under this name.
-    RestoreDisk {
-        disk: DiskId,
-        name: String,
-    },
+    RestoreDisk { disk: DiskId, name: String } => catalogue::restore_disk(*disk, name),
     /// Ends a disk's stay in the trash.
-    PurgeDisk {
-        disk: DiskId,
-    },
-    SetTrash(Duration),
-    TrustWholeCopies(bool),
+    PurgeDisk { disk: DiskId } => catalogue::purge_disk(*disk),
+    SetTrash(stay: Duration) => catalogue::set_trash(*stay),
+    TrustWholeCopies(trusts: bool) => topology::trust_whole_copies(*trusts),
     /// Sees to it that each disk has a snapshot of this name, of one moment for the disks of one group. A group that
     /// cannot have one is [passed over](crate::State::check_group). The retention applies to the disks whose snapshot
     /// has been taken, so the command is to be repeated until none is pending.
-    SnapshotDisks {
-        groups: Vec<Vec<DiskId>>,
-        name: String,
-        retention: Option<Retention>,
-    },
+    SnapshotDisks { groups: Vec<Vec<DiskId>>, name: String, retention: Option<Retention> }
+        => disks::snapshot_disks(groups, name, retention.as_ref()),
     /// Accepts the loss of the entries whose signs were logged up to this position. The drives that were set aside
     /// then rejoin, and delete what the log does not know.
-    AcceptLostEntries {
-        through: Position,
-    },
+    AcceptLostEntries { through: Position } => losses::accept_lost_entries(*through),
     /// [`Self::Readmit`] without force, except that every revoked key stays out, and leaves room for new ones.
-    LiftBars {
-        host: GatewayId,
-        disk: Option<String>,
-    },
+    LiftBars { host: GatewayId, disk: Option<String> } => hosts::lift_bars(*host, disk.as_deref()),
     /// Whether the host's clients may open the project's private disks without a token. Those that have one open keep it.
-    SetTrust {
-        project: String,
-        host: GatewayId,
-        is_trusted: bool,
-    },
+    SetTrust { project: String, host: GatewayId, is_trusted: bool }
+        => credentials::set_trust(project, *host, *is_trusted),
     /// [`Self::LiftBars`], which also forgets the revoked processes that are no hypervisors.
-    ReadmitPrograms {
-        host: GatewayId,
-        disk: Option<String>,
-    },
+    ReadmitPrograms { host: GatewayId, disk: Option<String> }
+        => hosts::readmit_programs(*host, disk.as_deref()),
 }
 
 impl Command {
@@ -328,58 +235,27 @@ impl Command {
         }
     }
 
+    /// Whether it makes a disk from nothing.
     pub(crate) fn creates_a_disk(&self) -> bool {
-        matches!(self, Self::CreateDisk(_) | Self::CreateDisks(_) | Self::BeginImport { .. })
+        let terms = self.rules().terms;
+        !terms.new_disks.is_empty() && terms.target.disk().is_none()
+    }
+
+    pub(crate) fn names_of_new_disks(&self) -> Vec<&str> {
+        self.rules().terms.new_disks
     }
 
     /// Every existing disk that the command names.
     pub fn disks(&self) -> impl Iterator<Item = DiskId> {
-        let groups = if let Self::SnapshotDisks { groups, .. } = self { groups.as_slice() } else { &[] };
-        self.disk().into_iter().chain(groups.iter().flatten().copied())
-    }
-
-    /// An upper estimate of what its lists of disks and labels take on the wire.
-    pub(crate) fn listed_bytes(&self) -> usize {
-        let of_new = |new: &NewDisk| new.name.len() + new.labels.bytes() + 16;
-        match self {
-            Self::CreateDisk(new) | Self::BeginImport { new, .. } => new.labels.bytes(),
-            Self::CreateDisks(disks) => disks.iter().map(of_new).sum(),
-            Self::Clone { labels, .. } => labels.bytes(),
-            Self::CreateToken { token, .. } => 128 + token.label.len(),
-            Self::LabelDisk { set, unset, .. } => {
-                set.bytes() + unset.iter().map(|key| key.len() + 3).sum::<usize>()
-            }
-            Self::SnapshotDisks { groups, .. } => groups.iter().map(|group| 3 + group.len() * 10).sum(),
-            _ => 0,
-        }
+        self.rules().terms.target.disks()
     }
 
     /// The existing disk that the command names, if it is about one.
     pub fn disk(&self) -> Option<DiskId> {
-        match *self {
-            Self::RemoveDisk { disk, .. }
-            | Self::GrowDisk { disk, .. }
-            | Self::RenameDisk { disk, .. }
-            | Self::LabelDisk { disk, .. }
-            | Self::RestoreDisk { disk, .. }
-            | Self::PurgeDisk { disk }
-            | Self::TakeOver { disk }
-            | Self::CreateToken { disk, .. }
-            | Self::Snapshot { disk, .. }
-            | Self::RemoveSnapshot { disk, .. }
-            | Self::RollBack { disk, .. }
-            | Self::Clone { disk, .. }
-            | Self::Flatten { disk }
-            | Self::Recover { disk }
-            | Self::Migrate { disk, .. }
-            | Self::LimitDisk { disk, .. }
-            | Self::SetAccess { disk, .. }
-            | Self::BeginApply { disk, .. }
-            | Self::FinishCopy { disk, .. }
-            | Self::AbandonCopy { disk, .. }
-            | Self::NoteChecksum { disk, .. }
-            | Self::FinishMigration { disk } => Some(disk),
-            _ => None,
-        }
+        self.rules().terms.target.disk()
+    }
+
+    pub(crate) fn format(&self) -> Format {
+        self.rules().terms.format
     }
 }

@@ -1,53 +1,29 @@
 //! Which commands a project's credential may give, and which of them count against a quota.
 
-use paddock_catalogue::{Label, Labels, PROJECT_KEY};
-use paddock_state_base::{Outcome, Refusal};
-use paddock_types::{DiskId, Scope};
+use paddock_catalogue::{Disk, Label, Labels, PROJECT_KEY};
+use paddock_state_base::{Outcome, Refusal, Target, Terms};
+use paddock_types::Scope;
 
 use crate::{Command, State, View};
 
 impl State {
     /// This is checked where the command is applied, since a disk may change its project while a command is on its way.
     pub(crate) fn check_scope(&self, scope: &Scope, command: &Command) -> Outcome {
-        let is_allowed = match (command, &scope.project) {
-            (Command::Introduce | Command::Refuse { .. }, _) => true,
+        let terms = command.rules().terms;
+        let is_allowed = match &scope.project {
+            _ if terms.is_for_anyone => true,
             _ if scope.read_only => false,
-            (_, Some(project)) => self.stays_within(project, command),
-            (_, None) => true,
+            Some(project) => self.stays_within(project, &terms),
+            None => true,
         };
         if is_allowed { Ok(()) } else { Err(Refusal::Forbidden { limit: scope.clone() }) }
     }
 
-    fn stays_within(&self, project: &str, command: &Command) -> bool {
-        let is_inside = |labels: &Labels| labels.project() == Some(project);
-        // A command for a disk that is gone fails by itself, and with a better reason.
-        let is_own = |disk: DiskId| self.disk(disk).is_none_or(|disk| is_inside(&disk.labels));
-        match command {
-            Command::RemoveToken(token) => self.owners.token(*token).is_none_or(|it| is_own(it.disk)),
-            Command::SetTrust { project: named, .. } => named == project,
-            // A batch may be empty, since it leaves out the disks that were not found.
-            Command::SnapshotDisks { .. } => command.disks().all(is_own),
-            Command::LabelDisk { set, unset, .. }
-                if unset.iter().any(|key| key == PROJECT_KEY)
-                    || set.get(PROJECT_KEY).is_some_and(|it| it != project) =>
-            {
-                false
-            }
-            _ => {
-                let mut copy = command.clone();
-                let new = copy.labels_of_new_disks().into_iter().map(|labels| is_inside(labels));
-                let mut verdicts = command.disks().map(is_own).chain(new).peekable();
-                verdicts.peek().is_some() && verdicts.all(|is_inside| is_inside)
-            }
-        }
-    }
-
     /// Refuses this state if the command has taken a project from `before` to beyond its quota, or further beyond.
     pub(crate) fn check_quotas(&self, before: &Self, command: &Command) -> Outcome {
-        let mut copy = command.clone();
-        let old = command.disks().filter_map(|disk| Some(&self.disk(disk)?.labels));
-        let labels = old.chain(copy.labels_of_new_disks().into_iter().map(|labels| &*labels));
-        for project in labels.filter_map(|labels| labels.get(PROJECT_KEY)) {
+        let terms = command.rules().terms;
+        let of_disks = terms.target.disks().filter_map(|disk| self.disk(disk)?.project());
+        for project in of_disks.chain(terms.projects.into_iter().flatten()) {
             let (had, needed) = (before.project_totals(project).bytes, self.project_totals(project).bytes);
             if let Some(quota) = self.quota(project).filter(|&quota| needed > had.max(quota.into())) {
                 let needed = needed.try_into().unwrap_or(u64::MAX);
@@ -55,6 +31,14 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    fn stays_within(&self, project: &str, terms: &Terms) -> bool {
+        // A command for a disk that is gone fails by itself, and with a better reason.
+        let disks = self.disk_of_target(terms.target).into_iter().chain(terms.target.disks());
+        let of_disks = disks.filter_map(|disk| self.disk(disk)).map(Disk::project);
+        let is_for_whole_cluster = matches!(terms.target, Target::Cluster) && terms.projects.is_empty();
+        !is_for_whole_cluster && of_disks.chain(terms.projects.iter().copied()).all(|it| it == Some(project))
     }
 }
 
@@ -73,15 +57,6 @@ impl Command {
     pub fn default_to_project(&mut self, project: &str) {
         for labels in self.labels_of_new_disks() {
             *labels = labels.iter().cloned().chain([Label::new(PROJECT_KEY, project)]).collect();
-        }
-    }
-
-    pub(crate) fn names_of_new_disks(&self) -> Vec<&str> {
-        match self {
-            Self::CreateDisk(new) | Self::BeginImport { new, .. } => vec![&new.name],
-            Self::CreateDisks(disks) => disks.iter().map(|new| new.name.as_str()).collect(),
-            Self::Clone { name, .. } => vec![name],
-            _ => Vec::new(),
         }
     }
 

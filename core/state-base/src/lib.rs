@@ -4,6 +4,7 @@
 //! names.
 
 mod changes;
+mod command;
 mod format;
 mod outcome;
 mod refusal;
@@ -12,6 +13,7 @@ mod unfinished;
 pub mod words;
 
 pub use changes::changed_keys;
+pub use command::{Answer, Lifetime, Part, Rules, Target, Terms, Topic};
 pub use format::{Feature, Format};
 pub use outcome::{Outcome, apply_each, check_name, require};
 pub use refusal::{Refusal, TokenRefusal, UnsafeToStop};

@@ -1,5 +1,6 @@
 //! Lists, counts and the order of names, as a person would write them.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 /// "n1", "n1 and n2", "n1, n2, n3 and 27 more".
@@ -29,4 +30,17 @@ pub fn span(span: Duration) -> String {
 /// A key by which n9 sorts before n10.
 pub fn natural(name: &str) -> (usize, &str) {
     (name.len(), name)
+}
+
+/// The text of a command, with this option if it has a value.
+pub fn with_option(text: String, option: &str, value: Option<impl Display>) -> String {
+    match value {
+        Some(value) => format!("{text} {option} {value}"),
+        None => text,
+    }
+}
+
+/// An option that takes no value, to append to the text of a command.
+pub fn flag(option: &str, is_set: bool) -> String {
+    if is_set { format!(" {option}") } else { String::new() }
 }

@@ -39,7 +39,7 @@ mod targets;
 mod topology;
 mod traffic;
 
-pub use apply::{Change, HostChange, MAX_MOVES_INTO_NODE, NodeCredentials, Scratch};
+pub use apply::{Change, HostChange, MAX_MOVES_INTO_NODE, NodeCredentials, Scratch, commands};
 pub use damage::BlockId;
 pub use drive::{Drive, DriveInfo, DriveRemoval, Outage, Trouble};
 pub use epoch::{Causes, EpochRecord};

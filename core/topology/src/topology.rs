@@ -198,4 +198,9 @@ impl Topology {
     pub fn collides_with_member(&self, name: &str) -> bool {
         self.member(NodeId::of(name)).is_some_and(|member| member.name != name)
     }
+
+    /// The names of these nodes, as the arguments of a command.
+    pub fn names_of(&self, nodes: &[NodeId]) -> String {
+        Vec::from_iter(nodes.iter().map(|&node| self.name_of(node))).join(" ")
+    }
 }

@@ -9,7 +9,7 @@ use super::Change;
 impl Change<'_> {
     /// No gateway reports the end of an import that was killed before it opened its disk, or whose host has died. So the
     /// next import of that name undoes it, unless that is for another project.
-    pub fn begin_import(&mut self, new: &NewDisk, copy: CopyId) -> Outcome {
+    pub(super) fn begin_import(&mut self, new: &NewDisk, copy: CopyId) -> Outcome {
         if let Some(disk) =
             self.state.disk_named(&new.name).filter(|disk| disk.ownership.protector().is_none())
             && let Some(Unfinished::Import(earlier)) = disk.unfinished
@@ -25,7 +25,13 @@ impl Change<'_> {
     }
 
     /// The copy must have the disk open. Nobody else can then have written it since the copy checked it.
-    pub fn begin_apply(&mut self, id: DiskId, size: u64, copy: CopyId, base: Option<SnapshotId>) -> Outcome {
+    pub(super) fn begin_apply(
+        &mut self,
+        id: DiskId,
+        size: u64,
+        copy: CopyId,
+        base: Option<SnapshotId>,
+    ) -> Outcome {
         let disk = self.disk(id)?;
         disk.check_finished()?;
         self.check_open(id, copy)?;
@@ -44,7 +50,7 @@ impl Change<'_> {
     /// The mark stays until the snapshot is sealed, which may take long. A guest could otherwise write first.
     ///
     /// The copy must still have the disk open. An accepted loss may otherwise have taken some of what it wrote.
-    pub fn finish_copy(&mut self, id: DiskId, copy: CopyId, snapshot: Option<&str>) -> Outcome {
+    pub(super) fn finish_copy(&mut self, id: DiskId, copy: CopyId, snapshot: Option<&str>) -> Outcome {
         self.check_mark(id, copy)?;
         self.check_open(id, copy)?;
         match snapshot {
@@ -54,7 +60,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub fn abandon_copy(&mut self, id: DiskId, copy: CopyId) -> Outcome {
+    pub(super) fn abandon_copy(&mut self, id: DiskId, copy: CopyId) -> Outcome {
         let Unfinished::Apply { base, .. } = self.check_mark(id, copy)? else {
             return self.remove_disk(id, Removal { force: true, ..Removal::default() });
         };

@@ -8,7 +8,7 @@ use super::Change;
 use crate::{EnrolledAs, Enrolment, NODE_PREFIX};
 
 impl Change<'_> {
-    pub fn enrol(&mut self, enrolment: &Enrolment) -> Outcome {
+    pub(super) fn enrol(&mut self, enrolment: &Enrolment) -> Outcome {
         check_name(&enrolment.name)?;
         self.state.check_enrolment(enrolment)?;
         // A forced quorum has given up this token's making, so no withdrawal could name it.
@@ -25,12 +25,12 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub fn revoke_all(&mut self, subject: &str, clock: u64) {
+    pub(super) fn revoke_all(&mut self, subject: &str, clock: u64) {
         self.revoke(subject, clock.max(self.state.highest_serial()));
         self.state.credentials.raise_basis(subject, self.state.position);
     }
 
-    pub fn revoke(&mut self, subject: &str, through: u64) {
+    pub(super) fn revoke(&mut self, subject: &str, through: u64) {
         // The record names a node by its id, which must not be another member's.
         let node = subject.strip_prefix(NODE_PREFIX).filter(|name| !self.state.collides_with_member(name));
         self.state.credentials.revoke(subject, through, node, self.state.position);

@@ -11,7 +11,7 @@ use super::Change;
 impl Change<'_> {
     /// Lets `to` attach a standby. This replaces any migration to another host, unless the guest may run on either
     /// side of that. Only the operator knows which side is to lose the disk.
-    pub fn begin_migration(&mut self, id: DiskId, to: GatewayId) -> Outcome {
+    pub(super) fn begin_migration(&mut self, id: DiskId, to: GatewayId) -> Outcome {
         let disk = self.disk(id)?;
         if self.state.gateway(to).is_none_or(|gateway| !gateway.live) {
             return Err(Refusal::NoSuchGateway);
@@ -47,7 +47,7 @@ impl Change<'_> {
 
     /// Leaves the disk with the source. It is refused once the disk has moved, because an operator who
     /// believed in the cancellation would resume the source's guest on a disk that has changed.
-    pub fn cancel_migration(&mut self, id: DiskId) -> Outcome {
+    pub(super) fn cancel_migration(&mut self, id: DiskId) -> Outcome {
         let disk = self.disk(id)?;
         if disk.ownership.migration().is_none() && disk.last_owner_change == OwnerChange::Migrated {
             return Err(Refusal::AlreadyMigrated { name: disk.name.clone() });
@@ -57,7 +57,7 @@ impl Change<'_> {
     }
 
     /// Completes a migration whose guest has moved and has not written yet.
-    pub fn finish_migration(&mut self, id: DiskId) -> Outcome {
+    pub(super) fn finish_migration(&mut self, id: DiskId) -> Outcome {
         let disk = self.disk(id)?;
         if disk.ownership.migration().is_none() {
             return if disk.last_owner_change == OwnerChange::Migrated {

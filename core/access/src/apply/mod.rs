@@ -1,6 +1,7 @@
 //! Applies the events about keys, migrations, credentials and projects, and those that take a disk from its clients.
 
 mod attachments;
+pub mod commands;
 mod copies;
 mod credentials;
 mod import;
@@ -14,7 +15,7 @@ mod replaced;
 mod tokens;
 
 use paddock_catalogue::Disk;
-use paddock_state_base::{CopyId, Refusal};
+use paddock_state_base::{CopyId, Part, Refusal};
 use paddock_topology::HostChange;
 use paddock_types::DiskId;
 
@@ -37,6 +38,10 @@ pub struct Scratch {
     pub passed_over: Vec<(Vec<DiskId>, Refusal)>,
     /// The disks that the current event has deleted.
     deleted: Vec<DiskId>,
+}
+
+impl Part for AccessControl {
+    type Change<'a> = Change<'a>;
 }
 
 impl<'a> Change<'a> {

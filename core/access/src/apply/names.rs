@@ -12,7 +12,7 @@ use paddock_types::DiskId;
 use super::Change;
 
 impl Change<'_> {
-    pub fn rename_disk(&mut self, id: DiskId, name: &str) -> Outcome {
+    pub(super) fn rename_disk(&mut self, id: DiskId, name: &str) -> Outcome {
         let (disk, position) = (self.disk(id)?, self.state.position);
         if disk.name == name {
             return Ok(());

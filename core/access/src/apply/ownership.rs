@@ -9,7 +9,7 @@ use super::Change;
 impl Change<'_> {
     /// Takes the disk from everybody but a standby, which is promoted: the operator may be finishing the migration
     /// of a guest whose source has died.
-    pub fn take_over(&mut self, id: DiskId) -> Outcome {
+    pub(super) fn take_over(&mut self, id: DiskId) -> Outcome {
         let disk = self.disk(id)?;
         let (owner, access) = (disk.ownership.owner().cloned(), disk.access.detached());
         if !disk.ownership.standby().is_some_and(Attachment::protects) {
@@ -27,7 +27,7 @@ impl Change<'_> {
     }
 
     /// Takes every disk and every token from the host, and ends every migration to it.
-    pub fn evict(&mut self, host: GatewayId) -> Outcome {
+    pub(super) fn evict(&mut self, host: GatewayId) -> Outcome {
         self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
         let is_concerned = |disk: &&Disk| {
             disk.attached_to() == Some(host)
@@ -60,7 +60,7 @@ impl Change<'_> {
 
     /// Lets the host attach new keys to the export of one name, or to all, and takes the keys that it has lost those
     /// with through a step.
-    pub fn readmit(&mut self, host: GatewayId, only: Option<&str>, step: Step) -> Outcome {
+    pub(super) fn readmit(&mut self, host: GatewayId, only: Option<&str>, step: Step) -> Outcome {
         self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
         let is_meant = |name: &str| only.is_none_or(|only| only == name);
         self.lift_bars(host, is_meant, step);
@@ -115,7 +115,7 @@ impl Change<'_> {
 
     /// Changes which hosts may use the disk. It is refused if that would exclude an attachment that protects
     /// the disk. An excluded one whose hold has expired is revoked.
-    pub fn set_access(&mut self, id: DiskId, access: Access) -> Outcome {
+    pub(super) fn set_access(&mut self, id: DiskId, access: Access) -> Outcome {
         let disk = self.disk(id)?;
         if let Access::Only(to) = access {
             self.state.gateway(to).ok_or(Refusal::NoSuchGateway)?;

@@ -7,7 +7,7 @@ use paddock_types::{DiskId, GatewayId};
 use super::Change;
 
 impl Change<'_> {
-    pub fn set_trust(&mut self, project: &str, host: GatewayId, is_trusted: bool) -> Outcome {
+    pub(super) fn set_trust(&mut self, project: &str, host: GatewayId, is_trusted: bool) -> Outcome {
         check_name(project)?;
         self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
         let trust = &mut self.state.trust;
@@ -53,7 +53,7 @@ impl Change<'_> {
         });
     }
 
-    pub fn set_quota(&mut self, project: &str, bytes: Option<u64>) -> Outcome {
+    pub(super) fn set_quota(&mut self, project: &str, bytes: Option<u64>) -> Outcome {
         check_name(project)?;
         match bytes {
             Some(bytes) => self.state.quotas.insert(project.to_owned(), bytes),

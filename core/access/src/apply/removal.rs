@@ -10,7 +10,7 @@ use paddock_types::DiskId;
 use super::Change;
 
 impl Change<'_> {
-    pub fn remove_disk(&mut self, id: DiskId, how: Removal) -> Outcome {
+    pub(super) fn remove_disk(&mut self, id: DiskId, how: Removal) -> Outcome {
         let disk = self.disk(id)?;
         self.state.check_may_remove(disk, how)?;
         if !how.force {
@@ -22,7 +22,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub fn roll_back(&mut self, id: DiskId, snapshot: &str) -> Outcome {
+    pub(super) fn roll_back(&mut self, id: DiskId, snapshot: &str) -> Outcome {
         let parent = self.state.named_snapshot(id, snapshot)?.layer;
         self.check_unused(self.disk(id)?)?;
         self.state.check_no_pending_clone(self.disk(id)?)?;
@@ -31,7 +31,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub fn remove_snapshot(&mut self, id: DiskId, name: &str) -> Outcome {
+    pub(super) fn remove_snapshot(&mut self, id: DiskId, name: &str) -> Outcome {
         if self.disk(id)?.history.pending.as_deref() == Some(name) {
             self.disk_mut(id).history.pending = None;
             self.catalogue().review_layers(id);
@@ -53,7 +53,7 @@ impl Change<'_> {
         }
     }
 
-    pub fn snapshot_disks(
+    pub(super) fn snapshot_disks(
         &mut self,
         groups: &[Vec<DiskId>],
         name: &str,

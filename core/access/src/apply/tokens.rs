@@ -14,7 +14,7 @@ const MAX_TOKENS: usize = 64;
 
 impl Change<'_> {
     /// Changes nothing if the export has a token for this host and label already.
-    pub fn create_token(&mut self, id: DiskId, wanted: &NewToken) -> Outcome {
+    pub(super) fn create_token(&mut self, id: DiskId, wanted: &NewToken) -> Outcome {
         let &NewToken { host, ref label, random, .. } = wanted;
         if label.len() > MAX_LABEL_BYTES || label.contains(char::is_control) {
             return Err(Refusal::BadLabel { max: MAX_LABEL_BYTES });
@@ -80,7 +80,7 @@ impl Change<'_> {
     }
 
     /// Removing a writer finishes its migration, and removing a standby cancels that. An unknown token is gone already.
-    pub fn remove_token(&mut self, token: Token) {
+    pub(super) fn remove_token(&mut self, token: Token) {
         let Some(&IssuedToken { disk, snapshot, host, .. }) = self.state.owners.token(token) else { return };
         let is_meant = |it: &Attachment| it.key == Key::Token(token);
         if let Some(id) = snapshot {

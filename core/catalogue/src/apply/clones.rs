@@ -10,7 +10,7 @@ use super::Change;
 use crate::{Catalogue, Disk, Labels, NewDisk};
 
 impl Change<'_> {
-    pub fn make_clone(
+    pub(super) fn make_clone(
         &mut self,
         (origin, snapshot): (DiskId, Option<&str>),
         name: &str,

@@ -59,7 +59,7 @@ impl Change<'_> {
     }
 
     /// Creates all of the disks, or none.
-    pub fn create_disks(&mut self, disks: &[NewDisk]) -> Outcome {
+    pub(super) fn create_disks(&mut self, disks: &[NewDisk]) -> Outcome {
         let before = self.state.clone();
         let outcome = disks.iter().try_for_each(|new| self.create_disk(new, None).map(drop));
         if outcome.is_err() {
@@ -98,13 +98,13 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub fn limit_disk(&mut self, id: DiskId, limits: Limits) -> Outcome {
+    pub(super) fn limit_disk(&mut self, id: DiskId, limits: Limits) -> Outcome {
         self.disk(id)?;
         self.disk_mut(id).limits.set(limits);
         Ok(())
     }
 
-    pub fn label_disk(&mut self, id: DiskId, set: &Labels, unset: &[String]) -> Outcome {
+    pub(super) fn label_disk(&mut self, id: DiskId, set: &Labels, unset: &[String]) -> Outcome {
         let kept = self.disk(id)?.labels.iter().filter(|label| unset.iter().all(|key| key != label.key()));
         let labels = Labels::from_iter(set.iter().chain(kept).cloned());
         labels.check()?;

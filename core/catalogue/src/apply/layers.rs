@@ -15,7 +15,7 @@ use crate::{
 const MAX_SNAPSHOTS: usize = 256;
 
 impl Change<'_> {
-    pub fn snapshot(&mut self, id: DiskId, name: &str) -> Outcome {
+    pub(super) fn snapshot(&mut self, id: DiskId, name: &str) -> Outcome {
         self.disk(id)?.check_finished()?;
         self.request_snapshot(id, name)
     }
@@ -63,7 +63,7 @@ impl Change<'_> {
         disk.top = top;
     }
 
-    pub fn flatten(&mut self, id: DiskId) -> Outcome {
+    pub(super) fn flatten(&mut self, id: DiskId) -> Outcome {
         if matches!(self.disk(id)?.unfinished, Some(Unfinished::Clone(_))) {
             return self.disk(id)?.check_finished();
         }
@@ -73,7 +73,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub fn recover(&mut self, id: DiskId) -> Outcome {
+    pub(super) fn recover(&mut self, id: DiskId) -> Outcome {
         self.disk(id)?;
         self.disk_mut(id).history.recovery =
             Some(DiskRecovery { asked_at: self.state.position, outcome: None });
@@ -338,7 +338,7 @@ impl Change<'_> {
     }
 
     /// The copy may have read a snapshot before it lost data, so such a one gets no checksum.
-    pub fn note_checksum(&mut self, id: DiskId, snapshot: SnapshotId, checksum: [u8; 16]) -> Outcome {
+    pub(super) fn note_checksum(&mut self, id: DiskId, snapshot: SnapshotId, checksum: [u8; 16]) -> Outcome {
         let name = self.disk(id)?.name.clone();
         let listed = self.disk_mut(id).history.snapshots.iter_mut().find(|it| it.id == snapshot);
         let listed = listed.ok_or(Refusal::NoSuchSnapshot { disk: name })?;

@@ -4,6 +4,7 @@
 
 mod attachments;
 mod clones;
+pub mod commands;
 mod disks;
 mod era;
 mod floors;
@@ -12,7 +13,7 @@ mod layers;
 mod reconciliation;
 mod removal;
 
-use paddock_state_base::Refusal;
+use paddock_state_base::{Part, Refusal};
 use paddock_types::{DiskId, Generation};
 
 use crate::{Catalogue, Disk, Moment};
@@ -26,6 +27,10 @@ pub struct Change<'a> {
     watches_losses: bool,
     /// Receives the disks whose records are deleted.
     deleted: &'a mut Vec<DiskId>,
+}
+
+impl Part for Catalogue {
+    type Change<'a> = Change<'a>;
 }
 
 impl<'a> Change<'a> {

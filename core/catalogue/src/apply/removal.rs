@@ -40,7 +40,7 @@ impl Change<'_> {
     }
 
     /// The keys that the disk had stay revoked: their clients have had errors meanwhile.
-    pub fn restore_disk(&mut self, id: DiskId, name: &str) -> Outcome {
+    pub(super) fn restore_disk(&mut self, id: DiskId, name: &str) -> Outcome {
         self.state.check_name_free(name)?;
         let position = self.state.position;
         self.leave_trash(id);
@@ -59,7 +59,7 @@ impl Change<'_> {
     }
 
     /// The disk must be in the trash.
-    pub fn purge(&mut self, id: DiskId) {
+    pub(super) fn purge(&mut self, id: DiskId) {
         if !self.disk_mut(id).shows_snapshots() && !self.disk_mut(id).history.snapshots.is_empty() {
             self.keep_bounds(id);
             self.disk_mut(id).history.snapshots.clear();

@@ -1,11 +1,43 @@
 //! Carries out an operator's acceptance of a loss (no-silent-loss rule). `loss.rs` in the parent folder works
 //! out what that covers.
 
-use paddock_state_base::{Outcome, Refusal};
-use paddock_types::NodeId;
+use paddock_placement::SLOT_COUNT;
+use paddock_state_base::{Format, Outcome, Refusal, Rules};
+use paddock_types::{NodeId, Position};
 
 use super::Change;
-use crate::LossPlan;
+use crate::{LossPlan, State};
+
+pub(crate) fn accept_loss(
+    nodes: &[NodeId],
+    whole_copies: bool,
+    fingerprint: u64,
+    clock: u64,
+) -> Rules<'_, State> {
+    let words = move |state: &State| {
+        if whole_copies {
+            "accept-loss --whole-copies".into()
+        } else {
+            format!("accept-loss {}", state.names_of(nodes))
+        }
+    };
+    Rules::<State>::new(Format::ANY, words, move |change| {
+        change.accept_loss(nodes, whole_copies, fingerprint, clock)
+    })
+    .dropped()
+    .costs(|_| SLOT_COUNT as usize)
+}
+
+pub(crate) fn accept_lost_entries(through: Position) -> Rules<'static, State> {
+    Rules::<State>::new(
+        Format::THIRD,
+        |_| "accept-loss of the latest changes".into(),
+        move |change| {
+            change.topology(|it| it.accept_lost_entries(through));
+            Ok(())
+        },
+    )
+}
 
 impl Change<'_> {
     /// Refused unless the loss is still the one that the operator saw.

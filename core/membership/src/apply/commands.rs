@@ -5,8 +5,8 @@
 //! repeated it elsewhere or given up. So it names the position that its caller saw, and is refused if what it
 //! acts on has changed since in a way that the caller would have cared about.
 
-use paddock_catalogue::{Access, Disk, Label, NewDisk, Removal};
-use paddock_state_base::{Outcome, Refusal};
+use paddock_catalogue::Disk;
+use paddock_state_base::{Answer, Lifetime, Outcome, Refusal, Rules, Target};
 use paddock_types::{DiskId, Position};
 
 use super::Change;
@@ -21,8 +21,8 @@ impl Change<'_> {
         from: &Provenance,
         carry_out: fn(&mut Self, &Command, &Provenance) -> Outcome,
     ) -> Outcome {
-        let words =
-            if self.state.outcome_of(id).is_none() { self.state.records_for(command) } else { Vec::new() };
+        let is_new = self.state.outcome_of(id).is_none();
+        let words = if is_new { (command.rules().words)(self.state) } else { Vec::new() };
         let outcome = self.command_once(id, command, from, carry_out);
         let in_part = self.state.partial_refusal(&std::mem::take(&mut self.of_access.passed_over));
         let refusal = outcome.as_ref().err().map(ToString::to_string).or(in_part);
@@ -41,16 +41,13 @@ impl Change<'_> {
         if let Some(earlier) = self.state.outcome_of(id) {
             return earlier.clone();
         }
-        self.state.check_remembers(command, from)?;
+        let terms = command.rules().terms;
+        self.state.check_remembers(terms.lasts, from)?;
         if let Some(caller) = &from.caller {
             self.state.access.credentials.record_with(&caller.subject, caller.serial, &caller.scope);
         }
         self.of_access.time = from.time;
-        let subject = match *command {
-            Command::RemoveToken(token) => self.state.owners.token(token).map(|it| it.disk),
-            _ => command.disk(),
-        };
-        let before = subject.and_then(|disk| self.state.disks.share(disk));
+        let before = self.state.disk_of_target(terms.target).and_then(|disk| self.state.disks.share(disk));
         let outcome = if self.state.has_overtaken(command, from.seen) {
             Err(Refusal::Overtaken)
         } else {
@@ -58,8 +55,8 @@ impl Change<'_> {
         };
         let (command, product) = match outcome {
             Ok(()) => (
-                command.can_void_others().then(|| command.clone()),
-                self.state.product_of(command, before.as_deref()),
+                (!terms.is_dropped).then(|| command.clone()),
+                self.state.product_of(terms.answer, before.as_deref()),
             ),
             Err(_) => (None, Product::None),
         };
@@ -72,6 +69,13 @@ impl Change<'_> {
         };
         self.state.outcomes.remember(id, record);
         outcome
+    }
+
+    /// Has the command's part carry it out, with none of the checks of its caller.
+    pub(super) fn command(&mut self, command: &Command) -> Outcome {
+        let rules = command.rules();
+        self.state.check_disk_is_there(rules.terms.target)?;
+        (rules.apply)(self)
     }
 }
 
@@ -107,219 +111,74 @@ impl State {
         Some(serial)
     }
 
+    /// Whether anything has happened after `seen` that voids the command.
+    pub fn has_overtaken(&self, command: &Command, seen: Position) -> bool {
+        let Rules { terms, is_overtaken, .. } = command.rules();
+        let mut disks = terms.target.disks().filter_map(|disk| self.disk(disk));
+        let mut later = self.outcomes.after(seen).filter_map(|record| record.command.as_ref());
+        let voids_it =
+            |later: &Command| later.rules().terms.decides.iter().any(|it| terms.depends_on.contains(it));
+        // Commands that come in thousands depend on nothing. Each would otherwise be compared with all the others.
+        disks.any(|disk| named_at(terms.target, disk) > seen)
+            || is_overtaken.is_some_and(|check| check(self, seen))
+            || (!terms.depends_on.is_empty() && later.any(voids_it))
+    }
+
+    /// The one disk that a command acts on, if there is one.
+    pub(crate) fn disk_of_target(&self, target: Target) -> Option<DiskId> {
+        match target {
+            Target::Token(token) => self.owners.token(token).map(|it| it.disk),
+            _ => target.disk(),
+        }
+    }
+
     /// Refuses a command that is so old that it may have been applied, and forgotten since.
-    fn check_remembers(&self, command: &Command, from: &Provenance) -> Outcome {
+    fn check_remembers(&self, lasts: Lifetime, from: &Provenance) -> Outcome {
         let is_of_this_era = from.era.is_none_or(|era| era == self.era());
-        let is_safe = match command {
-            // These name their serials or tokens, so they are harmless however late or often they come.
-            Command::RemoveToken(_)
-            | Command::Revoke { .. }
-            | Command::WithdrawTokens { serial: Some(_) }
-            | Command::Introduce => true,
-            // This has a record of its own. An admin could otherwise keep its revocation out with a flood of commands.
-            Command::RevokeAll { .. } => is_of_this_era,
-            _ => is_of_this_era && self.outcomes.is_complete_after(from.seen),
+        let is_safe = match lasts {
+            Lifetime::Forever => true,
+            Lifetime::ForItsEra => is_of_this_era,
+            Lifetime::WhileRemembered => is_of_this_era && self.outcomes.is_complete_after(from.seen),
         };
         if is_safe { Ok(()) } else { Err(Refusal::Forgotten) }
     }
 
     /// To most commands, a removed disk is gone although its record stays.
-    pub(super) fn check_disk_is_there(&self, command: &Command) -> Outcome {
-        let is_there = |disk: &Disk| match command {
-            Command::RestoreDisk { .. } | Command::PurgeDisk { .. } => disk.is_in_trash(),
-            Command::RemoveSnapshot { .. } | Command::Clone { snapshot: Some(_), .. } => {
-                disk.shows_snapshots()
-            }
+    fn check_disk_is_there(&self, target: Target) -> Outcome {
+        let is_there = |disk: &Disk| match target {
+            Target::InTrash(_) => disk.is_in_trash(),
+            Target::Snapshot(..) => disk.shows_snapshots(),
             _ => !disk.is_removed(),
         };
-        let is_there = command.disk().is_none_or(|disk| self.disk(disk).is_some_and(is_there));
+        let is_there = target.disk().is_none_or(|disk| self.disk(disk).is_some_and(is_there));
         if is_there { Ok(()) } else { Err(Refusal::NoSuchDisk) }
     }
 
-    fn product_of(&self, command: &Command, before: Option<&Disk>) -> Product {
-        match (command, before) {
-            (
-                Command::CreateDisk(NewDisk { name, .. })
-                | Command::Clone { name, .. }
-                | Command::BeginImport { new: NewDisk { name, .. }, .. },
-                _,
-            ) => self.disk_named(name).map_or(Product::None, |disk| Product::Disk(disk.id)),
-            (Command::MakeToken { .. }, _) => Product::Serial(self.highest_serial()),
-            // The trash may be emptied at any moment, by an event that leaves no record.
-            (Command::RemoveDisk { .. }, Some(disk)) => Product::RemovedDisk(Box::new(disk.clone())),
-            (_, Some(disk)) if self.disk(disk.id).is_some() => Product::Disk(disk.id),
-            (_, Some(disk)) => Product::RemovedDisk(Box::new(disk.clone())),
-            (_, None) => Product::None,
-        }
-    }
-
-    /// Whether anything has happened after `seen` that voids the command.
-    pub fn has_overtaken(&self, command: &Command, seen: Position) -> bool {
-        if let Command::RevokeAll { subject, .. } = command {
-            return self.credentials.were_all_revoked_after(subject, seen);
-        }
-        let mut later = self.outcomes.after(seen).filter_map(|record| record.command.as_ref());
-        command.disks().filter_map(|disk| self.disk(disk)).any(|disk| command.named_at(disk) > seen)
-            || self.has_new_users(command, seen)
-            || (command.can_be_voided() && later.any(|later| later.voids(command)))
-    }
-
-    /// Whether the command would hit a client, a bar or a reservation that its caller cannot have known of.
-    fn has_new_users(&self, command: &Command, seen: Position) -> bool {
-        let was_opened = |disk: DiskId| self.disk(disk).is_some_and(|disk| disk.opened > seen);
-        match *command {
-            // A client that was there already counts too, if it has written and gone since.
-            Command::RollBack { disk, .. }
-            | Command::RemoveDisk { disk, how: Removal { force: false, .. } } => {
-                self.disk(disk).is_some_and(|disk| disk.opened.max(disk.closed) > seen)
+    fn product_of(&self, answer: Answer, before: Option<&Disk>) -> Product {
+        match (answer, before) {
+            (Answer::NewDisk(name), _) => {
+                self.disk_named(name).map_or(Product::None, |disk| Product::Disk(disk.id))
             }
-            Command::SetAccess { disk, access: Access::Only(host) } => {
-                was_opened(disk)
-                    || self
-                        .disk(disk)
-                        .is_some_and(|disk| self.owners.has_lost_after(seen, host, Some(&disk.name)))
+            (Answer::Serial, _) => Product::Serial(self.highest_serial()),
+            (Answer::Target, Some(disk)) if self.disk(disk.id).is_some() => Product::Disk(disk.id),
+            (Answer::Target | Answer::FormerTarget, Some(disk)) => {
+                Product::RemovedDisk(Box::new(disk.clone()))
             }
-            Command::RemoveDisk { disk, .. }
-            | Command::RenameDisk { disk, .. }
-            | Command::TakeOver { disk }
-            | Command::SetAccess { disk, .. }
-            | Command::Migrate { disk, .. }
-            | Command::FinishMigration { disk } => was_opened(disk),
-            Command::RemoveSnapshot { disk, ref name } => {
-                let snapshot = self.disk(disk).and_then(|disk| disk.history.snapshot_named(name));
-                snapshot.is_some_and(|it| self.owners.readers_of(it.id).any(|reader| reader.since > seen))
-            }
-            Command::Evict { host, force: false } => {
-                let is_at_host = |disk: &Disk| disk.ownership.attachments().any(|it| it.host == host);
-                self.owners
-                    .index()
-                    .of_host(host)
-                    .any(|disk| was_opened(disk) && self.disk(disk).is_some_and(is_at_host))
-            }
-            Command::Readmit { host, ref disk, .. }
-            | Command::LiftBars { host, ref disk }
-            | Command::ReadmitPrograms { host, ref disk } => {
-                self.owners.has_lost_after(seen, host, disk.as_deref())
-            }
-            Command::EndMaintenance { ref nodes } => nodes
-                .iter()
-                .filter_map(|&node| self.member(node)?.maintenance)
-                .any(|reservation| reservation.since > seen),
-            _ => false,
+            (Answer::Target | Answer::FormerTarget, None) => Product::None,
         }
     }
 }
 
-impl Command {
-    /// Since when the names in the request have meant what the command acts on: this disk, and perhaps its snapshot.
-    fn named_at(&self, disk: &Disk) -> Position {
-        match self {
-            Self::RemoveSnapshot { name, .. }
-            | Self::RollBack { snapshot: name, .. }
-            | Self::Clone { snapshot: Some(name), .. } => {
-                let pending = (disk.history.pending.as_ref() == Some(name)).then_some(disk.history.requested);
-                let requested = disk.history.snapshot_named(name).map(|it| it.requested).or(pending);
-                disk.named.max(requested.unwrap_or_default().position)
-            }
-            Self::RestoreDisk { .. } | Self::PurgeDisk { .. } => {
-                disk.removed.map_or(disk.named, |it| it.at.position)
-            }
-            _ => disk.named,
+/// Since when the names in a request have meant what its command acts on: this disk, and perhaps its snapshot.
+fn named_at(target: Target, disk: &Disk) -> Position {
+    match target {
+        Target::Snapshot(_, name) | Target::DiskAndSnapshot(_, name) => {
+            let pending = (disk.history.pending.as_deref() == Some(name)).then_some(disk.history.requested);
+            let requested = disk.history.snapshot_named(name).map(|it| it.requested).or(pending);
+            disk.named.max(requested.unwrap_or_default().position)
         }
-    }
-
-    /// Whether this command, once applied, voids one whose caller had not seen it.
-    fn voids(&self, late: &Self) -> bool {
-        use Command::*;
-        match (self, late) {
-            (
-                RemoveDrive { drive } | KeepDrive { drive },
-                RemoveDrive { drive: other } | KeepDrive { drive: other },
-            ) => drive == other,
-            (
-                SetIntent { node, .. } | RemoveNode { node, .. },
-                SetIntent { node: other, .. } | RemoveNode { node: other, .. },
-            )
-            | (SetWeight { node, .. }, SetWeight { node: other, .. })
-            | (SetZone { node, .. }, SetZone { node: other, .. }) => node == other,
-            (SetTrust { project, host, .. }, SetTrust { project: other_project, host: other, .. }) => {
-                (project, host) == (other_project, other)
-            }
-            (SetGrace(_), SetGrace(_))
-            | (SetHold(_), SetHold(_))
-            | (SetTrash(_), SetTrash(_))
-            | (TrustWholeCopies(_), TrustWholeCopies(_))
-            | (WithdrawTokens { serial: None }, WithdrawTokens { serial: None })
-            | (PauseRecovery(_), PauseRecovery(_))
-            | (CapRecovery(_), CapRecovery(_)) => true,
-            (EndMaintenance { nodes }, BeginMaintenance { nodes: others, .. }) => {
-                nodes.iter().any(|node| others.contains(node))
-            }
-            (LimitDisk { disk, .. }, LimitDisk { disk: other, .. })
-            | (RollBack { disk, .. }, RollBack { disk: other, .. }) => disk == other,
-            (LabelDisk { disk, .. }, LabelDisk { disk: other, .. }) => {
-                disk == other && self.label_keys().iter().any(|key| late.label_keys().contains(key))
-            }
-            (
-                SetAccess { access: Access::Only(host), .. }
-                | Migrate { to: Some(host), .. }
-                | Readmit { host, .. }
-                | LiftBars { host, .. }
-                | ReadmitPrograms { host, .. },
-                Evict { host: other, .. },
-            )
-            | (
-                Evict { host, .. },
-                Migrate { to: Some(other), .. } | SetAccess { access: Access::Only(other), .. },
-            ) => host == other,
-            (Evict { host, .. }, CreateToken { token, .. }) => *host == token.host,
-            (TakeOver { disk }, CreateToken { disk: other, .. }) => disk == other,
-            (_, RemoveDisk { disk, .. }) => self.assigned_disk() == Some(*disk),
-            _ => self.assigned_disk().is_some_and(|disk| late.assigned_disk() == Some(disk)),
-        }
-    }
-
-    /// Whether [`Self::voids`] can be true. Other commands need not be kept.
-    pub(crate) fn can_void_others(&self) -> bool {
-        self.can_be_voided()
-            && !matches!(
-                self,
-                Self::RemoveDisk { .. }
-                    | Self::CreateToken { .. }
-                    | Self::AcceptLoss { .. }
-                    | Self::BeginMaintenance { .. }
-            )
-    }
-
-    /// False for the commands that come in thousands and that nothing [voids](Self::voids). Each would otherwise be
-    /// compared with all the others, by every process, and again at its next start.
-    fn can_be_voided(&self) -> bool {
-        !matches!(
-            self,
-            Self::CreateDisk(_)
-                | Self::CreateDisks(_)
-                | Self::Clone { .. }
-                | Self::Snapshot { .. }
-                | Self::SnapshotDisks { .. }
-                | Self::RemoveSnapshot { .. }
-        )
-    }
-
-    /// The keys of the labels that the command sets or removes.
-    fn label_keys(&self) -> Vec<&str> {
-        let Self::LabelDisk { set, unset, .. } = self else { return Vec::new() };
-        set.iter().map(Label::key).chain(unset.iter().map(String::as_str)).collect()
-    }
-
-    /// The disk for which the command decides which host may have it.
-    fn assigned_disk(&self) -> Option<DiskId> {
-        match *self {
-            Self::TakeOver { disk }
-            | Self::SetAccess { disk, .. }
-            | Self::Migrate { disk, .. }
-            | Self::FinishMigration { disk } => Some(disk),
-            _ => None,
-        }
+        Target::InTrash(_) => disk.removed.map_or(disk.named, |it| it.at.position),
+        _ => disk.named,
     }
 }
 
@@ -336,10 +195,16 @@ mod tests {
     #[test]
     fn the_comparison_is_skipped_only_for_commands_that_it_could_never_concern() {
         let all = [commands(0), commands(1)].concat();
-        assert!(all.iter().any(|it| !it.can_be_voided()) && all.iter().any(|it| !it.can_void_others()));
-        for (later, late) in all.iter().flat_map(|later| all.iter().map(move |late| (later, late))) {
-            let is_compared = later.can_void_others() && late.can_be_voided();
-            assert!(is_compared || !later.voids(late), "{later:?} is not compared with {late:?}");
+        let terms = Vec::from_iter(all.iter().map(|it| it.rules().terms));
+        assert!(terms.iter().any(|it| it.depends_on.is_empty()) && terms.iter().any(|it| it.is_dropped));
+        for (command, own) in all.iter().zip(&terms) {
+            assert!(!own.is_dropped || own.decides.is_empty(), "{command:?} is not kept for the comparison");
+            for topic in &own.depends_on {
+                assert!(terms.iter().any(|it| it.decides.contains(topic)), "nothing decides {topic:?}");
+            }
+            for topic in &own.decides {
+                assert!(terms.iter().any(|it| it.depends_on.contains(topic)), "nothing depends on {topic:?}");
+            }
         }
     }
 }

@@ -210,7 +210,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub fn remove_drive(&mut self, drive: DriveId) -> Outcome {
+    pub(super) fn remove_drive(&mut self, drive: DriveId) -> Outcome {
         let record = self.drive(drive)?;
         if record.removal.is_some() {
             return Ok(());
@@ -229,7 +229,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub fn keep_drive(&mut self, drive: DriveId) -> Outcome {
+    pub(super) fn keep_drive(&mut self, drive: DriveId) -> Outcome {
         match self.drive(drive)?.removal {
             Some(DriveRemoval::Done) => return Err(Refusal::NoSuchDrive),
             Some(DriveRemoval::Draining) => self.drive_cause(drive, "went back in service"),

@@ -15,7 +15,7 @@ use crate::{Elapsed, MaintenanceReservation, Pass};
 const MAX_SEATS_RELEASED: usize = 8192;
 
 impl Change<'_> {
-    pub fn begin_maintenance(
+    pub(super) fn begin_maintenance(
         &mut self,
         nodes: &[NodeId],
         lasts: Duration,
@@ -57,7 +57,7 @@ impl Change<'_> {
         }
     }
 
-    pub fn end_maintenance(&mut self, nodes: &[NodeId]) -> Outcome {
+    pub(super) fn end_maintenance(&mut self, nodes: &[NodeId]) -> Outcome {
         self.check_members(nodes)?;
         for &node in nodes {
             self.end_reservation(node);

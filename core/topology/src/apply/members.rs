@@ -232,7 +232,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub fn set_intent(&mut self, node: NodeId, intent: Intent) -> Outcome {
+    pub(super) fn set_intent(&mut self, node: NodeId, intent: Intent) -> Outcome {
         let member = self.member(node)?;
         // Its key may have been replaced since it last started, and that credential must stay out too.
         let serial = self.credentials.serial_of(&subject_of(member)).unwrap_or_default();
@@ -262,12 +262,12 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub fn set_weight(&mut self, node: NodeId, weight: u32) -> Outcome {
+    pub(super) fn set_weight(&mut self, node: NodeId, weight: u32) -> Outcome {
         check_weight(weight)?;
         self.reconfigure(node, "changed weight", |member| member.weight = weight)
     }
 
-    pub fn set_zone(&mut self, node: NodeId, zone: &str) -> Outcome {
+    pub(super) fn set_zone(&mut self, node: NodeId, zone: &str) -> Outcome {
         check_name(zone)?;
         self.reconfigure(node, "changed zone", |member| zone.clone_into(&mut member.zone))?;
         self.state.find_zone_conflicts();

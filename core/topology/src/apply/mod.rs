@@ -4,6 +4,7 @@
 //! changes nothing.
 
 mod accept_loss;
+pub mod commands;
 mod drives;
 mod era;
 mod gateways;
@@ -18,6 +19,7 @@ mod seats;
 
 use std::cell::{Cell, OnceCell};
 
+use paddock_state_base::Part;
 use paddock_types::{Epoch, GatewayId, Position};
 
 use self::move_index::MoveIndex;
@@ -69,6 +71,10 @@ pub trait NodeCredentials {
 
     /// `node` is the node's name if it may have used one of these credentials.
     fn revoke(&mut self, subject: &str, through: u64, node: Option<&str>, position: Position);
+}
+
+impl Part for Topology {
+    type Change<'a> = Change<'a>;
 }
 
 impl<'a> Change<'a> {
