@@ -1,3 +1,5 @@
+Superseded by [the address rule](../address-rule.md), which cures all that remained here.
+
 # A forced copy of a cluster stopped the original
 
 ## How it showed

@@ -1,3 +1,5 @@
+Partly superseded by [the address rule](../address-rule.md), under which one witness stops a history.
+
 # Two histories met, and nobody was told
 
 ## How it showed

@@ -1,16 +1,19 @@
 //! `paddock node`: running, listing, adding and changing storage nodes.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState, Role, VoterState};
+use paddock_admin_types::{
+    Intent, NewNode, NewToken, Node, NodeAddress, NodeChange, NodeState, Role, VoterState,
+};
 use paddock_daemon::NodeConfig;
 use serde_json::json;
 
 use super::host;
 use super::recovery::{self, Goal};
 use crate::context::{Confirmation, Context, Outcome};
-use crate::format::{list, seconds, size, table};
+use crate::format::{list, parse_address, seconds, size, table};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -59,6 +62,13 @@ pub(crate) enum Command {
         change: Change,
         zone: String,
     },
+    /// Record that a node has a new address; until then the others take it for a copy, and ignore it
+    Address {
+        name: String,
+        /// As in its node.toml, such as 10.0.0.4 or 10.0.0.4:7400
+        #[arg(value_parser = parse_address)]
+        address: SocketAddr,
+    },
 }
 
 #[derive(clap::Args)]
@@ -106,6 +116,12 @@ impl Command {
             }
             Self::Weight { change, weight } => change.make(context, &NodeChange::Weight(weight), None),
             Self::Zone { change, zone } => change.make(context, &NodeChange::Zone(zone), None),
+            Self::Address { name, address } => {
+                context.client()?.set_node_address(&name, &NodeAddress { address: address.to_string() })?;
+                let outcome = format!("{name} is now expected at {address}");
+                context.show(&json!({ "name": name, "address": address }), outcome);
+                Ok(())
+            }
         }
     }
 }

@@ -4,8 +4,8 @@
 //! A node that joins or rejoins asks its contacts and the members that it knows of. If all of those have gone
 //! meanwhile, the node can only wait to be found.
 //!
-//! After a forced quorum the other voters probe too, and also each other. A history that was given up stops only on
-//! the word of two nodes, and might otherwise hear none but the leader.
+//! After a forced quorum the other voters probe too, and also each other. A history that was given up may need
+//! the word of two nodes to stop, and might otherwise hear none but the leader.
 
 use std::collections::VecDeque;
 use std::time::Duration;

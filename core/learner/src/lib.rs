@@ -24,10 +24,11 @@
 //! The machines talk through the driver: [`Output::Liveness`] goes to [`Liveness::control_update`], and
 //! [`LivenessOutput::Control`] goes to [`GatewayControl::liveness_update`], in order and without loss.
 //!
-//! A message to a peer leaves over any open link to that peer, whichever side dialled, but never over a
-//! [`Stranger`]'s. If there is no link, dial `address_of` the peer, and drop the message if that is `None`.
+//! A message to a peer leaves over any open link to that peer, whichever side dialled, but never over one
+//! that got a [`Rebuff`]. If there is no link, dial `address_of` the peer, and drop the message if that is `None`.
 //! Messages may be lost, repeated or reordered.
 
+mod addresses;
 pub mod applied;
 pub mod codec;
 mod config;
@@ -45,9 +46,9 @@ mod output;
 pub mod proposer;
 mod quorum_status;
 mod registration;
-mod strangers;
 mod vetting;
 
+pub use addresses::{Rebuff, whereabouts};
 pub use codec::{FormatError, MAX_MESSAGE_BYTES, fits_an_entry};
 pub use config::{Config, Role, Tuning};
 pub use drives::{Condition, Diagnosis, DriveStatus, RejoinRequest};
@@ -59,7 +60,6 @@ pub use liveness::{
 pub use message::Message;
 pub use output::{Exit, Outbox, Output};
 pub use quorum_status::{Heard, QuorumReport, QuorumStatus, RunningVoter, VoterState};
-pub use strangers::Stranger;
 
 /// The smallest number of voters that is more than half of `voters`.
 pub fn majority(voters: usize) -> usize {

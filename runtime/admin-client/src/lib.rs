@@ -40,8 +40,8 @@ use transport::{Answers, Request, Transport};
 use paddock_admin_types::{
     Boot, Disk, DiskSize, EpochRecord, ForceQuorum, Health, Kind, KnownCredentials, Limits, ListedCredential,
     ListedToken, Location, Loss, MaintenancePlan, MaintenanceReservation, NewDisk, NewNode, NewToken, Node,
-    NodeChange, Preview, Problem, Removal, Revocation, Revoked, Scrub, Settings, SettingsChange, StandIns,
-    Status, Token, Wave,
+    NodeAddress, NodeChange, Preview, Problem, Removal, Revocation, Revoked, Scrub, Settings, SettingsChange,
+    StandIns, Status, Token, Wave,
 };
 use paddock_admin_types::{FENCE_TIMEOUT_LEASES, MAX_DISKS_PER_BATCH};
 
@@ -298,6 +298,10 @@ impl Client {
         self.send(
             &Request::new(Method::PATCH, format!("/nodes/{}?force={force}", escaped(node))).with(change),
         )
+    }
+
+    pub fn set_node_address(&self, node: &str, address: &NodeAddress) -> Result<()> {
+        self.send(&Request::new(Method::PUT, format!("/nodes/{}/address", escaped(node))).with(address))
     }
 
     /// The epochs that this node has installed. It needs no quorum.

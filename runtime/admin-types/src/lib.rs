@@ -40,7 +40,7 @@ pub use drive::{Drive, DriveCounts, Growth, NewDrive};
 pub use loss::{Loss, LossAcceptance};
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, StandIns, Wave};
 pub use node::{
-    Boot, EpochRecord, Intent, NewNode, Node, NodeChange, NodeState, Preview, Scrub, VoterState,
+    Boot, EpochRecord, Intent, NewNode, Node, NodeAddress, NodeChange, NodeState, Preview, Scrub, VoterState,
     WebPageAddress,
 };
 pub use problem::{Kind, Problem};

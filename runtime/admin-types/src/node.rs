@@ -73,6 +73,13 @@ super::json! {
         Zone(String),
     }
 
+    /// Where a node has moved to.
+    #[serde(deny_unknown_fields)]
+    pub struct NodeAddress {
+        /// As `IP:port`.
+        pub address: String,
+    }
+
     /// A node that has not joined yet.
     #[serde(deny_unknown_fields)]
     pub struct NewNode {

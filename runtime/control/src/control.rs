@@ -7,7 +7,7 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use paddock_event_loop::EventLoop;
-use paddock_learner::{Message, QuorumStatus, Stranger};
+use paddock_learner::{Message, QuorumStatus, Rebuff};
 use paddock_membership::{Event, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Accepted, Lane, LinkEvent, Links};
 use paddock_process::{ControlEffect, ControlMachine, ControlRequest, ControlTask, Stop, ToControl};
@@ -137,7 +137,8 @@ impl<M: ControlMachine> ControlThread<M> {
             Ok(mut message) => {
                 message.link_serial = Some(serial.0);
                 if let Some(link) = accepted
-                    && let Some(Stranger { answer }) = self.task.screen(now, from, &message)
+                    && let Some(Rebuff { answer }) =
+                        self.task.screen(now, (from, self.links.whereabouts(link)), &message)
                 {
                     self.links.disown(link);
                     if let Some(answer) = answer {
@@ -213,8 +214,11 @@ impl<M: ControlMachine> ControlThread<M> {
         self.links.flush();
         let before = self.plane.views.latest();
         self.plane.views.install(Arc::clone(&view));
-        if before.as_ref().is_none_or(|before| before.revoked().ne(view.revoked())) {
-            self.plane.endpoint.revocations_changed();
+        if before
+            .as_ref()
+            .is_none_or(|before| before.revoked().ne(view.revoked()) || has_moved(before, &view))
+        {
+            self.plane.endpoint.directory_changed();
         }
         self.log_format(before.as_deref(), &view);
         if before.as_ref().is_none_or(|before| before.epoch() != view.epoch()) {
@@ -251,6 +255,14 @@ impl<M: ControlMachine> ControlThread<M> {
             None => debug!(epoch, position = view.position().0, "installed an epoch"),
         }
     }
+}
+
+/// Whether some node's links may now be judged otherwise (address rule).
+fn has_moved(before: &View, after: &View) -> bool {
+    fn hosts(view: &View) -> impl Iterator<Item = (NodeId, &str, u64)> {
+        view.members().map(|(node, member)| (node, member.address.as_str(), member.serial))
+    }
+    before.format() != after.format() || (before.epoch() != after.epoch() && hosts(before).ne(hosts(after)))
 }
 
 /// Encodes messages outside the links' buffers, and shares the bytes of consecutive equal messages.

@@ -102,7 +102,9 @@ impl<M: ControlMachine> LivenessThread<M> {
         };
         match LivenessMessage::decode(&frame) {
             Ok(message) => match accepted {
-                Some(link) if self.task.machine().is_from_stranger(from, &message) => self.links.disown(link),
+                Some(link) if self.task.machine().is_from_other_history(from, &message) => {
+                    self.links.disown(link)
+                }
                 _ => self.task.handle(now, ToLiveness::Message(from, message)),
             },
             Err(error) => self.links.disconnect(from, &error),

@@ -8,9 +8,9 @@ use std::time::Duration;
 use paddock_client::{Environment, Ordered};
 use paddock_credentials::{Credential, RevokedNodes};
 use paddock_event_loop::{Clock, EventLoop, LoopHandle, Views};
-use paddock_learner::{Config, HeardNote, HeartbeatNote, QuorumStatus};
+use paddock_learner::{Config, HeardNote, HeartbeatNote, QuorumStatus, Role};
 use paddock_membership::{Event, Format, GatewayProcess, GatewayReport, Outcome, ProposalId, Session};
-use paddock_net::{Accepted, Endpoint};
+use paddock_net::{Accepted, Endpoint, Residence};
 use paddock_process::{
     ControlMachine, ControlRequest, ControlTask, DriveStatus, LivenessTask, Reports, ToControl,
 };
@@ -91,7 +91,7 @@ impl<M: ControlMachine> ControlPlane<M> {
     /// The caller runs each of the two on a thread of its own.
     pub fn build(parts: Parts<'_, M>) -> io::Result<(Arc<Self>, ControlThread<M>, LivenessThread<M>)> {
         let Parts { config, format, clock, credential, revoked_nodes, source, task, node } = parts;
-        let views = Arc::new(Views::new(revoked_nodes));
+        let views = Arc::new(Views::new(revoked_nodes, config.contacts.clone()));
         if let Some(view) = task.machine().view() {
             // A node's port must know who is revoked from its first connection on.
             views.install(Arc::clone(view));
@@ -102,7 +102,7 @@ impl<M: ControlMachine> ControlPlane<M> {
             session: config.session,
             format,
             clock,
-            endpoint: Endpoint::new(credential, source, views.clone()),
+            endpoint: Endpoint::with_residence(credential, source, residence_of(config), views.clone()),
             views,
             node,
             control: control_loop.handle(),
@@ -187,6 +187,12 @@ impl<M: ControlMachine> ControlPlane<M> {
     pub(crate) fn tell_control(&self, input: ToControl) {
         self.control.mailbox.post(ControlInput::Task(input));
     }
+}
+
+fn residence_of(config: &Config) -> Option<Residence> {
+    let Role::Node { address, .. } = &config.role else { return None };
+    let contacts = config.contacts.iter().filter_map(|contact| contact.parse().ok()).collect();
+    Some(Residence { address: address.parse().ok()?, process: config.session.0, contacts })
 }
 
 /// Tells the control thread, when dropped, that one caller no longer waits for an event.

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use paddock_credentials::{Identity, RevokedNode, RevokedNodes, Role};
 use paddock_membership::{Caller, View};
 use paddock_net::Directory;
-use paddock_types::{Epoch, Generation, NodeId, Position};
+use paddock_types::{Epoch, Generation, NodeId, Origin, Position, Whereabouts};
 use tokio::sync::watch;
 
 /// For how many of the latest epochs the time of their start is kept.
@@ -20,6 +20,8 @@ pub struct Views {
     latest: watch::Sender<Option<Arc<View>>>,
     /// Counts beside the latest view, which there may not be yet, and which a revoked node may have sent.
     revoked_nodes: Arc<RevokedNodes>,
+    /// The addresses at which the operator says that there are nodes.
+    contacts: Vec<String>,
     subscribers: Mutex<Vec<Weak<Subscriber>>>,
     /// When this process saw each recent epoch begin. It is only shown to operators: events carry no time.
     epoch_starts: Mutex<BTreeMap<Epoch, SystemTime>>,
@@ -37,8 +39,8 @@ struct Subscriber {
 }
 
 impl Views {
-    pub fn new(revoked_nodes: Arc<RevokedNodes>) -> Self {
-        Self { revoked_nodes, ..Self::default() }
+    pub fn new(revoked_nodes: Arc<RevokedNodes>, contacts: Vec<String>) -> Self {
+        Self { revoked_nodes, contacts, ..Self::default() }
     }
 
     /// Publishes the view, and wakes each subscriber that has seen the previous one.
@@ -114,6 +116,11 @@ impl Directory for Views {
     fn is_revoked(&self, identity: &Identity) -> bool {
         self.revoked_nodes.contains(identity)
             || self.latest().is_some_and(|view| view.check_caller(Some(&caller_of(identity))).is_err())
+    }
+
+    fn whereabouts(&self, identity: &Identity, origin: &Origin) -> Whereabouts {
+        let (view, dialer) = (self.latest(), (NodeId::of(&identity.name), identity.serial.0));
+        paddock_learner::whereabouts(view.as_deref().map(|view| &**view), &self.contacts, dialer, origin)
     }
 
     fn position(&self) -> Option<Generation> {

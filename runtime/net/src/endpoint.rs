@@ -6,29 +6,38 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use paddock_credentials::{Credential, Denied, Identity, RevokedNode, Role};
-use paddock_types::{Generation, NodeId};
+use paddock_types::{Generation, NodeId, Origin, Whereabouts};
 use rustls::{ClientConfig, ServerConfig};
 
-use crate::{Lane, enrolment, questions, revocations};
+use crate::origin::{self, CallBacks};
+use crate::{Lane, Residence, enrolment, questions, revocations};
 
 /// A process's identity, its own address, and its directory of the other processes.
 pub struct Endpoint {
     tls: ArcSwap<Tls>,
     source: Option<IpAddr>,
+    /// `None` unless the process is a node.
+    pub(crate) residence: Option<Residence>,
+    pub(crate) call_backs: CallBacks,
     directory: Arc<dyn Directory>,
-    /// Counts the changes to the list of revoked credentials, so that each thread can cheaply notice one.
-    revocation_changes: AtomicU64,
+    /// Counts the changes to the revoked credentials and the nodes' addresses, so that each thread can cheaply notice one.
+    directory_changes: AtomicU64,
     was_called_replaced: AtomicBool,
 }
 
 /// What links need from the cluster's state. It is consulted when a connection is made and when the revocations
-/// change, never for a frame.
+/// or addresses change, never for a frame.
 pub trait Directory: Send + Sync {
     fn address(&self, node: NodeId) -> Option<SocketAddr>;
     fn is_revoked(&self, identity: &Identity) -> bool;
     /// Whether the credential was revoked because another host has taken the node's name.
     fn is_replaced(&self, _identity: &Identity) -> bool {
         false
+    }
+
+    /// Whether a node's link comes from where that node is known to be.
+    fn whereabouts(&self, _identity: &Identity, _origin: &Origin) -> Whereabouts {
+        Whereabouts::Unrecorded
     }
 
     /// How far this process has the log, in the form of the API's positions. `None` if it has none of it yet.
@@ -57,17 +66,31 @@ pub(crate) struct Tls {
     pub(crate) revocations: Arc<ServerConfig>,
     pub(crate) asking: Arc<ClientConfig>,
     pub(crate) answering: Arc<ServerConfig>,
+    pub(crate) calling_back: Arc<ClientConfig>,
+    pub(crate) called_back: Arc<ServerConfig>,
 }
 
 impl Endpoint {
     /// Connections leave from `source`, if one is given, so that a packet filter can tell processes apart.
     pub fn new(credential: &Credential, source: Option<IpAddr>, directory: Arc<dyn Directory>) -> Arc<Self> {
-        let tls = ArcSwap::from_pointee(Tls::new(credential, &directory));
+        Self::with_residence(credential, source, None, directory)
+    }
+
+    /// A node needs its `residence`, or other nodes may not believe its links.
+    pub fn with_residence(
+        credential: &Credential,
+        source: Option<IpAddr>,
+        residence: Option<Residence>,
+        directory: Arc<dyn Directory>,
+    ) -> Arc<Self> {
+        let tls = ArcSwap::from_pointee(Tls::new(credential, residence.as_ref(), &directory));
         Arc::new(Self {
             tls,
             source,
+            residence,
+            call_backs: CallBacks::default(),
             directory,
-            revocation_changes: AtomicU64::new(0),
+            directory_changes: AtomicU64::new(0),
             was_called_replaced: AtomicBool::new(false),
         })
     }
@@ -78,12 +101,12 @@ impl Endpoint {
 
     /// New connections present this credential. Connections that are already open are not affected.
     pub fn renew(&self, credential: &Credential) {
-        self.tls.store(Arc::new(Tls::new(credential, &self.directory)));
+        self.tls.store(Arc::new(Tls::new(credential, self.residence.as_ref(), &self.directory)));
     }
 
-    /// Makes every thread check its links for revoked peers, before it reads from any of them again.
-    pub fn revocations_changed(&self) {
-        self.revocation_changes.fetch_add(1, Ordering::Release);
+    /// Makes every thread check its links for revoked or moved peers, before it reads from any of them again.
+    pub fn directory_changed(&self) {
+        self.directory_changes.fetch_add(1, Ordering::Release);
     }
 
     /// Whether a node has refused this process's credential as that of a replaced host, since the last call.
@@ -95,8 +118,8 @@ impl Endpoint {
         self.was_called_replaced.store(true, Ordering::Relaxed);
     }
 
-    pub(crate) fn revocation_changes(&self) -> u64 {
-        self.revocation_changes.load(Ordering::Acquire)
+    pub(crate) fn directory_changes(&self) -> u64 {
+        self.directory_changes.load(Ordering::Acquire)
     }
 
     pub(crate) fn tls(&self) -> Arc<Tls> {
@@ -113,10 +136,11 @@ impl Endpoint {
 }
 
 impl Tls {
-    fn new(credential: &Credential, directory: &Arc<dyn Directory>) -> Self {
+    fn new(credential: &Credential, residence: Option<&Residence>, directory: &Arc<dyn Directory>) -> Self {
         let dialing = |protocol: &[u8]| {
             let mut config = credential.client_config();
             config.alpn_protocols = vec![protocol.to_vec()];
+            config.alpn_protocols.extend(residence.map(Residence::as_protocol));
             Arc::new(config)
         };
         let with_protocol = |protocol: &[u8], mut config: ServerConfig| {
@@ -141,6 +165,8 @@ impl Tls {
             revocations: with_protocol(revocations::PROTOCOL, admitting(&[Role::Node, Role::Gateway])),
             asking: dialing(questions::PROTOCOL),
             answering: with_protocol(questions::PROTOCOL, admitting(&[Role::Node])),
+            calling_back: dialing(origin::PROTOCOL),
+            called_back: with_protocol(origin::PROTOCOL, admitting(&[Role::Node])),
             enrolling: with_protocol(enrolment::ENROL, credential.open_server_config()),
             renewing: with_protocol(enrolment::RENEW, admitting(&[Role::Node, Role::Gateway, Role::Admin])),
         }

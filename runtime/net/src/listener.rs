@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paddock_credentials::Identity;
-use paddock_types::{Generation, Peer};
+use paddock_types::{Generation, Origin, Peer};
 use rustls::ServerConfig;
 use rustls::server::{Accepted as Hello, Acceptor};
 use socket2::SockRef;
@@ -30,7 +30,7 @@ use crate::link::Link;
 use crate::questions::{self, Answering};
 use crate::revocations;
 use crate::session::{MAX_UNFINISHED_BYTES, Session, drive_named, identity_of};
-use crate::{Endpoint, Lane, LinkError, socket};
+use crate::{Endpoint, Lane, LinkError, Residence, origin, socket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKES: usize = 512;
@@ -74,6 +74,8 @@ pub struct Accepted {
     pub(crate) link: Link,
     pub(crate) identity: Identity,
     pub(crate) peer: Peer,
+    /// `None` for a gateway.
+    pub(crate) origin: Option<Origin>,
     drive: u16,
     /// Frames that came with the end of the handshake.
     pub(crate) early: Vec<Bytes>,
@@ -196,7 +198,14 @@ async fn authenticate(
             return Ok(());
         }
         let session = Session::accepted(tls.accepting(lane))?;
-        dispatcher.link(lane, handshake_link(stream, session, bytes, lane, drive).await?);
+        let (source, named) = (stream.peer_addr()?.ip(), Residence::named_in(&hello.client_hello()));
+        let mut accepted = handshake_link(stream, session, bytes, lane, drive).await?;
+        if let Peer::Node(node) = accepted.peer {
+            accepted.origin = Some(origin::find(&endpoint, node, source.to_canonical(), named).await?);
+        }
+        dispatcher.link(lane, accepted);
+    } else if offers(origin::PROTOCOL) {
+        origin::answer(handshake_here(stream, hello, tls.called_back.clone()).await?, &endpoint).await?;
     } else if offers(enrolment::ENROL) || offers(enrolment::RENEW) {
         let config = if offers(enrolment::RENEW) { &tls.renewing } else { &tls.enrolling };
         enrolment::answer(handshake_here(stream, hello, config.clone()).await?, dispatcher.as_ref()).await?;
@@ -288,7 +297,7 @@ async fn handshake_link(
     })?;
     socket::tune(&(&stream).into(), lane)?;
     let link = Link::new(mio::net::TcpStream::from_std(stream.into_std()?), session, inbox);
-    Ok(Accepted { link, identity, peer, drive, early })
+    Ok(Accepted { link, identity, peer, origin: None, drive, early })
 }
 
 async fn read_some(stream: &mut TcpStream) -> Result<Vec<u8>, LinkError> {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::process::Command;
 
 use paddock_admin_types::Node;
+use paddock_daemon::Config;
 use paddock_known_issue::expect_failure;
 use paddock_membership::Format;
 
@@ -25,9 +26,33 @@ fn a_node_that_is_moved_as_the_guide_says_takes_its_metrics_along() {
     fs::write(site.path("n3/node.toml"), config.replace(&format!("{old}:7400"), &format!("{new}:7400")))
         .unwrap();
     site.start("node", "n3");
+    let command = format!("node address n3 {new}:7400");
+    until("both sides name the command", || ["n1", "n3"].iter().all(|it| site.log(it).contains(&command)));
+    assert_eq!(site.status().nodes.up, 2);
+    assert!(site.refusal("", &format!("node address n2 {new}")).contains("n2 runs at"));
+    assert!(site.refusal("", &format!("node address n3 {}", site.founder)).contains("n1 runs at"));
+    assert!(site.refusal("", "node address n3 0.0.0.0").contains("no IP address and port at which"));
+    site.run(&command);
 
     site.run("wait --timeout 120s");
+    site.run(&command);
+    assert!(site.run("audit").contains(&command));
     assert_eq!(minreq::get(format!("http://{new}:7401/metrics")).send().unwrap().status_code, 200);
+}
+
+/// To the receiver, that is the same as address translation.
+#[test]
+fn nodes_that_dial_from_other_addresses_than_their_own_are_called_back() {
+    let mut site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    for node in ["n1", "n2", "n3"] {
+        site.stop(node);
+        let file = site.path(&format!("{node}/node.toml"));
+        Config { source: Some(free_address().ip()), ..Config::load(&file).unwrap() }.save(&file).unwrap();
+        site.start("node", node);
+        site.run("wait --timeout 120s");
+    }
+    site.client("n2", "vm").write(0, b"monday").unwrap();
 }
 
 #[test]

@@ -3,10 +3,10 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use paddock_admin_types::{Status, VoterState};
 use paddock_daemon::Config;
-use paddock_known_issue::expect_failure;
 use paddock_membership::Format;
 use rustix::process::{Signal, kill_process};
 
@@ -27,16 +27,24 @@ fn a_forced_copy_does_not_disturb_an_original_that_holds_its_format_back() {
     reboot_each_node_beside_a_copy(Site::founded_in(Format::FIRST));
 }
 
-/// It looks just like the last node of a cluster that was destroyed, and restored at new addresses.
 #[test]
 fn a_node_without_a_quorum_does_not_join_a_forced_copy_whose_log_continues_its_own() {
     let (mut site, copy) = stop_and_copy(Site::founded());
     copy.run("recovery grace 3s");
     until("the copy misses the others", || copy.status().nodes.out == 2);
     site.start("node", "n5");
-    let has_joined = || copy.status().nodes.up > COPIED.len();
-    until("it has joined or stopped", || has_joined() || site.log("n5").contains("another history"));
-    expect_failure("it has joined", || assert!(!has_joined(), "it has joined"));
+    let began = Instant::now();
+    // It used to give in after two leases.
+    until("it has been asked for long", || {
+        assert_eq!(copy.status().nodes.up, COPIED.len(), "it has joined");
+        site.log("n5").contains("not its recorded address") && began.elapsed() > Duration::from_secs(12)
+    });
+
+    for node in &NODES[..4] {
+        site.start("node", node);
+    }
+    site.run("wait --timeout 120s");
+    assert!(!site.run("disk list").contains("forced"));
 }
 
 #[test]

@@ -318,7 +318,7 @@ impl Cluster {
     }
 
     /// `None` if the event was not seen in the log in time. It is then withdrawn, but may be committed all the same.
-    async fn commit(&self, id: ProposalId, event: Event) -> Option<Outcome> {
+    pub(super) async fn commit(&self, id: ProposalId, event: Event) -> Option<Outcome> {
         let (_, outcome) = timeout(COMMIT_TIMEOUT, self.handle.order(id, event)).await.ok()?.ok()?;
         Some(outcome)
     }

@@ -2,6 +2,7 @@
 //!
 //! The doc comment of each handler is its summary in that description.
 
+mod addresses;
 mod attachments;
 mod audit;
 mod cluster;
@@ -174,6 +175,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(loss::accept))
         .routes(routes!(nodes::list))
         .routes(routes!(nodes::change))
+        .routes(routes!(addresses::set))
         .routes(routes!(nodes::preview))
         .routes(routes!(nodes::preview_join))
         .routes(routes!(drives::list))

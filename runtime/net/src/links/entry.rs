@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::net::TcpStream;
 use paddock_credentials::Identity;
-use paddock_types::Peer;
+use paddock_types::{Origin, Peer, Whereabouts};
 
 use super::LinkId;
 use super::dial::Target;
+use crate::Lane;
 use crate::frames::Outbox;
 use crate::link::Link;
 
@@ -19,6 +20,9 @@ const THROTTLE_BYTES: usize = 8 << 20;
 pub(super) struct Entry {
     pub(super) side: Side,
     pub(super) phase: Phase,
+    /// Only of a link that a node has dialed.
+    pub(super) origin: Option<Origin>,
+    pub(super) whereabouts: Whereabouts,
     pub(super) outbox: Outbox,
     /// A gateway's frames that were read, and wait for its share of a turn.
     pub(super) waiting: VecDeque<Bytes>,
@@ -59,6 +63,8 @@ impl Entry {
         Self {
             side,
             phase,
+            origin: None,
+            whereabouts: Whereabouts::InPlace,
             outbox: Outbox::default(),
             waiting: VecDeque::new(),
             displaced: None,
@@ -80,8 +86,16 @@ impl Entry {
         }
     }
 
+    /// Such a link stays open, since its dialer would otherwise dial again and again.
+    pub(super) fn is_ignored(&self, lane: Lane) -> bool {
+        self.whereabouts == Whereabouts::Elsewhere && lane != Lane::Control
+    }
+
     pub(super) fn heard(&mut self, id: LinkId, peer: Peer, last_heard_on: &mut BTreeMap<Peer, LinkId>) {
         self.idle_for = Duration::ZERO;
+        if self.whereabouts == Whereabouts::Elsewhere {
+            return;
+        }
         let before = last_heard_on.insert(peer, id);
         if before != Some(id) {
             self.displaced = before;

@@ -25,7 +25,7 @@ use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use paddock_credentials::Serial;
-use paddock_types::{DriveId, NodeId, Peer};
+use paddock_types::{DriveId, NodeId, Peer, Whereabouts};
 use tracing::{debug, warn};
 
 use self::dial::{Route, Target};
@@ -62,8 +62,8 @@ pub struct Links {
     to_write: Vec<LinkId>,
     events: VecDeque<LinkEvent>,
     buffers: Buffers,
-    /// The endpoint's count of changes to the revocations, when the links were last checked.
-    revocations: u64,
+    /// The endpoint's count of changes to its directory, when the links were last checked.
+    directory_changes: u64,
 }
 
 /// Never reused, so a late reply cannot reach the wrong peer.
@@ -91,7 +91,7 @@ impl Links {
 
     pub fn new(endpoint: Arc<Endpoint>, lane: Lane, registry: &Registry) -> io::Result<Self> {
         Ok(Self {
-            revocations: endpoint.revocation_changes(),
+            directory_changes: endpoint.directory_changes(),
             endpoint,
             lane,
             registry: registry.try_clone()?,
@@ -223,7 +223,7 @@ impl Links {
             }
             match self.reads_left {
                 None => {
-                    self.close_revoked();
+                    self.follow_directory();
                     self.reads_left = Some(self.to_read.len());
                 }
                 Some(0) => {
@@ -269,6 +269,7 @@ impl Links {
             return self.read_gateway(id, gateway);
         }
         entry.in_to_read = false;
+        let is_ignored = entry.is_ignored(self.lane);
         let (link, from) = match &mut entry.phase {
             Phase::Waiting | Phase::Connecting(_) => return Ok(()),
             Phase::Handshaking(link) => (link, None),
@@ -279,6 +280,9 @@ impl Links {
             // A frame before the handshake's end is an error: nothing has been sent to the peer yet, and its
             // identity has not been checked.
             let (from, serial) = from.ok_or(LinkError::Malformed)?;
+            if is_ignored {
+                return Ok(());
+            }
             self.events.push_back(match (entry.side, from) {
                 (Side::Dialed(Target::Drive(from)), _) => LinkEvent::DriveReply { from, frame },
                 (Side::Dialed(_), Peer::Node(from)) => LinkEvent::Reply { from, serial, frame },
@@ -334,22 +338,27 @@ impl Links {
         Ok(())
     }
 
-    fn close_revoked(&mut self) {
-        let revocations = self.endpoint.revocation_changes();
-        if revocations == self.revocations {
+    /// Closes the links of revoked peers, and judges again where the others come from.
+    fn follow_directory(&mut self) {
+        let changes = self.endpoint.directory_changes();
+        if changes == self.directory_changes {
             return;
         }
-        self.revocations = revocations;
-        let revoked = |id: LinkId, entry: &Entry| match &entry.phase {
-            Phase::Open { identity, .. } if self.endpoint.directory().is_revoked(identity) => {
-                Some((id, identity.clone()))
+        self.directory_changes = changes;
+        for id in Vec::from_iter(self.entries.keys().copied()) {
+            let entry = &self.entries[&id];
+            let Phase::Open { identity, .. } = &entry.phase else { continue };
+            if self.endpoint.directory().is_revoked(identity) {
+                self.fail(id, &LinkError::Revoked(identity.clone()));
+            } else if entry.origin.is_some() {
+                let whereabouts = self.judge(identity, entry.origin.as_ref());
+                // A new link tells the dialer that its frames were lost, and keeps no route to the wrong host.
+                if (whereabouts == Whereabouts::Elsewhere) != (entry.whereabouts == Whereabouts::Elsewhere) {
+                    self.fail(id, &LinkError::Closed);
+                } else {
+                    self.entries.get_mut(&id).expect("it was just read").whereabouts = whereabouts;
+                }
             }
-            _ => None,
-        };
-        for (id, peer) in
-            self.entries.iter().filter_map(|(&id, entry)| revoked(id, entry)).collect::<Vec<_>>()
-        {
-            self.fail(id, &LinkError::Revoked(peer));
         }
     }
 
@@ -384,7 +393,8 @@ impl Links {
         if let Side::Dialed(Target::Drive(drive)) = entry.side {
             self.events.push_back(LinkEvent::Down(drive));
         }
-        if let Some(peer) = entry.peer().filter(|peer| !self.last_heard_on.contains_key(peer)) {
+        let peer = entry.peer().filter(|_| entry.whereabouts != Whereabouts::Elsewhere);
+        if let Some(peer) = peer.filter(|peer| !self.last_heard_on.contains_key(peer)) {
             self.events.push_back(LinkEvent::Lost { peer, loss: error.loss() });
         }
     }

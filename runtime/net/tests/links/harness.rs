@@ -13,13 +13,16 @@ use mio::{Events, Poll};
 use paddock_credentials::{Authority, Credential, Identity, NODE_HOST_NAME, Role};
 use paddock_net::enrolment::{Enrolling, Refusal, Request};
 use paddock_net::{
-    Accepted, AdminConnection, Directory, Dispatcher, Endpoint, Lane, LinkEvent, Links, Listener,
+    Accepted, AdminConnection, Directory, Dispatcher, Endpoint, Lane, LinkEvent, Links, Listener, Residence,
 };
-use paddock_types::NodeId;
+use paddock_types::{NodeId, Origin, Whereabouts};
 use rustls::{ClientConnection, StreamOwned};
 use tokio::sync::oneshot;
 
 pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The id of every node that listens.
+pub(crate) const PROCESS: u64 = 7;
 
 pub(crate) struct Cluster {
     authority: Authority,
@@ -35,6 +38,15 @@ struct TestDirectory {
 impl Directory for TestDirectory {
     fn address(&self, node: NodeId) -> Option<SocketAddr> {
         self.addresses.lock().unwrap().get(&node).copied()
+    }
+
+    fn whereabouts(&self, identity: &Identity, origin: &Origin) -> Whereabouts {
+        let recorded = self.address(NodeId::of(&identity.name)).map(|it| it.to_string());
+        match origin {
+            Origin::Host(_) => Whereabouts::Unrecorded,
+            Origin::Listening { address, .. } if Some(address) == recorded.as_ref() => Whereabouts::InPlace,
+            _ => Whereabouts::Elsewhere,
+        }
     }
 
     fn is_revoked(&self, identity: &Identity) -> bool {
@@ -62,7 +74,24 @@ impl Cluster {
         let fresh = SocketAddr::from(([127, 77, 0, 1], 0));
         let listener = Listener::bind(self.directory.address(id).unwrap_or(fresh)).unwrap();
         self.directory.addresses.lock().unwrap().insert(id, listener.address().unwrap());
-        Echo::start(id, listener, Endpoint::new(credential, None, self.directory.clone()))
+        let residence =
+            Residence { address: listener.address().unwrap(), process: PROCESS, contacts: Vec::new() };
+        Echo::start(
+            id,
+            listener,
+            Endpoint::with_residence(credential, None, Some(residence), self.directory.clone()),
+        )
+    }
+
+    /// A thread of a node that says that it is `process` at `address`.
+    pub(crate) fn dialer(&self, name: &str, source: IpAddr, address: SocketAddr, process: u64) -> Client {
+        let (credential, directory) = (self.issue(Role::Node, name), self.directory.clone());
+        let residence = Residence { address, process, contacts: Vec::new() };
+        Client::new(Endpoint::with_residence(&credential, Some(source), Some(residence), directory))
+    }
+
+    pub(crate) fn record(&self, name: &str, address: SocketAddr) {
+        self.directory.addresses.lock().unwrap().insert(NodeId::of(name), address);
     }
 
     pub(crate) fn gateway(&self, name: &str) -> Client {

@@ -72,7 +72,7 @@ fn revoking_a_credential_cuts_its_open_links_and_no_others() {
     assert!(stolen.reaches(node.id) && honest.reaches(node.id));
 
     cluster.revoke("g1");
-    node.endpoint.revocations_changed();
+    node.endpoint.directory_changed();
 
     wait_until("the link is cut", || !stolen.turn().is_empty());
     assert!(!stolen.reaches(node.id));

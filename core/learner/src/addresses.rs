@@ -1,0 +1,124 @@
+//! A node is whoever answers at its recorded address (address rule).
+//!
+//! A copy of the cluster, such as one that was restored for a rehearsal, has the original's credentials, and dials the
+//! nodes that were not copied. Its log may even continue theirs. Only its addresses tell it from the original. So a
+//! link that a node has dialed counts only if it comes from where the log has that node, or from one of the receiver's
+//! contacts. Any other link carries nothing but a comparison of the two histories.
+//!
+//! The log has no address for a gateway, or for a host that is joining. Those count unless their history may be another.
+
+use paddock_membership::{Era, Feature, Format, State};
+use paddock_types::{NodeId, Origin, Peer, Position, Whereabouts};
+
+use crate::message::{Body, Request, Statement};
+use crate::{Learner, Message};
+
+/// Every node names its address when it dials. Until then, a link from another host may be that of a true node whose
+/// address is translated.
+const NAMED_ADDRESSES: Feature = Feature::since(Format::FOURTH);
+
+/// Judges a link that a node has dialed with a credential of this serial. `contacts` are the receiver's.
+pub fn whereabouts(
+    state: Option<&State>,
+    contacts: &[String],
+    (node, serial): (NodeId, u64),
+    origin: &Origin,
+) -> Whereabouts {
+    let recorded = state.and_then(|state| Some((state, state.member(node)?)));
+    match (origin, recorded) {
+        (Origin::Shadowed, _) => Whereabouts::Elsewhere,
+        (Origin::Listening { address, .. }, _) if contacts.contains(address) => Whereabouts::InPlace,
+        (_, None) => Whereabouts::Unrecorded,
+        (Origin::Listening { address, .. }, Some((_, member))) if *address == member.address => {
+            Whereabouts::InPlace
+        }
+        (Origin::Listening { contacts: joined_at, .. }, Some((state, member))) => {
+            // A newer credential is not enough: the host may replace a node in a copy of the cluster.
+            let has_joined_here = || state.members().any(|(_, it)| joined_at.contains(&it.address));
+            let is_successor = serial > member.serial && has_joined_here();
+            if is_successor { Whereabouts::Unrecorded } else { Whereabouts::Elsewhere }
+        }
+        (Origin::Host(host), Some((_, member))) if member.host() == Some(host) => Whereabouts::InPlace,
+        (Origin::Host(_), Some((state, _))) if state.has(NAMED_ADDRESSES) => Whereabouts::Elsewhere,
+        (Origin::Host(_), Some(_)) => Whereabouts::Unrecorded,
+    }
+}
+
+/// The message must be dropped, and its link must carry nothing but this answer.
+pub struct Rebuff {
+    pub answer: Option<Message>,
+}
+
+impl Learner {
+    /// Judges a message on a link that its sender has dialed. `term_at` is as for [`Self::accepts`].
+    pub fn screen(
+        &mut self,
+        (from, whereabouts): (Peer, Whereabouts),
+        message: &Message,
+        term_at: impl Fn(Position) -> Option<u64>,
+    ) -> Option<Rebuff> {
+        // A founder that has begun again alone knows of no other node, and has to be stopped by one.
+        let is_alone = self.state().voters().len() == 1;
+        let history = message.provenance.filter(|_| !self.ignores(from, message));
+        let is_forked = history.is_some_and(|theirs| self.shows_fork(message, theirs, term_at));
+        let is_later_era = history.is_some_and(|it| Era::of_term(it.installed.term) > self.state().era());
+        match whereabouts {
+            Whereabouts::InPlace => return None,
+            Whereabouts::Unrecorded if is_alone || !(is_forked || is_later_era) => return None,
+            Whereabouts::Unrecorded | Whereabouts::Elsewhere => {}
+        }
+        if is_forked {
+            self.report_fork(from);
+        }
+        let mut answer: Option<Message> = match message.body {
+            Body::Statement(Statement::Forked) => None,
+            _ if is_forked => Some(Statement::Forked.into()),
+            // Only the side that is ahead can see a fork. To answer more than its probes would never end.
+            Body::Request(Request::Fetch { after, .. }) if after > self.position() => {
+                Some(Request::Fetch { after: self.position(), subscribe: false }.into())
+            }
+            _ => None,
+        };
+        if let Some(answer) = &mut answer {
+            self.prepare(answer);
+        }
+        Some(Rebuff { answer })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use paddock_membership::{Arrival, Entry, Event, Proposal, ProposalId, Session, Settings, View};
+
+    use super::*;
+
+    fn with_n1_at(address: &str, format: Format) -> View {
+        let arrival = Arrival {
+            name: "n1".to_owned(),
+            zone: String::new(),
+            weight: 1,
+            address: address.to_owned(),
+            session: Session(1),
+            previous_rejoin: None,
+            drives: Vec::new(),
+            serial: 1,
+        };
+        let proposals = vec![Proposal { id: ProposalId(1), event: Event::Arrive(Box::new(arrival)) }];
+        let mut view = View::new(State::genesis(Settings { format, ..Settings::default() }));
+        view.apply(Arc::new(Entry { position: view.position().next(), term: 1, proposals }));
+        view
+    }
+
+    #[test]
+    fn a_program_that_names_no_address_is_heard_from_another_host_only_until_format_4() {
+        let judge = |format, host: &str| {
+            let view = with_n1_at("[fd00::1]:7400", format);
+            whereabouts(Some(&view), &[], (NodeId::of("n1"), 1), &Origin::Host(host.to_owned()))
+        };
+        assert_eq!(judge(Format::THIRD, "[fd00::1]"), Whereabouts::InPlace);
+        assert_eq!(judge(Format::THIRD, "[fd00::2]"), Whereabouts::Unrecorded);
+        assert_eq!(judge(Format::FOURTH, "[fd00::2]"), Whereabouts::Elsewhere);
+    }
+}
