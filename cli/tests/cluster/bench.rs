@@ -119,7 +119,8 @@ fn a_chain_is_read_beside_a_plain_disk_and_every_clone_s_reads_are_counted() {
 
 #[test]
 fn every_backup_of_the_benchmark_is_restored_and_a_diff_sends_little_more_than_its_change() {
-    let results = bench(&Scratch::new(), "backups --runs 1 --disk-size 64M --huge-size 200G --clones 3");
+    let results =
+        bench(&Scratch::new(), "backups --runs 1 --disk-size 64M --huge-size 200G --clones 3 --diffs 2");
 
     let figures = results["figures"].as_array().unwrap();
     let sent = figures.iter().find(|it| it["name"] == "scattered diff: sent, times the change").unwrap();
@@ -132,12 +133,12 @@ fn a_night_of_snapshots_makes_no_epoch_and_fails_no_disk_with_a_node_down() {
     let shape = "--nodes 4 --zones 4 --gateways 2 --disks 20 --others 2 --span 1M";
     let results = bench(
         &Scratch::new(),
-        &format!("night {shape} --rate 200 --pace 20 --keep 2 --trials night,node-down"),
+        &format!("night {shape} --rate 200 --pace 20 --keep 2 --trials night,node-down,backups"),
     );
 
     let outcomes = &results["outcomes"];
     assert_eq!(outcomes[1]["epochs"], 0);
-    assert_eq!([1, 2].map(|trial| &outcomes[trial]["night"]["failed_disks"]), [0, 0]);
+    assert_eq!([1, 2, 3].map(|trial| &outcomes[trial]["night"]["failed_disks"]), [0, 0, 0]);
 }
 
 #[test]

@@ -69,7 +69,7 @@ impl Rig {
     /// A `paddock` command aimed at this cluster. `line` is split at spaces.
     pub(crate) fn command(&self, line: &str) -> Command {
         let mut command = Command::new(PADDOCK);
-        command.args(line.split_whitespace()).env("PADDOCK_CONFIG", self.admin_config());
+        command.args(line.split_whitespace()).env("PADDOCK_CONFIG", self.admin_config()).env("NO_PROXY", "*");
         command
     }
 

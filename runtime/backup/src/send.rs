@@ -107,7 +107,9 @@ impl Backups<'_> {
         };
         let mut most_points = order.keep.min(MAX_CHAIN_POINTS);
         // Disks that began on one night would otherwise have all their full backups on one night too.
-        if order.policy != MANUAL && history.points().all(|it| it.chain == point.chain) {
+        if order.policy != MANUAL
+            && history.points().all(|it| it.chain == point.chain || it.policy != order.policy)
+        {
             most_points -=
                 usize::try_from(order.disk.id % most_points.div_ceil(2) as u64).expect("it is a remainder");
         }

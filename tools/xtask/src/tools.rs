@@ -35,6 +35,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("syslinux", "syslinux"),
     ("systemd-nspawn", "systemd-container"),
     ("systemd-socket-activate", "systemd"),
+    ("time", "time"),
     ("virsh", "libvirt-clients"),
     ("zstd", "zstd"),
 ];

@@ -1,6 +1,7 @@
 //! Full backups, diffs and raw images through pipes.
 
 mod points;
+mod policies;
 mod s3;
 mod settings;
 
@@ -91,7 +92,7 @@ fn bash(rig: &Rig, script: &str) -> Command {
     command.args(["-eo", "pipefail", "-c", script, "script"]).current_dir(rig.dir());
     command
         .env("PADDOCK_CONFIG", rig.admin_config())
-        .env("PATH", format!("{built}:{}/bin:{}:{inherited}", rig.dir().display(), s3::PROGRAMS));
+        .env("PATH", format!("{built}:{}:{inherited}", s3::PROGRAMS));
     command
 }
 

@@ -17,6 +17,8 @@ const STORES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/backups
 pub(super) struct Point {
     pub(super) point: String,
     pub(super) chain: String,
+    pub(super) snapshot: Option<String>,
+    pub(super) group: Option<String>,
     pub(super) parent: Option<String>,
     pub(super) condition: String,
 }

@@ -2,6 +2,7 @@
 //! size or ancestry. Every backup is restored, and every read is checked.
 
 mod contents;
+mod store;
 mod trials;
 
 use std::fmt;
@@ -18,7 +19,7 @@ use crate::{Error, Findings, interrupt, spread};
 #[command(after_help = "Example:\n  paddock-bench backups --only clones --blocks-per-clone 2000")]
 pub(crate) struct Args {
     /// The parts to run
-    #[arg(long, value_delimiter = ',', default_value = "copies,pipes,fresh,huge,clones")]
+    #[arg(long, value_delimiter = ',', default_value = "copies,pipes,store,fresh,huge,clones")]
     only: Vec<Part>,
     /// The size of the disks that are filled
     #[arg(long, default_value = "1G", value_parser = parse_size)]
@@ -32,6 +33,15 @@ pub(crate) struct Args {
     /// How many scattered blocks each clone writes before the next is made of it
     #[arg(long, default_value_t = 64)]
     blocks_per_clone: usize,
+    /// How many diffs follow the full backup in the store
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u8).range(1..=30))]
+    diffs: u8,
+    /// Back up to this s3://BUCKET/PREFIX, and not to a folder. Its keys are taken as `paddock backup init` does
+    #[arg(long, requires = "endpoint")]
+    bucket: Option<String>,
+    /// That bucket's server
+    #[arg(long, requires = "bucket", value_name = "URL")]
+    endpoint: Option<String>,
     /// How often each part runs, each time on a new cluster of six nodes
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     runs: u16,
@@ -45,6 +55,8 @@ enum Part {
     Copies,
     /// A full backup, through pipes
     Pipes,
+    /// `paddock backup`, on four cores: a full backup, a long chain, and their restores
+    Store,
     /// An export of a snapshot that has just been taken, and of an older one
     Fresh,
     /// A huge disk with one block
@@ -82,6 +94,7 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
             match part {
                 Part::Copies => trials.copies(),
                 Part::Pipes => trials.pipes(),
+                Part::Store => trials.store(),
                 Part::Fresh => trials.fresh(),
                 Part::Huge => trials.huge(),
                 Part::Clones => trials.clones(),

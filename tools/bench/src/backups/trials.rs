@@ -17,16 +17,16 @@ use crate::fio::Job;
 use crate::system::{BLOCK_BYTES, Paddock, Replicated, Role, Shape, System, process};
 use crate::{Error, interrupt};
 
-const MIB: f64 = (1 << 20) as f64;
+pub(super) const MIB: f64 = (1 << 20) as f64;
 const CHANGED_PERCENT: usize = 2;
 /// QEMU cuts a longer discard into requests of about this size, and sends them one at a time.
 const DISCARD_BYTES: u32 = 2 << 30;
 const PEAK_DURATION: Duration = Duration::from_secs(1);
 
 pub(super) struct Trials<'a> {
-    args: &'a Args,
-    results: &'a mut Results,
-    paddock: Paddock,
+    pub(super) args: &'a Args,
+    pub(super) results: &'a mut Results,
+    pub(super) paddock: Paddock,
     /// A disk for fio.
     scratch: Uri,
     gateway: Ipv4Addr,
@@ -182,7 +182,7 @@ impl<'a> Trials<'a> {
     }
 
     /// Makes the full disk `vm`. Returns its contents, and the seconds that it took to write them.
-    fn fill(&self) -> Result<(Contents, f64), Error> {
+    pub(super) fn fill(&self) -> Result<(Contents, f64), Error> {
         self.paddock.run(&format!("disk create vm {}", self.args.disk_size))?;
         let (mut contents, mut disk) = (Contents::default(), self.open("vm")?);
         let seconds = timed(|| contents.write(&mut disk, &Vec::from_iter(0..self.blocks() as u64)))?;
@@ -237,7 +237,7 @@ impl<'a> Trials<'a> {
     }
 
     /// Runs a line of shell once the cluster is calm. Returns its seconds, and the MiB that the nodes sent to the gateway.
-    fn cost(&self, line: &str) -> Result<(f64, f64), Error> {
+    pub(super) fn cost(&self, line: &str) -> Result<(f64, f64), Error> {
         self.paddock.settle()?;
         let before = self.received()?;
         let seconds = timed(|| self.paddock.shell(line))?;
@@ -256,7 +256,7 @@ impl<'a> Trials<'a> {
         Ok(String::from_utf8_lossy(listed.as_ref()).lines().filter_map(link).collect())
     }
 
-    fn check_all(&self, name: &str, contents: &Contents) -> Result<(), Error> {
+    pub(super) fn check_all(&self, name: &str, contents: &Contents) -> Result<(), Error> {
         contents.check(name, &mut self.open(name)?, slice::from_ref(&(0..self.args.disk_size)))
     }
 
@@ -272,14 +272,14 @@ impl<'a> Trials<'a> {
         contents.check(name, &mut self.open(name)?, &ranges)
     }
 
-    fn open(&self, name: &str) -> Result<Client, Error> {
+    pub(super) fn open(&self, name: &str) -> Result<Client, Error> {
         Ok(Client::open(
             &Uri { export: name.to_owned(), ..self.scratch.clone() },
             interrupt::CLUSTER_TIMEOUT,
         )?)
     }
 
-    fn blocks(&self) -> usize {
+    pub(super) fn blocks(&self) -> usize {
         (self.args.disk_size / BLOCK_BYTES).try_into().expect("the disk fits in memory")
     }
 

@@ -78,7 +78,7 @@ impl Args {
         let plan = &self.plan;
         let names = Vec::from_iter((0..(plan.disks + plan.others) as usize).map(disk_name));
         let (names, other_names) = names.split_at(plan.disks as usize);
-        let mut sets = [plan.create(paddock, names)?, plan.create(paddock, other_names)?];
+        let mut sets = [plan.create(paddock, names, "fleet")?, plan.create(paddock, other_names, "others")?];
         let mut fleet = Fleet { plan, paddock, admin: paddock.cluster().client()?, names, nights: 0 };
         for _ in 0..plan.keep {
             fleet.back_up(None)?;
@@ -97,8 +97,11 @@ impl Args {
 
 impl Plan {
     /// Creates the disks, deals them out to the gateways, and fills them.
-    fn create(&self, paddock: &Paddock, names: &[String]) -> Result<Disks, Error> {
-        let new = Vec::from_iter(names.iter().map(|name| NewDisk::new(name.clone(), LARGE_DISK_BYTES)));
+    fn create(&self, paddock: &Paddock, names: &[String], set: &str) -> Result<Disks, Error> {
+        let new = Vec::from_iter(names.iter().map(|name| NewDisk {
+            labels: [("set".to_owned(), set.to_owned())].into(),
+            ..NewDisk::new(name.clone(), LARGE_DISK_BYTES)
+        }));
         paddock.cluster().client()?.create_disks(&new)?;
         let gateways = paddock.cluster().manifest()?.gateways;
         let uris =

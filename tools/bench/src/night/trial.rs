@@ -30,6 +30,8 @@ pub(super) enum Trial {
     Wave,
     /// A node has been killed before the night
     NodeDown,
+    /// `paddock backup run` takes the snapshots, and stores them in a folder: in full the first time, and then as diffs
+    Backups,
 }
 
 /// The disks that are backed up.
@@ -92,6 +94,7 @@ impl Trial {
             let wave = has_wave.then(|| scope.spawn(|| reboot(paddock, zone, length / 3)));
             let night = match self {
                 Self::Calm | Self::WaveAlone => interrupt::sleep(length).map(|()| None),
+                Self::Backups => fleet.run_policy().map(Some),
                 Self::AllAtOnce => fleet.back_up(None).map(Some),
                 Self::Night | Self::Wave | Self::NodeDown => fleet.back_up(Some(fleet.plan.pace)).map(Some),
             };
@@ -132,6 +135,17 @@ impl Fleet<'_> {
             Ok(self.admin.disk(last).is_ok_and(|it| is_done(&it)))
         })?;
         Ok(Night { disks_per_second: self.names.len() as f64 / began.elapsed().as_secs_f64(), failed_disks })
+    }
+
+    fn run_policy(&self) -> Result<Night, Error> {
+        let policy = r"[policy.bench]\nlabel = 'set=fleet'\nevery = '1s'\nsnapshots = 1\nbackups = 30";
+        self.paddock.shell(&format!(
+            r#"[ -e backup.toml ] || {{ paddock backup init store --key-copy copy.key; sed -i "/policy/,\$c {policy}" backup.toml; }}"#
+        ))?;
+        let began = Instant::now();
+        let stored = self.paddock.json::<Vec<serde::de::IgnoredAny>>("backup run --once --json")?.len();
+        let disks_per_second = stored as f64 / began.elapsed().as_secs_f64();
+        Ok(Night { disks_per_second, failed_disks: self.names.len() - stored })
     }
 
     /// Listing every disk is heavy, so it is left until the load has ended.
