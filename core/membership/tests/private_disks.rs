@@ -115,3 +115,29 @@ fn a_gateway_cannot_read_a_project_s_disk_from_before_format_3() {
     let reads = cluster.reads_of(host);
     expect_failure("it is open", || assert_eq!(reads, [false; 3], "it is open"));
 }
+
+#[test]
+fn a_host_that_is_not_trusted_opens_a_private_disk_only_as_its_import_and_only_while_it_is_empty() {
+    let (mut cluster, copy) = (Cluster::new(3, 3), CopyId(7));
+    let [importer, stranger] = ["g1", "g2"].map(|name| cluster.hello(name, 1));
+    let new = NewDisk { name: "d1".into(), size: GIB, labels: Labels::default() };
+    let from = Provenance { seen: cluster.state.position(), era: None, caller: None, time: 0 };
+    cluster.order(Event::PrivateCreation(Command::BeginImport { new, copy }, from)).unwrap();
+    let try_as = |cluster: &mut Cluster, host: GatewayProcess, key| {
+        _ = cluster.order(cluster.step(host, key, Step::Connect));
+        cluster.state.may_read(host.gateway, cluster.disk("d1"))
+    };
+
+    assert!(
+        !try_as(&mut cluster, stranger, vm_on(stranger))
+            && !try_as(&mut cluster, stranger, Key::Copy(CopyId(8)))
+    );
+    assert!(try_as(&mut cluster, importer, Key::Copy(copy)));
+    assert!(!try_as(&mut cluster, stranger, Key::Copy(copy)));
+
+    cluster.command(Command::FinishCopy { disk: cluster.disk("d1").id, copy, snapshot: None }).unwrap();
+    cluster.order(cluster.step(importer, Key::Copy(copy), Step::End)).unwrap();
+    assert!(
+        !try_as(&mut cluster, importer, Key::Copy(copy)) && !try_as(&mut cluster, importer, vm_on(importer))
+    );
+}

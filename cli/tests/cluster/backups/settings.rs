@@ -72,9 +72,8 @@ fn a_disk_that_was_attached_to_one_gateway_comes_back_attached_to_none() {
 #[test]
 fn a_backup_of_an_earlier_release_comes_back_private() {
     let rig = small_cluster(1);
-    let socket = rig.process("n1").socket;
 
-    feed(&rig, &format!("import - vm --socket {}", socket.display()), BARE_BACKUP).unwrap();
+    feed(&rig, "import - vm", BARE_BACKUP).unwrap();
 
     assert!(rig.admin().disk("vm").unwrap().private && !opens_at(&rig, "g1", "vm"));
     rig.run("disk detach vm --to-anyone");

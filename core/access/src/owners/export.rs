@@ -3,11 +3,14 @@
 //! A gateway asks this before it reports a connection, and every process asks again when it applies the report.
 
 use paddock_catalogue::{Attachment, Disk, Hold, Key, KeyState, Process, Role};
-use paddock_state_base::{SnapshotId, Token, Unfinished};
+use paddock_state_base::{Feature, Format, SnapshotId, Token, Unfinished};
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId, Position};
 
 use crate::{AccessControl, Revocation};
+
+/// An import needs no trust for the private disk that it makes, which may be in no project that could give any.
+const UNTRUSTED_IMPORTS: Feature = Feature::since(Format::FOURTH);
 
 /// How one export stands for one host.
 #[derive(Clone, Copy, Debug)]
@@ -118,7 +121,8 @@ impl<'a> ExportStatus<'a> {
         let is_taken = self.snapshot.is_none()
             && !ownership.is_destination(self.host)
             && ownership.attachments().any(|it| it.role != Role::Reader && it.protects());
-        let is_barred = (self.state.owners.is_barred(self.name, self.host) || !self.is_trusted())
+        let is_barred = (self.state.owners.is_barred(self.name, self.host)
+            || !(self.is_trusted() || self.importer().is_some()))
             && self.own_records().next().is_none();
         self.own_records().any(|it| it.state.is_attached()) || (self.is_open() && !is_taken && !is_barred)
     }
@@ -142,6 +146,14 @@ impl<'a> ExportStatus<'a> {
             || (self.snapshot.is_none() && self.disk.ownership.is_destination(self.host))
     }
 
+    /// The key of the import that has yet to open its new disk. That disk is empty, and goes if the key ever loses it. So a
+    /// host that poses as the import's can read nothing.
+    fn importer(&self) -> Option<Key> {
+        let Some(Unfinished::Import(copy)) = self.disk.unfinished else { return None };
+        let is_empty = self.disk.opened == Position::default() && self.disk.history.pending.is_none();
+        (self.state.has(UNTRUSTED_IMPORTS) && is_empty).then_some(Key::Copy(copy))
+    }
+
     fn revocations(&self) -> &'a [Revocation] {
         self.state.owners.revocations(self.name)
     }
@@ -155,7 +167,7 @@ impl<'a> ExportStatus<'a> {
             && ownership.writer().is_some_and(|writer| writer.key == key);
         let revoked = self.revocations().iter().find(|it| it.keeps_out(key));
         let is_first_reader = self.snapshot.is_some() && self.records.is_empty();
-        if !self.is_trusted() {
+        if !self.is_trusted() && self.importer() != Some(key) {
             Err(Obstacle::NotTrusted)
         } else if self.state.owners.is_barred(self.name, self.host) {
             Err(Obstacle::HostBarred)
