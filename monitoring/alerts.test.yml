@@ -120,6 +120,7 @@ tests:
       - { series: 'paddock_cluster_voters{instance="a"}', values: '3x300' }
       - { series: 'paddock_cluster_voters_voting{instance="a"}', values: '2x300' }
       - { series: 'paddock_cluster_exception{code="RECOVERY_PAUSED",instance="a"}', values: '1x300' }
+      - { series: 'paddock_cluster_exception{code="BACKUP_OVERDUE",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="TOO_FEW_ZONES",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="HOST_SPANS_ZONES",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="OTHER_HISTORY",instance="a"}', values: '0x200 1x100' }
@@ -134,6 +135,7 @@ tests:
           - { labels: '{alertname="PaddockLongDegraded"}', value: 1 }
           - { labels: '{alertname="PaddockVoterSilent"}', value: 1 }
           - { labels: '{alertname="PaddockRecoveryPaused"}', value: 1 }
+          - { labels: '{alertname="PaddockBackupOverdue"}', value: 1 }
           - { labels: '{alertname="PaddockTooFewZones"}', value: 1 }
           - { labels: '{alertname="PaddockHostSpansZones"}', value: 1 }
           - { labels: '{alertname="PaddockOtherHistory"}', value: 1 }

@@ -183,6 +183,14 @@ groups:
           summary: "Recovery has been paused for four hours."
           runbook: runbooks.md#recovery_paused
 
+      - alert: PaddockBackupOverdue
+        expr: max(paddock_cluster_exception{code="BACKUP_OVERDUE"}) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A disk's backup is half a period late, or its runner has stopped."
+          runbook: runbooks.md#backup_overdue
+
       - alert: PaddockSlowRequests
         expr: histogram_quantile(0.99, sum by (le) (rate(paddock_gateway_request_seconds_bucket[5m]))) > 0.25
         for: 15m

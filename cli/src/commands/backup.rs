@@ -140,7 +140,7 @@ struct Restore {
 }
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("what").args(["disk", "leftovers"]).required(true))]
+#[command(group = clap::ArgGroup::new("what").args(["disk", "leftovers", "runner"]).required(true))]
 struct Forget {
     #[arg(value_name = "DISK[:ID]")]
     disk: Option<String>,
@@ -153,6 +153,9 @@ struct Forget {
     /// The uploads that were left unfinished more than a week ago
     #[arg(long)]
     leftovers: bool,
+    /// Delete nothing, but expect no more reports of this runner, whose policy has been given up
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["before", "cluster"])]
+    runner: Option<String>,
     #[command(flatten)]
     confirmation: Confirmation,
 }
@@ -205,6 +208,11 @@ impl Args {
                 context.show(&verified, format!("verified {points} of {disks}"));
             }
             Command::Restore(restore) => restore.run(context, &backups()?, &cluster()?)?,
+            Command::Forget(Forget { runner: Some(runner), .. }) => {
+                context.client()?.forget_backup_runner(&runner)?;
+                context
+                    .show(&json!({ "runner": runner }), format!("no more reports are expected of {runner}"));
+            }
             Command::Forget(forget) => forget.run(context, &backups()?)?,
         }
         Ok(())
@@ -326,7 +334,7 @@ fn show_points(context: &Context, points: &[Listed]) {
 }
 
 fn show_status(context: &Context, policies: &[PolicyStatus]) {
-    let rows = policies.iter().map(|PolicyStatus { name, label, next_due, disks }| {
+    let rows = policies.iter().map(|PolicyStatus { name, label, next_due, disks, .. }| {
         let oldest = disks
             .iter()
             .map(|disk| disk.newest)

@@ -10,8 +10,8 @@ use paddock_topology::{Era, Intent, commands as topology};
 use paddock_types::{DiskId, DriveId, GatewayId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::State;
 use crate::apply::{accept_loss as losses, for_whole_state};
+use crate::{BackupReport, State, backup_reports};
 
 /// Who gave a command, and what they knew then (command rule).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -202,6 +202,9 @@ commands! {
     /// [`Self::LiftBars`], which also forgets the revoked processes that are no hypervisors.
     ReadmitPrograms { host: GatewayId, disk: Option<String> }
         => hosts::readmit_programs(*host, disk.as_deref()),
+    /// Replaces what a runner of backups has said, or with `None`, expects no more from it.
+    ReportBackups { runner: String, report: Option<BackupReport> }
+        => backup_reports::report_backups(runner, report.as_ref()),
 }
 
 impl Command {

@@ -110,6 +110,7 @@ impl From<Import> for State {
             outcomes: Outcomes::from((Vec::new(), import.position)),
             audited: 0,
             coverage: None,
+            backup_reports: imbl::OrdMap::new(),
         };
         state.finish_import(import.keys);
         state

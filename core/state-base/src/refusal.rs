@@ -229,6 +229,10 @@ pub enum Refusal {
          next:  give it a new credential, and start its gateway"
     )]
     HostRevoked { host: String },
+    #[error(
+        "the report names no plain disk or runner, or {max} other runners have reported\n  next:  paddock backup forget --runner NAME"
+    )]
+    BadBackupReport { max: usize },
 }
 
 /// Why nodes may not stop now.

@@ -8,6 +8,7 @@
 
 mod attachments;
 mod audit;
+mod backups;
 mod catalogue;
 mod config;
 mod contacts;

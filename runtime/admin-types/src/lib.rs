@@ -6,6 +6,7 @@
 
 mod attachment;
 mod audit;
+mod backup;
 mod catalogue;
 mod connection;
 mod credential;
@@ -24,6 +25,7 @@ pub use attachment::{
     REPLACED_VM_MAY_RUN, RemovedAttachment,
 };
 pub use audit::{AuditEntry, AuditFilter, AuditLog};
+pub use backup::BackupReport;
 pub use catalogue::{
     BatchProgress, DiskFilter, LabelChange, ListedSnapshot, RefusedGroup, Removal, RemovedDisk, Restoration,
     SnapshotBatch, SnapshotFilter, SnapshotsFate, TrashedDisk,

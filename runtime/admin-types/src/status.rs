@@ -155,6 +155,7 @@ super::json! {
 impl Exception {
     pub const NO_QUORUM: &str = "NO_QUORUM";
     pub const AWAITING_FORCE_QUORUM: &str = "AWAITING_FORCE_QUORUM";
+    pub const BACKUP_OVERDUE: &str = "BACKUP_OVERDUE";
     pub const CREDENTIALS_EXPIRING: &str = "CREDENTIALS_EXPIRING";
     pub const VOTERS_HEALING: &str = "VOTERS_HEALING";
 }

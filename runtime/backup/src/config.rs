@@ -14,6 +14,8 @@ use crate::{Result, digest};
 pub(crate) const MANUAL: &str = "now";
 /// A disk can have 256, and some are needed for other uses.
 const MAX_SNAPSHOTS: usize = 200;
+/// In seconds. S3 refuses a client whose clock is further off.
+pub(crate) const MAX_CLOCK_SKEW: u64 = 900;
 const DAY: u64 = 86_400;
 /// Periods are counted from 4 January 1970, so that a week begins on Sunday.
 const FIRST_SUNDAY: u64 = 3 * DAY;
@@ -126,6 +128,12 @@ impl Policy {
     pub(crate) fn last_due(&self, time: u64) -> u64 {
         let phase = (FIRST_SUNDAY + self.at) % self.every;
         time.saturating_sub((time + self.every - phase) % self.every)
+    }
+
+    /// The due time that a snapshot of this time stands for. The runner's clock says when one is due, and a node's when it
+    /// was taken.
+    pub(crate) fn period_of(&self, taken: u64) -> u64 {
+        self.last_due(taken + (self.every / 4).min(MAX_CLOCK_SKEW))
     }
 
     pub(crate) fn next_due(&self, time: u64) -> u64 {

@@ -1,6 +1,6 @@
 //! `paddock backup run` and `now`.
 //!
-//! One thread takes the snapshots, so that they are on time however slow the store is. Others upload, and one reports.
+//! One thread takes the snapshots, so that they are on time however slow the store is. Others upload, and report.
 
 use std::collections::BTreeMap;
 use std::sync::{Condvar, Mutex, MutexGuard};
@@ -10,7 +10,7 @@ use std::time::Duration;
 use paddock_admin_types::{Disk, Problem};
 
 use crate::config::{MANUAL, Policy};
-use crate::layout::Group;
+use crate::layout::{Group, Point};
 use crate::prune::remove_snapshots;
 use crate::schedule::{Unit, snapshot_name, snapshots_of};
 use crate::send::{Order, source_of};
@@ -141,7 +141,9 @@ impl Backups<'_> {
         }
         let (queue, wake) = (Mutex::default(), Condvar::new());
         thread::scope(|scope| {
-            scope.spawn(|| self.keep_reporting(cluster));
+            for (name, policy) in &self.config.policies {
+                scope.spawn(|| self.keep_reporting(cluster, name, policy));
+            }
             for _ in 0..UPLOADERS {
                 scope.spawn(|| self.keep_uploading(cluster, &queue, &wake));
             }
@@ -248,8 +250,13 @@ impl Backups<'_> {
         self.check_store()?;
         let (source, group) = (source_of(cluster, disk), unit.group_of(snapshot));
         let (mut history, mut made) = (self.history(&source)?, Ok(None));
-        // Another runner may have stored a later one.
-        if history.newest_sound(name).is_none_or(|point| point.id.snapshot < snapshot.id) {
+        // Another runner may have stored a later one. And a period gets only one point, or whoever can take or remove the
+        // disk's snapshots could push all its backups out of the store within hours.
+        let is_earlier = |point: &Point| {
+            point.id.snapshot < snapshot.id
+                && policy.period_of(point.time) != policy.period_of(snapshot.created)
+        };
+        if history.newest_sound(name).is_none_or(is_earlier) {
             let order = Order { policy: name, keep, disk, snapshot, group: group.as_ref() };
             made = self
                 .send(cluster, &history, &order)

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use paddock_admin_types::{Disk, DiskFilter, Kind, Problem, Snapshot, SnapshotBatch};
 
-use crate::config::Policy;
+use crate::config::{MANUAL, MAX_CLOCK_SKEW, Policy};
 use crate::layout::Group;
 use crate::{Backups, Cluster, Result, during};
 
@@ -30,8 +30,7 @@ pub(crate) fn snapshots_of<'a>(disk: &'a Disk, policy: &str) -> Vec<&'a Snapshot
     let (prefix, date) = pattern.split_at(pattern.len() - "19700101T000000Z".len());
     let is_own = |name: &str| {
         let rest = name.strip_prefix(prefix).unwrap_or_default();
-        let rest =
-            if policy == crate::config::MANUAL { rest.split('.').next().unwrap_or_default() } else { rest };
+        let rest = if policy == MANUAL { rest.split('.').next().unwrap_or_default() } else { rest };
         rest.len() == date.len() && SnapshotBatch::differ_only_in_numbers(rest, date)
     };
     disk.snapshots.iter().filter(|snapshot| is_own(&snapshot.name)).collect()
@@ -93,10 +92,9 @@ impl Backups<'_> {
         let (units, due) = (self.units(cluster, policy)?, policy.last_due(crate::now()));
         let snapshot = snapshot_name(name, due);
         // Another runner, whose clock is ahead, may have taken the next one and removed this one.
-        let is_served = |it: &&Snapshot| {
-            it.name == snapshot
-                || (it.name > snapshot && it.created < due + 2 * policy.every && it.created >= due)
-        };
+        let recent = due.saturating_sub(MAX_CLOCK_SKEW)..due + policy.every + MAX_CLOCK_SKEW;
+        let is_served =
+            |it: &&Snapshot| it.name == snapshot || (it.name > snapshot && recent.contains(&it.created));
         let lacking = |unit: &Unit| {
             let disks = unit.disks.iter().filter(|disk| !snapshots_of(disk, name).iter().any(is_served));
             Some(Vec::from_iter(disks.map(Disk::exact_name))).filter(|disks| !disks.is_empty())

@@ -2,27 +2,30 @@
 //!
 //! The runner tells the cluster until when none will be. So the cluster needs no heartbeat to notice a runner that has died.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::Duration;
 
-use paddock_admin_types::Disk;
+use paddock_admin_types::{BackupReport, Disk};
 use serde::Serialize;
 
-use crate::config::Policy;
+use crate::config::{MAX_CLOCK_SKEW, Policy};
 use crate::schedule::snapshots_of;
 use crate::select::PARALLEL_REQUESTS;
 use crate::send::source_of;
 use crate::{Backups, Cluster, Result, digest, in_parallel, now};
 
-/// In seconds.
-const MAX_REPORT_PAUSE: u64 = 300;
-/// The runner's clock says when a snapshot is due, and a node's when it was taken.
-const MAX_CLOCK_SKEW: u64 = 300;
+/// A longer period counts as this, so a survey comes at least every five minutes.
+const MAX_PERIOD: Duration = Duration::from_secs(2400);
+const SURVEYS_IN_A_PERIOD: u32 = 8;
+/// A report that has not changed is sent again after this many seconds, since a forced quorum may have lost it.
+const REPEAT_PAUSE: u64 = 3600;
 
 #[derive(Serialize)]
 pub struct PolicyStatus {
     pub name: String,
+    /// The name under which `paddock status` knows it.
+    pub runner: String,
     pub label: String,
     /// In seconds since 1970, as are all times.
     pub next_due: u64,
@@ -40,66 +43,121 @@ pub struct DiskStatus {
     pub overdue: bool,
 }
 
-/// By policy and disk. What is known to be stored need not be asked for again until it is no longer enough.
-type Known = BTreeMap<(String, u64), u64>;
+/// What the cluster is told of one policy.
+#[derive(PartialEq)]
+struct Promise {
+    /// No other disk is overdue until then.
+    until: u64,
+    overdue: Vec<String>,
+    is_guess: bool,
+}
 
 impl Backups<'_> {
     pub fn status(&self, cluster: &dyn Cluster) -> Result<Vec<PolicyStatus>> {
-        self.survey(cluster, &mut Known::new())
+        self.config.policies.iter().map(|(name, policy)| self.survey(cluster, name, policy, &[])).collect()
     }
 
-    fn survey(&self, cluster: &dyn Cluster, known: &mut Known) -> Result<Vec<PolicyStatus>> {
-        let mut policies = Vec::new();
-        for (name, policy) in &self.config.policies {
-            let disks = Vec::from_iter(self.units(cluster, policy)?.into_iter().flat_map(|unit| unit.disks));
-            let remembered = |disk: &Disk| {
-                let is_current =
-                    |&time: &u64| snapshots_of(disk, name).last().is_none_or(|it| it.created <= time);
-                known
-                    .get(&(name.clone(), disk.id))
-                    .copied()
-                    .filter(is_current)
-                    .filter(|&time| is_believable(time))
-            };
-            if policy.backups.is_some()
-                && (disks.is_empty() || disks.iter().any(|it| remembered(it).is_none()))
-            {
-                self.check_store()?;
-            }
-            let newest =
-                in_parallel(&disks, PARALLEL_REQUESTS, |disk| match (policy.backups, remembered(disk)) {
-                    (None, _) => Ok(snapshots_of(disk, name).last().map(|it| it.created)),
-                    (_, Some(time)) => Ok(Some(time)),
-                    _ => Ok(self
-                        .history(&source_of(cluster, disk))?
-                        .newest_sound(name)
-                        .map(|point| point.time)),
-                });
-            let judged =
-                disks.iter().zip(newest).map(|(disk, newest)| Ok(judge(name, policy, disk, newest?)));
-            let disks = judged.collect::<Result<Vec<_>>>()?;
-            known.extend(disks.iter().filter_map(|it| Some(((name.clone(), it.id), it.newest?))));
-            policies.push(PolicyStatus {
-                name: name.clone(),
-                label: policy.label.clone(),
-                next_due: policy.next_due(now()),
-                disks,
-            });
+    /// A disk that was found `earlier` with a point of its newest snapshot is not looked up in the store again.
+    fn survey(
+        &self,
+        cluster: &dyn Cluster,
+        name: &str,
+        policy: &Policy,
+        earlier: &[DiskStatus],
+    ) -> Result<PolicyStatus> {
+        let disks = Vec::from_iter(self.units(cluster, policy)?.into_iter().flat_map(|unit| unit.disks));
+        let known = BTreeMap::from_iter(earlier.iter().filter_map(|it| Some((it.id, it.newest?))));
+        let remembered = |disk: &Disk| {
+            let last = snapshots_of(disk, name).last()?.created;
+            (policy.backups.is_none() || known.get(&disk.id) == Some(&last)).then_some(last)
+        };
+        if policy.backups.is_some() && disks.iter().any(|disk| remembered(disk).is_none()) {
+            self.check_store()?;
         }
-        Ok(policies)
+        let judged = in_parallel(&disks, PARALLEL_REQUESTS, |disk| {
+            let mut newest = remembered(disk);
+            if newest.is_none() && policy.backups.is_some() {
+                newest = self.history(&source_of(cluster, disk))?.newest_sound(name).map(|point| point.time);
+            }
+            Ok(judge(name, policy, disk, newest))
+        });
+        Ok(PolicyStatus {
+            name: name.to_owned(),
+            runner: self.runner_name(name),
+            label: policy.label.clone(),
+            next_due: policy.next_due(now()),
+            disks: judged.into_iter().collect::<Result<_>>()?,
+        })
     }
 
-    /// The name under which the cluster knows this runner. Runners with the same store and shard stand in for each other.
-    pub fn runner_name(&self) -> String {
-        let policies = Vec::from_iter(self.config.policies.keys().map(String::as_str)).join(",");
-        format!("backup-{}-{}", &digest(&format!("{} {policies}", self.config.store))[..8], self.config.shard)
+    /// Runners with the same policy, store and shard stand in for each other.
+    fn runner_name(&self, policy: &str) -> String {
+        format!("{policy}.{}.{}", self.config.shard, &digest(&self.config.store)[..6])
     }
 
-    pub(crate) fn report_once(&self, _cluster: &dyn Cluster) {}
+    pub(crate) fn report_once(&self, cluster: &dyn Cluster) {
+        for (name, policy) in &self.config.policies {
+            let status = self.survey(cluster, name, policy, &[]);
+            self.report(cluster, name, &Promise::of(policy, status.as_ref().ok().map(|it| &it.disks[..])));
+        }
+    }
 
-    pub(crate) fn keep_reporting(&self, _cluster: &dyn Cluster) -> ! {
+    pub(crate) fn keep_reporting(&self, cluster: &dyn Cluster, name: &str, policy: &Policy) -> ! {
+        let (mut earlier, mut sent) = (Vec::<DiskStatus>::new(), None);
         loop {
-            thread::sleep(Duration::from_secs(MAX_REPORT_PAUSE));
+            let disks = self.survey(cluster, name, policy, &earlier).ok().map(|status| {
+                // A disk that has only just got its label may still be waiting for its first snapshot.
+                let seen = BTreeSet::from_iter(earlier.iter().map(|it| it.id));
+                earlier = status.disks;
+                Vec::from_iter(
+                    earlier
+                        .iter()
+                        .filter(|it| !it.overdue || it.newest.is_some() || seen.contains(&it.id))
+                        .cloned(),
+                )
+            });
+            let promise = Some((Promise::of(policy, disks.as_deref()), now() / REPEAT_PAUSE));
+            if let Some((new, _)) = promise.as_ref().filter(|_| promise != sent)
+                && self.report(cluster, name, new)
+            {
+                sent = promise;
+            }
+            thread::sleep(Duration::from_secs(policy.every).min(MAX_PERIOD) / SURVEYS_IN_A_PERIOD);
+        }
+    }
+
+    /// Returns whether that is settled. No project's credential may report.
+    fn report(&self, cluster: &dyn Cluster, policy: &str, promise: &Promise) -> bool {
+        let report = BackupReport {
+            valid_for_seconds: promise.until.saturating_sub(now()),
+            overdue: promise.overdue.len() as u64,
+            examples: promise.overdue.iter().take(3).cloned().collect(),
+            only_if_new: promise.is_guess,
+        };
+        let admin = cluster.admin();
+        let outcome = if admin.project().is_some() {
+            Ok(())
+        } else {
+            admin.report_backups(&self.runner_name(policy), &report)
+        };
+        outcome
+            .inspect_err(|problem| {
+                self.watcher
+                    .remark(&format!("paddock status will not know of the policy {policy}: {problem}"))
+            })
+            .is_ok()
+    }
+}
+
+impl Promise {
+    /// `disks` is `None` if the survey has failed.
+    fn of(policy: &Policy, disks: Option<&[DiskStatus]>) -> Self {
+        let (overdue, others): (Vec<_>, Vec<_>) = disks.into_iter().flatten().partition(|disk| disk.overdue);
+        let for_new_disks = policy.next_due(now()) + policy.every.div_ceil(2);
+        Self {
+            until: others.iter().map(|disk| disk.deadline).fold(for_new_disks, u64::min),
+            overdue: overdue.iter().map(|disk| disk.name.clone()).collect(),
+            is_guess: disks.is_none(),
         }
     }
 }
@@ -112,7 +170,7 @@ fn is_believable(time: u64) -> bool {
 fn judge(name: &str, policy: &Policy, disk: &Disk, newest: Option<u64>) -> DiskStatus {
     let snapshots = snapshots_of(disk, name);
     let due = match (newest.filter(|&time| is_believable(time)), snapshots.first()) {
-        (Some(time), _) => policy.next_due(time + (policy.every / 4).min(MAX_CLOCK_SKEW)),
+        (Some(time), _) => policy.period_of(time) + policy.every,
         (None, Some(first)) if is_believable(first.created) => first.created,
         (None, Some(_)) => 0,
         (None, None) => policy.next_due(disk.created),

@@ -8,7 +8,7 @@ use super::{Guest, MIB, bash, contents};
 use crate::nbd::small_cluster;
 use crate::rig::{Background, Rig, succeed, until};
 
-/// The disk `vm` under a daily policy. The test takes each night's snapshot itself, as a runner whose clock is ahead would.
+/// The disk `vm` under a policy whose days last a second. The test takes each night's snapshot itself, as a runner whose clock is ahead would.
 pub(super) struct Nights<'a> {
     pub(super) guest: Guest<'a>,
     /// What each night must restore.
@@ -22,6 +22,12 @@ fn set_policy(rig: &Rig, rest: &str) {
     fs::write(path, format!("{head}[policy.nightly]\nlabel = 'backup'\ngroup_by = 'vm'\n{rest}")).unwrap();
 }
 
+fn await_next_second() {
+    let second = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let began = second();
+    until("the next second", || second() > began);
+}
+
 fn snapshot_of(night: usize) -> String {
     format!("auto.nightly.2999{night:04}T000000Z")
 }
@@ -32,10 +38,7 @@ fn night_of(snapshot: &str) -> usize {
 
 impl<'a> Nights<'a> {
     pub(super) fn new(rig: &'a Rig, retention: &str) -> Self {
-        // No period of this length ends during the test.
-        let days = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 86_400 - 3;
-        let period = (300..366).find(|period| (2..period - 2).contains(&(days % period))).unwrap();
-        set_policy(rig, &format!("every = '{period}days'\n{retention}"));
+        set_policy(rig, &format!("every = '1s'\n{retention}"));
         let mut guest = Guest::new(rig, 4 * MIB);
         guest.write(0, MIB);
         rig.run("disk label vm backup=yes");
@@ -48,6 +51,7 @@ impl<'a> Nights<'a> {
     }
 
     pub(super) fn day(&mut self) {
+        await_next_second();
         self.guest.write(self.images.len() * 20_000, 10_000);
         self.images.push(self.guest.image.clone());
         self.guest
@@ -119,6 +123,25 @@ fn retention_deletes_only_whole_chains_and_only_the_policy_s_own_snapshots_and_p
     assert_eq!(rig.admin().disk("vm").unwrap().snapshots.len(), 4);
     assert_eq!(objects(&rig, "").len(), 1 + 2 * 4, "a sign, and four points");
     assert!(restored(&rig, "vm") == nights.guest.image);
+}
+
+#[test]
+fn snapshots_that_are_forged_or_removed_push_no_point_out_of_the_store() {
+    let rig = small_cluster(1);
+    let mut nights = Nights::in_a_folder(&rig, "");
+    // No period of this length ends during the test.
+    let days = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 86_400 - 3;
+    let period = (300..366).find(|period| (2..period - 2).contains(&(days % period))).unwrap();
+    set_policy(&rig, &format!("every = '{period}days'\nsnapshots = 1\nbackups = 1"));
+    nights.day_and_night();
+
+    nights.day_and_night();
+    for night in nights.snapshots() {
+        rig.run(&format!("disk remove vm@{} --yes", snapshot_of(night)));
+    }
+    rig.run("backup run --once");
+
+    assert_eq!(nights.assert_every_point_restores(), [1]);
 }
 
 #[test]
@@ -295,6 +318,7 @@ fn a_group_restores_only_from_a_moment_that_all_its_disks_have() {
     rig.run("disk create namesake 1M --label backup=yes --label vm=web --label project=other");
     rig.run("disk label vm vm=web");
     let night = |nights: &mut Nights| {
+        await_next_second();
         nights.guest.write(nights.images.len() * 4096, 10);
         nights.images.push(nights.guest.image.clone());
         rig.run(&format!("disk snapshot vm log {}", snapshot_of(nights.images.len())));
@@ -361,4 +385,34 @@ fn the_service_takes_a_vm_s_disks_at_one_moment_under_a_guest_that_writes_both()
     let [data, log] =
         ["data2", "log2"].map(|disk| u64::from_le_bytes(contents(&rig, disk)[..8].try_into().unwrap()));
     assert!(log > 0 && (log..=log + 1).contains(&data), "{data} and {log}");
+}
+
+#[test]
+fn status_says_that_a_backup_is_overdue_while_uploads_fail_and_once_the_runner_has_died() {
+    let rig = small_cluster(1);
+    init(&rig);
+    set_policy(&rig, "every = '4s'\nsnapshots = 2\nbackups = 9");
+    rig.run("disk create vm 1M --label backup=yes");
+    let overdue = || rig.status().exceptions.into_iter().find(|it| it.code == "BACKUP_OVERDUE");
+    let until_said = |words: &str| until(words, || overdue().is_some_and(|it| it.message.contains(words)));
+    let run =
+        |options| Background::spawn(rig.command(&format!("backup run {options}")).stderr(Stdio::null()));
+
+    let failing = run("--socket /nonexistent");
+    until_said("among them those of vm");
+    assert_eq!(rig.json::<serde_json::Value>("backup status")["policies"][0]["disks"][0]["overdue"], true);
+    drop(failing);
+    let runner = run("");
+    until("the backup is made", || overdue().is_none());
+    drop(runner);
+    until_said("no word of it from nightly");
+
+    assert_eq!(rig.status().health, paddock_admin_types::Health::Warning);
+    refused(&rig, "backup forget --runner other", "no_such_runner");
+    rig.run(&format!("backup forget --runner {}", overdue().unwrap().names[0]));
+    assert!(overdue().is_none());
+
+    succeed(&mut bash(&rig, "mv store away; mkdir store"));
+    let _without_a_store = run("");
+    until_said("no word of it from nightly");
 }

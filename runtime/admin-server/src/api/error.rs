@@ -62,6 +62,7 @@ impl From<Refusal> for ApiError {
             Refusal::Shrinks { .. } => (Kind::Invalid, "shrinks"),
             Refusal::OtherHistory { .. } => (Kind::Conflict, "other_history"),
             Refusal::NameCollides { .. } => (Kind::Conflict, "name_collides"),
+            Refusal::BadBackupReport { .. } => (Kind::Invalid, "bad_backup_report"),
             Refusal::NameTaken { .. } => (Kind::Conflict, "name_taken"),
             Refusal::Removed { .. } => (Kind::Conflict, "removed"),
             Refusal::DiskExists { .. } => (Kind::Conflict, "disk_exists"),

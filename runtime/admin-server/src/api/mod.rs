@@ -5,6 +5,7 @@
 mod addresses;
 mod attachments;
 mod audit;
+mod backup_reports;
 mod cluster;
 mod copies;
 mod credentials;
@@ -171,6 +172,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(copies::begin_apply, copies::abandon_apply))
         .routes(routes!(copies::note_checksum))
         .routes(routes!(copies::finish_apply))
+        .routes(routes!(backup_reports::put, backup_reports::remove))
         .routes(routes!(loss::show))
         .routes(routes!(loss::accept))
         .routes(routes!(nodes::list))

@@ -21,7 +21,7 @@ use utoipa::IntoParams;
 
 use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
 use super::nodes::describe_preview;
-use super::{ApiError, JsonResult};
+use super::{ApiError, JsonResult, backup_reports};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -183,9 +183,10 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
             "The cluster has no quorum, so I/O is waiting. The rest is as last known.".to_owned(),
         )
     };
-    let expiring = expiry_exception(report, admin);
-    let level = if level == Level::Ok && expiring.is_some() { Level::Warning } else { level };
-    exceptions.extend(expiring);
+    // These two need a calendar, which the cores lack.
+    let by_date = [backup_reports::exception(&report.view), expiry_exception(report, admin)];
+    let level = if by_date.iter().any(Option::is_some) { level.max(Level::Warning) } else { level };
+    exceptions.extend(by_date.into_iter().flatten());
     // They name other projects' disks.
     exceptions.retain(|_| admin.is_none_or(|admin| admin.scope.project.is_none()));
     let paddock_health::NodeCounts { up, away, catching_up, out } = health.nodes;
@@ -225,12 +226,12 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
     }
 }
 
-/// Every exception code that a status can show: those about voters and credentials, and those that the membership defines.
+/// Every exception code that a status can show: those about voters, backups and credentials, and those that the membership defines.
 pub fn exception_codes() -> impl Iterator<Item = &'static str> {
     let of_voters = [Exception::NO_QUORUM, Exception::AWAITING_FORCE_QUORUM, Exception::VOTERS_HEALING];
     of_voters
         .into_iter()
-        .chain([Exception::CREDENTIALS_EXPIRING])
+        .chain([Exception::BACKUP_OVERDUE, Exception::CREDENTIALS_EXPIRING])
         .chain(Code::ALL.iter().map(|code| code.name()))
 }
 
