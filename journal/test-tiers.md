@@ -1,5 +1,7 @@
 # Test tiers
 
+[CI's stages, side by side](ci-in-parallel.md) supersedes the cores that this entry reserves.
+
 ## The problem
 
 `cargo test` ran one suite after another, and each ended with a few long tests on an idle machine. The only choice was between one crate and everything, which took 16 to 22 minutes.
