@@ -42,6 +42,7 @@ mod snapshots_and_clones;
 mod space;
 mod stand_ins;
 mod tokens;
+mod top;
 mod transcripts;
 mod upgrades;
 mod usage;

@@ -262,6 +262,31 @@ fn fill_the_small_node(rig: &Rig) {
 }
 
 #[test]
+fn status_and_top_admit_that_a_write_waits_beside_a_full_replica_and_an_absent_one() {
+    let rig = with_a_small_node();
+    fill_the_small_node(&rig);
+    rig.run("disk create idle 4M");
+    let mut guest = rig.client("vm");
+    rig.stop(&["n2"]).unwrap();
+
+    std::thread::scope(|scope| {
+        scope.spawn(|| guest.write(900 << 20, &vec![7; 8 << 20]).unwrap());
+        until("top shows the wait", || {
+            let top: paddock_admin_types::Top = rig.json("top --sort latency");
+            top.disks.first().is_some_and(|it| it.name == "vm" && it.latency_us > Some(1_000_000))
+        });
+        let status = rig.run("status");
+        rig.start(&["n2"]).unwrap();
+
+        assert!(
+            status.starts_with("Too few running copies have space for new data on 2 of 2 disks."),
+            "{status}"
+        );
+        assert!(status.contains("DISKS_LACK_SPACE") && !status.contains("DISKS_WAITING"), "{status}");
+    });
+}
+
+#[test]
 fn maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced() {
     let rig = with_a_small_node();
     fill_the_small_node(&rig);

@@ -13,6 +13,7 @@ use paddock_types::{DriveId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::culprits::Culprits;
+use crate::service::Unserved;
 use crate::{Findings, Health, Level, hints, running};
 
 const NEAR_FULL_PERCENT: u8 = 80;
@@ -57,6 +58,7 @@ macro_rules! codes {
 codes! {
     DataLost = "DATA_LOST", Stalled, "start the nodes that are out; if they are gone for good, paddock accept-loss";
     DisksStalled = "DISKS_STALLED", Stalled, "start the absent nodes; the disks resume by themselves";
+    DisksLackSpace = "DISKS_LACK_SPACE", Degraded, "start any absent node; add nodes, or remove disks and purge the trash";
     DrivesUnverified = "DRIVES_UNVERIFIED", Degraded, "start the nodes that they wait for; if one is gone for good, paddock accept-loss --node NODE";
     RollbackSeen = "ROLLBACK_SEEN", Degraded, "unless that node stops by itself, stop it, and start it again with an empty data folder";
     NodesOut = "NODES_OUT", Degraded, "start them if you can; otherwise paddock wait, while their copies are made anew";
@@ -83,6 +85,7 @@ codes! {
     Drained = "DRAINED", Ok, "remove them, or put them back in service";
     Upgrading = "UPGRADING", Ok, "upgrade or start them, or take `hold_format` out of their configuration";
     Maintenance = "MAINTENANCE", Ok, "paddock maintenance end, when they are back";
+    GatewaysAway = "GATEWAYS_AWAY", Ok, "start that gateway; if its host is dead, paddock gateway evict HOST";
     DisksHeld = "DISKS_HELD", Ok, "nothing if their VMs still run; if their host is dead, paddock gateway evict HOST";
     HostsBarred = "HOSTS_BARRED", Ok, "stop their old VMs, then paddock gateway readmit HOST";
 }
@@ -100,6 +103,7 @@ pub(crate) fn find(
     health: &Health,
     findings: &Findings,
     culprits: &Culprits,
+    unserved: &Unserved,
 ) -> Vec<Exception> {
     let mut found = ExceptionList { state, list: Vec::new() };
     found.in_slots(reports, health, findings);
@@ -110,7 +114,7 @@ pub(crate) fn find(
     found.in_culprits(culprits);
     found.in_services(reports);
     found.in_blocks();
-    found.in_guests(reports, health);
+    found.in_guests(unserved, health);
     found.in_ownership();
     found.in_members();
     found.in_space(reports, space, findings);
@@ -332,14 +336,24 @@ impl ExceptionList<'_> {
         }
     }
 
-    /// Names the disks that wait although enough of their replicas are thought to be running. Only their
-    /// gateways know of that.
-    fn in_guests(&mut self, reports: &Reports, health: &Health) {
-        let traffic = running(self.state).filter_map(|peer| reports.get(&peer)?.report.gateway.traffic);
-        let waiting = traffic.flat_map(|traffic| traffic.waiting.iter());
-        let names = waiting.filter_map(|(disk, _)| Some(self.state.disk(disk)?.name.clone()));
-        let unexplained = names.filter(|name| health.stalled_disks.binary_search(name).is_err());
-        self.names(Code::DisksWaiting, "a request has waited over a second on", unexplained.collect());
+    /// Names the disks that are not served although enough of their replicas are thought to be running.
+    fn in_guests(&mut self, unserved: &Unserved, health: &Health) {
+        let names = |disks: &BTreeSet<String>| Vec::from_iter(disks.iter().cloned());
+        let prefix = "writes of new data wait or fail, since too few running replicas have space, on";
+        self.names(Code::DisksLackSpace, prefix, names(&unserved.lacking_space));
+        self.names(Code::GatewaysAway, "in use at a gateway that is away", names(&unserved.without_gateway));
+        let is_unexplained = |name: &&String| {
+            health.stalled_disks.binary_search(name).is_err() && !unserved.lacking_space.contains(*name)
+        };
+        let prefix = match unserved.unnamed_waiting {
+            0 => "a request has waited over a second on".to_owned(),
+            more => format!("a request has waited over a second on these, and on {more} more"),
+        };
+        self.names(
+            Code::DisksWaiting,
+            &prefix,
+            unserved.waiting.keys().filter(is_unexplained).cloned().collect(),
+        );
     }
 
     fn in_ownership(&mut self) {

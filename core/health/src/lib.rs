@@ -6,6 +6,7 @@ mod culprits;
 mod exception;
 mod hints;
 mod preview;
+mod service;
 mod space;
 mod stopping;
 
@@ -24,6 +25,7 @@ use paddock_membership::{
 use paddock_types::{DriveId, Epoch, GatewayId, NodeId, Peer};
 pub use preview::Preview;
 use serde::{Deserialize, Serialize};
+use service::Unserved;
 pub use space::Space;
 pub use stopping::{reason_not_to_stop, relied_on_without};
 
@@ -73,7 +75,7 @@ pub enum Level {
     Ok,
     /// Every slot has its three copies, but something needs attention.
     Warning,
-    /// Every disk is served, some from fewer than three copies, or with lost blocks.
+    /// Some disks have fewer than three copies, lost blocks, or no space for new data.
     Degraded,
     /// Some disks are not served.
     Stalled,
@@ -198,11 +200,12 @@ impl Health {
         }
         health.cut_off_gateways = cut_off.into_iter().map(|host| state.host_name(host)).collect();
         health.has_drives_set_aside = state.drives_set_aside().next().is_some();
-        health.exceptions = exception::find(state, reports, &space, &health, &findings, &culprits);
-        let levels = health.exceptions.iter().map(|each| each.code.level());
+        let unserved = Unserved::of(state, reports);
+        health.exceptions = exception::find(state, reports, &space, &health, &findings, &culprits, &unserved);
+        let levels = health.exceptions.iter().map(|each| each.code.level()).chain([unserved.level()]);
         health.level =
             levels.chain((health.slots.degraded > 0).then_some(Level::Degraded)).max().unwrap_or_default();
-        health.verdict = health.verdict();
+        health.verdict = health.verdict(&unserved);
         health
     }
 
@@ -315,19 +318,21 @@ impl Health {
         }
     }
 
-    fn verdict(&self) -> String {
+    fn verdict(&self, unserved: &Unserved) -> String {
         let SlotCounts { in_use, degraded, .. } = self.slots;
         match self.level {
             _ if self.has_drives_set_aside => {
                 "The cluster has lost its latest changes, and some drives wait for the operator.".into()
             }
-            Level::Stalled => {
+            _ if self.slots.stalled > 0 => {
                 format!(
                     "Too few copies are running to serve {} of {}.",
                     self.stalled_disks.len(),
                     count(self.disks.max(self.stalled_disks.len()), "disk")
                 )
             }
+            _ if let Some(verdict) = unserved.verdict(self.disks) => verdict,
+            _ if self.has_lost_blocks => "Every disk is served, but some blocks are lost.".into(),
             _ if degraded > 0 => {
                 format!(
                     "Every disk is served, with a copy missing or behind in {degraded} of {}.",
@@ -335,7 +340,7 @@ impl Health {
                 )
             }
             Level::Ok => "Every disk is served, with three copies.".into(),
-            Level::Warning | Level::Degraded => "Every disk is served, but something needs attention.".into(),
+            _ => "Every disk is served, but something needs attention.".into(),
         }
     }
 }

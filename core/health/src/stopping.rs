@@ -15,6 +15,10 @@ use crate::hints;
 /// From here on a store has little but its reserve left, which guests' new writes may not use.
 const FULL_PERCENT: u8 = 95;
 
+pub(crate) fn is_full(store: &StoreReport) -> bool {
+    store.utilization.limits().iter().any(|&(_, percent)| percent >= FULL_PERCENT)
+}
+
 /// The present nodes that must do without the wave, each with a few words that say why it is one of them.
 pub fn relied_on_without(state: &State, wave: &[NodeId]) -> BTreeMap<NodeId, &'static str> {
     // A node that is out is not reserved, and need not be in the zone of the others.
@@ -52,7 +56,7 @@ pub fn reason_not_to_stop(
     let others = others.filter(|&drive| state.slot_count(drive) > 0);
     let stores = Vec::from_iter(others.filter_map(|drive| Some((drive, store_of(reports, drive)?))));
     for (drive, store) in &stores {
-        if store.utilization.limits().iter().any(|&(_, percent)| percent >= FULL_PERCENT) {
+        if is_full(store) {
             return Some(format!("{} is full", describe(*drive)));
         }
     }

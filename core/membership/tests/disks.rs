@@ -280,6 +280,19 @@ fn status_names_a_disk_that_only_its_gateway_knows_to_be_waiting() {
 
     let [exception] = &cluster.health().exceptions[..] else { panic!("{:?}", cluster.codes()) };
     assert_eq!((exception.code, &exception.names[..]), (Code::DisksWaiting, &["d2".to_owned()][..]));
+    assert_eq!(cluster.health().verdict, "Requests wait on 1 of 2 disks.");
+}
+
+#[test]
+fn status_counts_the_waiting_disks_that_a_gateway_cannot_name_and_warns_of_a_long_wait() {
+    let mut cluster = Cluster::new(6, 3).with_disks(9);
+    let waiting = cluster.state.disks().take(8).map(|disk| (disk.id, 30_000)).collect();
+    let heard = cluster.reports.get_mut(&paddock_types::Peer::Node(id("n1"))).unwrap();
+    heard.report.gateway.traffic = Some(Traffic { waiting, waiting_disks: 8, ..Traffic::default() });
+
+    let health = cluster.health();
+    assert_eq!(health.verdict, "Requests wait on 8 of 9 disks.");
+    assert_eq!(health.level, paddock_health::Level::Warning);
 }
 
 #[test]

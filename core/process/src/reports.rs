@@ -46,7 +46,7 @@ impl Reports {
                 .max()
                 .unwrap_or_default(),
             operations: workers().map(|report| report.operations).sum(),
-            traffic: workers().filter_map(|report| report.traffic).reduce(Traffic::plus),
+            traffic: workers().filter_map(|report| report.traffic.clone()).reduce(Traffic::plus),
             missing: workers().map(|report| report.missing).fold(Missing::Nobody, Missing::plus),
             probed: workers().map(|report| report.probed).reduce(Probed::plus).unwrap_or_default(),
             rolled_back: workers().find_map(|report| report.rolled_back),
@@ -55,7 +55,7 @@ impl Reports {
 
     /// The report of the whole process, without its stores and rates. `format` is the newest that the process admits to understanding.
     pub fn total(&self, now: Time, format: Format) -> Report {
-        let lags = self.gateway_workers.iter().map(|&(report, as_of)| report.lag + (now - as_of));
+        let lags = self.gateway_workers.iter().map(|(report, as_of)| report.lag + (now - *as_of));
         Report {
             gateway: GatewayReport { lag: lags.max().unwrap_or_default(), ..self.gateway() },
             format,

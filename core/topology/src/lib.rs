@@ -7,6 +7,7 @@
 //! - A [`Report`] is what a process says of itself in a heartbeat. It never passes through the log.
 
 mod apply;
+mod busy_disks;
 mod damage;
 mod drive;
 mod epoch;
@@ -40,6 +41,7 @@ mod topology;
 mod traffic;
 
 pub use apply::{Change, HostChange, MAX_MOVES_INTO_NODE, NodeCredentials, Scratch, commands};
+pub use busy_disks::{BusyDisks, DiskChart, DiskOrder, DiskTraffic};
 pub use damage::BlockId;
 pub use drive::{Drive, DriveInfo, DriveRemoval, Outage, Trouble};
 pub use epoch::{Causes, EpochRecord};

@@ -140,10 +140,11 @@ impl Report {
     /// gateway has no store, resyncs nothing, and knows only of the disks that it may read.
     #[must_use]
     pub fn sanitized_for_gateway(self, may_know: impl Fn(DiskId) -> bool) -> Self {
-        let may_know = |&(disk, _): &(DiskId, u32)| may_know(disk);
+        let is_known = |&(disk, _): &(DiskId, u32)| may_know(disk);
         let traffic = self.gateway.traffic.map(|traffic| Traffic {
-            busiest: traffic.busiest.iter().filter(may_know).collect(),
-            waiting: traffic.waiting.iter().filter(may_know).collect(),
+            busiest: traffic.busiest.iter().filter(is_known).collect(),
+            waiting: traffic.waiting.iter().filter(is_known).collect(),
+            disks: traffic.disks.only(&may_know),
             ..traffic
         });
         Self {
@@ -233,7 +234,7 @@ pub struct Pace {
     pub efforts_micros: (u32, u32),
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayReport {
     /// Slots in which a present replica missed a write and has not been told yet.
     pub hints_owed: u32,

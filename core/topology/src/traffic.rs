@@ -6,17 +6,24 @@ use std::time::Duration;
 use paddock_types::DiskId;
 use serde::{Deserialize, Serialize};
 
+use crate::BusyDisks;
+
 /// A gateway's I/O over the last couple of seconds. It holds rates and not totals, so that a restart of the
 /// gateway makes no jump in a chart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
     pub reads: Rate,
     pub writes: Rate,
     pub latencies: Latencies,
-    /// By operations a second.
+    /// By operations a second. Only format 3 needs it, whose heartbeats lack `disks`.
     pub busiest: Ranking,
     /// By the milliseconds that the oldest unanswered request has waited.
     pub waiting: Ranking,
+    #[serde(default, with = "paddock_types::added")]
+    pub disks: BusyDisks,
+    /// How many disks wait, of which `waiting` names only a few.
+    #[serde(default, with = "paddock_types::added")]
+    pub waiting_disks: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,12 +50,14 @@ impl Traffic {
             latencies: self.latencies.plus(other.latencies),
             busiest: self.busiest.iter().chain(other.busiest.iter()).collect(),
             waiting: self.waiting.iter().chain(other.waiting.iter()).collect(),
+            disks: self.disks.plus(other.disks),
+            waiting_disks: self.waiting_disks.saturating_add(other.waiting_disks),
         }
     }
 }
 
 impl Rate {
-    fn plus(self, other: Self) -> Self {
+    pub(crate) fn plus(self, other: Self) -> Self {
         Self {
             operations_per_second: self.operations_per_second.saturating_add(other.operations_per_second),
             bytes_per_second: self.bytes_per_second.saturating_add(other.bytes_per_second),

@@ -1,7 +1,7 @@
 //! Listing, adding, replacing and removing drives. A request that names a path goes to the node that has it.
 
 use http::Method;
-use paddock_admin_types::{Drive, Growth, Name, NewDrive, Preview, Top};
+use paddock_admin_types::{Drive, Growth, Name, NewDrive, Preview, Top, TopOrder};
 use serde::de::DeserializeOwned;
 
 use crate::transport::Request;
@@ -9,8 +9,9 @@ use crate::{Client, REQUEST_TIMEOUT, Result, escaped};
 
 impl Client {
     /// The busiest disks and the slowest drives, up to `limit` of each.
-    pub fn top(&self, limit: usize) -> Result<Top> {
-        self.send(&Request::get(format!("/top?limit={limit}")))
+    pub fn top(&self, order: TopOrder, limit: usize) -> Result<Top> {
+        let order = serde_json::to_value(order).expect("the API's types are all JSON");
+        self.send(&Request::get(format!("/top?limit={limit}&sort={}", order.as_str().unwrap_or_default())))
     }
 
     pub fn drives(&self) -> Result<Vec<Drive>> {

@@ -173,7 +173,7 @@ impl ClientContext<'_> {
     pub(crate) fn finish(&mut self, ticket: usize, succeeded: bool) -> usize {
         let InFlight { tag, kind, bytes, started, .. } = self.take(ticket);
         self.worker.stats.record(kind, bytes, self.now - started, succeeded);
-        self.disk.operations += 1;
+        self.disk.finished.add(kind, if succeeded { bytes } else { 0 }, self.now - started);
         tag
     }
 

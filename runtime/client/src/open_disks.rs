@@ -6,6 +6,7 @@ use slab::Slab;
 
 use crate::budget::DiskBudget;
 use crate::polling::Rhythm;
+use crate::traffic::Finished;
 
 #[derive(Default)]
 pub(crate) struct OpenDisks {
@@ -17,8 +18,8 @@ pub(crate) struct OpenDisk {
     pub(crate) name: String,
     pub(crate) budget: DiskBudget,
     pub(crate) rhythm: Rhythm,
-    /// How many requests have finished in the present traffic window.
-    pub(crate) operations: u64,
+    /// In the present traffic window.
+    pub(crate) finished: Finished,
     /// The keys of the disk's clients.
     clients: Vec<usize>,
 }
@@ -35,7 +36,7 @@ impl OpenDisks {
                 name: name.clone(),
                 budget: DiskBudget::default(),
                 rhythm: Rhythm::default(),
-                operations: 0,
+                finished: Finished::default(),
                 clients: Vec::new(),
             })
         });

@@ -109,7 +109,12 @@ function epoch({ epoch, cause, time }) {
 const withGateway = ({ name, gateway }) => [name, quiet(gateway ? ` on ${gateway}` : "")];
 
 function busiest(disks) {
-  return disks.map((disk) => bar("ok", disk.score / disks[0].score, withGateway(disk), `${number(disk.score)} a second`));
+  const moved = (disk) => disk.read_bytes_per_second + disk.written_bytes_per_second;
+  const load = (disk) => disk.operations_per_second + moved(disk) / 32768;
+  return disks.map((disk) => {
+    const rate = `${number(disk.operations_per_second)}${moved(disk) ? ` and ${size(moved(disk))}` : ""} a second`;
+    return bar("ok", load(disk) / (load(disks[0]) || 1), withGateway({ name: disk.name, gateway: disk.host }), rate);
+  });
 }
 
 /** First those whose guests are waiting, for whatever reason; then those that have too few replicas. */

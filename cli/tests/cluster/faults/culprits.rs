@@ -104,7 +104,7 @@ fn a_slow_drive_is_named_and_heads_top_and_only_its_own_zone_may_stop() {
     fail("slow");
     rig.names_within(90, "DRIVES_SLOW", "n2/1");
     keeps_writing(&load);
-    let top: Top = rig.json("top --limit 3");
+    let top: Top = rig.json("top --limit 3 --sort operations");
     assert_eq!(Vec::from_iter(top.drives.iter().map(|it| it.slow)), [true, false, false]);
     assert!(
         top.disks.len() == 3

@@ -155,7 +155,7 @@ fn the_voters_believe_a_gateway_about_no_store_no_resync_and_no_other_host_s_dis
         (report.stores.values().next(), report.rates, report.format),
         (None, Rates::default(), Format::NEWEST)
     );
-    assert_eq!(Vec::from_iter(report.gateway.traffic.unwrap().waiting.iter()), [(own, 5)]);
+    assert_eq!(Vec::from_iter(report.gateway.traffic.as_ref().unwrap().waiting.iter()), [(own, 5)]);
 }
 
 #[test]

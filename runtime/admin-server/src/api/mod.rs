@@ -59,6 +59,7 @@ pub(crate) use nodes::nodes_in;
 pub use status::exception_codes;
 pub(crate) use status::status_in;
 pub(crate) use tables::TableQuery;
+pub(crate) use top::{busy_disks, recent_traffic};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 

@@ -98,9 +98,11 @@ pub(super) async fn metrics(State(cluster): State<Cluster>) -> Result<impl IntoR
     let view = cluster.view().await?;
     let used = cluster.used_by(Vec::from_iter(view.disks())).await;
     let report = cluster.report(Freshness { last_known: true }).await?;
-    let recent = report.reports.values().filter(|heard| heard.age < view.settings().lease);
-    let busiest =
-        recent.filter_map(|heard| heard.report.gateway.traffic).flat_map(|it| it.busiest.iter()).collect();
+    let mut busiest = std::collections::BTreeMap::new();
+    for (disk, rate) in super::recent_traffic(&report).flat_map(|(_, it)| it.busiest.iter()) {
+        // A migrating disk, or one whose snapshot is read, has several gateways.
+        busiest.entry(disk).and_modify(|sum: &mut u32| *sum = sum.saturating_add(rate)).or_insert(rate);
+    }
     let page = run_blocking(move || {
         let (mut registry, mut page) = (Registry::with_prefix("paddock_disk"), String::new());
         registry.register_collector(Box::new(DiskMetrics { view, used, busiest }));
@@ -131,7 +133,7 @@ impl Collector for DiskMetrics {
         gauges("used_bytes", "One copy of the data of the disk and its snapshots", &|disk| {
             self.used.by_disk(disk)
         })?;
-        let help = "Over the last seconds, for the five busiest disks of each gateway";
+        let help = "Over the last seconds, for the five disks of each gateway that have the most";
         gauges("operations_per_second", help, &|disk| self.busiest.get(&disk.id).map(|&rate| rate.into()))
     }
 }

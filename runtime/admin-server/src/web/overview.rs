@@ -2,15 +2,16 @@
 
 use std::time::{Duration, SystemTime};
 
-use paddock_admin_types::{Drive, Node, Status};
+use paddock_admin_types::{BusyDisk, Drive, Node, Status};
 use paddock_daemon::Handle;
-use paddock_membership::{EpochRecord, Ranking, Rate, Traffic, View};
+use paddock_membership::{BusyDisks, DiskOrder, EpochRecord, Ranking, Rate, Traffic, View};
 use paddock_types::{NodeId, Peer};
 use serde::Serialize;
 
 use crate::api::{self, ClusterReport};
 
 const MAX_EPOCHS: usize = 40;
+const BUSIEST_DISKS: usize = 5;
 /// The most names listed for one exception. With 40,000 disks, a full list of the stalled ones would be most
 /// of the response.
 const MAX_NAMES: usize = 20;
@@ -45,8 +46,7 @@ pub(super) struct Guests {
     writes: Rate,
     /// The median, the 99th and the 99.9th percentile.
     latency_seconds: [Option<f64>; 3],
-    /// In operations a second.
-    busiest: Vec<RankedDisk>,
+    busiest: Vec<BusyDisk>,
     /// In milliseconds.
     pub(super) waiting: Vec<RankedDisk>,
 }
@@ -107,17 +107,16 @@ impl NodeOverview {
 
 impl Guests {
     fn of(report: &ClusterReport) -> Self {
-        // The voters keep the last heartbeat of a gateway that has died. Its traffic must not count.
-        let recent = report.reports.values().filter(|heard| heard.age < report.view.settings().lease);
-        let traffic = recent.filter_map(|heard| heard.report.gateway.traffic);
-        let Traffic { reads, writes, latencies, busiest, waiting } =
+        let traffic =
+            api::recent_traffic(report).map(|(_, it)| Traffic { disks: BusyDisks::default(), ..*it });
+        let Traffic { reads, writes, latencies, waiting, .. } =
             traffic.reduce(Traffic::plus).unwrap_or_default();
         Self {
             reads,
             writes,
             latency_seconds: [0.5, 0.99, 0.999]
                 .map(|share| latencies.quantile(share).as_ref().map(Duration::as_secs_f64)),
-            busiest: named(&report.view, &busiest),
+            busiest: api::busy_disks(report, DiskOrder::Load, BUSIEST_DISKS).0,
             waiting: named(&report.view, &waiting),
         }
     }

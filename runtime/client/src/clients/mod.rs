@@ -435,8 +435,8 @@ impl Clients {
         let disks = self.disks.by_key.iter_mut();
         disks
             .map(|(key, disk)| DiskActivity {
-                disk: &disk.name,
-                operations: mem::take(&mut disk.operations),
+                export: &disk.name,
+                finished: mem::take(&mut disk.finished),
                 longest_wait: now - oldest[key],
             })
             .collect()

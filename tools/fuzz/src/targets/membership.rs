@@ -156,7 +156,8 @@ pub fn run(bytes: &[u8]) -> Reached {
     state.check_invariants();
     balancer.check_invariants();
     _ = (Health::of(&state, &reports), state.waves());
-    let traffic = reports.values().filter_map(|heard| heard.report.gateway.traffic).reduce(Traffic::plus);
+    let traffic =
+        reports.values().filter_map(|heard| heard.report.gateway.traffic.clone()).reduce(Traffic::plus);
     _ = traffic.map(|traffic| traffic.latencies.quantile(0.99));
     let encoded = paddock_types::encoding::encode_numbered(&state);
     assert!(
