@@ -73,7 +73,9 @@ impl CommittedLog<'_> {
         let Self { log, head } = self;
         let (SizeLimit::Brief(bytes) | SizeLimit::Batch(bytes)) = limit;
         // `Log::slice` yields its first entry however large that is.
-        let fits = |entry: &&Arc<Entry>| matches!(limit, SizeLimit::Batch(_)) || entry.bytes() <= bytes;
+        let fits = |entry: &&Arc<Entry>| {
+            matches!(limit, SizeLimit::Batch(_)) || log.bytes_at(entry.position) <= Some(bytes)
+        };
         let mut entries = Vec::from_iter(log.slice(after.min(head), head, bytes).take_while(fits).cloned());
         // An older program stops at the format's rise, and could not decode a message that goes on beyond that.
         let raises =

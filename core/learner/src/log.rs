@@ -7,7 +7,7 @@ use paddock_membership::Entry;
 use paddock_types::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{budget, size_of};
+use crate::codec::budget;
 
 /// Identifies an entry, and so also the log that ends in that entry (Raft's Log Matching property). Ids
 /// compare as in Raft's election restriction: the log that ends in the greater id is the more up to date.
@@ -74,6 +74,11 @@ impl Log {
         self.entries.get(self.offset(position)?).map(|(entry, _)| entry)
     }
 
+    /// The [size](Entry::bytes) of the entry at this position.
+    pub fn bytes_at(&self, position: Position) -> Option<usize> {
+        self.entries.get(self.offset(position)?).map(|&(_, size)| size)
+    }
+
     /// `None` for a position before the base or after the last entry.
     pub fn term_at(&self, position: Position) -> Option<u64> {
         if position == self.base() {
@@ -98,9 +103,7 @@ impl Log {
         self.bytes -= self.entries.drain(offset..).map(|(_, size)| size).sum::<usize>();
         self.unwritten_from =
             Some(self.unwritten_from.map_or(entry.position, |from| from.min(entry.position)));
-        // `Entry::bytes` estimates the size in memory, which for small events is far more than the size on
-        // the wire.
-        let size = size_of(&entry).max(entry.bytes());
+        let size = entry.bytes();
         self.bytes += size;
         self.entries.push_back((entry, size));
     }

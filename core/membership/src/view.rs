@@ -16,7 +16,8 @@ const RECENT_BYTES: usize = 256 << 10;
 #[derive(Clone, Debug)]
 pub struct View {
     state: State,
-    recent: Vector<Arc<Entry>>,
+    /// Each with its size.
+    recent: Vector<(Arc<Entry>, usize)>,
     recent_bytes: usize,
 }
 
@@ -32,10 +33,11 @@ impl View {
     /// As [`State::apply`]. Clones made earlier are unaffected.
     pub fn apply(&mut self, entry: Arc<Entry>) -> Applied {
         let applied = self.state.apply(&entry);
-        self.recent_bytes += entry.bytes();
-        self.recent.push_back(entry);
+        let bytes = entry.bytes();
+        self.recent_bytes += bytes;
+        self.recent.push_back((entry, bytes));
         while self.recent.len() > RECENT_ENTRIES || self.recent_bytes > RECENT_BYTES {
-            self.recent_bytes -= self.recent.pop_front().expect("only entries add bytes").bytes();
+            self.recent_bytes -= self.recent.pop_front().expect("only entries add bytes").1;
         }
         applied
     }
@@ -43,9 +45,20 @@ impl View {
     /// The entries that a peer at `position` lacks, so that a refusal can bring them (fencing rule).
     /// Empty if the peer is further behind than this view remembers.
     pub fn entries_after(&self, position: Position) -> Vec<Arc<Entry>> {
+        self.entries_within(position, usize::MAX)
+    }
+
+    /// As many of [those](Self::entries_after) as fit into this many bytes.
+    pub fn entries_within(&self, position: Position, mut bytes: usize) -> Vec<Arc<Entry>> {
         // The position is the peer's claim and may be the largest number, so adding to it could overflow.
         let follows = |entry: &Arc<Entry>| entry.position.0.checked_sub(1) == Some(position.0);
-        self.recent.iter().skip_while(|entry| !follows(entry)).cloned().collect()
+        let lacking = self.recent.iter().skip_while(|(entry, _)| !follows(entry));
+        lacking
+            .map_while(|(entry, size)| {
+                bytes = bytes.checked_sub(*size)?;
+                Some(Arc::clone(entry))
+            })
+            .collect()
     }
 }
 

@@ -52,13 +52,6 @@ pub struct DriveArrival {
     pub proof: paddock_types::DriveProof,
 }
 
-impl DriveArrival {
-    pub fn bytes(&self) -> usize {
-        let lost = if let Losses::Slots(slots) = &self.losses { slots.len() } else { 0 };
-        192 + self.info.path.len() + self.info.serial.len() + lost * 3
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DriveDeparture {
     pub drive: DriveId,

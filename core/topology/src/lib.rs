@@ -8,6 +8,7 @@
 
 mod apply;
 mod busy_disks;
+mod cost;
 mod damage;
 mod drive;
 mod epoch;
@@ -42,6 +43,7 @@ mod traffic;
 
 pub use apply::{Change, HostChange, MAX_MOVES_INTO_NODE, NodeCredentials, Scratch, commands};
 pub use busy_disks::{BusyDisks, DiskChart, DiskOrder, DiskTraffic};
+pub use cost::WORK_OF_LEVELLINGS;
 pub use damage::BlockId;
 pub use drive::{Drive, DriveInfo, DriveRemoval, Outage, Trouble};
 pub use epoch::{Causes, EpochRecord};

@@ -68,20 +68,6 @@ impl KeyReport {
 }
 
 impl OwnerEvent {
-    /// A gateway is not trusted, so it speaks only for its own host, and only so much.
-    pub fn is_allowed_from(&self, gateway: GatewayId) -> bool {
-        match self {
-            Self::Report(KeyReport { by, steps, .. }) => {
-                let is_sound =
-                    |it: &KeyStep| it.step.is_seen_by_gateway() && it.bases.len() <= BitmapBase::MAX;
-                by.gateway == gateway && steps.len() <= KeyReport::MAX_STEPS && steps.iter().all(is_sound)
-            }
-            Self::RevokedEnded { export, host, .. } => {
-                *host == gateway && export.splitn(2, '@').all(is_plain_name)
-            }
-        }
-    }
-
     pub fn format(&self) -> Format {
         let is_new = |key: Key| key.in_format(Format::FIRST) != key;
         let has_new_key = match self {
@@ -91,11 +77,17 @@ impl OwnerEvent {
         if has_new_key { Format::THIRD } else { Format::default() }
     }
 
-    /// An upper estimate of what its lists and names take on the wire.
-    pub fn listed_bytes(&self) -> usize {
+    /// The one gateway that may say this. `None` if it goes beyond what any gateway may say.
+    pub fn gateway(&self) -> Option<GatewayId> {
         match self {
-            Self::Report(report) => report.steps.iter().map(|it| 34 + it.bases.len() * 15).sum(),
-            Self::RevokedEnded { export, .. } => export.len(),
+            Self::Report(KeyReport { by, steps, .. }) => {
+                let is_sound =
+                    |it: &KeyStep| it.step.is_seen_by_gateway() && it.bases.len() <= BitmapBase::MAX;
+                (steps.len() <= KeyReport::MAX_STEPS && steps.iter().all(is_sound)).then_some(by.gateway)
+            }
+            Self::RevokedEnded { export, host, .. } => {
+                export.splitn(2, '@').all(is_plain_name).then_some(*host)
+            }
         }
     }
 }

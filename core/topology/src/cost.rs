@@ -1,0 +1,38 @@
+//! About how many slots the events of drives and moves visit, so that the leader can bound each entry.
+
+use paddock_types::{DriveId, Epoch, SlotId};
+
+use crate::rejoin::Verdict;
+use crate::{DriveArrival, MAX_LEVELLINGS_OPENED, Topology};
+
+/// The cost of changing one seat, in slots.
+const SLOTS_PER_SEAT: usize = 4;
+
+/// The cost of opening a move, or of ending it and changing its seat, in slots.
+const SLOTS_PER_MOVE: usize = 16;
+
+/// The mean cost of opening a levelling and of its two reports, in slots. Only the last changes a seat.
+const SLOTS_PER_LEVELLING_STEP: usize = 9;
+
+/// The most that opening the levellings that are due can cost, in slots.
+pub const WORK_OF_LEVELLINGS: usize = SLOTS_PER_LEVELLING_STEP * MAX_LEVELLINGS_OPENED;
+
+impl Topology {
+    pub fn work_of_arrival(&self, drive: DriveId, arrival: &DriveArrival) -> usize {
+        // A repeat is refused at once, and must not take the place of a rejoin that still waits.
+        match self.drive(drive).filter(|record| Some(record.rejoin_epoch) == arrival.previous_rejoin) {
+            Some(record) if self.judge(arrival, record) == Verdict::Behind => {
+                self.slots.count() + SLOTS_PER_SEAT * self.slot_count(drive) as usize
+            }
+            Some(_) => SLOTS_PER_MOVE * self.slots.unheld_count(drive),
+            None => 0,
+        }
+    }
+
+    /// The cost of a drive's report that it has done its part in these moves.
+    pub fn work_of_reports(&self, moves: &[(SlotId, Epoch)]) -> usize {
+        let first = moves.first().and_then(|&(slot, _)| self.move_in(slot));
+        let are_levellings = first.is_some_and(|moving| moving.incoming().is_none());
+        moves.len() * if are_levellings { SLOTS_PER_LEVELLING_STEP } else { SLOTS_PER_MOVE }
+    }
+}
