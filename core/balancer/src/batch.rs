@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_membership::{MAX_MOVES_INTO_NODE, PlannedMove, Rebalance, SpaceEstimate, State};
 use paddock_placement::tie_break;
-use paddock_types::{DriveId, NodeId, SlotId};
+use paddock_types::{DriveId, NodeId, Seats, SlotId};
 
 use crate::Tuning;
 use crate::scan::{NeededMove, failed_drive};
@@ -108,7 +108,7 @@ impl Batch {
             // Most needed moves wait for a busy node. Skipping one is too cheap to count against the budget.
             if self.has_room(needed.urgent, tuning) && !self.busy.contains(&(tried.to, needed.urgent)) {
                 budget -= 1;
-                let is_due = |(target, replicas): &([DriveId; 3], [DriveId; 3])| {
+                let is_due = |(target, replicas): &(Seats<DriveId>, Seats<DriveId>)| {
                     target.iter().any(|drive| drive.host() == needed.to && !replicas.contains(drive))
                 };
                 let places = state.target(needed.slot).zip(state.replicas_of(needed.slot));
@@ -239,7 +239,7 @@ impl Batch {
         space: &SpaceEstimate,
         slot: SlotId,
         incoming_replica: DriveId,
-        (target, mut replicas): ([DriveId; 3], [DriveId; 3]),
+        (target, mut replicas): (Seats<DriveId>, Seats<DriveId>),
     ) {
         // A running home drive gets its seat back first, if it stays and has room.
         let home = state.move_in(slot).map(|moving| replicas[moving.seat]).filter(|&it| state.is_present(it));

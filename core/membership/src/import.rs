@@ -9,7 +9,7 @@ use paddock_topology::{
     BlockId, Drive, EpochRecord, Era, EraStart, GatewayMember, Member, Members, Seat, SeatChange, Settings,
     Slots, Standing, Topology,
 };
-use paddock_types::{DriveId, Epoch, GatewayId, HistoryMark, LayerId, NodeId, Position, SlotId};
+use paddock_types::{DriveId, Epoch, GatewayId, HistoryMark, LayerId, NodeId, Position, Seats, SlotId};
 
 use crate::State;
 use crate::apply::Change;
@@ -30,7 +30,7 @@ pub struct Import {
     pub voters: Vec<NodeId>,
     pub gateways: Vec<GatewayMember>,
     /// For each slot of each disk. None is vacant or has a stand-in.
-    pub seats: BTreeMap<SlotId, [Seat; 3]>,
+    pub seats: BTreeMap<SlotId, Seats<Seat>>,
     /// When a loss was accepted in a slot, and whether that gave up data. Earlier ones come first.
     pub accepted_losses: Vec<(SlotId, Epoch, bool)>,
     pub damage: Vec<(DriveId, Vec<BlockId>)>,

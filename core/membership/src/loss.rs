@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use paddock_catalogue::Snapshot;
 use paddock_state_base::{Refusal, SnapshotId};
 use paddock_topology::{Intent, Standing};
-use paddock_types::{DiskId, DriveId, NodeId, SlotId};
+use paddock_types::{DiskId, DriveId, NodeId, Seats, SlotId};
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -133,7 +133,7 @@ impl State {
         let missed =
             self.drives().filter(|&(drive, it)| !it.state.is_present() || self.has_lost_data_on(drive));
         let missed = FxHashSet::from_iter(missed.map(|(drive, _)| drive));
-        let misses_one = |&(slot, homes): &(_, [DriveId; 3])| {
+        let misses_one = |&(slot, homes): &(_, Seats<DriveId>)| {
             homes.into_iter().chain(self.stand_in_of(slot)).any(|drive| missed.contains(&drive))
         };
         let (mut plan, mut numbers) = (LossPlan { whole_copies: true, ..LossPlan::default() }, Vec::new());

@@ -8,7 +8,7 @@ use std::iter::zip;
 use std::sync::OnceLock;
 
 use multiversion::multiversion;
-use paddock_types::{NodeId, SlotId};
+use paddock_types::{NodeId, Seats, SlotId};
 
 use crate::draw::{MEAN_COST, cost, draw, keys};
 use crate::weights::ranking_weights;
@@ -26,7 +26,7 @@ pub struct Placement {
     nodes: Vec<(NodeId, usize, u32)>,
     zones: usize,
     /// See [`Placement::remember_targets`].
-    targets: OnceLock<Vec<Option<[NodeId; 3]>>>,
+    targets: OnceLock<Vec<Option<Seats<NodeId>>>>,
 }
 
 impl PartialEq for Placement {
@@ -77,7 +77,7 @@ impl Placement {
     }
 
     /// The three nodes that should hold the slot, or `None` with fewer than three zones.
-    pub fn target(&self, slot: SlotId) -> Option<[NodeId; 3]> {
+    pub fn target(&self, slot: SlotId) -> Option<Seats<NodeId>> {
         self.target_avoiding(slot, |_| false)
     }
 
@@ -90,7 +90,11 @@ impl Placement {
     ///
     /// Drawing is cheap and ranking is not, so only the shortlist is ranked at first. All nodes are ranked
     /// only if that does not cover three zones.
-    pub fn target_avoiding(&self, slot: SlotId, is_shunned: impl Fn(NodeId) -> bool) -> Option<[NodeId; 3]> {
+    pub fn target_avoiding(
+        &self,
+        slot: SlotId,
+        is_shunned: impl Fn(NodeId) -> bool,
+    ) -> Option<Seats<NodeId>> {
         if let Some(&Some(target)) = self.targets.get().and_then(|targets| targets.get(slot.0 as usize))
             && !target.into_iter().any(&is_shunned)
         {
@@ -169,10 +173,10 @@ impl Rank {
 }
 
 /// The best three so far, in order, no two from one zone.
-struct TopThree([Rank; 3]);
+struct TopThree(Seats<Rank>);
 
 impl TopThree {
-    const EMPTY: Self = Self([Rank::LAST; 3]);
+    const EMPTY: Self = Self([Rank::LAST; _]);
 
     fn offer(&mut self, rank: Rank) {
         let mut place = self.0.iter().position(|other| other.zone == rank.zone).unwrap_or(2);

@@ -4,7 +4,7 @@
 //! and report that. An earlier write was on B or C, and so is now on both. A later one needs both. A's seat then has no
 //! write that they lack, and becomes vacant. Whatever else A has is void, because A returns only by a fill.
 
-use paddock_types::{DriveId, Epoch, SlotId};
+use paddock_types::{DriveId, Epoch, Seats, SlotId};
 use rustc_hash::FxHashSet;
 
 use crate::{Drive, MemberState, Move, Reach, ReplicaSet, Seat, Spares, Standing, Topology};
@@ -72,7 +72,7 @@ impl Topology {
 
     fn levelling_for(&self, id: SlotId, spares: &Spares, awaits_survey: bool) -> Option<Levelling> {
         // Afterwards every write needs both other drives, so their links must be sound.
-        let is_in_the_way = |homes: [DriveId; ReplicaSet::COPIES], seat: Seat| {
+        let is_in_the_way = |homes: Seats<DriveId>, seat: Seat| {
             let wanted = |drive| if drive == seat.drive { Reach::CutOff } else { Reach::Whole };
             seat.holder() == Some(seat.drive) && homes.into_iter().all(|it| self.reach_of(it) == wanted(it))
         };
@@ -95,7 +95,7 @@ impl Topology {
     }
 
     /// Whether both other seats are verified, and held by their home drives, which are present.
-    fn can_do_without(&self, seats: [Seat; ReplicaSet::COPIES], seat: usize) -> bool {
+    fn can_do_without(&self, seats: Seats<Seat>, seat: usize) -> bool {
         let is_sound =
             |it: Seat| it.standing == Standing::Verified && it.is_at_home() && self.is_present(it.drive);
         (0..ReplicaSet::COPIES).all(|other| other == seat || is_sound(seats[other]))

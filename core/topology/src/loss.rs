@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use paddock_types::{DriveId, Epoch, SlotId};
+use paddock_types::{DriveId, Epoch, Seats, SlotId};
 use serde::{Deserialize, Serialize};
 
 use crate::{PlannedMove, ReplicaSet, Seat, Standing, Topology};
@@ -39,7 +39,7 @@ impl Topology {
     }
 
     /// Whether the slot has enough nodes that are not out, once those that can be replaced have been.
-    pub fn can_go_on_after_loss(&self, slot: SlotId, replicas: [DriveId; 3]) -> bool {
+    pub fn can_go_on_after_loss(&self, slot: SlotId, replicas: Seats<DriveId>) -> bool {
         let steps = self.replacements(slot);
         let is_replaced = |drive| steps.iter().any(|step| step.outgoing_replica == drive);
         ReplicaSet::new(replicas).has_enough_copies(|drive| !self.is_out(drive) || is_replaced(drive))

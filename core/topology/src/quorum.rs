@@ -1,4 +1,4 @@
-//! Quorum arithmetic: the only place that knows that a slot has three seats, and that two of them decide.
+//! Quorum arithmetic: which of a slot's three seats decide.
 //!
 //! Every acknowledged write is on two of the three seats, and any two sets of two share a seat. So
 //! whoever hears two seats sees every acknowledged write (Gifford, "Weighted voting for replicated data",
@@ -8,7 +8,7 @@
 //! different reasons, and a replica that is not a full copy would count for some and not for others. Ask the
 //! question that states your reason.
 
-use paddock_types::{DriveId, Epoch};
+use paddock_types::{DriveId, Epoch, Seats};
 
 use crate::{Move, Pass, Seat, Standing};
 
@@ -18,7 +18,7 @@ const MAJORITY: usize = ReplicaSet::COPIES / 2 + 1;
 /// The drives that store one slot in one epoch, and which subsets of them are enough for what.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaSet {
-    seats: [(DriveId, Standing); Self::COPIES],
+    seats: Seats<(DriveId, Standing)>,
     /// The seat that a move changes, and its holder after the handover.
     next: Option<(usize, Option<DriveId>)>,
     /// The move is a [first pass](Pass::First). It ends in no handover, and so needs no joint quorum.
@@ -27,14 +27,14 @@ pub struct ReplicaSet {
 
 impl ReplicaSet {
     /// How many copies of each slot the cluster keeps, each in another zone.
-    pub const COPIES: usize = 3;
+    pub const COPIES: usize = paddock_types::SEATS;
 
     /// Three verified holders, and no move.
-    pub fn new(holders: [DriveId; Self::COPIES]) -> Self {
+    pub fn new(holders: Seats<DriveId>) -> Self {
         Self::of(holders.map(|drive| Seat::new(drive, Epoch::default())), None)
     }
 
-    pub(crate) fn of(seats: [Seat; Self::COPIES], moving: Option<Move>) -> Self {
+    pub(crate) fn of(seats: Seats<Seat>, moving: Option<Move>) -> Self {
         Self {
             seats: seats.map(|seat| (seat.occupant(), seat.standing)),
             next: moving.map(|moving| (moving.seat, moving.successor())),
@@ -127,7 +127,7 @@ impl ReplicaSet {
         possible_copies < MAJORITY
     }
 
-    fn holders(self) -> [Option<DriveId>; Self::COPIES] {
+    fn holders(self) -> Seats<Option<DriveId>> {
         self.seats.map(|(drive, standing)| standing.is_held().then_some(drive))
     }
 
@@ -143,7 +143,7 @@ impl ReplicaSet {
     }
 }
 
-fn is_majority(holders: [Option<DriveId>; ReplicaSet::COPIES], counts: impl Fn(DriveId) -> bool) -> bool {
+fn is_majority(holders: Seats<Option<DriveId>>, counts: impl Fn(DriveId) -> bool) -> bool {
     holders.into_iter().flatten().filter(|&drive| counts(drive)).count() >= MAJORITY
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_state_base::UnsafeToStop;
 use paddock_state_base::words::natural;
-use paddock_types::{DriveId, NodeId, Position, SlotId};
+use paddock_types::{DriveId, NodeId, Position, Seats, SlotId};
 use rustc_hash::FxHashMap;
 
 use crate::member::host_of;
@@ -45,11 +45,11 @@ impl Topology {
 
     /// Whether the step leads to the target's nodes and keeps three zones. Any drive of such a node will do, and a copy
     /// may move among them. A failed drive's copy may also stay in its node, which the target then no longer avoids.
-    pub fn leads_to(&self, target: [DriveId; 3], replicas: [DriveId; 3], step: PlannedMove) -> bool {
+    pub fn leads_to(&self, target: Seats<DriveId>, replicas: Seats<DriveId>, step: PlannedMove) -> bool {
         self.leads_to_nodes(target.map(DriveId::host), replicas, step)
     }
 
-    fn leads_to_nodes(&self, target: [NodeId; 3], replicas: [DriveId; 3], step: PlannedMove) -> bool {
+    fn leads_to_nodes(&self, target: Seats<NodeId>, replicas: Seats<DriveId>, step: PlannedMove) -> bool {
         let (from, to) = (step.outgoing_replica.host(), step.incoming_replica.host());
         let hosts = replicas.map(DriveId::host);
         let shares_zone = |&node: &NodeId| self.expect_member(node).zone == self.expect_member(to).zone;
@@ -213,6 +213,6 @@ impl Topology {
     }
 }
 
-fn has_duplicate<T: Eq>([a, b, c]: [T; 3]) -> bool {
+fn has_duplicate<T: Eq>([a, b, c]: Seats<T>) -> bool {
     a == b || a == c || b == c
 }

@@ -1,6 +1,6 @@
 //! One slot's seats, and the move that changes one of them.
 
-use paddock_types::{DriveId, Epoch};
+use paddock_types::{DriveId, Epoch, Seats};
 use serde::{Deserialize, Serialize};
 
 use crate::{ReplicaSet, Seat, Standing};
@@ -8,7 +8,7 @@ use crate::{ReplicaSet, Seat, Standing};
 /// The drives that store a slot in one epoch. Its *replicas* are the holders of its seats, and a move's incoming drive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slot {
-    pub seats: [Seat; ReplicaSet::COPIES],
+    pub seats: Seats<Seat>,
     pub moving: Option<Move>,
 }
 
@@ -28,7 +28,7 @@ pub enum MoveKind {
     Fill { incoming: DriveId, pass: Pass, is_reported: bool },
     /// The holders of the other two seats each resync from the other, and report that. The seat then goes to the
     /// stand-in, which takes writes meanwhile as an incoming drive does, or else becomes vacant.
-    Levelling { reported: [bool; ReplicaSet::COPIES], stand_in: Option<DriveId> },
+    Levelling { reported: Seats<bool>, stand_in: Option<DriveId> },
 }
 
 /// A home drive takes its seat back from a stand-in in two fills (stand-in rule). With one, and another holder down,
@@ -91,12 +91,12 @@ impl Move {
 
 impl Slot {
     /// Each seat's drive, whether or not that still holds the seat.
-    pub fn homes(&self) -> [DriveId; ReplicaSet::COPIES] {
+    pub fn homes(&self) -> Seats<DriveId> {
         self.seats.map(|seat| seat.drive)
     }
 
     /// The same, with a stand-in in place of its home drive.
-    pub fn occupants(&self) -> [DriveId; ReplicaSet::COPIES] {
+    pub fn occupants(&self) -> Seats<DriveId> {
         self.seats.map(Seat::occupant)
     }
 

@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::sync::Arc;
 
-use paddock_types::{Epoch, SlotId};
+use paddock_types::{Epoch, Seats, SlotId};
 
 use crate::{ReplicaSet, Topology, drive_for};
 
@@ -17,7 +17,7 @@ impl Topology {
         let is_present = |drive| members.drive(drive).is_some_and(|record| record.state.is_present());
         let detour = OnceCell::new();
         self.slots.acquire(slots, assignment, |slots, slot| {
-            let drives_of = |nodes: [_; 3]| nodes.map(|node| drive_for(members, slots, node, slot));
+            let drives_of = |nodes: Seats<_>| nodes.map(|node| drive_for(members, slots, node, slot));
             let target = drives_of(placement.target(slot).expect("zones were counted"));
             if ReplicaSet::new(target).has_enough_copies(is_present) {
                 return target;

@@ -4,7 +4,7 @@
 //! moves back by this estimate, and `paddock status` explains that by the same one. Where it errs, the incoming
 //! replica's store stops the fill, and the drive reports the slot as oversized.
 
-use paddock_types::{DriveId, NodeId, ReserveAccess, SlotId};
+use paddock_types::{DriveId, NodeId, ReserveAccess, SEATS, SlotId};
 
 use crate::{Reports, StoreReport, Topology, store_of};
 
@@ -34,7 +34,7 @@ impl<'a> SpaceEstimate<'a> {
             usable += if state.is_target(drive) { u128::from(usable_bytes(store)) } else { 0 };
         }
         let slot_bytes = used.checked_div(copies).unwrap_or(0);
-        let overcommitted = all_heard && slot_bytes * 3 * state.slots.count() as u128 > usable;
+        let overcommitted = all_heard && slot_bytes * (SEATS * state.slots.count()) as u128 > usable;
         Self { state, reports, slot_bytes: slot_bytes.try_into().unwrap_or(u64::MAX), overcommitted }
     }
 

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use paddock_types::{DriveId, Epoch, NodeId, SlotId};
+use paddock_types::{DriveId, Epoch, NodeId, Seats, SlotId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{MemberState, Move, ReplicaSet, Reports, Seat, Standing, Topology, store_of};
+use crate::{MemberState, Move, Reports, Seat, Standing, Topology, store_of};
 
 /// A stand-in's writes stop where a move's do, so a drive that is this full would soon refuse them.
 const CROWDED_PERCENT: u8 = 85;
@@ -121,7 +121,7 @@ impl Spares {
 
     /// A stand-in for one of these home drives, in neither zone of the other two. It is in the home drive's own zone
     /// only if no other is left, since that zone's nodes may be reserved next.
-    pub fn pick(&self, slot: SlotId, homes: [DriveId; ReplicaSet::COPIES], seat: usize) -> Option<DriveId> {
+    pub fn pick(&self, slot: SlotId, homes: Seats<DriveId>, seat: usize) -> Option<DriveId> {
         if self.drives.is_empty() || self.is_damaged(slot) {
             return None;
         }
@@ -136,7 +136,7 @@ impl Spares {
         self.damaged.contains(&slot)
     }
 
-    fn pick_outside(&self, slot: SlotId, mut taken: [Range<usize>; ReplicaSet::COPIES]) -> Option<DriveId> {
+    fn pick_outside(&self, slot: SlotId, mut taken: Seats<Range<usize>>) -> Option<DriveId> {
         taken.sort_by_key(|zone| (zone.start, zone.end));
         // Two homes share a zone after an operator has changed one's.
         let distinct = || taken.chunk_by(PartialEq::eq).map(|same| &same[0]);

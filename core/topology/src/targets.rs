@@ -1,7 +1,7 @@
 //! Which drives should hold a slot. The hash picks three nodes, and the slot table records which drive of each.
 
 use paddock_placement::tie_break;
-use paddock_types::{DriveId, NodeId, SlotId};
+use paddock_types::{DriveId, NodeId, Seats, SlotId};
 
 use crate::{MemberState, Members, Slots, Topology};
 
@@ -10,7 +10,7 @@ impl Topology {
     /// present. With fewer than three zones, copies move only within their nodes, and an unused slot has no target.
     ///
     /// A failed drive's slots go to their next-ranked nodes, because its own node's link would need hours for them.
-    pub fn target(&self, slot: SlotId) -> Option<[DriveId; 3]> {
+    pub fn target(&self, slot: SlotId) -> Option<Seats<DriveId>> {
         let homes = self.slots.drives(slot);
         let drive_of = |node| {
             self.kept_on(node, homes).unwrap_or_else(|| drive_for(&self.members, &self.slots, node, slot))
@@ -24,13 +24,13 @@ impl Topology {
     }
 
     /// `None` with fewer than three zones.
-    pub(crate) fn target_nodes(&self, slot: SlotId, homes: Option<[DriveId; 3]>) -> Option<[NodeId; 3]> {
+    pub(crate) fn target_nodes(&self, slot: SlotId, homes: Option<Seats<DriveId>>) -> Option<Seats<NodeId>> {
         let is_shunned =
             |node| self.members.is_impaired(node) && homes.is_some() && self.kept_on(node, homes).is_none();
         self.placement().target_avoiding(slot, is_shunned)
     }
 
-    fn kept_on(&self, node: NodeId, homes: Option<[DriveId; 3]>) -> Option<DriveId> {
+    fn kept_on(&self, node: NodeId, homes: Option<Seats<DriveId>>) -> Option<DriveId> {
         homes?.into_iter().find(|&home| home.host() == node && self.expect_drive(home).is_in_service())
     }
 

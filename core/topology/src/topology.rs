@@ -6,7 +6,7 @@ use std::time::Duration;
 use imbl::{OrdMap, OrdSet};
 use paddock_placement::Placement;
 use paddock_state_base::{Feature, Format};
-use paddock_types::{DriveId, Epoch, GatewayId, HistoryMark, NodeId, Position, SlotId};
+use paddock_types::{DriveId, Epoch, GatewayId, HistoryMark, NodeId, Position, Seats, SlotId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -141,17 +141,17 @@ impl Topology {
     }
 
     /// Every slot in use with its [homes](Slot::homes), in order.
-    pub fn slots(&self) -> impl Iterator<Item = (SlotId, [DriveId; 3])> {
+    pub fn slots(&self) -> impl Iterator<Item = (SlotId, Seats<DriveId>)> {
         self.slots.starting_at(SlotId(0))
     }
 
     /// [`Topology::slots`], from `first` on.
-    pub fn slots_from(&self, first: SlotId) -> impl Iterator<Item = (SlotId, [DriveId; 3])> {
+    pub fn slots_from(&self, first: SlotId) -> impl Iterator<Item = (SlotId, Seats<DriveId>)> {
         self.slots.starting_at(first)
     }
 
     /// The slot's [homes](Slot::homes). `None` for a slot that no disk uses.
-    pub fn replicas_of(&self, slot: SlotId) -> Option<[DriveId; 3]> {
+    pub fn replicas_of(&self, slot: SlotId) -> Option<Seats<DriveId>> {
         self.slots.drives(slot)
     }
 

@@ -1,7 +1,7 @@
 //! Which version of a block counts, when its replicas differ and some copies are damaged (damage rule). Reads and
 //! resyncs both decide by [`pick`], so neither can undo what the other has settled.
 
-use crate::{Content, Version};
+use crate::{Content, Seats, Version};
 
 /// What is known of one seat's copy of a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +29,7 @@ pub struct Pick {
 /// version of a sealed layer is. `unseated` are the copies of other replicas, such as a move's incoming one. They can
 /// supply data, but are no evidence of an acknowledgement.
 pub fn pick(
-    seats: [Shown; 3],
+    seats: Seats<Shown>,
     unseated: &[Version],
     is_known_acknowledged: impl Fn(Version) -> bool,
 ) -> Pick {

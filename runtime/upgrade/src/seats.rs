@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_membership::{Seat, Standing};
-use paddock_types::SlotId;
+use paddock_types::{Seats, SlotId};
 
 use crate::Error;
 use crate::old::membership::{AssignedReplica, MemberState, State};
 use crate::plan::Summaries;
 use crate::state::drive_of;
 
-pub(crate) fn convert(old: &State) -> BTreeMap<SlotId, [Seat; 3]> {
+pub(crate) fn convert(old: &State) -> BTreeMap<SlotId, Seats<Seat>> {
     let mut ruled_out = BTreeSet::new();
     for disk in old.disks().filter(|disk| disk.history.needs_background_job()) {
         for slot in disk.slots() {

@@ -8,7 +8,7 @@ use std::iter;
 
 use paddock_daemon::NodeConfig;
 use paddock_placement::{Candidate, Placement, chance_of_zone};
-use paddock_types::{NodeId, SlotId};
+use paddock_types::{NodeId, Seats, SlotId};
 
 use crate::old::membership::{Member, State};
 
@@ -39,7 +39,7 @@ pub(crate) struct Node {
     pub(crate) capacity_bytes: u64,
 }
 
-type Target = Option<[NodeId; 3]>;
+type Target = Option<Seats<NodeId>>;
 
 pub(crate) fn fit(nodes: &[Node], slots: &[(SlotId, Target)]) -> (BTreeMap<NodeId, u32>, usize) {
     let unchanged = Vec::from_iter(nodes.iter().map(|node| node.weight));

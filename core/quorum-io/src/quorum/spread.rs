@@ -5,7 +5,7 @@
 //! leave out: slot by slot, the replica that has the most left to serve.
 
 use paddock_membership::{MemberState, State};
-use paddock_types::{BlockRange, DriveId, LayerId, ObjectIndex};
+use paddock_types::{BlockRange, DriveId, LayerId, ObjectIndex, Seats};
 use smallvec::SmallVec;
 
 /// The blocks of a slot are divided into this many parts, each of which can leave out a different replica.
@@ -33,7 +33,7 @@ pub(crate) fn left_out(
 
 /// The replica that each slot leaves out for its first part, then for its second, and so on.
 fn plan(
-    stripe: &[Option<[DriveId; 3]>],
+    stripe: &[Option<Seats<DriveId>>],
     is_up: impl Fn(DriveId) -> bool,
 ) -> impl Iterator<Item = Option<DriveId>> {
     let mut loads: SmallVec<[(DriveId, u32); 64]> = SmallVec::new();

@@ -1,6 +1,6 @@
 //! Decides what a resync does with one block, given what each seat has shown (fill and damage rules).
 
-use paddock_types::{Shown, Version, pick};
+use paddock_types::{Seats, Shown, Version, pick};
 
 use super::goal::Reason;
 
@@ -8,7 +8,7 @@ use super::goal::Reason;
 #[derive(Clone, Debug)]
 pub(super) struct Copies {
     /// They include this drive's, if it holds a seat.
-    pub seats: [Shown; 3],
+    pub seats: Seats<Shown>,
     pub own: Version,
 }
 

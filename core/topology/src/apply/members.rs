@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use paddock_state_base::{Outcome, Refusal, check_name, require};
-use paddock_types::{DriveId, Epoch, GatewayId, NodeId};
+use paddock_types::{DriveId, Epoch, GatewayId, NodeId, SEATS};
 
 use super::{Change, HostChange};
 use crate::{
@@ -284,7 +284,7 @@ impl Change<'_> {
         let mut members = self.state.members.clone();
         members.update(node, change);
         let zones = members.placement().zones();
-        if zones < self.state.placement().zones().min(3) && self.state.slots().next().is_some() {
+        if zones < self.state.placement().zones().min(SEATS) && self.state.slots().next().is_some() {
             return Err(Refusal::TooFewZones { zones });
         }
         if members.get(node) != self.state.member(node) {

@@ -1,6 +1,6 @@
 //! A move as the slot table keeps it.
 
-use paddock_types::DriveId;
+use paddock_types::{DriveId, Seats};
 use serde::{Deserialize, Serialize};
 
 use super::short_epoch::ShortEpoch;
@@ -21,7 +21,7 @@ pub(super) struct OpenMove {
 }
 
 impl OpenMove {
-    pub(super) fn new(moving: Move, [a, b, c]: [DriveId; 3], stand_in: Option<DriveId>) -> Self {
+    pub(super) fn new(moving: Move, [a, b, c]: Seats<DriveId>, stand_in: Option<DriveId>) -> Self {
         let parties = [a, b, c, stand_in.unwrap_or(a), moving.successor().unwrap_or(a)];
         Self { parties: parties.map(fingerprint), ..moving.try_into().expect("this program made the move") }
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::{OrdMap, OrdSet};
-use paddock_types::{Digest, DriveId, Epoch, Position, SlotId};
+use paddock_types::{Digest, DriveId, Epoch, Position, Seats, SlotId};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -45,7 +45,7 @@ pub struct Slots {
 pub struct SlotRecord {
     pub id: SlotId,
     /// As the row has them, each with the epoch since which it has been unverified.
-    seats: [(Seat, Option<Epoch>); 3],
+    seats: Seats<(Seat, Option<Epoch>)>,
     stand_in: Option<Seat>,
     moving: Option<Move>,
 }
@@ -105,11 +105,11 @@ impl Slots {
         self.counts.get(drive).copied().unwrap_or(0)
     }
 
-    pub(crate) fn drives(&self, slot: SlotId) -> Option<[DriveId; 3]> {
+    pub(crate) fn drives(&self, slot: SlotId) -> Option<Seats<DriveId>> {
         self.rows.get(slot).map(|row| row.drives)
     }
 
-    pub(crate) fn starting_at(&self, first: SlotId) -> impl Iterator<Item = (SlotId, [DriveId; 3])> {
+    pub(crate) fn starting_at(&self, first: SlotId) -> impl Iterator<Item = (SlotId, Seats<DriveId>)> {
         self.rows.starting_at(first).map(|(slot, row)| (slot, row.drives))
     }
 
@@ -184,7 +184,7 @@ impl Slots {
     }
 
     /// Each slot, with its home drives if they hold all its seats.
-    pub(crate) fn held_by(&self) -> impl Iterator<Item = (SlotId, Option<&[DriveId; 3]>)> {
+    pub(crate) fn held_by(&self) -> impl Iterator<Item = (SlotId, Option<&Seats<DriveId>>)> {
         self.rows.iter().map(|(slot, row)| (slot, row.is_all_held().then_some(&row.drives)))
     }
 
@@ -229,7 +229,7 @@ impl Slots {
         &mut self,
         slots: &[SlotId],
         assignment: Epoch,
-        first: impl Fn(&Self, SlotId) -> [DriveId; 3],
+        first: impl Fn(&Self, SlotId) -> Seats<DriveId>,
     ) {
         let unused = self.rows.change_each(slots, |Row { users, .. }| {
             *users += 1;

@@ -12,7 +12,7 @@ use crate::{Seat, Standing};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StandIns {
     by_slot: SlotMap<StandIn>,
-    by_drive: DriveMap<Seats>,
+    by_drive: DriveMap<OfDrive>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ struct StandIn {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Seats {
+struct OfDrive {
     slots: SlotSet,
     /// The drive got none of them before this epoch.
     since: Epoch,
@@ -70,7 +70,7 @@ impl StandIns {
         assert!(self.by_slot.insert(slot, stand_in).is_none(), "slot {slot} has two stand-ins");
         let seats = self
             .by_drive
-            .get_or_insert_with(drive, || Seats { slots: SlotSet::default(), since: seat.since });
+            .get_or_insert_with(drive, || OfDrive { slots: SlotSet::default(), since: seat.since });
         seats.slots.insert(slot);
         seats.since = seats.since.min(seat.since);
         share_of(slot, stand_in)

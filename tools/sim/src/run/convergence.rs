@@ -3,7 +3,7 @@
 use paddock_membership::{Drive, Intent, MemberState};
 use paddock_replica::Replica;
 use paddock_store_api::BlockStore;
-use paddock_types::{DriveId, SlotId};
+use paddock_types::{DriveId, Seats, SlotId};
 
 use crate::world::World;
 
@@ -66,7 +66,7 @@ fn drives(world: &World) -> Option<String> {
 
 fn placement(world: &World) -> Option<String> {
     let head = world.head();
-    let at_target = |slot, replicas: [DriveId; 3]| {
+    let at_target = |slot, replicas: Seats<DriveId>| {
         head.placement().zones() >= 3
             && head.target(slot).is_some_and(|target| replicas.iter().all(|drive| target.contains(drive)))
     };
@@ -92,7 +92,7 @@ fn copies(world: &World) -> Option<String> {
     None
 }
 
-pub(super) fn have_equal_copies(world: &World, slot: SlotId, replicas: [DriveId; 3]) -> bool {
+pub(super) fn have_equal_copies(world: &World, slot: SlotId, replicas: Seats<DriveId>) -> bool {
     let [a, b, c] = replicas.map(|drive| store_of(world, drive).map(|store| store.slot_digest(slot)));
     a == b && b == c
 }
@@ -103,7 +103,7 @@ fn store_of(world: &World, drive: DriveId) -> Option<&impl BlockStore> {
 
 fn describe(world: &World, slot: SlotId) -> String {
     let head = world.head();
-    let names = |drives: [DriveId; 3]| drives.map(|drive| head.drive_name(drive)).join(" ");
+    let names = |drives: Seats<DriveId>| drives.map(|drive| head.drive_name(drive)).join(" ");
     let (replicas, target) = (head.slot(slot).map(|slot| names(slot.homes())), head.target(slot).map(names));
     let incoming_replica =
         head.slot(slot).and_then(|slot| slot.incoming()).map(|drive| head.drive_name(drive));

@@ -34,7 +34,7 @@ use paddock_membership::{
 use paddock_replica::{Counters, ScrubProgress};
 use paddock_store_api::BlockStore;
 use paddock_types::{
-    BLOCK_BYTES, DiskId, DriveId, GatewayId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot,
+    BLOCK_BYTES, DiskId, DriveId, GatewayId, NodeId, OBJECT_BYTES, ObjectIndex, Seats, SlotId, whole_slot,
 };
 
 pub use self::faults::{Backup, Interception};
@@ -324,7 +324,7 @@ impl Cluster {
     }
 
     /// The hosts of the block's three seats, held or not. During a move these include the outgoing replica, and not the incoming one.
-    pub fn replicas(&self, block: Block) -> [HostId; 3] {
+    pub fn replicas(&self, block: Block) -> Seats<HostId> {
         self.slot(block).homes().map(|node| self.world.host_of(node.host()))
     }
 

@@ -2,7 +2,7 @@
 
 pub(super) mod packing;
 
-use paddock_types::DriveId;
+use paddock_types::{DriveId, Seats};
 
 use super::short_epoch::ShortEpoch;
 use crate::{Seat, Standing};
@@ -11,14 +11,14 @@ use crate::{Seat, Standing};
 pub(super) struct Row {
     /// How many lineages use the slot.
     pub(super) users: u32,
-    pub(super) drives: [DriveId; 3],
-    assignments: [ShortEpoch; 3],
+    pub(super) drives: Seats<DriveId>,
+    assignments: Seats<ShortEpoch>,
     /// Two bits for each seat: an index into [`Standing::ALL`].
     standings: u8,
 }
 
 impl Row {
-    pub(super) fn new(users: u32, seats: [Seat; 3]) -> Self {
+    pub(super) fn new(users: u32, seats: Seats<Seat>) -> Self {
         Self {
             users,
             drives: seats.map(|seat| seat.drive),
@@ -27,7 +27,7 @@ impl Row {
         }
     }
 
-    pub(super) fn seats(&self) -> [Seat; 3] {
+    pub(super) fn seats(&self) -> Seats<Seat> {
         [self.seat(0), self.seat(1), self.seat(2)]
     }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use paddock_placement::SLOT_COUNT;
-use paddock_types::{DriveId, Epoch, SlotId};
+use paddock_types::{DriveId, Epoch, Seats, SlotId};
 use rustc_hash::FxHashMap;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
@@ -19,9 +19,9 @@ struct PackedRow {
     gap: u32,
     users: u32,
     /// Places in the list of drives in order of first mention.
-    drives: [usize; 3],
+    drives: Seats<usize>,
     first_mentions: Vec<DriveId>,
-    assignments: [Epoch; 3],
+    assignments: Seats<Epoch>,
     standings: u8,
 }
 
