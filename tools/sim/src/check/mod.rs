@@ -116,11 +116,9 @@ pub enum Violation {
 
 /// The event with a strict command as a plain one. They differ only in what refuses them, so the checks name one kind.
 pub(crate) fn plain(event: &Event) -> Event {
-    match event.clone() {
-        Event::StrictCommand(command, from) | Event::PrivateCreation(command, from) => {
-            Event::Command(command, from)
-        }
-        event => event,
+    match event.command_and_provenance() {
+        Some((command, from)) => Event::Command(command.clone(), from.clone()),
+        None => event.clone(),
     }
 }
 
