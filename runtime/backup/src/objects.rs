@@ -81,7 +81,8 @@ fn seal(keys: &Keys, name: &str, plain: &[u8]) -> Vec<u8> {
     sealed.expect("it writes to memory")
 }
 
-fn unseal(keys: &Keys, name: &str, sealed: &[u8], most_bytes: usize) -> Result<Vec<u8>> {
+/// `plain` lends its memory to the result.
+fn unseal(keys: &Keys, name: &str, sealed: &[u8], most_bytes: usize, mut plain: Vec<u8>) -> Result<Vec<u8>> {
     let mut input = keys.decrypt(sealed).map_err(|error| match error {
         age::DecryptError::NoMatchingKeys => Problem::new(Kind::Failed, WRONG_KEY, "the key does not fit")
             .because(format!("the object {name} was encrypted with another, or its first bytes are damaged"))
@@ -94,7 +95,8 @@ fn unseal(keys: &Keys, name: &str, sealed: &[u8], most_bytes: usize) -> Result<V
     if frame != expected {
         return Err(damaged(name, "was written under another name"));
     }
-    let mut plain = Vec::with_capacity(most_bytes + 1);
+    plain.clear();
+    plain.reserve_exact(most_bytes + 1);
     let decoder = zstd::Decoder::new(input).map_err(altered)?;
     decoder.take(most_bytes as u64 + 1).read_to_end(&mut plain).map_err(altered)?;
     if plain.len() > most_bytes { Err(damaged(name, "is too long")) } else { Ok(plain) }
@@ -107,7 +109,7 @@ impl Backups<'_> {
     }
 
     pub(crate) fn get_sealed(&self, name: &str, most_bytes: usize) -> Result<Vec<u8>> {
-        unseal(&self.keys, name, &self.store.get(name, most_bytes + OVERHEAD_BYTES)?, most_bytes)
+        unseal(&self.keys, name, &self.store.get(name, most_bytes + OVERHEAD_BYTES)?, most_bytes, Vec::new())
     }
 }
 
@@ -188,23 +190,25 @@ impl<'a> Download<'a> {
         let (depth, fetching) = ((ahead / stream.object_bytes).max(1), VecDeque::new());
         let mut download =
             Self { backups, stream, depth, next: 0, fetching, current: Cursor::default(), progress };
-        download.fetch_ahead();
+        download.fetch_ahead(Vec::new());
         download
     }
 
-    fn fetch_ahead(&mut self) {
+    /// The next object takes the memory of the last, which would otherwise lie idle in another thread's part of the heap.
+    fn fetch_ahead(&mut self, mut spare: Vec<u8>) {
         let Backups { store, keys, .. } = self.backups;
         while self.fetching.len() < self.depth && self.next < self.stream.objects {
             let (remote, keys, transit) =
                 (store.remote.clone(), Arc::clone(keys), Arc::clone(&store.transit));
             let (name, mib, bytes) =
                 (self.stream.name_of(self.next), self.stream.mib(), self.stream.object_bytes);
+            let spare = mem::take(&mut spare);
             self.next += 1;
             self.fetching.push_back(store.runtime.spawn(async move {
                 let _room = transit.acquire_many(mib).await;
                 let sealed = remote.get(&name, bytes + OVERHEAD_BYTES).await?;
                 // The stream's manifest had the right key.
-                unseal(&keys, &name, &sealed, bytes).map_err(|problem| match &*problem.code {
+                unseal(&keys, &name, &sealed, bytes, spare).map_err(|problem| match &*problem.code {
                     WRONG_KEY => damaged(&name, "has been altered"),
                     _ => problem,
                 })
@@ -219,11 +223,11 @@ impl Read for Download<'_> {
         while self.current.position() == self.current.get_ref().len() as u64
             && let Some(task) = self.fetching.pop_front()
         {
-            self.current = Cursor::default();
+            let spare = mem::take(&mut self.current).into_inner();
             let object = self.backups.store.runtime.block_on(task).expect("a panic ends the process");
             self.current = Cursor::new(object.map_err(io::Error::other)?);
             (self.progress)(self.next - self.fetching.len() as u64);
-            self.fetch_ahead();
+            self.fetch_ahead(spare);
         }
         self.current.read(buffer)
     }
@@ -242,6 +246,7 @@ mod tests {
     #[test]
     fn an_object_opens_only_whole_under_its_own_name_and_with_its_own_key() {
         let (keys, plain) = (Keys::generate(), b"monday".repeat(50));
+        let unseal = |keys: &Keys, name, sealed: &[u8], most| unseal(keys, name, sealed, most, Vec::new());
         let mut sealed = seal(&keys, "a/1", &plain);
         assert_eq!(unseal(&keys, "a/1", &sealed, 300).unwrap(), plain);
         assert_eq!(unseal(&Keys::generate(), "a/1", &sealed, 300).unwrap_err().code, WRONG_KEY);

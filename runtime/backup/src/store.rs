@@ -20,6 +20,7 @@ use crate::{Result, damaged};
 
 /// Bounds the data that is being compressed, encrypted or sent, or the reverse. Each byte can be in memory twice.
 const MIB_IN_TRANSIT: usize = 64;
+/// For the work on the data, and again for a folder's files. The allocator keeps freed memory for each thread.
 const MAX_THREADS: usize = 8;
 /// All objects in transit share the link, so this is enough for about 1 Mbit/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
@@ -49,8 +50,11 @@ impl Store {
             (None, _) => open_folder(&config.store),
         };
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(threads)
+            .max_blocking_threads(MAX_THREADS)
+            .enable_all()
+            .build();
         Ok(Self {
             remote: Remote {
                 objects: objects.map_err(|cause| unusable.because(cause))?,
