@@ -27,7 +27,7 @@ pub struct Credentials {
     /// only a token has named.
     subjects: OrdMap<String, OrdMap<u64, Scope>>,
     /// All tokens that were made, by serial.
-    tokens: OrdMap<u64, JoinToken>,
+    join_tokens: OrdMap<u64, JoinToken>,
     /// For each subject, the serial through which its credentials are revoked.
     revoked: OrdMap<String, u64>,
     /// For each subject, the last revocation of all its credentials.
@@ -88,23 +88,23 @@ impl Credentials {
         self.highest_serial = self.highest_serial.max(serial);
     }
 
-    pub fn make_token(&mut self, token: &JoinToken, clock: u64) {
+    pub fn make_join_token(&mut self, token: &JoinToken, clock: u64) {
         let serial = self.draw_serial(clock);
-        self.tokens.insert(serial, token.clone());
+        self.join_tokens.insert(serial, token.clone());
         if let Some(name) = &token.name {
             self.subjects.entry(format!("{}/{name}", token.role)).or_default();
         }
     }
 
-    pub(crate) fn token(&self, serial: u64) -> Option<&JoinToken> {
-        self.tokens.get(&serial)
+    pub(crate) fn join_token(&self, serial: u64) -> Option<&JoinToken> {
+        self.join_tokens.get(&serial)
     }
 
     /// Withdraws one token, or all that have been made.
-    pub fn withdraw_tokens(&mut self, serial: Option<u64>) -> Outcome {
+    pub fn withdraw_join_tokens(&mut self, serial: Option<u64>) -> Outcome {
         let (from, through) = serial.map_or((0, self.highest_serial), |serial| (serial, serial));
-        if serial.is_some_and(|serial| self.token(serial).is_none()) {
-            return Err(Refusal::NoSuchToken);
+        if serial.is_some_and(|serial| self.join_token(serial).is_none()) {
+            return Err(Refusal::NoSuchJoinToken);
         }
         let last = self.withdrawn.entry(from).or_default();
         *last = through.max(*last);
@@ -123,8 +123,8 @@ impl Credentials {
 
     /// Only who is revoked, for an excerpt.
     pub fn revocations(&self) -> Self {
-        let (highest_serial, subjects, tokens, withdrawn) = Default::default();
-        Self { highest_serial, subjects, tokens, withdrawn, ..self.clone() }
+        let (highest_serial, subjects, join_tokens, withdrawn) = Default::default();
+        Self { highest_serial, subjects, join_tokens, withdrawn, ..self.clone() }
     }
 
     pub fn revokes_the_same_as(&self, other: &Self) -> bool {
@@ -140,7 +140,7 @@ impl Credentials {
             .subjects
             .values()
             .flat_map(OrdMap::keys)
-            .chain(self.tokens.keys())
+            .chain(self.join_tokens.keys())
             .chain(self.revoked.values());
         assert!(serials.all(|&serial| serial <= self.highest_serial), "a serial could be given out again");
         assert!(
@@ -159,7 +159,7 @@ impl From<ImportedCredentials> for Credentials {
         Self {
             highest_serial: import.highest_serial,
             subjects: import.subjects.into_iter().map(|(subject, all)| (subject, unlimited(all))).collect(),
-            tokens: import.tokens.into_iter().collect(),
+            join_tokens: import.tokens.into_iter().collect(),
             revoked: import.revoked.into_iter().collect(),
             all_revoked: import.all_revoked.into_iter().map(full).collect(),
             last_revocation: import.last_revocation,
@@ -189,11 +189,11 @@ impl AccessControl {
 
     /// Every token that was ever made, with its serial.
     pub fn join_tokens(&self) -> impl Iterator<Item = (u64, &JoinToken)> {
-        self.credentials.tokens.iter().map(|(&serial, token)| (serial, token))
+        self.credentials.join_tokens.iter().map(|(&serial, token)| (serial, token))
     }
 
     pub fn join_token(&self, serial: u64) -> Option<&JoinToken> {
-        self.credentials.token(serial)
+        self.credentials.join_token(serial)
     }
 
     /// Whether the subject is known to have had exactly this serial.
@@ -233,7 +233,7 @@ impl AccessControl {
         }
     }
 
-    pub fn is_token_withdrawn(&self, serial: u64) -> bool {
+    pub fn is_join_token_withdrawn(&self, serial: u64) -> bool {
         self.credentials.withdrawn.range(..=serial).any(|(_, &through)| serial <= through)
     }
 
@@ -247,7 +247,7 @@ impl AccessControl {
         let is_known = self.member(NodeId::of(name)).is_some()
             || self.gateway(GatewayId::of(name)).is_some()
             || (role == EnrolledAs::Admin && self.serial_of(subject) > Some(0));
-        if self.is_token_withdrawn(serial) {
+        if self.is_join_token_withdrawn(serial) {
             Err(TokenRefusal::Withdrawn)
         } else if (is_known && !is_invited_by_name)
             || (role == EnrolledAs::Node && self.collides_with_member(name))

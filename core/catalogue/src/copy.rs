@@ -5,7 +5,7 @@ use paddock_state_base::{Refusal, Unfinished};
 use crate::{Disk, Key};
 
 impl Disk {
-    /// The disk's mark, unless it is this client that is writing the disk.
+    /// Why the disk is unfinished, unless it is this client that is writing the disk.
     pub fn unfinished_for(&self, key: Key) -> Option<Unfinished> {
         self.unfinished.filter(|unfinished| Some(key) != unfinished.copy().map(Key::Copy))
     }

@@ -123,9 +123,9 @@ commands! {
     /// Attaching the disk to a host readmits that host.
     SetAccess { disk: DiskId, access: Access } => hosts::set_access(*disk, *access),
     /// Draws the serial of a new token. `clock` is the least that it may be.
-    MakeToken { token: Box<JoinToken>, clock: u64 } => credentials::make_token(token, *clock),
+    MakeJoinToken { token: Box<JoinToken>, clock: u64 } => credentials::make_join_token(token, *clock),
     /// The token with this serial admits no more hosts, or with `None`, no token that was made until now.
-    WithdrawTokens { serial: Option<u64> } => credentials::withdraw_tokens(*serial),
+    WithdrawJoinTokens { serial: Option<u64> } => credentials::withdraw_join_tokens(*serial),
     /// Admits a token's bearer. The caller is the admin who made the token.
     Enrol(enrolment: Enrolment) => credentials::enrol(enrolment),
     /// Revokes all credentials that the subject has, and all that an existing token could get it. `clock` covers
@@ -137,7 +137,7 @@ commands! {
     /// can take effect, and a repeat is refused alike. The texts are the node's, and mean nothing here.
     Refuse { request: String, problem: String } => credentials::refuse(request, problem),
     /// Only enters in the audit log what a node has done by itself at the caller's request.
-    Note(request: String) => credentials::record_request(request),
+    RecordRequest(request: String) => credentials::record_request(request),
     /// Takes every disk of the host from it, and bars the host from those disks. With `force` that includes
     /// the disks that it has opened since the command was given, so only a later command can void this one.
     Evict { host: GatewayId, force: bool } => hosts::evict(*host, *force),
@@ -154,18 +154,18 @@ commands! {
     /// Creates a disk that is [unfinished](crate::Unfinished), so that only this copy may open it. It replaces the disk
     /// of an import that is not connected.
     BeginImport { new: NewDisk, copy: CopyId } => disks::begin_import(new, *copy),
-    /// Marks the disk as [unfinished](crate::Unfinished), and grows it to `size` if it is smaller. Refused
+    /// Makes the disk [unfinished](crate::Unfinished), and grows it to `size` if it is smaller. Refused
     /// unless this copy has the disk open. The copy has found the disk equal to its snapshot `base`.
     BeginApply { disk: DiskId, size: u64, copy: CopyId, base: Option<SnapshotId> }
         => disks::begin_apply(*disk, *size, *copy, *base),
     /// Takes the snapshot, if one is named, and then lets other clients open the disk. Refused unless this copy has
-    /// marked the disk, and still has it open.
+    /// made the disk unfinished, and still has it open.
     FinishCopy { disk: DiskId, copy: CopyId, snapshot: Option<String> }
         => disks::finish_copy(*disk, *copy, snapshot.as_deref()),
-    /// Undoes an import or a diff. Refused unless this copy has marked the disk, and has not finished it.
+    /// Undoes an import or a diff. Refused unless this copy has begun on the disk, and has not finished it.
     AbandonCopy { disk: DiskId, copy: CopyId } => disks::abandon_copy(*disk, *copy),
     /// Records the checksum of a snapshot's contents, which a copy has worked out.
-    NoteChecksum { disk: DiskId, snapshot: SnapshotId, checksum: [u8; 16] }
+    RecordChecksum { disk: DiskId, snapshot: SnapshotId, checksum: [u8; 16] }
         => catalogue::record_checksum(*disk, *snapshot, *checksum),
     /// Sets the intent to remove the node, and may be repeated. Only `force` gives up a last good copy that the node may
     /// have. `clock` covers those of its credentials that the log does not know of.

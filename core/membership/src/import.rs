@@ -67,14 +67,14 @@ impl From<Import> for State {
                     Standing::Unverified => change(SeatChange::Doubted),
                     Standing::Vacant | Standing::Lost => {
                         change(SeatChange::FellBehind);
-                        slots.note_loss(drive, None);
+                        slots.record_loss(drive, None);
                     }
                 }
             }
         }
         for (slot, at, gives_up_data) in import.accepted_losses {
             if slots.get(slot).is_some() {
-                slots.note_acceptance(slot, at, gives_up_data);
+                slots.record_acceptance(slot, at, gives_up_data);
             }
         }
 

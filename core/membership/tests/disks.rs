@@ -261,14 +261,14 @@ fn a_node_that_replaces_its_background_attachment_gets_no_disk_that_was_detached
 fn access_and_withdrawn_tokens_survive_the_state_s_encoding() {
     let mut cluster = Cluster::new(3, 3).with_disks(2);
     set_access(&mut cluster, Access::Nobody).unwrap();
-    cluster.command(Command::MakeToken { token: Box::default(), clock: 7 }).unwrap();
-    cluster.command(Command::WithdrawTokens { serial: Some(7) }).unwrap();
+    cluster.command(Command::MakeJoinToken { token: Box::default(), clock: 7 }).unwrap();
+    cluster.command(Command::WithdrawJoinTokens { serial: Some(7) }).unwrap();
 
     let bytes = paddock_types::encoding::encode_numbered(&(&cluster.state, "more"));
     let (state, more): (State, String) = paddock_types::encoding::decode(&bytes).unwrap();
 
     assert_eq!((&state, &*more), (&cluster.state, "more"));
-    assert_eq!([6, 7, 8].map(|serial| state.is_token_withdrawn(serial)), [false, true, false]);
+    assert_eq!([6, 7, 8].map(|serial| state.is_join_token_withdrawn(serial)), [false, true, false]);
 }
 
 #[test]

@@ -249,31 +249,31 @@ fn a_command_from_before_a_forced_quorum_is_refused_since_its_outcome_may_have_b
 #[test]
 fn a_flood_of_commands_does_not_keep_a_revocation_or_the_withdrawal_of_a_token_out() {
     let mut cluster = Cluster::new(3, 3);
-    cluster.command(Command::MakeToken { token: Box::default(), clock: 7 }).unwrap();
+    cluster.command(Command::MakeJoinToken { token: Box::default(), clock: 7 }).unwrap();
     let revocation = cluster.give(Command::RevokeAll { subject: "admin/thief".into(), clock: 0 });
-    let withdrawal = cluster.give(Command::WithdrawTokens { serial: Some(7) });
+    let withdrawal = cluster.give(Command::WithdrawJoinTokens { serial: Some(7) });
 
     cluster.command(Command::Revoke { subject: "admin/thief".into(), through: 1 }).unwrap();
     cluster.flood();
 
     assert_eq!([cluster.deliver(&revocation), cluster.deliver(&withdrawal)], [Ok(()), Ok(())]);
-    assert!(cluster.state.is_revoked("admin/thief", 7) && cluster.state.is_token_withdrawn(7));
+    assert!(cluster.state.is_revoked("admin/thief", 7) && cluster.state.is_join_token_withdrawn(7));
 }
 
 #[test]
 fn a_late_copy_of_a_revocation_or_withdrawal_spares_the_token_that_was_made_after_it_had_succeeded() {
     let revocation = Command::RevokeAll { subject: "node/n2".into(), clock: 0 };
-    for command in [revocation, Command::WithdrawTokens { serial: None }] {
+    for command in [revocation, Command::WithdrawJoinTokens { serial: None }] {
         let mut cluster = Cluster::new(3, 3);
         let [first, second] = [(); 2].map(|()| cluster.give(command.clone()));
         cluster.deliver(&second).unwrap();
-        cluster.command(Command::MakeToken { token: Box::default(), clock: 7 }).unwrap();
+        cluster.command(Command::MakeJoinToken { token: Box::default(), clock: 7 }).unwrap();
 
         assert_eq!(cluster.deliver(&first), Err(Refusal::Overtaken));
         cluster.flood();
         assert!(cluster.deliver(&second).is_err());
 
-        assert!(!cluster.state.is_revoked("node/n2", 7) && !cluster.state.is_token_withdrawn(7));
+        assert!(!cluster.state.is_revoked("node/n2", 7) && !cluster.state.is_join_token_withdrawn(7));
     }
 }
 

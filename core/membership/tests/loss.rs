@@ -227,7 +227,7 @@ fn a_snapshot_that_has_lost_data_neither_keeps_nor_gets_a_checksum() {
     snapshot(&mut cluster, "d1");
     let disk = cluster.disk("d1");
     let note =
-        Command::NoteChecksum { disk: disk.id, snapshot: disk.history.snapshots[0].id, checksum: [1; 16] };
+        Command::RecordChecksum { disk: disk.id, snapshot: disk.history.snapshots[0].id, checksum: [1; 16] };
     let checksum = |cluster: &Cluster| cluster.disk("d1").history.snapshots[0].checksum;
     cluster.command(note.clone()).unwrap();
     assert_eq!(checksum(&cluster), Some([1; 16]));

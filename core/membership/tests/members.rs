@@ -471,7 +471,7 @@ fn a_wiped_drive_that_rejoins_in_one_entry_with_an_unproven_one_loses_the_slot_i
 fn a_removed_node_stays_gone_although_its_key_was_replaced_since_it_last_started() {
     let mut cluster = Cluster::new(4, 4);
     let (name, subject, serial) = ("n1".into(), "node/n1".into(), 7);
-    cluster.command(Command::MakeToken { token: Box::default(), clock: serial }).unwrap();
+    cluster.command(Command::MakeJoinToken { token: Box::default(), clock: serial }).unwrap();
     let enrolment =
         Enrolment { role: EnrolledAs::Node, name, subject, serial, is_invited_by_name: true, replaces: None };
     cluster.command(Command::Enrol(enrolment)).unwrap();
@@ -489,7 +489,7 @@ fn a_removed_node_stays_gone_with_a_credential_that_the_log_never_saw_and_return
     // The issuer of a credential takes its clock, or the log's next serial if that is higher.
     for (clock, issued) in [(2000, 1500), (0, 1001)] {
         let mut cluster = Cluster::new(4, 4);
-        cluster.command(Command::MakeToken { token: Box::default(), clock: 1000 }).unwrap();
+        cluster.command(Command::MakeJoinToken { token: Box::default(), clock: 1000 }).unwrap();
         cluster.stop("n1");
         cluster.command(Command::RemoveNode { node: id("n1"), force: false, clock }).unwrap();
 
@@ -498,7 +498,7 @@ fn a_removed_node_stays_gone_with_a_credential_that_the_log_never_saw_and_return
         let wiped = Arrival { serial: issued, ..cluster.arrival("n1", "z1") };
         assert_eq!(cluster.arrive(wiped.clone()), Err(Refusal::Removed { name: "n1".into() }));
         cluster
-            .command(Command::MakeToken {
+            .command(Command::MakeJoinToken {
                 token: Box::new(paddock_membership::JoinToken {
                     role: "node".into(),
                     name: Some("n1".into()),
@@ -526,7 +526,7 @@ fn a_removal_that_waits_for_another_node_ends_when_the_host_is_rebuilt_and_enrol
         let mut arrival = cluster.arrival("n1", "z1");
         if is_enrolled_again {
             cluster
-                .command(Command::MakeToken {
+                .command(Command::MakeJoinToken {
                     token: Box::new(paddock_membership::JoinToken {
                         role: "node".into(),
                         name: Some("n1".into()),

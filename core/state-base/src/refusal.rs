@@ -29,7 +29,7 @@ pub enum Refusal {
     #[error("the credential of {subject} was revoked")]
     Revoked { subject: String },
     #[error("no token has that serial\n  next:  paddock token withdraw --all")]
-    NoSuchToken,
+    NoSuchJoinToken,
     #[error("this credential may not do that; its limit is: {limit}")]
     Forbidden { limit: paddock_types::Scope },
     #[error(
@@ -40,7 +40,7 @@ pub enum Refusal {
     #[error("{0}")]
     ByNode(String),
     #[error(transparent)]
-    Token(#[from] TokenRefusal),
+    Join(#[from] TokenRefusal),
     #[error("no such node\n  next:  paddock node list")]
     NoSuchNode,
     #[error("there is no such drive")]

@@ -35,7 +35,7 @@ pub struct SetAside {
 }
 
 impl LostEntries {
-    pub(crate) fn note_term(&mut self, position: Position, new_term: u64) {
+    pub(crate) fn record_term(&mut self, position: Position, new_term: u64) {
         if self.term_starts.get_max().is_none_or(|&(_, term)| term != new_term) {
             self.term_starts.insert(position, new_term);
             self.term_starts = self.term_starts.skip(self.term_starts.len().saturating_sub(MAX_TERMS));

@@ -27,7 +27,7 @@ impl Topology {
         self.slots.unverified_since(id, slot.seats[slot.seat_of(drive)?])
     }
 
-    /// In order. This visits every slot in use if the drive has yet to report on a mark of its whole drive.
+    /// In order. This visits every slot in use if the drive has yet to report on a doubt of its whole drive.
     pub fn unverified_slots(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
         self.slots.unverified(drive)
     }

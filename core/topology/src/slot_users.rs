@@ -25,7 +25,7 @@ impl Topology {
             detour.get_or_init(|| members.placement_around_absences()).target(slot).map_or(target, drives_of)
         });
         if detour.get().is_some() {
-            self.slots.note_detour(self.position);
+            self.slots.record_detour(self.position);
         }
     }
 

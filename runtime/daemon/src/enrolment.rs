@@ -90,7 +90,7 @@ async fn admit(
         Some(Caller { subject: maker.clone(), serial: serial.0, basis: serial.0, scope: Scope::default() });
     // A token that is known to be dead must not let its bearer add to the log.
     view.check_enrolment(&enrolment)
-        .map_err(membership::Refusal::Token)
+        .map_err(membership::Refusal::Join)
         .and_then(|()| view.check_caller(caller.as_ref()))
         .map_err(|refusal| explain(&refusal, name))?;
     let event = Event::Command(
@@ -115,11 +115,11 @@ async fn commit(shared: &Shared, event: Event) -> Result<Outcome, Refusal> {
 
 fn explain(refusal: &membership::Refusal, name: &str) -> Refusal {
     match refusal {
-        membership::Refusal::Token(TokenRefusal::Withdrawn) => Refusal::Withdrawn,
-        membership::Refusal::Token(TokenRefusal::NameTaken) => Refusal::NameTaken(name.to_owned()),
-        membership::Refusal::Token(TokenRefusal::NameOfNode) => Refusal::NameOfNode(name.to_owned()),
-        membership::Refusal::Token(TokenRefusal::Revoked) => Refusal::Revoked,
-        membership::Refusal::Token(TokenRefusal::Used) => Refusal::Used(name.to_owned()),
+        membership::Refusal::Join(TokenRefusal::Withdrawn) => Refusal::Withdrawn,
+        membership::Refusal::Join(TokenRefusal::NameTaken) => Refusal::NameTaken(name.to_owned()),
+        membership::Refusal::Join(TokenRefusal::NameOfNode) => Refusal::NameOfNode(name.to_owned()),
+        membership::Refusal::Join(TokenRefusal::Revoked) => Refusal::Revoked,
+        membership::Refusal::Join(TokenRefusal::Used) => Refusal::Used(name.to_owned()),
         membership::Refusal::Revoked { .. } => Refusal::MakerRevoked,
         membership::Refusal::Forgotten => Refusal::NotReady,
         _ => Refusal::Invalid,

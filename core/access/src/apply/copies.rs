@@ -47,11 +47,11 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// The mark stays until the snapshot is sealed, which may take long. A guest could otherwise write first.
+    /// The disk stays unfinished until the snapshot is sealed, which may take long. A guest could otherwise write first.
     ///
     /// The copy must still have the disk open. An accepted loss may otherwise have taken some of what it wrote.
     pub(super) fn finish_copy(&mut self, id: DiskId, copy: CopyId, snapshot: Option<&str>) -> Outcome {
-        self.check_mark(id, copy)?;
+        self.check_own_copy(id, copy)?;
         self.check_open(id, copy)?;
         match snapshot {
             Some(snapshot) => self.catalogue().request_snapshot(id, snapshot)?,
@@ -61,7 +61,7 @@ impl Change<'_> {
     }
 
     pub(super) fn abandon_copy(&mut self, id: DiskId, copy: CopyId) -> Outcome {
-        let Unfinished::Apply { base, .. } = self.check_mark(id, copy)? else {
+        let Unfinished::Apply { base, .. } = self.check_own_copy(id, copy)? else {
             return self.remove_disk(id, Removal { force: true, ..Removal::default() });
         };
         let disk = self.disk(id)?;
@@ -89,9 +89,9 @@ impl Change<'_> {
     }
 
     /// A copy that has asked for its snapshot has written everything, and so counts as finished here.
-    fn check_mark(&self, id: DiskId, copy: CopyId) -> Result<Unfinished, Refusal> {
+    fn check_own_copy(&self, id: DiskId, copy: CopyId) -> Result<Unfinished, Refusal> {
         let disk = self.disk(id)?;
-        let mark = disk.unfinished.filter(|mark| mark.copy() == Some(copy) && disk.history.pending.is_none());
-        mark.ok_or_else(|| Refusal::CopyLostDisk { name: disk.name.clone() })
+        let own = disk.unfinished.filter(|it| it.copy() == Some(copy) && disk.history.pending.is_none());
+        own.ok_or_else(|| Refusal::CopyLostDisk { name: disk.name.clone() })
     }
 }

@@ -13,7 +13,7 @@ impl Change<'_> {
         self.state.check_enrolment(enrolment)?;
         // A forced quorum has given up this token's making, so no withdrawal could name it.
         let scope =
-            self.state.credentials.token(enrolment.serial).ok_or(TokenRefusal::Withdrawn)?.scope.clone();
+            self.state.credentials.join_token(enrolment.serial).ok_or(TokenRefusal::Withdrawn)?.scope.clone();
         if enrolment.role == EnrolledAs::Gateway {
             self.state.catalogue.topology.reserve_gateway_name(&enrolment.name);
         }

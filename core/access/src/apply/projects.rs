@@ -21,7 +21,7 @@ impl Change<'_> {
     }
 
     /// Follows a project's command for the disk, which may have asked for a snapshot.
-    pub fn note_project_snapshot(&mut self, disk: DiskId) {
+    pub fn record_project_snapshot(&mut self, disk: DiskId) {
         let now = self.state.position;
         let Some(disk) = self.state.disks.share(disk).filter(|it| it.history.requested.position == now)
         else {

@@ -20,7 +20,7 @@ impl Change<'_> {
         disk.unclean |= disk.attachment.is_some();
         (disk.generation, disk.attached_in) = (generation, generation);
         self.state.disks.set_attachment(id, Some(to));
-        self.note_writer(id);
+        self.record_writer(id);
 
         Ok(())
     }

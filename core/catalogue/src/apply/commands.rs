@@ -110,7 +110,7 @@ pub fn record_checksum(disk: DiskId, snapshot: SnapshotId, checksum: [u8; 16]) -
     Rules::new(
         Format::FIRST,
         move |state| format!("disk export {}: record a checksum", state.disk_name(disk)),
-        move |change| change.note_checksum(disk, snapshot, checksum),
+        move |change| change.record_checksum(disk, snapshot, checksum),
     )
     .on(Target::Disk(disk))
 }

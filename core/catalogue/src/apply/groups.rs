@@ -44,7 +44,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Notes that the disk's gateway has quiesced it. Returns false if the disk need not wait for any other.
+    /// Records that the disk's gateway has quiesced it. Returns false if the disk need not wait for any other.
     pub(super) fn pause_for_group(&mut self, id: DiskId) -> bool {
         let disk = self.disk_mut(id);
         let (member, paused) = (disk.history.group, (id, disk.generation));

@@ -113,7 +113,7 @@ impl Change<'_> {
             TransferSource::Base(base) => {
                 self.set_parent(transfer.into, None);
                 self.disk_mut(id).history.flattening = false;
-                self.note_rewrite(id);
+                self.record_rewrite(id);
                 self.release_base(base);
             }
             TransferSource::Replicas(_) => self.reconciled(transfer.into),
@@ -164,7 +164,7 @@ impl Change<'_> {
     }
 
     /// See [`History::rewritten_at`].
-    pub(super) fn note_rewrite(&mut self, id: DiskId) {
+    pub(super) fn record_rewrite(&mut self, id: DiskId) {
         self.disk_mut(id).history.rewritten_at = self.state.position;
         self.revise(id);
     }
@@ -206,7 +206,7 @@ impl Change<'_> {
     }
 
     /// Records that the attached gateway can write the top layer. It must follow any change of either.
-    pub(super) fn note_writer(&mut self, id: DiskId) {
+    pub(super) fn record_writer(&mut self, id: DiskId) {
         let Disk { attachment, top, .. } = *self.disk_mut(id);
         if let Some(host) = attachment.map(|it| it.gateway).filter(|&host| !self.state.is_of_node(host)) {
             self.change_layer(top, |layer| layer.writers = layer.writers.union(Writers::One(host)));
@@ -246,7 +246,7 @@ impl Change<'_> {
         let disk = self.disk_mut(id);
         disk.history.sealed.push(old);
         disk.top = top;
-        self.note_writer(id);
+        self.record_writer(id);
         if is_kept {
             self.finish_clones(id, old);
         }
@@ -338,7 +338,12 @@ impl Change<'_> {
     }
 
     /// The copy may have read a snapshot before it lost data, so such a one gets no checksum.
-    pub(super) fn note_checksum(&mut self, id: DiskId, snapshot: SnapshotId, checksum: [u8; 16]) -> Outcome {
+    pub(super) fn record_checksum(
+        &mut self,
+        id: DiskId,
+        snapshot: SnapshotId,
+        checksum: [u8; 16],
+    ) -> Outcome {
         let name = self.disk(id)?.name.clone();
         let listed = self.disk_mut(id).history.snapshots.iter_mut().find(|it| it.id == snapshot);
         let listed = listed.ok_or(Refusal::NoSuchSnapshot { disk: name })?;

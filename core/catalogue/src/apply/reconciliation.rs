@@ -50,7 +50,7 @@ impl Change<'_> {
             });
         }
         self.disk_mut(id).history.rolled_back = Some(now);
-        self.note_rewrite(id);
+        self.record_rewrite(id);
         let guesses = self.state.guessed_bounds(self.state.disk(id).expect("it was just changed"));
         if !guesses.is_empty() {
             self.state.bounds.entry(id).or_default().extend(guesses);

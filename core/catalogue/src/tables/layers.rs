@@ -130,7 +130,7 @@ impl Layers {
         }
     }
 
-    /// The layers whose [records](Self::record) differ. A layer notes when it gets an alias.
+    /// The layers whose [records](Self::record) differ. A layer records when it gets an alias.
     pub fn changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = LayerId> {
         changed_keys(&earlier.by_id, &self.by_id)
     }

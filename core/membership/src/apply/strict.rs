@@ -72,7 +72,7 @@ impl Change<'_> {
         }
         let Some(project) = project else { return Ok(()) };
         for disk in command.disks() {
-            self.access().note_project_snapshot(disk);
+            self.access().record_project_snapshot(disk);
         }
         self.state.check_footprint(before, project)
     }

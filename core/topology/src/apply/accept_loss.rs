@@ -26,7 +26,7 @@ impl Change<'_> {
             self.change_seat_of(drive, slot, change);
         }
         self.open_home_fill(slot);
-        self.state.slots.note_acceptance(slot, self.epoch, false);
+        self.state.slots.record_acceptance(slot, self.epoch, false);
         self.scratch.causes.count("slot", "taken without its third seat");
     }
 
@@ -49,7 +49,7 @@ impl Change<'_> {
             };
             self.change_seat_of(drive, slot, change);
         }
-        self.state.slots.note_acceptance(slot, self.epoch, true);
+        self.state.slots.record_acceptance(slot, self.epoch, true);
         self.scratch.causes.count("slot", "accepted as lost");
     }
 
@@ -64,7 +64,7 @@ impl Change<'_> {
         self.change_seat_of(stand_in, id, SeatChange::Vacated(self.epoch));
         if let Some(free) = free.filter(|_| is_left) {
             self.change_seat_of(free.drive, id, SeatChange::Taken(stand_in, self.epoch));
-            self.state.slots.note_detour(self.state.position);
+            self.state.slots.record_detour(self.state.position);
             if self.state.has_zone_conflict(id) {
                 self.state.zone_conflicts.insert(id);
             }

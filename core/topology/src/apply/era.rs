@@ -12,7 +12,7 @@ impl Change<'_> {
         let position = self.state.position;
         let (era, follows) = (Era::of_term(term), self.state.mark);
         if self.state.records_lost_entries() {
-            self.state.lost_entries.note_term(position, term);
+            self.state.lost_entries.record_term(position, term);
         }
         if era <= self.state.era() {
             if has_events {

@@ -198,7 +198,7 @@ impl Change<'_> {
         }
         // Removing a node that has only just died must end its grace, as removing it a lease later would.
         if self.member(node)?.intent == Intent::Remove {
-            self.mark_out(node, "left for good");
+            self.put_out(node, "left for good");
         } else {
             self.depart(node, if cause == Departure::Goodbye { "said goodbye" } else { "fell silent" });
         }
@@ -219,7 +219,7 @@ impl Change<'_> {
         let absence = Absence { since, elapsed: elapsed.max(absence.elapsed) };
         self.state.members.update(node, |member| member.absence = Some(absence));
         if expires {
-            self.mark_out(node, "ran out of grace");
+            self.put_out(node, "ran out of grace");
         }
         Ok(())
     }
@@ -228,7 +228,7 @@ impl Change<'_> {
         self.member(node)?;
         require(self.state.may_retire(node))?;
         self.state.members.update(node, |member| member.is_given_up = true);
-        self.mark_out(node, "left for good");
+        self.put_out(node, "left for good");
         Ok(())
     }
 
@@ -239,7 +239,7 @@ impl Change<'_> {
         if intent == Intent::Remove && !member.state.is_present() {
             // Allowed whatever zones remain, since the node is no use to its zone anyway.
             self.state.members.update(node, |member| member.intent = intent);
-            self.mark_out(node, "left for good");
+            self.put_out(node, "left for good");
         } else {
             let action = if intent == Intent::Serve { "went back in service" } else { "began to drain" };
             self.reconfigure(node, action, |member| member.intent = intent)?;
@@ -294,7 +294,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    fn mark_out(&mut self, node: NodeId, action: &'static str) {
+    fn put_out(&mut self, node: NodeId, action: &'static str) {
         self.state
             .members
             .update(node, |member| (member.state, member.maintenance) = (MemberState::Out, None));

@@ -29,7 +29,7 @@ impl Change<'_> {
         }
         if !lost.is_empty() {
             self.lose_seats(drive, lost.iter().copied());
-            self.state.slots.note_loss(drive, None);
+            self.state.slots.record_loss(drive, None);
         }
         !lost.is_empty()
     }
@@ -50,7 +50,7 @@ impl Change<'_> {
                 self.put_back(drive, slot, verdict);
             }
         }
-        self.state.slots.note_loss(drive, replaced.map(|store| (store, lost)));
+        self.state.slots.record_loss(drive, replaced.map(|store| (store, lost)));
     }
 
     /// Whatever move the slot has was planned for a lost seat.
@@ -103,7 +103,7 @@ impl Change<'_> {
     }
 
     /// Refuses a report unless it is of the drive's latest rejoin, and no quorum has been forced since. A forced quorum
-    /// uses the numbers of epochs again, so a report from before it could pass for one of a later move or mark.
+    /// uses the numbers of epochs again, so a report from before it could pass for one of a later move or doubt.
     pub(super) fn reporter(&self, drive: DriveId, rejoin_epoch: Epoch) -> Outcome {
         self.current_drive(drive, rejoin_epoch)?;
         require(rejoin_epoch >= self.state.forced_at())

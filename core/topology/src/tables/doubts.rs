@@ -1,6 +1,6 @@
-//! Which seats are unverified, as one mark for each drive.
+//! Which seats are unverified, as one record for each drive.
 //!
-//! After a blackout that is every seat of every drive. A mark covers them all without naming any, and a drive's report
+//! After a blackout that is every seat of every drive. One doubt covers them all without naming any, and a drive's report
 //! names only those that it could not verify.
 
 use imbl::OrdMap;
@@ -11,10 +11,10 @@ use super::drive_map::DriveMap;
 use crate::Seat;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Doubts(DriveMap<Mark>);
+pub(super) struct Doubts(DriveMap<Doubt>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Mark {
+struct Doubt {
     /// Every seat that the drive got before this epoch has been unverified since then.
     all_before: Option<Epoch>,
     /// Further seats, each with the epoch since which it has been unverified.
@@ -37,8 +37,8 @@ impl Doubts {
     /// The epoch since which this seat, which must be held, has been unverified.
     #[inline]
     pub(super) fn since(&self, slot: SlotId, seat: Seat) -> Option<Epoch> {
-        let mark = self.0.get(seat.drive)?;
-        mark.all_before.filter(|&epoch| seat.since < epoch).max(mark.listed.get(&slot).copied())
+        let doubt = self.0.get(seat.drive)?;
+        doubt.all_before.filter(|&epoch| seat.since < epoch).max(doubt.listed.get(&slot).copied())
     }
 
     pub(super) fn changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = DriveId> {
@@ -46,7 +46,7 @@ impl Doubts {
     }
 
     pub(super) fn latest(&self, drive: DriveId) -> Option<Epoch> {
-        self.0.get(drive).map(|mark| mark.latest)
+        self.0.get(drive).map(|doubt| doubt.latest)
     }
 
     pub(super) fn all_before(&self, drive: DriveId) -> Option<Epoch> {
@@ -54,39 +54,42 @@ impl Doubts {
     }
 
     pub(super) fn listed(&self, drive: DriveId) -> impl Iterator<Item = (SlotId, Epoch)> {
-        self.0.get(drive).into_iter().flat_map(|mark| mark.listed.iter().map(|(&slot, &since)| (slot, since)))
+        self.0
+            .get(drive)
+            .into_iter()
+            .flat_map(|doubt| doubt.listed.iter().map(|(&slot, &since)| (slot, since)))
     }
 
     pub(super) fn follows_override(&self, drive: DriveId) -> bool {
-        self.0.get(drive).is_some_and(|mark| mark.follows_override)
+        self.0.get(drive).is_some_and(|doubt| doubt.follows_override)
     }
 
-    pub(super) fn mark_all(&mut self, drive: DriveId, epoch: Epoch, is_override: bool) {
-        let mark = self.0.get_or_insert_with(drive, Default::default);
-        (mark.all_before, mark.latest) = (Some(epoch), epoch);
-        mark.follows_override |= is_override;
+    pub(super) fn doubt_all(&mut self, drive: DriveId, epoch: Epoch, is_override: bool) {
+        let doubt = self.0.get_or_insert_with(drive, Default::default);
+        (doubt.all_before, doubt.latest) = (Some(epoch), epoch);
+        doubt.follows_override |= is_override;
     }
 
     pub(super) fn list(&mut self, drive: DriveId, slot: SlotId, since: Epoch, is_override: bool) {
-        let mark = self.0.get_or_insert_with(drive, Default::default);
-        mark.follows_override |= is_override;
-        mark.listed.insert(slot, since);
-        mark.latest = mark.latest.max(since);
+        let doubt = self.0.get_or_insert_with(drive, Default::default);
+        doubt.follows_override |= is_override;
+        doubt.listed.insert(slot, since);
+        doubt.latest = doubt.latest.max(since);
     }
 
     pub(super) fn unlist(&mut self, drive: DriveId, slot: SlotId) {
-        self.reduce(drive, |mark| _ = mark.listed.remove(&slot));
+        self.reduce(drive, |doubt| _ = doubt.listed.remove(&slot));
     }
 
     /// Leaves only the listed seats unverified.
-    pub(super) fn unmark_all(&mut self, drive: DriveId) {
-        self.reduce(drive, |mark| mark.all_before = None);
+    pub(super) fn end_doubt_of_all(&mut self, drive: DriveId) {
+        self.reduce(drive, |doubt| doubt.all_before = None);
     }
 
-    fn reduce(&mut self, drive: DriveId, change: impl FnOnce(&mut Mark)) {
-        if let Some(mark) = self.0.get_mut(drive) {
-            change(mark);
-            if mark.all_before.is_none() && mark.listed.is_empty() {
+    fn reduce(&mut self, drive: DriveId, change: impl FnOnce(&mut Doubt)) {
+        if let Some(doubt) = self.0.get_mut(drive) {
+            change(doubt);
+            if doubt.all_before.is_none() && doubt.listed.is_empty() {
                 self.0.remove(drive);
             }
         }

@@ -156,9 +156,9 @@ impl Slots {
         let is_unverified = move |&slot: &SlotId| {
             self.get(slot).and_then(|it| it.standing_of(drive)) == Some(Standing::Unverified)
         };
-        let marked = is_whole.then(|| self.of_drive(drive)).into_iter().flatten().filter(is_unverified);
+        let doubted = is_whole.then(|| self.of_drive(drive)).into_iter().flatten().filter(is_unverified);
         let listed = self.doubts.listed(drive).take_while(move |_| !is_whole);
-        marked.chain(listed.map(|(slot, _)| slot))
+        doubted.chain(listed.map(|(slot, _)| slot))
     }
 
     pub(crate) fn doubted_drives(&self) -> usize {
@@ -209,7 +209,7 @@ impl Slots {
         self.last_detour
     }
 
-    pub(crate) fn note_detour(&mut self, position: Position) {
+    pub(crate) fn record_detour(&mut self, position: Position) {
         self.last_detour = position;
     }
 
@@ -217,7 +217,7 @@ impl Slots {
         &self.accepted_losses
     }
 
-    pub fn note_acceptance(&mut self, slot: SlotId, at: Epoch, gives_up_data: bool) {
+    pub fn record_acceptance(&mut self, slot: SlotId, at: Epoch, gives_up_data: bool) {
         let earlier = self.accepted_losses.get(&slot).and_then(|it| it.data_given_up_at);
         let data_given_up_at = if gives_up_data { Some(at) } else { earlier };
         self.accepted_losses.insert(slot, AcceptedLoss { at, data_given_up_at });
@@ -355,7 +355,7 @@ impl Slots {
     /// [`SeatChange::Doubted`], for every seat that the drive got before this epoch.
     pub(crate) fn doubt_drive(&mut self, drive: DriveId, epoch: Epoch, is_override: bool) {
         if self.holds_any(drive) {
-            self.doubts.mark_all(drive, epoch, is_override);
+            self.doubts.doubt_all(drive, epoch, is_override);
         }
         self.change_stand_in(drive, SeatChange::Doubted, epoch);
     }
@@ -387,17 +387,17 @@ impl Slots {
                     self.doubts.list(drive, slot, since, false);
                 }
             }
-            self.doubts.unmark_all(drive);
+            self.doubts.end_doubt_of_all(drive);
         }
         for slot in Vec::from_iter(self.verified_among_listed(drive, as_of, except)) {
             self.doubts.unlist(drive, slot);
         }
     }
 
-    /// Notes that the drive's vacant and lost seats need all their data anew. `former` is the store that held some of
+    /// Records that the drive's vacant and lost seats need all their data anew. `former` is the store that held some of
     /// them until now.
-    pub fn note_loss(&mut self, drive: DriveId, former: Option<(FormerStore, OrdSet<SlotId>)>) {
-        self.unheld.note_loss(drive, former);
+    pub fn record_loss(&mut self, drive: DriveId, former: Option<(FormerStore, OrdSet<SlotId>)>) {
+        self.unheld.record_loss(drive, former);
     }
 
     pub(crate) fn set_move(&mut self, slot: SlotId, moving: Option<Move>) {
@@ -491,7 +491,7 @@ impl Slots {
     fn drop_doubt(&mut self, slot: SlotId, drive: DriveId) {
         self.doubts.unlist(drive, slot);
         if self.doubts.all_before(drive).is_some() && !self.holds_any(drive) {
-            self.doubts.unmark_all(drive);
+            self.doubts.end_doubt_of_all(drive);
         }
     }
 

@@ -61,7 +61,7 @@ impl Unheld {
     }
 
     /// An earlier former store is remembered instead, for as long as one of its seats is still lost.
-    pub(super) fn note_loss(&mut self, drive: DriveId, former: Option<(FormerStore, OrdSet<SlotId>)>) {
+    pub(super) fn record_loss(&mut self, drive: DriveId, former: Option<(FormerStore, OrdSet<SlotId>)>) {
         if let Some(home) = self.0.get_mut(drive) {
             home.has_lost_data = true;
             home.former = home.former.take().or(former.filter(|(_, slots)| !slots.is_empty()));

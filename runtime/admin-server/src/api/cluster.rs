@@ -297,7 +297,7 @@ impl Cluster {
     /// Enters in the audit log what this node does by itself. That needs a quorum, and a caller who is not revoked.
     pub(super) async fn note(&self, words: String) -> Result<(), ApiError> {
         let provenance = self.provenance(self.view().await?.latest_generation());
-        let note = Event::Command(Command::Note(words), provenance);
+        let note = Event::Command(Command::RecordRequest(words), provenance);
         Ok(self.commit(ProposalId(rand::random()), note).await.ok_or_else(no_quorum)??)
     }
 

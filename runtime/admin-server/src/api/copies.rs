@@ -131,7 +131,7 @@ pub(super) async fn note_checksum(
         .map_err(|_| Problem::new(Kind::Invalid, "bad_checksum", "a checksum has 32 hexadecimal digits"))?;
     let snapshot = SnapshotId(noted.snapshot);
     let committed = cluster.command(key.with(&noted), |view| {
-        Ok(Command::NoteChecksum { disk: find_disk(view, &name)?.id, snapshot, checksum })
+        Ok(Command::RecordChecksum { disk: find_disk(view, &name)?.id, snapshot, checksum })
     });
     committed.await?;
     Ok(())

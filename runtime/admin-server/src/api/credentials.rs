@@ -60,7 +60,7 @@ pub(super) async fn create_token(
         maker: (maker.name.clone(), maker.serial.0),
         expires: unix_time() + u64::from(request.lasts_seconds),
     });
-    let make = |_: &View| Ok(Command::MakeToken { token, clock: Serial::now().0 });
+    let make = |_: &View| Ok(Command::MakeJoinToken { token, clock: Serial::now().0 });
     let committed = cluster.command(key.with(&request), make).await?;
     // A repeat must get the first token, which expires when that does, and ends with its first maker's revocation.
     let (serial, first) = committed.join_token()?;
@@ -78,7 +78,7 @@ pub(super) async fn tokens(State(cluster): State<Cluster>) -> JsonResult<Vec<Lis
     let describe = |(serial, token): (u64, &JoinToken)| {
         let JoinToken { role, name, scope: Scope { read_only, project }, maker, expires } = token.clone();
         let has_ended = expires <= now
-            || view.is_token_withdrawn(serial)
+            || view.is_join_token_withdrawn(serial)
             || view.is_revoked(&Role::Admin.subject(&maker.0), maker.1);
         let role = Role::named(&role).filter(|_| !has_ended)?.into();
         Some(ListedToken { serial, role, name, read_only, project, made_by: maker.0, expires })
@@ -119,7 +119,7 @@ pub(super) async fn withdraw_token(
     Path(serial): Path<u64>,
     key: IdempotencyKey,
 ) -> Result<(), ApiError> {
-    cluster.command(key, |_| Ok(Command::WithdrawTokens { serial: Some(serial) })).await.map(drop)
+    cluster.command(key, |_| Ok(Command::WithdrawJoinTokens { serial: Some(serial) })).await.map(drop)
 }
 
 /// Withdraw every token made until now. Hosts that have joined stay
@@ -128,7 +128,7 @@ pub(super) async fn withdraw_tokens(
     State(cluster): State<Cluster>,
     key: IdempotencyKey,
 ) -> Result<(), ApiError> {
-    cluster.command(key, |_| Ok(Command::WithdrawTokens { serial: None })).await.map(drop)
+    cluster.command(key, |_| Ok(Command::WithdrawJoinTokens { serial: None })).await.map(drop)
 }
 
 /// List the subjects whose credentials were revoked

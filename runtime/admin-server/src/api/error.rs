@@ -45,8 +45,8 @@ impl From<Refusal> for ApiError {
             Refusal::Forbidden { .. } => (Kind::Failed, FORBIDDEN),
             Refusal::OverQuota { .. } | Refusal::FootprintOverQuota { .. } => (Kind::Conflict, "over_quota"),
             Refusal::HostRevoked { .. } => (Kind::Conflict, "host_revoked"),
-            Refusal::NoSuchToken => (Kind::NotFound, "no_such_token"),
-            Refusal::Token(_) => (Kind::Failed, "not_enrolled"),
+            Refusal::NoSuchJoinToken => (Kind::NotFound, "no_such_token"),
+            Refusal::Join(_) => (Kind::Failed, "not_enrolled"),
             Refusal::ByNode(ref problem) => match serde_json::from_str(problem) {
                 Ok(problem) => return Self(problem),
                 Err(_) => (Kind::Failed, "refused"),

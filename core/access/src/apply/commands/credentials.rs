@@ -7,7 +7,7 @@ use paddock_types::GatewayId;
 use super::Rules;
 use crate::{AccessControl, Enrolment, JoinToken};
 
-pub fn make_token(token: &JoinToken, clock: u64) -> Rules<'_> {
+pub fn make_join_token(token: &JoinToken, clock: u64) -> Rules<'_> {
     let words = |_: &AccessControl| {
         let text =
             format!("token create --role {}{}", token.role, flag("--read-only", token.scope.read_only));
@@ -15,17 +15,17 @@ pub fn make_token(token: &JoinToken, clock: u64) -> Rules<'_> {
         with_option(text, "--project", token.scope.project.as_ref())
     };
     Rules::new(Format::ANY, words, move |change| {
-        change.state.credentials.make_token(token, clock);
+        change.state.credentials.make_join_token(token, clock);
         Ok(())
     })
     .answers(Answer::Serial)
 }
 
-pub fn withdraw_tokens(serial: Option<u64>) -> Rules<'static> {
+pub fn withdraw_join_tokens(serial: Option<u64>) -> Rules<'static> {
     let rules = Rules::new(
         Format::ANY,
         move |_| serial.map_or("token withdraw --all".into(), |serial| format!("token withdraw {serial}")),
-        move |change| change.state.credentials.withdraw_tokens(serial),
+        move |change| change.state.credentials.withdraw_join_tokens(serial),
     );
     match serial {
         Some(_) => rules.lasts(Lifetime::Forever),
