@@ -122,6 +122,7 @@ tests:
       - { series: 'paddock_cluster_exception{code="RECOVERY_PAUSED",instance="a"}', values: '1x300' }
       - { series: 'paddock_cluster_exception{code="BACKUP_OVERDUE",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="TOO_FEW_ZONES",instance="a"}', values: '0x200 1x100' }
+      - { series: 'paddock_cluster_exception{code="UPGRADE_STUCK",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="HOST_SPANS_ZONES",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="OTHER_HISTORY",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="NODES_FLAPPING",instance="a"}', values: '0x200 1x100' }
@@ -137,6 +138,7 @@ tests:
           - { labels: '{alertname="PaddockRecoveryPaused"}', value: 1 }
           - { labels: '{alertname="PaddockBackupOverdue"}', value: 1 }
           - { labels: '{alertname="PaddockTooFewZones"}', value: 1 }
+          - { labels: '{alertname="PaddockUpgradeStuck"}', value: 1 }
           - { labels: '{alertname="PaddockHostSpansZones"}', value: 1 }
           - { labels: '{alertname="PaddockOtherHistory"}', value: 1 }
           - { labels: '{alertname="PaddockNodesFlapping"}', value: 1 }

@@ -175,6 +175,14 @@ groups:
           summary: "A node keeps rejoining without catching up."
           runbook: runbooks.md#nodes_flapping
 
+      - alert: PaddockUpgradeStuck
+        expr: max(paddock_cluster_exception{code=~"UPGRADE_STUCK|FORMAT_TOO_OLD"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster cannot finish its upgrade."
+          runbook: runbooks.md#upgrade_stuck
+
       - alert: PaddockRecoveryPaused
         expr: max(paddock_cluster_exception{code="RECOVERY_PAUSED"}) == 1
         for: 4h

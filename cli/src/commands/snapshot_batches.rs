@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use paddock_admin_client::Client;
 use paddock_admin_types::{BatchProgress, DiskFilter, Kind, Problem, RefusedGroup, SnapshotBatch, nbd_uri};
-use paddock_membership::{Format, Retention};
 use serde_json::json;
 
 use super::labels::Selector;
@@ -63,11 +62,9 @@ impl Snapshot {
             let name = SnapshotName { disk: disk.clone(), snapshot: name.clone() };
             await_snapshot(client, client.snapshot(disk, &name.snapshot)?, &name)?;
         } else {
-            let mut batch =
+            let batch =
                 SnapshotBatch { name: name.clone(), groups, keep: self.keep, prefix: self.prefix.clone() };
-            let unpruned = split_off_what_old_nodes_would_harm(client, &mut batch)?;
-            let [first, second] = [batch, unpruned].map(|batch| self.take(client, &batch));
-            let taken = [first?, second?].concat();
+            let taken = self.take(client, &batch)?;
             if self.names.len() != 1 {
                 let text = format!("took {name} of {}", count(taken.len(), "disk"));
                 let disks = Vec::from_iter(taken.iter().filter_map(|disk| disk.split(':').next()));
@@ -135,36 +132,6 @@ impl Snapshot {
         }
         failure(&progress, &batch.name).map_or(Ok(progress.taken), Err)
     }
-}
-
-/// A node of 0.2.0 compares names only up to their first digit. While one may answer, a group that would so lose a
-/// snapshot of another series goes into a batch that removes none.
-fn split_off_what_old_nodes_would_harm(client: &Client, batch: &mut SnapshotBatch) -> Outcome<SnapshotBatch> {
-    let name = &batch.name;
-    let mut unpruned = SnapshotBatch { name: name.clone(), groups: Vec::new(), keep: None, prefix: None };
-    let (Some(keep), None) = (batch.keep, &batch.prefix) else { return Ok(unpruned) };
-    if Format(client.status()?.format) >= Format::THIRD {
-        return Ok(unpruned);
-    }
-    let old_rule = Retention { keep, prefix: None };
-    let is_mistaken = |other: &str| {
-        old_rule.is_of_series(other, name) && !SnapshotBatch::differ_only_in_numbers(other, name)
-    };
-    for disk in client.disks()? {
-        let Some(stranger) = disk.snapshots.iter().find(|it| is_mistaken(&it.name)) else { continue };
-        let has_it =
-            |group: &mut Vec<String>| group.contains(&disk.name) || group.contains(&disk.exact_name());
-        for group in batch.groups.extract_if(.., has_it) {
-            remark!(
-                "removing no snapshot of {} before format 3: a node of 0.2.0 would remove {}@{} too",
-                list(&group),
-                disk.name,
-                stranger.name
-            );
-            unpruned.groups.push(group);
-        }
-    }
-    Ok(unpruned)
 }
 
 fn failure(BatchProgress { taken, pending, refused }: &BatchProgress, name: &str) -> Option<Problem> {

@@ -4,10 +4,8 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use paddock_admin_types::{Disk, DiskAttachment};
-use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri};
-use paddock_membership::Format;
 use serde_json::json;
 
 use crate::guest::monitor::Monitor;
@@ -17,7 +15,7 @@ use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::script::Script;
 use crate::nbd::{listen, small_cluster, tool};
 use crate::ownership::assert_awaits_replaced_guest;
-use crate::rig::{Background, Rig, WAIT_TIMEOUT, options, succeed, until};
+use crate::rig::{Background, Rig, WAIT_TIMEOUT, succeed, until};
 
 const INCOMING: &str = "-incoming defer";
 
@@ -542,67 +540,10 @@ fn a_guest_that_reads_a_snapshot_migrates_although_a_named_reader_has_lost_an_ea
     expect_failure("is refused", || assert!(arrives, "the destination is refused"));
 }
 
-fn cluster_before_format_3() -> Rig {
-    let rig = Rig::with(&Options { nodes: 3, gateways: 2, hold_format: Some(Format::FIRST), ..options() });
-    rig.run("disk create vm 4M");
-    rig
-}
-
 /// Returns once g1 has seen the guest's end, which it looks for at each open.
 fn replace_and_end_guest(rig: &Rig) {
     let replaced = QemuIo::open(rig, "g1", "vm", 3);
     rig.run("disk take-over vm --yes");
     drop(replaced);
     run_qemu(&uri(rig, "g1", "vm"), "").expect_err("the host is barred");
-}
-
-#[test]
-fn a_replaced_guest_that_was_saved_is_not_restored_before_format_3() {
-    let rig = cluster_before_format_3();
-    replace_and_end_guest(&rig);
-
-    let refusal = refusal_of_arrival(&uri(&rig, "g2", "vm"));
-    assert!(!rig.attempt("disk rename vm new").status.success(), "the new name hides the loss");
-    rig.run("disk remove vm --yes");
-    assert!(!rig.attempt("trash restore vm --as new").status.success(), "the new name hides the loss");
-    rig.run("trash restore vm");
-    refusal_of_arrival(&uri(&rig, "g2", "vm"));
-
-    rig.run(refusal.split('`').nth(1).and_then(|line| line.strip_prefix("paddock ")).expect(&refusal));
-    until("a saved guest is restored", || run_qemu(&uri(&rig, "g2", "vm"), INCOMING).is_ok());
-    rig.run("disk rename vm new");
-}
-
-#[test]
-fn a_loss_from_before_format_3_still_counts_after_the_rise_and_a_readmission() {
-    let rig = cluster_before_format_3();
-    replace_and_end_guest(&rig);
-
-    for name in ["n1", "n2", "n3", "g1", "g2"] {
-        crate::upgrades::release(&rig, name);
-    }
-    until("the format rises", || rig.status().format >= Format::THIRD.0);
-    rig.run("gateway readmit g1");
-
-    refusal_of_arrival(&uri(&rig, "g2", "vm"));
-}
-
-/// The state of format 2 is then the same as if the guest had closed its disk.
-#[test]
-fn a_loss_before_format_3_counts_although_it_was_a_token_s_or_its_host_was_readmitted() {
-    for has_token in [false, true] {
-        let rig = cluster_before_format_3();
-        if has_token {
-            let token = rig.issue("vm --host g1");
-            let _replaced = QemuIo::open(&rig, "g1", &token.export, 3);
-            rig.withdraw(&token);
-        } else {
-            replace_and_end_guest(&rig);
-            rig.run("gateway readmit g1");
-        }
-
-        let restore = run_qemu(&uri(&rig, "g2", "vm"), INCOMING);
-
-        expect_failure("was let in", || assert!(restore.is_err(), "the guest was let in"));
-    }
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use paddock_admin_types::{Disk, ListedSnapshot, NewDisk};
 use paddock_dev::Options;
 use paddock_load::{Client, Uri};
-use paddock_membership::Format;
 
 use crate::rig::{Rig, WAIT_TIMEOUT, options, until};
 use crate::snapshots_and_clones::refusal;
@@ -145,18 +144,4 @@ fn a_job_goes_on_when_its_disk_has_the_most_snapshots_that_it_may() {
     assert_eq!(snapshots_of(&rig, "vm").len(), 256, "snapshots went although that made no room");
     rig.run("disk snapshot --all hour-257 --keep 2");
     assert_eq!(snapshots_of(&rig, "vm"), ["day-1", "hour-256", "hour-257"]);
-}
-
-/// A node of 0.2.0 may get the request, and would take `n2-golden` for one of the series.
-#[test]
-fn before_format_3_no_node_is_asked_to_prune_a_disk_whose_other_snapshot_begins_like_the_series() {
-    let rig = Rig::with(&Options { nodes: 3, hold_format: Some(Format::FIRST), ..options() });
-    for line in ["create mixed 1M", "create plain 1M", "snapshot --all n1", "snapshot mixed n2-golden"] {
-        rig.run(&format!("disk {line}"));
-    }
-
-    rig.run("disk snapshot --all n3 --keep 1");
-
-    assert_eq!(snapshots_of(&rig, "mixed"), ["n1", "n2-golden", "n3"]);
-    assert_eq!(snapshots_of(&rig, "plain"), ["n3"]);
 }

@@ -290,8 +290,7 @@ fn a_diff_that_does_not_fit_a_disk_leaves_it_as_it_was() {
     }
     rig.client("vm").write(0, b"new").unwrap();
     rig.run("disk snapshot vm tuesday");
-    let [diff, quick] = ["diff", "quick"].map(|name| rig.dir().join(name).display().to_string());
-    rig.run(&format!("disk export vm@tuesday {quick} --since monday --quick"));
+    let diff = rig.dir().join("diff").display().to_string();
     rig.run(&format!("disk export vm@tuesday {diff} --since monday"));
     let refuses = |file: &str, disk: &str, reason: &str| {
         let said = refusal(&rig, &format!("disk apply {file} {disk}"));
@@ -300,8 +299,7 @@ fn a_diff_that_does_not_fit_a_disk_leaves_it_as_it_was() {
     };
 
     refuses(&diff, "cousin", "is not what the diff was made from");
-    refuses(&quick, "cousin", "is not what the diff was made from");
-    refuses(&quick, "stranger", "is not what the diff was made from");
+    refuses(&diff, "stranger", "is not what the diff was made from");
     let guest = rig.client("copy");
     refuses(&diff, "copy", "is in use");
     drop(guest);
@@ -312,7 +310,7 @@ fn a_diff_that_does_not_fit_a_disk_leaves_it_as_it_was() {
     rig.client("copy").write(4096, &[2]).unwrap();
     refuses(&diff, "copy", "has been written since monday");
     rig.client("copy").write(4096, &[1]).unwrap();
-    rig.run(&format!("disk apply {quick} copy"));
+    rig.run(&format!("disk apply {diff} copy"));
     assert_eq!(rig.client("copy@tuesday").read(0, 3).unwrap(), b"new");
 }
 

@@ -12,6 +12,7 @@ mod attachment;
 mod copy;
 mod credentials;
 mod import;
+mod log_readers;
 mod node_revocations;
 mod owners;
 mod projects;
@@ -20,6 +21,7 @@ pub use access_control::AccessControl;
 pub use apply::{Change, Scratch, commands};
 pub use credentials::{Caller, Credentials, EnrolledAs, Enrolment, JoinToken};
 pub use import::{ImportedCredentials, ImportedKey};
+pub use log_readers::LogReader;
 pub use node_revocations::{NODE_PREFIX, RevocationDigest, StateDigests};
 pub use owners::{
     ExportStatus, HoldElapsed, HostKeys, IssuedToken, KeyReport, KeyStep, LossesByDisk, LossesByName,

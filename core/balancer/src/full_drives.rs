@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_membership::{Event, Format, ReplicaSet, Reports, SpaceEstimate, State, store_of};
+use paddock_membership::{Event, ReplicaSet, Reports, SpaceEstimate, State, store_of};
 use paddock_types::{DriveId, Time};
 
 /// Each drive that is behind for lack of space, with the time at which it was first seen so.
@@ -18,7 +18,7 @@ impl FullDrives {
     /// Names one drive at a time, since each leaves fewer zones and less space. This needs no deadline, since new reports
     /// cause a poll.
     pub(crate) fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Option<Event> {
-        if now < self.not_before || state.format() < Format::THIRD {
+        if now < self.not_before || !state.has(paddock_membership::DISK_SERVICE) {
             return None;
         }
         self.not_before = now + state.settings().lease;

@@ -235,7 +235,7 @@ impl Balancer {
             return None;
         }
         self.raise_not_before = now + self.tuning.tick;
-        let understood = state.log_readers(reports).map(|(_, format)| format).min()?;
+        let understood = state.log_readers(reports).map(|it| it.format).min()?;
         if understood > state.format() {
             self.has_raised_format = true;
             return Some(Event::RaiseFormat(understood));

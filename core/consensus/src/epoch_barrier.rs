@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_learner::liveness::{Attendance, heartbeat_interval};
-use paddock_membership::{Entry, Event, Format, Proposal, State};
+use paddock_membership::{Entry, Event, Proposal, State};
 use paddock_types::{NodeId, Position, Time};
 
 #[derive(Default)]
@@ -60,7 +60,7 @@ impl EpochBarrier {
 
     /// An epoch is due, in which the `leaving` nodes depart. Those have stopped serving already.
     pub(crate) fn ask(&mut self, now: Time, state: &State, leaving: &BTreeSet<NodeId>) -> NextEntry {
-        if state.format() < Format::THIRD || state.slots().next().is_none() {
+        if state.slots().next().is_none() {
             self.wait = None;
             return NextEntry::MayBeginEpoch;
         }

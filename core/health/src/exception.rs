@@ -6,8 +6,8 @@ use std::fmt;
 
 use paddock_membership::words::{count, list, natural, span};
 use paddock_membership::{
-    BlockId, Disk, Drive, DriveInfo, Intent, Member, MemberState, Reports, Seat, Service, SpaceEstimate,
-    State, Trouble, store_of,
+    BlockId, DISK_SERVICE, Disk, Drive, DriveInfo, Intent, Member, MemberState, Reports, Seat, Service,
+    SpaceEstimate, State, Trouble, store_of,
 };
 use paddock_types::{DriveId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,7 @@ codes! {
     DataLost = "DATA_LOST", Stalled, "start the nodes that are out; if they are gone for good, paddock accept-loss";
     DisksStalled = "DISKS_STALLED", Stalled, "start the absent nodes; the disks resume by themselves";
     DisksLackSpace = "DISKS_LACK_SPACE", Degraded, "start any absent node; add nodes, or remove disks and purge the trash";
+    FormatTooOld = "FORMAT_TOO_OLD", Stalled, "nothing if it passes; if not, take `hold_format` out of every configuration, and upgrade or stop every older program";
     DrivesUnverified = "DRIVES_UNVERIFIED", Degraded, "start the nodes that they wait for; if one is gone for good, paddock accept-loss --node NODE";
     RollbackSeen = "ROLLBACK_SEEN", Degraded, "unless that node stops by itself, stop it, and start it again with an empty data folder";
     NodesOut = "NODES_OUT", Degraded, "start them if you can; otherwise paddock wait, while their copies are made anew";
@@ -79,6 +80,7 @@ codes! {
     NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks and purge the trash";
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
     HostSpansZones = "HOST_SPANS_ZONES", Warning, "give the nodes of one host one zone, with paddock node zone";
+    UpgradeStuck = "UPGRADE_STUCK", Warning, "start them with the new program; if a host is dead, paddock gateway evict HOST; a node also waits for its grace period";
     RecoveryPaused = "RECOVERY_PAUSED", Warning, "paddock recovery resume";
     DisksWaiting = "DISKS_WAITING", Ok, "nothing if it passes; if not, look at their limits, and the network to and between nodes";
     Rebalancing = "REBALANCING", Ok, "nothing; to follow it, paddock recovery watch";
@@ -447,9 +449,18 @@ impl ExceptionList<'_> {
 
     fn in_formats(&mut self, reports: &Reports) {
         let (state, current) = (self.state, self.state.format());
-        let offered = state.log_readers(reports).map(|(_, format)| format).max().unwrap_or(current);
-        let behind = state.log_readers(reports).filter(|&(_, format)| current < offered && format < offered);
-        let names = behind.map(|(name, _)| name.to_owned()).collect();
+        let readers = Vec::from_iter(state.log_readers(reports));
+        let offered = readers.iter().map(|it| it.format).max().unwrap_or(current);
+        let behind = Vec::from_iter(readers.iter().filter(|it| current < offered && it.format < offered));
+        let names = Vec::from_iter(behind.iter().map(|it| it.name.to_owned()));
+        self.add(Code::FormatTooOld, !state.has(DISK_SERVICE), || {
+            "the cluster still has the format of release 0.2.0, in which no disk is served".into()
+        });
+        if behind.iter().all(|it| !it.is_running) {
+            let text =
+                format!("every running process is upgraded, but the protections of {offered} wait for");
+            self.names(Code::UpgradeStuck, &text, names.clone());
+        }
         self.names(Code::Upgrading, &format!("the cluster uses {current}, and {offered} waits for"), names);
     }
 

@@ -219,6 +219,7 @@ impl Health {
             && !self.has_culprits
             && self.cut_off_gateways.is_empty()
             && !self.has_drives_set_aside
+            && !self.awaits_format()
             && self.longest_silence.is_some_and(|silence| silence <= waited)
     }
 
@@ -318,12 +319,17 @@ impl Health {
         }
     }
 
+    fn awaits_format(&self) -> bool {
+        self.exceptions.iter().any(|it| it.code == Code::FormatTooOld)
+    }
+
     fn verdict(&self, unserved: &Unserved) -> String {
         let SlotCounts { in_use, degraded, .. } = self.slots;
         match self.level {
             _ if self.has_drives_set_aside => {
                 "The cluster has lost its latest changes, and some drives wait for the operator.".into()
             }
+            _ if self.awaits_format() => "No disk is served until the cluster's format has risen.".into(),
             _ if self.slots.stalled > 0 => {
                 format!(
                     "Too few copies are running to serve {} of {}.",

@@ -3,7 +3,7 @@
 //! so all are asked.
 
 use paddock_gateway_types::{Context, IoError};
-use paddock_membership::{Format, Transfer};
+use paddock_membership::Transfer;
 use paddock_quorum_io::quorum::call::QuorumCall;
 use paddock_quorum_io::quorum::tracker::ReplicaTracker;
 use paddock_types::{DriveId, ObjectIndex, SlotId};
@@ -28,7 +28,7 @@ impl OldCopies {
     ) -> Result<Self, IoError> {
         let view = &cx.view;
         let is_awaited = |drive| !view.is_present(drive) && !view.is_given_up(drive);
-        if view.format() < Format::THIRD || view.drives().any(|(drive, _)| is_awaited(drive)) {
+        if view.drives().any(|(drive, _)| is_awaited(drive)) {
             return Err(IoError::Damaged);
         }
         let disks = sources(view, transfer).filter_map(|(lineage, _)| view.disk_of(lineage));

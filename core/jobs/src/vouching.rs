@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use paddock_gateway_types::Context;
-use paddock_membership::{Disk, Format, Standing, State};
+use paddock_membership::{Disk, Standing, State};
 use paddock_quorum_io::quorum::state::QuorumIo;
 use paddock_types::{DriveId, Epoch, Position, SlotId, Time, Watermark};
 use paddock_wire::{FencingToken, RequestBody};
@@ -77,7 +77,7 @@ impl Vouching {
             });
             let token = FencingToken { disk: disk.id, generation: disk.generation };
             for (&(slot, drive), &last_seen) in &self.seats {
-                if cx.view.is_lost(slot) && cx.view.is_present(drive) && cx.view.format() >= Format::THIRD {
+                if cx.view.is_lost(slot) && cx.view.is_present(drive) {
                     io.tracker.notify(cx, drive, RequestBody::Vouch { token, slot, last_seen });
                 }
             }

@@ -160,12 +160,11 @@ mod tests {
     }
 
     #[test]
-    fn a_program_of_format_2_finds_the_term_of_a_later_format_s_snapshot_where_it_expects_that() {
+    fn release_0_3_0_finds_the_term_of_a_snapshot_before_its_tables() {
         let [old, new] = [Format::FIRST, Format::THIRD].map(|format| in_format(format).to_wire());
         let term_and_history = postcard::to_stdvec(&(u64::MAX, 0_u8)).unwrap();
 
         assert!(old.ends_with(&term_and_history) && new[..old.len()].ends_with(&term_and_history));
-        assert_eq!(Snapshot::from_wire(&new).unwrap().term, u64::MAX);
     }
 
     #[test]

@@ -21,6 +21,11 @@ pub enum FormatError {
         "it has format version {0}, and this program only versions {POSITIONAL_VERSION} and {NUMBERED_VERSION}; upgrade the older"
     )]
     Version(u8),
+    #[error(
+        "it is cut short, as the messages of release 0.2.0 are, which cannot run beside this one; \
+         upgrade the whole cluster to 0.3.0 first, or stop every process of 0.2.0"
+    )]
+    CutShort,
     #[error("the bytes are malformed")]
     Malformed,
 }
@@ -57,18 +62,14 @@ pub(crate) fn encode_numbered(value: &impl Serialize, frame: &mut Vec<u8>) {
 
 pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, FormatError> {
     match frame {
-        [POSITIONAL_VERSION, body @ ..] => postcard::from_bytes(body).map_err(|_| FormatError::Malformed),
+        [POSITIONAL_VERSION, body @ ..] => postcard::from_bytes(body).map_err(|error| match error {
+            postcard::Error::DeserializeUnexpectedEnd => FormatError::CutShort,
+            _ => FormatError::Malformed,
+        }),
         [NUMBERED_VERSION, body @ ..] => encoding::read_numbered(body).ok_or(FormatError::Malformed),
         [version, ..] => Err(FormatError::Version(*version)),
         [] => Err(FormatError::Malformed),
     }
-}
-
-/// Reads a field that release 0.3.0 has added at the very end of a message. Release 0.2.0 does not send it.
-pub(crate) fn appended<'de, D: serde::Deserializer<'de>, T: serde::Deserialize<'de> + Default>(
-    rest: D,
-) -> Result<T, D::Error> {
-    T::deserialize(rest).or_else(|_| Ok(T::default()))
 }
 
 /// For what is kept in a file, and may be torn there.

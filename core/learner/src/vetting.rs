@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use paddock_membership::{Format, State};
+use paddock_membership::State;
 use paddock_types::{NodeId, Peer, Position, Time};
 
 use crate::message::{Body, Request, Statement, Testimony};
@@ -162,7 +162,7 @@ impl Learner {
     /// Whether this process may have missed a revocation for longer than a lease. Call this before the lease grows too.
     pub(crate) fn doubts_peers(&mut self, now: Time) -> bool {
         let is_new = self.vetting.began_blank && self.lease_until() == Time::ZERO;
-        let has_witnesses = self.state().voters().len() >= 3 && self.state().format() >= Format::THIRD;
+        let has_witnesses = self.state().voters().len() >= 3;
         if now >= self.lease_until() && has_witnesses && !is_new {
             self.vetting.doubts_until = now + AFTERMATH;
         }

@@ -226,16 +226,9 @@ impl Command {
         Self::RemoveDisk { disk, how: Removal { force, purge: true, snapshots: None } }
     }
 
-    /// The command for `paddock gateway readmit`. A forced one that would forget a VM waits for [`Format::THIRD`].
-    pub fn readmit(state: &State, host: GatewayId, disk: Option<String>, force: bool) -> Self {
-        let is_safe = !force || state.owners.has_lost_only_programs(host, disk.as_deref());
-        if state.format() < Format::THIRD && is_safe {
-            Self::Readmit { host, disk, force }
-        } else if force {
-            Self::ReadmitPrograms { host, disk }
-        } else {
-            Self::LiftBars { host, disk }
-        }
+    /// The command for `paddock gateway readmit`. Only logs from before format 3 have [`Self::Readmit`].
+    pub fn readmit(host: GatewayId, disk: Option<String>, force: bool) -> Self {
+        if force { Self::ReadmitPrograms { host, disk } } else { Self::LiftBars { host, disk } }
     }
 
     /// Whether it makes a disk from nothing.

@@ -48,9 +48,9 @@ fn a_gateway_that_never_accounts_for_its_writes_does_not_make_a_wait_fail() {
 
 #[test]
 fn a_gateway_that_claims_an_old_program_does_not_hold_the_format_back_for_ever() {
-    let [honest, lying] = [Format::NEWEST, Format::FIRST].map(|claimed| {
+    let [honest, lying] = [Format::NEWEST, Format::THIRD].map(|claimed| {
         let mut cluster =
-            Cluster::founded_with(Settings { format: Format::FIRST, ..Settings::default() }, 3, 3);
+            Cluster::founded_with(Settings { format: Format::THIRD, ..Settings::default() }, 3, 3);
         let gateway = Peer::Gateway(cluster.hello("g1", 1).gateway);
         let nodes = ["n1", "n2", "n3"].map(|name| (Peer::Node(id(name)), Format::NEWEST));
         for (peer, format) in nodes.into_iter().chain([(gateway, claimed)]) {

@@ -18,23 +18,6 @@ fn events_that_come_together_make_one_epoch_and_notices_make_none() {
     assert_eq!((record.epoch, record.cause.as_str()), (Epoch(10), "n1, n2 and n3 fell silent"));
 }
 
-/// It may come back with the old program, or be the one node with `hold_format`.
-#[test]
-fn the_format_waits_for_a_node_that_is_out_until_it_is_removed() {
-    let mut cluster = Cluster::founded_with(Settings { format: Format::FIRST, ..Settings::default() }, 6, 3);
-    cluster.stop("n1");
-    for name in ["n2", "n3", "n4", "n5", "n6"] {
-        cluster.report(name).format = Format::THIRD;
-    }
-    cluster.run_for(seconds(700));
-    assert_eq!((cluster.member("n1").state, cluster.state.format()), (MemberState::Out, Format::FIRST));
-    assert!(cluster.codes().contains(&Code::Upgrading));
-
-    cluster.command(Command::RemoveNode { node: id("n1"), force: false, clock: 0 }).unwrap();
-    cluster.run_for(seconds(10));
-    assert_eq!(cluster.state.format(), Format::THIRD);
-}
-
 #[test]
 fn a_node_back_within_grace_moves_nothing() {
     let mut cluster = Cluster::new(9, 3).with_disks(8);

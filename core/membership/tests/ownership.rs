@@ -555,7 +555,14 @@ fn a_readmitted_host_s_guest_migrates_although_a_name_or_a_process_of_another_na
         let (disk, host) = (cluster.disk("d1").id, cluster.hello("g1", 1));
         cluster.connect(host, loser).unwrap();
         cluster.command(Command::TakeOver { disk }).unwrap();
-        cluster.command(Command::readmit(&cluster.state, host.gateway, None, false)).unwrap();
+        let earlier = Command::Readmit { host: host.gateway, disk: None, force: false };
+        cluster
+            .command(if format == Format::FIRST {
+                earlier
+            } else {
+                Command::readmit(host.gateway, None, false)
+            })
+            .unwrap();
         cluster.connect(host, vm_in(2)).unwrap();
 
         let obstacle =
@@ -589,7 +596,7 @@ fn a_readmission_from_before_format_3_still_counts_after_the_rise() {
     let (disk, host) = (cluster.disk("d1").id, cluster.hello("g1", 1));
     cluster.connect(host, Key::Name([1; 16])).unwrap();
     cluster.command(Command::TakeOver { disk }).unwrap();
-    cluster.command(Command::readmit(&cluster.state, host.gateway, None, false)).unwrap();
+    cluster.command(Command::Readmit { host: host.gateway, disk: None, force: false }).unwrap();
     cluster.connect(host, Key::Name([2; 16])).unwrap();
 
     cluster.order(Event::RaiseFormat(Format::THIRD)).unwrap();

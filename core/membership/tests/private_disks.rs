@@ -17,7 +17,10 @@ fn with_private_disk_in(mut cluster: Cluster) -> (Cluster, GatewayProcess) {
     command.default_to_project("shop");
     let from =
         Provenance { seen: cluster.state.position(), era: None, caller: Some(admin_of("shop")), time: 0 };
-    cluster.order(cluster.state.event_for(command, from)).unwrap();
+    let is_early = !cluster.state.has(DISK_SERVICE);
+    cluster
+        .order(if is_early { Event::Command(command, from) } else { cluster.state.event_for(command, from) })
+        .unwrap();
     for name in ["monday", "tuesday"] {
         cluster.command(Command::Snapshot { disk: cluster.disk("d1").id, name: name.into() }).unwrap();
     }

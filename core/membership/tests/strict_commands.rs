@@ -3,7 +3,6 @@
 mod cluster;
 
 use cluster::{Cluster, GIB, admin_of, seconds};
-use paddock_known_issue::expect_failure;
 use paddock_membership::*;
 use paddock_types::{DiskId, Position};
 
@@ -128,16 +127,4 @@ fn a_project_s_snapshots_and_trash_count_against_its_quota_until_they_are_gone()
     assert!(is_over(cluster.command_of_shop(Command::create_disk("next", GIB))));
     cluster.command_of_shop(Command::PurgeDisk { disk }).unwrap();
     cluster.command_of_shop(Command::create_disk("next", 2 * GIB)).unwrap();
-}
-
-#[test]
-fn a_late_purge_spares_an_unseen_snapshot_before_format_3() {
-    let settings = Settings { format: Format::FIRST, ..Settings::default() };
-    let mut cluster = Cluster::founded_with(settings, 3, 3).with_disks(2);
-    let (disk, seen) = (cluster.disk("d1").id, cluster.state.position());
-    cluster.command(Command::Snapshot { disk, name: "unseen".into() }).unwrap();
-
-    let outcome = cluster.command_as_of(seen, removal(disk, true));
-
-    expect_failure("it is purged", || assert!(outcome.is_err(), "it is purged"));
 }

@@ -1,7 +1,7 @@
 //! How a program on the host asks its gateway whether a token is for an export. The kernel shows only the token.
 //!
 //! An *inquiry* is a Connect whose host has a name that is made from the export's. The target accepts it if the token is
-//! for that export. So does a target of release 0.2.0, which takes it for any other host's.
+//! for that export.
 
 use xxhash_rust::xxh3::xxh3_128;
 

@@ -48,3 +48,7 @@ impl Feature {
         self.0
     }
 }
+
+/// Disks are served. The rules of earlier formats can lose data, so their logs are only replayed: no node rejoins, and
+/// no gateway admits a client, until the format has risen.
+pub const DISK_SERVICE: Feature = Feature::since(Format::THIRD);

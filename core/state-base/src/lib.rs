@@ -14,7 +14,7 @@ pub mod words;
 
 pub use changes::changed_keys;
 pub use command::{Answer, Lifetime, Part, Rules, Target, Terms, Topic};
-pub use format::{Feature, Format};
+pub use format::{DISK_SERVICE, Feature, Format};
 pub use outcome::{Outcome, apply_each, check_name, require};
 pub use refusal::{Refusal, TokenRefusal, UnsafeToStop};
 pub use token::{BadToken, Token};

@@ -12,7 +12,7 @@ use paddock_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Intent, MemberState, PerDrive, Probed, Services, Topology, Traffic};
+use crate::{PerDrive, Probed, Services, Topology, Traffic};
 
 /// The latest report that the voters have received from each process.
 pub type Reports = BTreeMap<Peer, ReceivedReport>;
@@ -90,27 +90,6 @@ impl Topology {
     pub fn running_stores(&self, node: NodeId, report: &Report) -> impl Iterator<Item = StoreReport> {
         let present = self.drives_of(node).filter(|(_, record)| record.state.is_present());
         present.filter_map(|(drive, _)| report.stores.get(drive))
-    }
-
-    /// Every process that follows the log or is expected back, with the latest format that it understands. A
-    /// node that is away may come back with the old program, so it counts as understanding only the present
-    /// format.
-    pub fn log_readers<'a>(&'a self, reports: &'a Reports) -> impl Iterator<Item = (&'a str, Format)> {
-        let reported =
-            move |peer| reports.get(&peer).map_or(self.format(), |received| received.report.format);
-        // Even one that is out may be the one that holds the format back. A removed one may have the only copies left.
-        let members = self.members().filter(|&(node, it)| {
-            it.intent != Intent::Remove || it.state != MemberState::Out || self.host_slot_count(node) > 0
-        });
-        let members = members.map(move |(node, member)| {
-            (
-                member.name.as_str(),
-                if member.state.is_present() { reported(Peer::Node(node)) } else { self.format() },
-            )
-        });
-        let standalone =
-            self.standalone_gateways().map(move |(id, it)| (it.name.as_str(), reported(Peer::Gateway(id))));
-        members.chain(standalone)
     }
 }
 

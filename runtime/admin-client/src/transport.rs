@@ -19,9 +19,7 @@ use http_body_util::{BodyExt, Full};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-use paddock_admin_types::{
-    IDEMPOTENCY_KEY_HEADER, NODE_PROOF_HEADER, NODE_SIGNATURE_HEADER, NODES_HEADER, SEEN_HEADER,
-};
+use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODE_SIGNATURE_HEADER, NODES_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, KnownCredentials, Problem, Revocation, Role};
 use paddock_credentials::{
     Credential, Identity, MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNode, RevokedNodes, SignedRequest, Testimony,
@@ -362,11 +360,10 @@ impl Transport {
         }
         let (caller, method) = (self.credential.identity(), request.method.as_str());
         let signed = SignedRequest { caller, method, path: &path, body: &request.body };
-        // A node of the second format knows only the proof.
         if let Some(node) = self.node.as_ref().filter(|_| request.needs_no_quorum())
-            && let Some((proof, signature)) = node.node_proof().zip(node.sign_request(&signed))
+            && let Some(signature) = node.sign_request(&signed)
         {
-            builder = builder.header(NODE_PROOF_HEADER, proof).header(NODE_SIGNATURE_HEADER, signature);
+            builder = builder.header(NODE_SIGNATURE_HEADER, signature);
         }
         let (head, body) = http.request(builder.body(Full::new(request.body.clone()))?).await?.into_parts();
         Ok(Response::from_parts(head, body.collect().await?.to_bytes()))

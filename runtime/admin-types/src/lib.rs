@@ -66,9 +66,7 @@ pub const SEEN_HEADER: &str = "paddock-seen";
 /// about one, and a new leader may be needed first.
 pub const FENCE_TIMEOUT_LEASES: u32 = 4;
 /// A request header that shows that the client can read a node's credential. Without a quorum, a node cannot know
-/// whether an admin was revoked, so it answers only requests that have this.
-pub const NODE_PROOF_HEADER: &str = "paddock-node-proof";
-/// The same for one request only, and for one node's credential. From the third format on, only this one counts.
+/// whether an admin was revoked, so it answers only requests that have this. It is valid for one request.
 pub const NODE_SIGNATURE_HEADER: &str = "paddock-node-signature";
 /// A header on every response, with the voters' addresses separated by spaces. It tells a client which other
 /// nodes to try.

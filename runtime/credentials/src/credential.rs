@@ -4,11 +4,8 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use paddock_types::{ClusterId, DigestKey};
 use rcgen::{KeyPair, PublicKeyData};
-use ring::hmac;
 use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
@@ -19,7 +16,6 @@ use crate::authority::new_key;
 use crate::{CredentialError, Fingerprint, Identity, secret, tls};
 
 const DIGEST_KEY_LABEL: &str = "PADDOCK DIGEST KEY";
-const NODE_PROOF_MESSAGE: &[u8] = b"paddock: the caller has a node's credential";
 
 /// All that a process needs to prove its identity, and to authenticate the rest of its cluster.
 pub struct Credential {
@@ -82,22 +78,6 @@ impl Credential {
     /// The secret that the cluster's nodes share. Only a node's credential has it.
     pub fn digest_key(&self) -> Option<DigestKey> {
         self.digest_key
-    }
-
-    /// Text that only the holder of a node's credential can make, and that tells nothing of the nodes' secret. It never
-    /// changes, so a cluster of the third format asks for [a signature](Self::sign_request) instead.
-    pub fn node_proof(&self) -> Option<String> {
-        Some(URL_SAFE_NO_PAD.encode(hmac::sign(&self.proof_key()?, NODE_PROOF_MESSAGE)))
-    }
-
-    /// Whether the text is [the proof](Self::node_proof) of this node's cluster.
-    pub fn accepts_node_proof(&self, text: &[u8]) -> bool {
-        let (Some(key), Ok(proof)) = (self.proof_key(), URL_SAFE_NO_PAD.decode(text)) else { return false };
-        hmac::verify(&key, NODE_PROOF_MESSAGE, &proof).is_ok()
-    }
-
-    fn proof_key(&self) -> Option<hmac::Key> {
-        self.digest_key.map(|DigestKey(key)| hmac::Key::new(hmac::HMAC_SHA256, &key))
     }
 
     pub fn identity(&self) -> &Identity {

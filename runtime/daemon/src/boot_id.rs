@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use paddock_client::Environment;
-use paddock_membership::{Event, Format, ProposalId};
+use paddock_membership::{Event, ProposalId};
 use paddock_types::NodeId;
 use rustix::fs::{PROC_SUPER_MAGIC, statfs};
 use rustix::time::{ClockId, clock_gettime};
@@ -48,11 +48,7 @@ pub(crate) async fn announce(shared: Arc<Shared>) {
     loop {
         plane
             .views
-            .until(|view| {
-                view.format() >= Format::THIRD
-                    && view.has_arrived(node, session)
-                    && view.boot_id_of(node, session).is_none()
-            })
+            .until(|view| view.has_arrived(node, session) && view.boot_id_of(node, session).is_none())
             .await;
         let event = Event::RunsIn { node, session, boot_id: boot_id.clone() };
         _ = plane.submit(ProposalId(rand::random()), event).await;

@@ -62,11 +62,6 @@ impl Handle {
         self.0.plane.views.is_revoked(identity)
     }
 
-    pub fn accepts_node_proof(&self, proof: &[u8]) -> bool {
-        self.view().format() < paddock_membership::Format::THIRD
-            && self.0.credential.accepts_node_proof(proof)
-    }
-
     /// Whether a node's credential has signed the request, and is not known to be revoked.
     pub fn accepts_node_signature(
         &self,

@@ -153,7 +153,6 @@ impl Mapping {
         match self.inquire("") {
             Some(Answer::Ended) => true,
             Some(Answer::OtherExport) => false,
-            // A gateway of release 0.2.0 accepts every inquiry.
             Some(Answer::Accepted | Answer::Unknown) | None => self.device().is_none(),
         }
     }

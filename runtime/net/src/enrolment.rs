@@ -51,7 +51,7 @@ pub struct Enrolled {
     pub grant: IssuedCertificate,
     /// Some nodes through which to join.
     pub contacts: Vec<SocketAddr>,
-    /// Only a node is told. These travel after the answer, where release 0.2.0 neither sends nor reads anything.
+    /// Only a node is told. These travel after the answer.
     #[serde(skip)]
     pub zones: Zones,
 }
@@ -168,9 +168,13 @@ fn exchange(
     stream.flush()?;
     let mut answer = Vec::new();
     stream.take(MAX_RESPONSE_BYTES).read_to_end(&mut answer)?;
-    let (answer, rest): (Result<_, _>, _) = postcard::take_from_bytes(&answer).map_err(io::Error::other)?;
-    let zones =
-        if rest.is_empty() { Zones::new() } else { postcard::from_bytes(rest).map_err(io::Error::other)? };
+    let (answer, zones): (Result<_, _>, Zones) =
+        postcard::from_bytes(&answer).map_err(|error| match error {
+            postcard::Error::DeserializeUnexpectedEnd => {
+                io::Error::other("its answer is cut short, as one of release 0.2.0 is; upgrade that node")
+            }
+            error => io::Error::other(error),
+        })?;
     Ok(answer.map(|enrolled| Enrolled { zones, ..enrolled }))
 }
 

@@ -58,7 +58,7 @@ pub enum Feature {
     WholeDevices,
     /// The run draws [aims](crate::Aim) of its own, so that those meet each other.
     MixedAims,
-    /// The cluster is founded in the format of release 0.2.0, and its hosts are upgraded among the other faults.
+    /// The cluster is founded in the format of release 0.3.0, and its hosts are upgraded among the other faults.
     Upgrade,
     /// A project creates and snapshots many disks at once, under a quota, with credentials that are being revoked.
     Project,

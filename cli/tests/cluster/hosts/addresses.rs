@@ -7,7 +7,6 @@ use std::process::Command;
 use paddock_admin_types::Node;
 use paddock_daemon::Config;
 use paddock_known_issue::expect_failure;
-use paddock_membership::Format;
 
 use super::{Site, enter_a_network, free_address, join_gateway, node_arguments};
 use crate::rig::{PADDOCK, succeed, until};
@@ -158,14 +157,6 @@ fn as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_and_an_uptime_
     expect_failure("one host has every copy unnoticed", || {
         assert!(has_host_that_spans_zones(&site), "one host has every copy unnoticed");
     });
-}
-
-#[test]
-fn as_root_status_names_nodes_of_one_host_with_several_addresses_before_format_3() {
-    enter_a_network_of_three_addresses();
-    let site =
-        grow_to_three_zones(Site::refound(Site::founded_at(address(1), |_| ()), Format::FIRST), [0; 3]);
-    expect_failure("unnoticed", || assert!(has_host_that_spans_zones(&site), "unnoticed"));
 }
 
 fn three_zones_on_one_host(added_uptimes: [u32; 3]) -> Site {

@@ -24,7 +24,7 @@ fn a_forced_copy_neither_stops_nor_stalls_the_original_while_each_of_its_nodes_r
 
 #[test]
 fn a_forced_copy_does_not_disturb_an_original_that_holds_its_format_back() {
-    reboot_each_node_beside_a_copy(Site::founded_in(Format::FIRST));
+    reboot_each_node_beside_a_copy(Site::founded_in(Format::THIRD));
 }
 
 #[test]
@@ -131,9 +131,7 @@ fn reboot_each_node_beside_a_copy(founded: Site) {
     site.run("wait --timeout 120s");
     signal(Signal::CONT);
     until("the copy has reported the others gone", || copy.status().nodes.away == 2);
-    if site.status().format >= Format::THIRD.0 {
-        until("the copy is named", || site.status().exceptions.iter().any(|it| it.code == "OTHER_HISTORY"));
-    }
+    until("the copy is named", || site.status().exceptions.iter().any(|it| it.code == "OTHER_HISTORY"));
 
     for node in NODES {
         assert!(site.stop(node).success(), "{node} had stopped");

@@ -8,14 +8,11 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use paddock_dev::Options;
-use paddock_known_issue::expect_failure;
-use paddock_membership::Format;
 use rand::prelude::*;
 use serde_json::{Value, json};
 
 use super::{complaint_of, raw, small_cluster, tool};
-use crate::rig::{Background, Rig, options, succeed, until};
+use crate::rig::{Background, Rig, succeed, until};
 
 const MIB: u64 = 1 << 20;
 
@@ -138,12 +135,6 @@ fn the_jobs_of_fio_may_overwrite_each_other() {
 #[test]
 fn a_second_run_of_fio_does_not_get_the_disk_of_the_first() {
     assert_runs_of_fio_share_no_disk(&small_cluster(1), "fio");
-}
-
-#[test]
-fn a_second_run_of_fio_does_not_get_the_disk_of_the_first_before_format_3() {
-    let rig = Rig::with(&Options { nodes: 3, hold_format: Some(Format::FIRST), ..options() });
-    expect_failure("two runs wrote one disk", || assert_runs_of_fio_share_no_disk(&rig, "fio"));
 }
 
 #[test]

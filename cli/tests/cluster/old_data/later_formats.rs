@@ -2,12 +2,13 @@
 
 use std::{fs, iter};
 
+use paddock_dev::{Cluster, Lifetime};
 use paddock_membership::{Command, Entry, Event, Floor, Format, Proposal, ProposalId, State};
 use paddock_types::{BLOCK_BYTES, DiskId, Epoch, Generation, HistoryMark, NodeId, Peer, SlotId, Stamp};
 use serde_json::Value;
 
 use super::{ARCHIVES, assert_unchanged, checksum, reserve_addresses, shell, unpack};
-use crate::rig::{self, MOVED_BYTES, Rig};
+use crate::rig::{self, MOVED_BYTES, Rig, until};
 
 const REPAIRED_BYTES: &str = r#"paddock_resync_received_bytes_total{reason="repair"}"#;
 
@@ -19,6 +20,30 @@ fn all_that_was_stored_in_format_2_opens_whole() {
 #[test]
 fn all_that_was_stored_in_format_3_opens_whole() {
     assert_opens_whole("format-3");
+}
+
+#[test]
+fn no_disk_is_served_in_format_2_and_the_format_rises_without_a_dead_node() {
+    let _turn = reserve_addresses("format-2");
+    let scratch = unpack("format-2");
+    let dir = scratch.path();
+    shell(dir, "sed -i '1i hold_format = 1' n?/node.toml");
+    let cluster = Cluster::launch(dir, rig::PADDOCK, &rig::options(), Lifetime::Handle).unwrap();
+    let status = || shell(dir, "$PADDOCK --config admin.toml status 2>&1 || true");
+    let socket = cluster.manifest().unwrap().gateways[0].socket.clone();
+    let read = |limit| {
+        let uri = format!("nbd+unix:///wide?socket={}", socket.display());
+        shell(dir, &format!("timeout {limit} qemu-io -r -f raw -c 'read -P 7 70G 16k' '{uri}' 2>&1 || true"))
+    };
+
+    until("status says why nothing is served", || status().contains("FORMAT_TOO_OLD") && socket.exists());
+    assert!(!read(5).contains("read 16384"), "a disk is served");
+
+    cluster.stop(&["n1", "n2", "n3", "n4"]).unwrap();
+    shell(dir, "sed -i '/^hold_format/d' n?/node.toml");
+    cluster.start(&["n1", "n3", "n4"]).unwrap();
+    until("the disk is served", || read(20).contains("read 16384"));
+    assert!(!status().contains("FORMAT_TOO_OLD"));
 }
 
 fn assert_opens_whole(archive: &str) {

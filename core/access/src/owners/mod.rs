@@ -150,12 +150,6 @@ impl Owners {
         bars.chain(revocations.filter(|it| it.host == host).map(|it| &it.since)).any(|&since| since > seen)
     }
 
-    /// Whether every key that the host has lost this name with, or any name, is a program's.
-    pub fn has_lost_only_programs(&self, host: GatewayId, name: Option<&str>) -> bool {
-        let meant = self.revocations.iter().filter(|(it, _)| name.is_none_or(|name| name == *it));
-        meant.flat_map(|(_, all)| all).all(|it| it.host != host || matches!(it.key, Key::Program(..)))
-    }
-
     /// The names under which the host has a bar or a revoked key.
     pub fn names_lost_by(&self, host: GatewayId) -> Vec<String> {
         let barred = self.bars().filter(|&(_, other)| other == host).map(|(name, _)| name);

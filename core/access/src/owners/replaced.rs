@@ -58,12 +58,6 @@ impl AccessControl {
         own.map_or(&disk.name, |(name, _)| name)
     }
 
-    /// A host whose loss of the disk a new name would hide. Before format 3, losses go only by name.
-    pub fn loss_hidden_by_renaming(&self, disk: &Disk, new_name: &str) -> Option<GatewayId> {
-        let is_hidden = self.format() < Format::THIRD && new_name != disk.plain_name();
-        self.owners.barred_hosts(disk.plain_name()).next().filter(|_| is_hidden)
-    }
-
     /// The host of a guest that this hypervisor at `host` may receive, although no migration has begun. The end of a
     /// replaced guest's process says nothing, since the guest may have been saved.
     pub(super) fn guest_that_has_lost(

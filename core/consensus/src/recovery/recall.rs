@@ -27,10 +27,9 @@ pub(super) struct Recall {
 }
 
 impl Recall {
-    pub(super) fn new(me: NodeId, state: &State) -> Self {
+    pub(super) fn new(state: &State) -> Self {
         let asked = state.voters().chain(state.members().map(|(node, _)| node));
-        let awaited = asked.filter(|&node| node == me || state.records_lost_entries());
-        Self { newest: LogId::default(), awaited: awaited.collect(), ask_at: Time::ZERO, waiting_since: None }
+        Self { newest: LogId::default(), awaited: asked.collect(), ask_at: Time::ZERO, waiting_since: None }
     }
 
     pub(super) fn add(&mut self, from: NodeId, Recollection { last_committed, is_complete }: Recollection) {

@@ -175,17 +175,3 @@ fn check_that_the_original_is_whole(mut cluster: Cluster) {
     }
 }
 
-pub(crate) fn four_nodes_before_format_3() -> Cluster {
-    let mut cluster = Cluster::of(4, 3);
-    cluster.power_off(cluster.all());
-    cluster.run_for(seconds(1));
-    for host in &mut cluster.hosts {
-        host.file.clear();
-    }
-    let file = genesis(Settings { format: Format::FIRST, ..Settings::default() }, cluster.id(0));
-    (cluster.hosts[0].file, cluster.hosts[0].note, cluster.may_fork) = (file, Some(GENESIS_NOTE), true);
-    cluster.start(cluster.all());
-    cluster.run_for(LEASE);
-    cluster.newest = cluster.process(0).control.view().unwrap().clone();
-    cluster
-}

@@ -10,7 +10,7 @@
 use std::task::Poll;
 
 use paddock_gateway_types::{Context, Proposals};
-use paddock_membership::{Disk, Floor, Format};
+use paddock_membership::{Disk, Floor};
 use paddock_quorum_io::floors;
 use paddock_quorum_io::quorum::state::QuorumIo;
 use paddock_types::{BLOCK_BYTES, Time};
@@ -44,9 +44,6 @@ impl LastWrites {
     /// Call this while nothing else keeps the disk from being sealed or detached, or this [is stalled](Self::is_stalled),
     /// and again at the [deadline](Self::deadline).
     pub(crate) fn advance(&mut self, cx: &mut Context, io: &mut QuorumIo, disk: &Disk) -> Poll<()> {
-        if cx.view.format() < Format::THIRD {
-            return Poll::Ready(());
-        }
         if self
             .unheard
             .as_ref()

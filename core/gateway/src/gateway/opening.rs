@@ -148,7 +148,7 @@ impl Gateway {
     /// That waits until the view covers the name. Before then, a key or its revocation would seem to be gone.
     pub(super) fn review_admissions(&mut self, name: &str) {
         let Some(admissions) = self.admissions.get_mut(name) else { return };
-        if !self.cx.view.covers_export(name) {
+        if !self.cx.view.covers_export(name) || !self.cx.view.has(paddock_membership::DISK_SERVICE) {
             if admissions.is_blank() {
                 self.drop_admissions(name);
             }

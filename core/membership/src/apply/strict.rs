@@ -1,7 +1,7 @@
 //! The checks that format 3 has added to commands about disks. Before format 4, an [`Event::Command`] lacks them,
 //! because a stored log must replay as it was first applied.
 
-use paddock_state_base::{Format, Outcome, Refusal};
+use paddock_state_base::{Outcome, Refusal};
 use paddock_types::{DiskId, Position};
 
 use super::Change;
@@ -81,7 +81,7 @@ impl Change<'_> {
 impl State {
     /// The event that gives the command all the checks that the cluster's format has.
     pub fn event_for(&self, command: Command, from: Provenance) -> Event {
-        if self.has(BUILT_IN_RULES) || self.format() < Format::THIRD {
+        if self.has(BUILT_IN_RULES) {
             return Event::Command(command, from);
         }
         match Checks::of(&command, &from) {

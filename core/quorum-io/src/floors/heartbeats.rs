@@ -41,12 +41,10 @@ impl HeartbeatRequests {
     /// Asks once a lease has passed without a write, and then in each lease until no drive is `unheard`.
     pub(crate) fn tick(&mut self, cx: &mut Context, unheard: impl FnOnce(&Context) -> BTreeSet<DriveId>) {
         let Some((_, class)) = self.next.take_if(|(at, _)| *at <= cx.now) else { return };
-        if cx.view.format() >= paddock_membership::Format::THIRD {
-            let drives = unheard(cx);
-            self.ask(cx, &drives, class);
-            if drives.is_empty() {
-                return;
-            }
+        let drives = unheard(cx);
+        self.ask(cx, &drives, class);
+        if drives.is_empty() {
+            return;
         }
         // Under a long lease, a drive does not hold a request until its next heartbeat is due.
         self.next = Some((cx.now + cx.view.settings().lease, Class::Ordinary));

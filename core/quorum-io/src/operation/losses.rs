@@ -3,7 +3,7 @@
 use std::task::Poll;
 
 use paddock_gateway_types::{Context, IoError};
-use paddock_membership::{Floor, Format};
+use paddock_membership::Floor;
 use paddock_types::{BLOCK_BYTES, Blocks, Version};
 
 use super::Operation;
@@ -65,7 +65,7 @@ impl Operation {
                 new.push(floor);
             }
         }
-        if new.is_empty() || cx.view.format() < Format::THIRD {
+        if new.is_empty() {
             return Poll::Ready(());
         }
         new.truncate(Floor::MAX_IN_A_LAYER);

@@ -12,8 +12,7 @@ use paddock_consensus::{self as consensus, QuorumStatus, fits_an_entry};
 use paddock_credentials::Identity;
 use paddock_daemon::{Handle, unix_time};
 use paddock_membership::{
-    Caller, Command, Disk, Era, Event, Format, JoinToken, Outcome, ProposalId, Provenance, Refusal, Reports,
-    View,
+    Caller, Command, Disk, Era, Event, JoinToken, Outcome, ProposalId, Provenance, Reports, View,
 };
 use paddock_types::{Generation, NodeId, Position, Scope};
 use serde::{Deserialize, Serialize};
@@ -258,10 +257,6 @@ impl Cluster {
         // the refusal stays out of the log, where it would also decide the client's next copy of the request.
         if key.seen.is_none() && (destroys_unseen || view.has_overtaken(&command, provenance.seen)) {
             return Err(held_up().into());
-        }
-        // An earlier format has no event that is checked for this where it is applied.
-        if destroys_unseen && view.format() < Format::THIRD {
-            command = self.logged_refusal(ApiError::from(Refusal::Overtaken).0);
         }
         let event = if self.makes_private_disks {
             Event::PrivateCreation(command, provenance)

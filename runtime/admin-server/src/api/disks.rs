@@ -17,7 +17,6 @@ use paddock_types::{DiskId, ObjectIndex};
 
 use super::attachments::await_gateway;
 use super::cluster::{Cluster, Committed, IdempotencyKey, IdempotencyKeyHeader};
-use super::migration_source::check_new_name;
 use super::usage::{Used, WithUsage};
 use super::{ApiError, JsonResult};
 
@@ -155,7 +154,6 @@ pub(super) async fn rename(
     .await;
     let committed = cluster.command(key.with(&name), |view| {
         let disk = find_disk(view, &old)?;
-        check_new_name(view, disk, &name)?;
         Ok(Command::RenameDisk { disk: disk.id, name })
     });
     changed_disk(&committed.await?)

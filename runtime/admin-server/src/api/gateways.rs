@@ -77,9 +77,8 @@ pub(super) async fn readmit(
     Query(Readmission { disk, force }): Query<Readmission>,
     key: IdempotencyKey,
 ) -> JsonResult<Gateway> {
-    let view = cluster
-        .command(key, |view| Ok(Command::readmit(view, find_gateway(view, &name)?, disk, force)))
-        .await?;
+    let view =
+        cluster.command(key, |view| Ok(Command::readmit(find_gateway(view, &name)?, disk, force))).await?;
     run_blocking(move || gateway_response(&view, &name)).await
 }
 

@@ -65,14 +65,3 @@ impl Source<'_> {
         view.replaced_guest(disk, self.0.map(GatewayId::of), to).filter(|_| is_new)
     }
 }
-
-pub(super) fn check_new_name(view: &View, disk: &Disk, new_name: &str) -> Result<(), ApiError> {
-    let Some(host) = view.loss_hidden_by_renaming(disk, new_name) else { return Ok(()) };
-    let (name, host) = (disk.plain_name(), view.host_name(host));
-    let message = format!(
-        "cannot rename {name} before the format has risen to 3, because a VM that has lost it on {host} could then get it back"
-    );
-    let next =
-        format!("finish the upgrade, or stop that VM, then paddock gateway readmit {host} --disk {name}");
-    Err(Problem::new(Kind::Conflict, REPLACED_VM_MAY_RUN, message).next(next).into())
-}

@@ -11,7 +11,7 @@ use axum::body::Bytes;
 use axum::extract::{FromRequest, Query, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
-use paddock_admin_types::{Kind, NODE_PROOF_HEADER, NODE_SIGNATURE_HEADER, Problem};
+use paddock_admin_types::{Kind, NODE_SIGNATURE_HEADER, Problem};
 use paddock_consensus::{QuorumStatus, VoterState};
 use paddock_credentials::{Identity, SignedRequest};
 use paddock_membership::View;
@@ -52,8 +52,7 @@ async fn has_node_credential(
     request: &mut Request,
 ) -> Result<bool, Problem> {
     let Some(signature) = request.headers().get(NODE_SIGNATURE_HEADER).cloned() else {
-        let proof = request.headers().get(NODE_PROOF_HEADER);
-        return Ok(proof.is_some_and(|proof| cluster.handle.accepts_node_proof(proof.as_bytes())));
+        return Ok(false);
     };
     let body = Bytes::from_request(Request::new(mem::take(request.body_mut())), &())
         .await

@@ -8,7 +8,6 @@ use paddock_membership::{self as membership, Command, View};
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
 use super::disks::{changed_disk, describe_labels};
 use super::lists::page_of_disks;
-use super::migration_source::check_new_name;
 use super::{ApiError, JsonResult};
 
 /// List the removed disks that can still be restored, in order of NAME:ID
@@ -49,7 +48,6 @@ pub(super) async fn restore(
         let last = in_trash(view, &old).max_by_key(|disk| disk.removed.map(|it| it.at.position));
         let disk = last.ok_or_else(|| not_in_trash(&old))?;
         let name = name.unwrap_or_else(|| disk.plain_name().to_owned());
-        check_new_name(view, disk, &name)?;
         Ok(Command::RestoreDisk { disk: disk.id, name })
     });
     changed_disk(&committed.await?)

@@ -116,7 +116,7 @@ impl CopyLoad {
             return;
         };
         if let Some(barred) = self.rng.any(world.head().owners().barred_hosts(DISK)) {
-            world.command_anywhere(Command::readmit(world.head(), barred, Some(DISK.into()), false));
+            world.command_anywhere(Command::readmit(barred, Some(DISK.into()), false));
         }
         self.next_tag += 1;
         let (id, copy) = (ClientId(self.next_tag), CopyId(self.next_tag.try_into().expect("runs are short")));

@@ -115,13 +115,6 @@ impl Sim {
         self
     }
 
-    /// The cluster stays in the format of release 0.2.0.
-    #[must_use]
-    pub fn before_format_3(mut self) -> Self {
-        self.0.settings.format = Format::FIRST;
-        self
-    }
-
     /// The cluster begins in the format of release 0.3.0.
     #[must_use]
     pub fn in_format_3(mut self) -> Self {

@@ -757,11 +757,6 @@ fn a_write_waits_for_a_rebooting_replica_that_was_once_full_and_has_had_room_sin
     reboot_a_replica_that_was_once_full(Sim::new());
 }
 
-#[test]
-fn a_write_waits_for_a_rebooting_replica_that_was_once_full_before_format_3() {
-    expect_failure("stalls(write)", || reboot_a_replica_that_was_once_full(Sim::new().before_format_3()));
-}
-
 fn reboot_a_replica_that_was_once_full(sim: Sim) {
     let (mut cluster, guest, block) = monday(sim);
     let [full, rebooting, third] = cluster.replicas(block);
@@ -905,11 +900,6 @@ fn a_write_beside_a_full_replica_ends_although_a_drive_whose_fill_does_not_fit_h
 #[test]
 fn a_write_that_was_sent_ends_although_a_drive_whose_fill_does_not_fit_has_stored_it() {
     write_beside_a_fill_that_does_not_fit(Sim::new());
-}
-
-#[test]
-fn a_write_does_not_wait_for_a_fill_that_does_not_fit_before_format_3() {
-    expect_failure("the write waits", || write_beside_a_fill_that_does_not_fit(Sim::new().before_format_3()));
 }
 
 fn write_beside_a_fill_that_does_not_fit(sim: Sim) {

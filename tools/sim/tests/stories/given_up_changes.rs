@@ -4,7 +4,7 @@
 use paddock_gateway::IoError;
 use paddock_health::Code;
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Event, Format, Intent, Removal, Role, SnapshotsFate};
+use paddock_membership::{Command, Event, Intent, Removal, Role, SnapshotsFate};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Interception, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::RequestBody;
@@ -26,9 +26,7 @@ pub(crate) fn watch_losses(cluster: &mut Cluster) {
 
 /// A voter that is not one of the block's replicas, and gets no entries from now on.
 pub(crate) fn leave_a_voter_behind(cluster: &mut Cluster, block: Block) -> (HostId, Interception) {
-    if cluster.state().format() >= Format::THIRD {
-        watch_losses(cluster);
-    }
+    watch_losses(cluster);
     cluster.settle();
     let others = cluster.nodes_but(&cluster.replicas(block));
     let stale = others.into_iter().find(|&node| Some(node) != cluster.leader()).unwrap();
@@ -430,13 +428,6 @@ fn a_disk_whose_creation_was_given_up_is_reported_and_kept_although_its_drives_h
     let mut cluster = report_and_keep_a_vanished_disk(Sim::new(), false);
     cluster.settle();
     assert!(!shows_lost_data(&mut cluster));
-}
-
-#[test]
-fn a_disk_whose_creation_was_given_up_is_reported_and_kept_before_format_3() {
-    expect_failure("in silence", || {
-        drop(report_and_keep_a_vanished_disk(Sim::new().before_format_3(), false))
-    });
 }
 
 #[test]

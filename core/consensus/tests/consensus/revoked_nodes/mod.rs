@@ -133,23 +133,6 @@ fn one_of_three_voters_whose_lease_has_ended_does_not_believe_another_that_is_re
 }
 
 #[test]
-fn a_voter_whose_lease_has_ended_believes_no_revoked_node_before_format_3() {
-    let mut scene = Scene::in_cluster(crate::forced_copies::four_nodes_before_format_3());
-    scene.cluster.power_off([scene.liar]);
-    let revoke = Command::Revoke { subject: format!("node/n{}", scene.liar), through: 1 };
-    let revoke = Event::command(revoke, scene.cluster.position(scene.informed[0]));
-    scene.cluster.order(scene.informed[0], revoke, seconds(3)).unwrap();
-    scene.cluster.run_for(LEASE * 2);
-
-    let last = scene.last_entry();
-    scene.lie(entries(vec![forged_entry(last.position.next(), last.term)]));
-    scene.cluster.run_for(seconds(1));
-
-    let is_misled = scene.is_misled(scene.behind);
-    expect_failure("it was believed", || assert!(!is_misled, "it was believed"));
-}
-
-#[test]
 fn a_voter_whose_lease_has_ended_believes_no_revoked_node_that_it_hears_alone() {
     type Lie = fn(&mut Scene, Vec<Arc<Entry>>);
     let lies: [Lie; 4] = [

@@ -141,7 +141,7 @@ impl Vms {
                 let gateways = world.hosts.iter().map(|host| host.gateway());
                 let host = self.rng.any(gateways.filter(|&host| has_lost(world, disk, host)))?;
                 let only = self.rng.pick(&[None, Some(disk.name.clone())]);
-                Some(Command::readmit(world.head(), host, only, self.rng.one_in(4)))
+                Some(Command::readmit(host, only, self.rng.one_in(4)))
             }
             Intervention::SetAccess => {
                 let only = Access::Only(world.host(self.rng.any(world.running())?).gateway());

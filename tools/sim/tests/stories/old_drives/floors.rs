@@ -643,17 +643,6 @@ fn end_the_wait(floors: u64, end: fn(&mut Cluster, Guest, Block)) -> (Cluster, G
 }
 
 #[test]
-fn a_block_that_has_failed_gives_no_older_data_on_another_host_before_format_3() {
-    let (mut cluster, guest, block) = monday(seven_nodes().before_format_3());
-    lose_a_write_twice(&mut cluster, guest, block);
-    assert_fails(&mut cluster, guest, block);
-    close(&mut cluster, guest, block);
-
-    let guest = cluster.open(cluster.gateway(2), block);
-    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
-}
-
-#[test]
 fn the_old_writes_of_a_quiet_gateway_hold_up_no_close_or_snapshot_while_two_of_their_nodes_are_down() {
     for parting in [close, seal] {
         let (mut cluster, guest, block) = monday(seven_nodes());
