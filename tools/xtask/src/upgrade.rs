@@ -1,11 +1,13 @@
 //! Rolls a loaded cluster from an earlier commit's program to this tree's, as the operator's guide says.
 //!
 //! The test suite has only one program, so it checks the formats' gate. This checks the encodings.
-//! Encodings may change freely until the first release, so an earlier commit with other encodings fails here.
+//! A format may change until its release, so an earlier commit with an unfinished one fails here.
 
 use std::error::Error;
+use std::io::read_to_string;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use xshell::{Shell, cmd};
 
@@ -15,9 +17,12 @@ type Outcome<T = ()> = Result<T, Box<dyn Error>>;
 pub(crate) struct Upgrade {
     /// A release (or a commit with the same encodings) to build, or the path of a `paddock` that is built already
     earlier: String,
-    /// How long the load runs. It must outlast the upgrade
-    #[arg(long, default_value = "90s", value_name = "TIME")]
-    duration: String,
+    /// Upgrade to this `paddock`, such as a release build, and not to a debug build of this tree
+    #[arg(long, value_name = "PROGRAM")]
+    to: Option<PathBuf>,
+    /// How long the load runs. The nodes must roll within half of it
+    #[arg(long, default_value = "90s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    duration: Duration,
 }
 
 /// A cluster whose processes all run the file `paddock` in its folder, like hosts with a package.
@@ -34,29 +39,48 @@ impl Upgrade {
     pub(crate) fn run(&self, shell: &Shell) -> Outcome {
         let target =
             shell.current_dir().join(shell.var("CARGO_TARGET_DIR").unwrap_or_else(|_| "target".into()));
-        let (old, new) = (self.build_earlier(shell, &target)?, target.join("debug/paddock"));
-        cmd!(shell, "cargo build --locked --bin paddock").run()?;
+        let old = self.build_earlier(shell, &target)?;
+        let new = match &self.to {
+            Some(program) => program.canonicalize()?,
+            None => {
+                cmd!(shell, "cargo build --locked --workspace --bin paddock").run()?;
+                target.join("debug/paddock")
+            }
+        };
 
         let scratch = shell.create_temp_dir()?;
         let site = Site { shell, dir: scratch.path().into(), paddock: scratch.path().join("paddock") };
         let _config = shell.push_env("PADDOCK_CONFIG", site.dir.join("cluster/admin.toml"));
         site.install(&old)?;
         site.dev("up --nodes 9 --gateways 2 --detach")?;
-        let uris = site.make_disks()?;
-        let mut verify = Command::new(&old);
-        verify.args(["verify", "--yes", "--reconnect", "--rate", "2000", "--duration", &self.duration]);
-        let mut load = Load(verify.args(uris).spawn()?);
+        site.make_disks()?;
+        let load =
+            |time, disks: &[_]| Load::start(&old, time, disks.iter().map(|&(disk, at)| site.uri(disk, at)));
+        let mut throughout = load(self.duration, &[("plain", "g1"), ("clone", "g2")])?;
 
+        // One gateway goes before the nodes and one after, so each program meets the other on both sides. Each has a
+        // further load that its own restart does not touch.
         site.install(&new)?;
-        site.roll()?;
-        if load.0.try_wait()?.is_some() {
-            return Err("the load ended before the upgrade did; give a longer --duration".into());
-        }
-        if !load.0.wait()?.success() {
-            return Err("the load met an error or a wrong answer".into());
-        }
+        site.restart("g1")?;
+        let mut at_new = load(self.duration * 3 / 4, &[("at-new", "g1")])?;
+        let mut at_old = load(self.duration / 2, &[("at-old", "g2")])?;
+        site.roll_nodes()?;
+        at_old.check_runs()?;
+        let stall_at_old = at_old.finish()?;
+        site.restart("g2")?;
+        site.await_rise()?;
+        at_new.check_runs().and_then(|()| throughout.check_runs())?;
+        let (stall_at_new, stall_with_restarts) = (at_new.finish()?, throughout.finish()?);
+
         site.check_restart()?;
         eprintln!("upgraded from {} with no error", self.earlier);
+        eprintln!(
+            "the longest stall, apart from each gateway's restart: {:.0} ms",
+            stall_at_old.max(stall_at_new)
+        );
+        eprintln!("  at the old gateway, while the nodes rolled: {stall_at_old:.0} ms");
+        eprintln!("  at the new gateway, until after the format had risen: {stall_at_new:.0} ms");
+        eprintln!("with those restarts: {stall_with_restarts:.0} ms");
         Ok(())
     }
 
@@ -81,28 +105,43 @@ impl Site<'_> {
         self.shell.copy_file(program, &self.paddock)
     }
 
-    /// A plain disk on one gateway, and on the other a clone of a snapshot that has data.
-    fn make_disks(&self) -> Outcome<[String; 2]> {
+    /// Some plain disks, and a clone of a snapshot that has data.
+    fn make_disks(&self) -> Outcome {
         let dir = self.dir.display();
         self.shell.write_file(self.dir.join("image"), "a snapshot's line\n".repeat(1 << 20))?;
         self.run(&format!("disk import {dir}/image base"))?;
-        for line in ["disk snapshot base clean", "disk clone base@clean clone", "disk create plain 256M"] {
-            self.run(line)?;
-        }
-        let uri = |disk, gateway| format!("nbd+unix:///{disk}?socket={dir}/cluster/{gateway}/nbd.sock");
-        Ok([uri("plain", "g1"), uri("clone", "g2")])
+        self.run("disk snapshot base clean").and_then(|()| self.run("disk clone base@clean clone"))?;
+        Ok(["plain", "at-old", "at-new"]
+            .iter()
+            .try_for_each(|disk| self.run(&format!("disk create {disk} 64M")))?)
     }
 
-    /// One gateway goes before the nodes and one after, so each program meets the other on both sides.
-    fn roll(&self) -> Outcome {
+    fn uri(&self, disk: &str, gateway: &str) -> String {
+        format!("nbd+unix:///{disk}?socket={}/cluster/{gateway}/nbd.sock", self.dir.display())
+    }
+
+    fn restart(&self, name: &str) -> xshell::Result<()> {
+        self.dev(&format!("stop {name}")).and_then(|()| self.dev(&format!("start {name}")))
+    }
+
+    fn roll_nodes(&self) -> Outcome {
         let (paddock, dir) = (&self.paddock, self.dir.join("cluster"));
         let dev = |verb| format!("{} dev {verb} --dir {} {{}}", paddock.display(), dir.display());
         let restart = format!("{} && {}", dev("stop"), dev("start"));
-        self.dev("stop g1").and_then(|()| self.dev("start g1"))?;
         cmd!(self.shell, "{paddock} maintenance roll --exec {restart}").run()?;
-        self.run("status")?;
-        self.dev("stop g2").and_then(|()| self.dev("start g2"))?;
-        Ok(self.run("wait")?)
+        Ok(self.run("status")?)
+    }
+
+    fn await_rise(&self) -> Outcome {
+        let paddock = &self.paddock;
+        self.run("wait")?;
+        for _ in 0..100 {
+            if !cmd!(self.shell, "{paddock} status").quiet().read()?.contains("UPGRADING") {
+                return Ok(());
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Err("the format has not risen".into())
     }
 
     /// What both programs wrote must be readable from cold, and the format must have risen.
@@ -123,6 +162,33 @@ impl Site<'_> {
     fn run(&self, line: &str) -> xshell::Result<()> {
         let (paddock, words) = (&self.paddock, line.split_whitespace());
         cmd!(self.shell, "{paddock} {words...}").run()
+    }
+}
+
+impl Load {
+    fn start(program: &Path, duration: Duration, uris: impl Iterator<Item = String>) -> Outcome<Self> {
+        let mut verify = Command::new(program);
+        verify.args(["verify", "--json", "--yes", "--reconnect", "--rate", "1000", "--duration"]);
+        Ok(Self(verify.arg(format!("{}ms", duration.as_millis())).args(uris).stdout(Stdio::piped()).spawn()?))
+    }
+
+    fn check_runs(&mut self) -> Outcome {
+        match self.0.try_wait()? {
+            None => Ok(()),
+            Some(_) => self
+                .finish()
+                .and(Err("a load ended before its part of the upgrade; give a longer --duration".into())),
+        }
+    }
+
+    /// Returns the longest stall in milliseconds.
+    fn finish(&mut self) -> Outcome<f64> {
+        let report = read_to_string(self.0.stdout.take().expect("a load finishes once"))?;
+        if !self.0.wait()?.success() {
+            return Err(format!("a load met an error or a wrong answer: {report}").into());
+        }
+        let stall = serde_json::from_str::<serde_json::Value>(&report)?["longest_stall_ms"].as_f64();
+        Ok(stall.ok_or_else(|| format!("a load has not reported its longest stall: {report}"))?)
     }
 }
 
