@@ -1,7 +1,7 @@
 //! Quorums that are forced on copies of nodes. One that gives a history up must stop it, and a rehearsal must not.
 
-use paddock_consensus::{GENESIS_NOTE, RunningVoter, genesis};
-use paddock_membership::{Era, Format, Settings};
+use paddock_consensus::RunningVoter;
+use paddock_membership::Era;
 
 use crate::cluster::Cluster;
 use crate::{LEASE, seconds};
@@ -174,4 +174,3 @@ fn check_that_the_original_is_whole(mut cluster: Cluster) {
         assert_eq!(era_of(&cluster, node), Era::default());
     }
 }
-

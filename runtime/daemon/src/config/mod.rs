@@ -28,7 +28,7 @@ pub struct Config {
     // them. The gain was not measured. No journal entry covers it.
     pub source: Option<IpAddr>,
     // Off by default, because a hold that is forgotten shows only months later, as a feature that is refused. It
-    // gains a way back from an upgrade. Set it on one node before the upgrade, and remove it afterwards. The gain was
+    // gains a way back from an upgrade. Set it on every node before the upgrade, and remove it afterwards. The gain was
     // not measured. See journal/upgrades.md.
     pub hold_format: Option<Format>,
     pub node: Option<NodeConfig>,
