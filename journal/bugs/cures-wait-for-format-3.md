@@ -1,3 +1,5 @@
+Superseded by [format 4](../format-4.md).
+
 # Until the format has risen to 3, the losses whose cures need it remain (open)
 
 A review of the proofs found that this known issue had neither a proof nor a list. The list comes from reading every use of the gate.

@@ -1,3 +1,5 @@
+Superseded by [format 4](../format-4.md).
+
 # The hold on the format lapses with its one node
 
 ## How it showed

@@ -90,7 +90,7 @@ fn the_rise_to_format_3_waits_for_no_absent_process_but_for_a_hold() {
     cluster.reports.remove(&Peer::Node(id("n1")));
     cluster.run_for(seconds(10));
     assert_eq!(cluster.state.format(), Format::THIRD);
-    assert_eq!(awaited(&mut cluster, Code::UpgradeStuck), ["n1", "g1"]);
+    assert_eq!(awaited(&mut cluster, Code::UpgradeStuck), ["g1", "n1"]);
 }
 
 #[test]

@@ -139,6 +139,13 @@ impl Cluster {
         self.world.start(host).unwrap_or_else(|violation| panic!("{violation}"));
     }
 
+    /// Restarts the host's process with a program that understands the newest format.
+    pub fn upgrade(&mut self, host: HostId) {
+        self.stop(host, Ending::Goodbye);
+        self.world.hosts[host.0].format = paddock_membership::Format::NEWEST;
+        self.launch(host);
+    }
+
     /// Starts a node, and waits until it has rejoined and takes requests.
     #[track_caller]
     pub fn start(&mut self, node: HostId) {
