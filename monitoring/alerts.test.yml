@@ -125,6 +125,8 @@ tests:
       - { series: 'paddock_cluster_exception{code="UPGRADE_STUCK",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="HOST_SPANS_ZONES",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="OTHER_HISTORY",instance="a"}', values: '0x200 1x100' }
+      - { series: 'paddock_cluster_exception{code="DISKS_NEED_CHECKING",instance="a"}', values: '0x200 1x100' }
+      - { series: 'paddock_cluster_exception{code="DRIVES_SET_ASIDE",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="NODES_FLAPPING",instance="a"}', values: '0x200 1x100' }
     promql_expr_test:
       - eval_time: 2h
@@ -141,6 +143,8 @@ tests:
           - { labels: '{alertname="PaddockUpgradeStuck"}', value: 1 }
           - { labels: '{alertname="PaddockHostSpansZones"}', value: 1 }
           - { labels: '{alertname="PaddockOtherHistory"}', value: 1 }
+          - { labels: '{alertname="PaddockDisksNeedChecking"}', value: 1 }
+          - { labels: '{alertname="PaddockDrivesSetAside"}', value: 1 }
           - { labels: '{alertname="PaddockNodesFlapping"}', value: 1 }
 
   - name: a disk goes bad

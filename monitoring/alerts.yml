@@ -27,6 +27,22 @@ groups:
           summary: "Some data has too few copies left."
           runbook: runbooks.md#data_lost
 
+      - alert: PaddockDisksNeedChecking
+        expr: max(paddock_cluster_exception{code="DISKS_NEED_CHECKING"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Some disks may have lost data, and no operator has acknowledged that."
+          runbook: runbooks.md#disks_need_checking
+
+      - alert: PaddockDrivesSetAside
+        expr: max(paddock_cluster_exception{code="DRIVES_SET_ASIDE"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A drive that was given up is back, and may have the last copy of lost writes."
+          runbook: runbooks.md#drives_set_aside
+
       - alert: PaddockOtherHistory
         expr: max(paddock_cluster_exception{code="OTHER_HISTORY"}) == 1
         for: 1m

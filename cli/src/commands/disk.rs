@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use paddock_admin_client::Client;
 use paddock_admin_types::{Attachment, Connection, Disk, Kind, Limits, NewDisk, Removal, SnapshotsFate};
+use serde_json::json;
 
 use super::labels::{self, Filter, NewLabels};
 use super::{images, map, snapshots};
@@ -106,6 +107,14 @@ first.")]
         #[command(flatten)]
         confirmation: Confirmation,
     },
+    /// Say that a disk which may have lost data has been checked or restored, so that status no longer names it
+    AcknowledgeLoss {
+        #[arg(required_unless_present = "all")]
+        name: Option<String>,
+        /// Every disk, also those in the trash
+        #[arg(long, conflicts_with = "name")]
+        all: bool,
+    },
     #[command(flatten)]
     Snapshots(snapshots::Command),
     #[command(flatten)]
@@ -175,6 +184,7 @@ impl Command {
             Self::Rename { old, new } => {
                 context.show(&client.rename_disk(&old, &new)?, format!("renamed {old} to {new}"));
             }
+            Self::AcknowledgeLoss { name, all: _ } => acknowledge_loss(context, &client, name.as_deref())?,
             Self::Info { name, socket } => {
                 let info = Connection::new(client.measure_disk(&name)?, &socket_or_default(socket));
                 context.show(&info, describe(&info));
@@ -275,9 +285,22 @@ impl Remove {
     }
 }
 
+fn acknowledge_loss(context: &Context, client: &Client, name: Option<&str>) -> Outcome {
+    client.acknowledge_loss(name)?;
+    let subject = name.unwrap_or("every disk");
+    context.show(&json!({ "name": name }), format!("acknowledged any loss of data in {subject}"));
+    Ok(())
+}
+
 fn describe(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
     let (name, size, limits, attached) = (&disk.name, size(disk.size), limits(disk), attachment(disk));
     let notes = [
+        (
+            "WARNING",
+            disk.may_have_lost_data.then(|| {
+                format!("may have lost data; check it, then `paddock disk acknowledge-loss {name}`")
+            }),
+        ),
         ("used", disk.used_bytes.map(crate::format::size)),
         ("created", Some(date(disk.created))),
         ("labels", (!disk.labels.is_empty()).then(|| labels::describe(&disk.labels))),

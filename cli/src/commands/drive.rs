@@ -43,6 +43,14 @@ pub(crate) enum Command {
     },
     /// Call off the removal of a drive that is still listed
     Keep { drive: String },
+    /// Let a drive rejoin that has returned after accept-loss gave it up; it erases any last copies of lost writes
+    Release {
+        /// Its node and its number, such as n2/3
+        #[arg(value_parser = parse_name)]
+        drive: (String, u16),
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
     /// Rebuild a failed drive on a new one; a drive that works is removed once the new one has been added
     Replace {
         #[command(flatten)]
@@ -125,6 +133,17 @@ impl Command {
             Self::Keep { drive } => {
                 client.keep_drive(&find(client, &drive)?)?;
                 context.show(&json!({ "name": drive }), format!("{drive} stays in service"));
+                Ok(())
+            }
+            Self::Release { drive: (node, number), confirmation } => {
+                let name = format!("{node}/{number}");
+                let risk = format!(
+                    "{name} may have the last copies of writes that accept-loss gave up, and erases those when it rejoins. \
+                     To keep them, first stop {node}, and run `paddock inspect FOLDER --export-lost DIR` on its host."
+                );
+                confirmation.ask(risk, &name)?;
+                client.release_drive(&node, number)?;
+                context.show(&json!({ "name": name }), format!("released {name}"));
                 Ok(())
             }
             Self::Replace { old, new, moves } => replace(context, client, old, new, &moves),
@@ -307,8 +326,20 @@ fn list(context: &Context, client: &Client, node: Option<&str>) -> Outcome {
     Ok(())
 }
 
+/// The drive of a removed node is no longer listed, and may still have to be released.
+fn parse_name(text: &str) -> Result<(String, u16), &'static str> {
+    let parts = text.rsplit_once('/').and_then(|(node, number)| Some((node, number.parse().ok()?)));
+    let (node, number) =
+        parts.filter(|&(_, number)| number > 0).ok_or("give a node and a number, such as n2/3")?;
+    Ok((node.to_owned(), number))
+}
+
 fn row(drive: &Drive) -> [String; 6] {
-    let state = if drive.failed { "failed" } else { super::node::state_name(drive.state) };
+    let state = match drive {
+        Drive { awaits_release: true, .. } => "set aside",
+        Drive { failed: true, .. } => "failed",
+        _ => super::node::state_name(drive.state),
+    };
     [
         drive.name.clone(),
         if drive.being_removed { format!("{state}, being removed") } else { state.to_owned() },

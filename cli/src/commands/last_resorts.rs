@@ -148,7 +148,10 @@ impl AcceptLoss {
             outcome += &format!("\n{}", assumption_of(&loss));
         }
         if !loss.slots.is_empty() {
-            outcome += &format!("\ncheck the file systems on {}", changed_by(&loss));
+            outcome += &format!(
+                "\ncheck the file systems on {}; status names each disk until you run paddock disk acknowledge-loss",
+                changed_by(&loss)
+            );
         }
         context.show(&loss, outcome);
         Ok(())

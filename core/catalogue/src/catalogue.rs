@@ -90,6 +90,12 @@ impl Catalogue {
         self.disks.attached_to(host).filter_map(|disk| self.disk(disk))
     }
 
+    /// The disks that [may have lost data](Disk::suspect_since), of all disks or of only this one.
+    pub fn suspect_disks(&self, only: Option<DiskId>) -> impl Iterator<Item = &Disk> {
+        let all = only.is_none().then(|| self.disks()).into_iter().flatten();
+        all.chain(only.and_then(|disk| self.disk(disk))).filter(|disk| disk.suspect_since.is_some())
+    }
+
     /// The disk that an event names.
     pub fn find_disk(&self, id: DiskId) -> Result<&Disk, Refusal> {
         self.disk(id).ok_or(Refusal::NoSuchDisk)

@@ -65,6 +65,9 @@ pub struct Disk {
     pub access: Access,
     /// Set while an import or a diff has been written only in part.
     pub unfinished: Option<Unfinished>,
+    /// When the disk last may have lost data, unless an operator has acknowledged that since.
+    #[serde(default, with = "paddock_types::added")]
+    pub suspect_since: Option<Position>,
 }
 
 // Off by default, because the scheduler already shields a quiet disk, and a limit holds a disk back even on an idle
@@ -93,6 +96,11 @@ impl StaticDefault for Salts {
 }
 
 impl Disk {
+    /// Whether a snapshot with this layer has lost data.
+    pub(crate) fn has_lost_data_in(&self, layer: LayerId) -> bool {
+        self.history.snapshots.iter().any(|it| it.layer == layer && it.has_lost_data)
+    }
+
     /// Bounds the slots that one event can bring into use, and so the time that it takes to apply.
     pub const MAX_BYTES: u64 = 64 << 40;
     pub const SECTOR_BYTES: u64 = 512;

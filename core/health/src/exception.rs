@@ -71,6 +71,8 @@ codes! {
     StandIns = "STAND_INS", Degraded, "nothing; they end once the reserved nodes have rebooted, or after paddock maintenance end";
     WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
     BlocksLost = "BLOCKS_LOST", Degraded, "start any absent replica; otherwise restore the files there from a backup, or see paddock disk recover";
+    DisksNeedChecking = "DISKS_NEED_CHECKING", Warning, "check their file systems, or restore them; then paddock disk acknowledge-loss NAME";
+    DrivesSetAside = "DRIVES_SET_ASIDE", Warning, "export their blocks if you may need them, as the runbook says; then paddock drive release DRIVE";
     OtherHistory = "OTHER_HISTORY", Warning, "stop any of them that runs as a second cluster, and check your disks and snapshots; then paddock accept-loss";
     LinksBroken = "LINKS_BROKEN", Warning, "look at the MTU, cable, switch port and firewall of those hosts; stop no other zone until then";
     DrivesSlow = "DRIVES_SLOW", Warning, "paddock top, and look at those drives and their hosts; if it lasts, paddock drive replace";
@@ -110,6 +112,7 @@ pub(crate) fn find(
     let mut found = ExceptionList { state, list: Vec::new() };
     found.in_slots(reports, health, findings);
     found.in_lost_entries();
+    found.in_accepted_losses();
     found.in_unverified_seats();
     found.in_drives(reports);
     found.in_outages();
@@ -200,6 +203,20 @@ impl ExceptionList<'_> {
         );
     }
 
+    fn in_accepted_losses(&mut self) {
+        let state = self.state;
+        let disks = state.suspect_disks(None).filter(|disk| !disk.is_removed()).map(|disk| disk.name.clone());
+        self.names(
+            Code::DisksNeedChecking,
+            "blocks may have gone back to older data or zeroes in",
+            disks.collect(),
+        );
+        let drives = BTreeSet::from_iter(state.unreleased_drives().map(|drive| state.drive_label(drive)));
+        let prefix =
+            "given up and back since, perhaps with the last copy of lost writes, and so kept out unchanged";
+        self.names(Code::DrivesSetAside, prefix, drives.into_iter().collect());
+    }
+
     /// Names the replicas that reads wait for, because other drives may be old (rejoin rule).
     fn in_unverified_seats(&mut self) {
         let state = self.state;
@@ -262,7 +279,9 @@ impl ExceptionList<'_> {
     /// Names the drives that their nodes do without, each with all that helps to find it.
     fn in_outages(&mut self) {
         let state = self.state;
-        let set_aside = BTreeSet::from_iter(state.drives_set_aside().map(|(drive, _)| drive));
+        let set_aside = BTreeSet::from_iter(
+            state.drives_set_aside().map(|(drive, _)| drive).chain(state.unreleased_drives()),
+        );
         for (code, prefix, is_failed) in
             [(Code::DrivesFailed, "failed", true), (Code::DrivesAway, "away", false)]
         {

@@ -134,8 +134,12 @@ impl OwnDrives {
         (ids.max().unwrap_or_default(), !self.is_empty() && self.diagnoses.iter().all(has_said))
     }
 
-    /// An event that reports the stores which rely on entries that the log has lost, unless it knows of them all.
+    /// An event that reports stores which were given up, or rely on entries that the log has lost, unless it knows of them all.
     pub(crate) fn set_aside(&self, node_name: &str, state: &State) -> Option<Event> {
+        let mut stores = self.requests.iter().map(|(&drive, (request, _))| (drive, request.found));
+        if let Some((drive, found)) = stores.find(|&(drive, found)| state.misses_return_of(drive, found)) {
+            return Some(Event::GivenUpStoreReturns { drive, found });
+        }
         let marks = self.requests.iter().map(|(&drive, (request, _))| (drive, request.proof.relies_on));
         let drives =
             Vec::from_iter(marks.filter(|&(drive, mark)| {
@@ -150,7 +154,8 @@ impl OwnDrives {
             let diagnosis = self.diagnoses.get(&drive).filter(|it| it.trouble.is_none())?;
             let has_retired =
                 |record: &Drive| record.is_removed() && record.watermark.store == request.found.store;
-            let is_admitted = state.admits_store(drive, request.proof.relies_on);
+            let is_admitted = state.admits_store(drive, request.proof.relies_on)
+                && state.given_up_store(drive, request.found).is_none();
             (is_admitted && !state.drive(drive).is_some_and(has_retired)).then(|| DriveArrival {
                 number: drive.number(),
                 info: diagnosis.info.clone(),

@@ -205,6 +205,10 @@ commands! {
     /// Replaces what a runner of backups has said, or with `None`, expects no more from it.
     ReportBackups { runner: String, report: Option<BackupReport> }
         => backup_reports::report_backups(runner, report.as_ref()),
+    /// Lets a drive that was given up, and has returned, rejoin. It then erases any last copies that it has.
+    ReleaseDrive { drive: DriveId } => topology::release_drive(*drive),
+    /// Takes the mark off a disk that may have lost data, or with `None` off every disk.
+    AcknowledgeLoss { disk: Option<DiskId> } => catalogue::acknowledge_loss(*disk),
 }
 
 impl Command {

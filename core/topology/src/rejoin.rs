@@ -24,9 +24,9 @@ pub enum Verdict {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormerStore {
     /// The highest watermark that the store is known to have had.
-    watermark: Watermark,
+    pub(crate) watermark: Watermark,
     /// The node's last rejoin with it.
-    rejoin_epoch: Epoch,
+    pub(crate) rejoin_epoch: Epoch,
     was_verified: bool,
 }
 

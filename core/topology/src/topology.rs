@@ -6,12 +6,12 @@ use std::time::Duration;
 use imbl::{OrdMap, OrdSet};
 use paddock_placement::Placement;
 use paddock_state_base::{Feature, Format};
-use paddock_types::{DriveId, Epoch, GatewayId, HistoryMark, NodeId, Position, Seats, SlotId};
+use paddock_types::{DriveId, Epoch, GatewayId, HistoryMark, NodeId, Position, Seats, SlotId, StoreId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockId, EpochRecord, EraStart, GatewayMember, LostEntries, Member, Members, Move, Session, Settings,
-    Slot, Slots,
+    BlockId, EpochRecord, EraStart, GatewayMember, GivenUpStore, LostEntries, Member, Members, Move, Session,
+    Settings, Slot, Slots,
 };
 
 /// The cluster's nodes, drives and gateways, and where each slot is. Cloning it is cheap, and shares memory.
@@ -36,6 +36,8 @@ pub struct Topology {
     pub lost_entries: LostEntries,
     /// The boot of each node's host, and the process that has named it.
     pub boot_ids: OrdMap<NodeId, (Session, String)>,
+    #[serde(default, with = "paddock_types::added")]
+    pub given_up: OrdMap<(DriveId, StoreId), GivenUpStore>,
 }
 
 impl Topology {
@@ -55,6 +57,7 @@ impl Topology {
             damage: OrdMap::new(),
             lost_entries: LostEntries::default(),
             boot_ids: OrdMap::new(),
+            given_up: OrdMap::new(),
         }
     }
 

@@ -55,6 +55,10 @@ impl Client {
         self.send(&Request::new(Method::DELETE, path_of(drive) + "/removal"))
     }
 
+    pub fn release_drive(&self, node: &str, number: u16) -> Result<()> {
+        self.send(&Request::new(Method::POST, format!("/nodes/{}/drives/{number}/release", escaped(node))))
+    }
+
     fn ask_host<T: DeserializeOwned>(&self, node: &str, request: &Request) -> Result<T> {
         self.ask_node_within(&self.node_as_last_known(node)?, request, REQUEST_TIMEOUT)
     }

@@ -83,6 +83,12 @@ impl Client {
         self.send(&Request::new(Method::POST, format!("/disks/{}/recovery", escaped(disk))))
     }
 
+    /// `None` stands for every disk.
+    pub fn acknowledge_loss(&self, disk: Option<&str>) -> Result<()> {
+        let of_disk = |disk| format!("/disks/{}/loss-acknowledgement", escaped(disk));
+        self.send(&Request::new(Method::POST, disk.map_or("/loss/acknowledgement".to_owned(), of_disk)))
+    }
+
     /// Names the migration target, or cancels a migration.
     pub fn migrate(&self, disk: &str, target: &MigrationTarget) -> Result<Disk> {
         let path = format!("/disks/{}/migration-target", escaped(disk));

@@ -63,6 +63,10 @@ super::json! {
         /// The disk has only part of an image or of a diff, or is a clone that waits for its origin to be quiesced and
         /// clean. No other client can open it, and it cannot be snapshotted.
         pub unfinished: Option<Unfinished>,
+        /// Blocks of the disk or its snapshots may have gone back to older data or zeroes, and no operator has
+        /// acknowledged that yet.
+        #[serde(default)]
+        pub may_have_lost_data: bool,
         /// Its lost blocks are being overwritten with older data.
         #[serde(default)]
         pub recovering: bool,

@@ -11,6 +11,9 @@ super::json! {
         pub state: NodeState,
         /// Whether it should be replaced: it has had errors, or has hung or been missing for too long.
         pub failed: bool,
+        /// It has returned after `accept-loss` gave it up, and stays out, unchanged, until it is released.
+        #[serde(default)]
+        pub awaits_release: bool,
         /// Why its running node does without it, if the node knows.
         pub problem: Option<String>,
         /// Whether its data is being moved off, after which it is no longer listed.

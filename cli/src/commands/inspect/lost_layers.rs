@@ -1,9 +1,11 @@
 //! Exports the layers that stores have and the event log does not know, as after a `force-quorum` that gave a disk up.
 //! Blocks beyond a disk's end, from a growth that was given up, are exported too.
 //!
+//! A store that `accept-loss` gave up has its blocks of the lost slots exported, into files of their own.
+//!
 //! A store knows no names, sizes or parents. So each layer becomes a sparse file that is named after its id.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{DirBuilder, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
@@ -18,9 +20,15 @@ use super::StoppedNode;
 use crate::context::{Context, Outcome, failed};
 use crate::format::{size, table};
 
+/// Each with the indexes of the stores from which to take it.
+type Objects = BTreeMap<ObjectId, Vec<usize>>;
+type Layers = BTreeMap<LayerId, Objects>;
+
 #[derive(Serialize)]
 struct Exported {
     file: PathBuf,
+    /// Unless the cluster has lost the whole layer.
+    disk: Option<String>,
     written_bytes: u64,
     /// These have no good copy of their newest version, or a store cannot read their stamps.
     damaged_blocks: u64,
@@ -35,10 +43,18 @@ pub(super) fn export(context: &Context, nodes: &mut [StoppedNode], folder: &Path
         };
         view.disk_of_layer(layer).map_or(u64::MAX, |disk| disk.size)
     };
-    let mut layers = BTreeMap::<LayerId, BTreeSet<ObjectId>>::new();
-    for (object, _) in nodes.iter().flat_map(|node| node.store.objects()) {
-        if object.index.offset() + OBJECT_BYTES > known_bytes(object.layer) {
-            layers.entry(object.layer).or_default().insert(object);
+    let (mut unknown, mut given_up) = (Layers::new(), Layers::new());
+    for (index, node) in nodes.iter().enumerate() {
+        let record =
+            newest.as_ref().and_then(|view| view.given_up_store(node.drive(), node.store.watermark()));
+        for (object, _) in node.store.objects() {
+            if object.index.offset() + OBJECT_BYTES > known_bytes(object.layer) {
+                unknown.entry(object.layer).or_default().insert(object, Vec::from_iter(0..nodes.len()));
+            }
+            // The other stores have gone on without these writes, perhaps under later stamps.
+            if known_bytes(object.layer) > 0 && record.is_some_and(|it| it.slots.contains(&object.slot)) {
+                given_up.entry(object.layer).or_default().entry(object).or_default().push(index);
+            }
         }
     }
 
@@ -46,17 +62,20 @@ pub(super) fn export(context: &Context, nodes: &mut [StoppedNode], folder: &Path
     let made = DirBuilder::new().mode(0o700).create(folder).and_then(|()| paddock_durable::sync_name(folder));
     made.map_err(|error| cannot_export(folder, error))?;
     let mut all = Vec::new();
-    for (layer, objects) in layers {
-        let path = folder.join(format!("layer-{}.raw", layer.0));
-        all.extend(
-            export_layer(nodes, &objects, known_bytes(layer), &path)
-                .map_err(|error| cannot_export(&path, error))?,
-        );
+    let unknown = unknown.iter().map(|(&layer, objects)| ("layer", layer, objects, known_bytes(layer)));
+    let given_up = given_up.iter().map(|(&layer, objects)| ("given-up", layer, objects, 0));
+    for (kind, layer, objects, start) in unknown.chain(given_up) {
+        let path = folder.join(format!("{kind}-{}.raw", layer.0));
+        let exported =
+            export_layer(nodes, objects, start, &path).map_err(|error| cannot_export(&path, error))?;
+        let disk = newest.as_ref().and_then(|view| view.disk_of_layer(view.resolve_layer(layer)?));
+        all.extend(exported.map(|it| Exported { disk: disk.map(|disk| disk.name.clone()), ..it }));
     }
     let row = |it: &Exported| {
-        [it.file.display().to_string(), size(it.written_bytes), it.damaged_blocks.to_string()]
+        let disk = it.disk.clone().unwrap_or_else(|| "-".to_owned());
+        [it.file.display().to_string(), disk, size(it.written_bytes), it.damaged_blocks.to_string()]
     };
-    context.show(&all, table(["FILE", "WRITTEN", "DAMAGED BLOCKS"], all.iter().map(row)));
+    context.show(&all, table(["FILE", "DISK", "WRITTEN", "DAMAGED BLOCKS"], all.iter().map(row)));
     if all.iter().any(|it| it.damaged_blocks > 0) {
         let problem = Problem::new(Kind::Failed, "damaged", "some blocks are damaged, and are left out");
         return Err(problem.next("export again from other drives"));
@@ -75,15 +94,15 @@ pub(super) fn export(context: &Context, nodes: &mut [StoppedNode], folder: &Path
 /// Exports the blocks from `start` on. Leaves no file if there are none.
 fn export_layer(
     nodes: &mut [StoppedNode],
-    objects: &BTreeSet<ObjectId>,
+    objects: &Objects,
     start: u64,
     path: &Path,
 ) -> io::Result<Option<Exported>> {
     let file = File::create_new(path)?;
-    let mut exported = Exported { file: path.to_owned(), written_bytes: 0, damaged_blocks: 0 };
-    file.set_len(objects.iter().map(|it| it.index.offset() + OBJECT_BYTES).max().unwrap_or(0))?;
-    for &object in objects {
-        let Some(copies) = newest_copies(nodes, object)? else {
+    let mut exported = Exported { file: path.to_owned(), disk: None, written_bytes: 0, damaged_blocks: 0 };
+    file.set_len(objects.keys().map(|it| it.index.offset() + OBJECT_BYTES).max().unwrap_or(0))?;
+    for (&object, stores) in objects {
+        let Some(copies) = newest_copies(nodes, stores, object)? else {
             exported.damaged_blocks += OBJECT_BYTES / BLOCK_BYTES as u64;
             continue;
         };
@@ -115,11 +134,12 @@ fn export_layer(
 /// The best copy of each block, with the index of its node. `None` if some store cannot tell what it has.
 fn newest_copies(
     nodes: &mut [StoppedNode],
+    stores: &[usize],
     object: ObjectId,
 ) -> io::Result<Option<Vec<(usize, InspectedBlock)>>> {
     let mut newest = BTreeMap::new();
-    for (index, node) in nodes.iter_mut().enumerate() {
-        let Some(copies) = node.store.blocks(object, BlockRange::OBJECT)? else { return Ok(None) };
+    for &index in stores {
+        let Some(copies) = nodes[index].store.blocks(object, BlockRange::OBJECT)? else { return Ok(None) };
         for copy in copies {
             let best = newest.entry(copy.block).or_insert((index, copy));
             if (copy.version, copy.intact) > (best.1.version, best.1.intact) {

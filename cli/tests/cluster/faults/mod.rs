@@ -4,6 +4,7 @@ mod blackouts;
 mod culprits;
 pub(crate) mod drives;
 mod fencing;
+mod given_up_drives;
 mod network;
 mod overload;
 mod processes;

@@ -30,10 +30,14 @@ impl Change<'_> {
         if base.is_none() {
             self.state.check_room_for_layer(disk)?;
         }
+        let is_suspect = disk.suspect_since.is_some() || base.is_some_and(|it| disk.has_lost_data_in(it));
         let access = disk.access.detached();
         let new = NewDisk { name: name.into(), size: size.unwrap_or(least), labels: labels.clone() };
         let id = self.create_disk(&new, base)?;
         self.disk_mut(id).access = access;
+        if is_suspect {
+            self.suspect_loss(id);
+        }
         if base.is_none() {
             self.set_unfinished(id, Some(Unfinished::Clone(origin)));
             self.disk_mut(origin).history.pending_clones.push(id);

@@ -68,6 +68,22 @@ pub fn grow_disk(disk: DiskId, size: u64) -> Rules<'static> {
     .costs(move |_| 2 * max_slots(size))
 }
 
+/// `None` stands for every disk.
+pub fn acknowledge_loss(disk: Option<DiskId>) -> Rules<'static> {
+    let words = move |state: &Catalogue| {
+        format!(
+            "disk acknowledge-loss {}",
+            disk.map_or("--all".to_owned(), |it| state.disk_name(it).to_string())
+        )
+    };
+    Rules::new(paddock_topology::RECORDED_LOSSES.format(), words, move |change| {
+        change.acknowledge_loss(disk);
+        Ok(())
+    })
+    .on(disk.map_or(Target::Cluster, Target::Disk))
+    .overtaken_if(move |state, seen| state.suspect_disks(disk).any(|it| it.suspect_since > Some(seen)))
+}
+
 pub fn limit_disk(disk: DiskId, limits: Limits) -> Rules<'static> {
     let words = move |state: &Catalogue| {
         let text = format!("disk limit {}", state.disk_name(disk));

@@ -48,6 +48,7 @@ impl Change<'_> {
             history: LazyBox::default(),
             limits: LazyBox::default(),
             access: Access::Anyone,
+            suspect_since: None,
             unfinished: None,
         };
         self.extend(&mut disk, size);

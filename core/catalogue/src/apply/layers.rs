@@ -322,6 +322,9 @@ impl Change<'_> {
 
     /// Rolls the disk back to a sealed layer. The disk must have no client.
     pub fn return_to(&mut self, id: DiskId, parent: LayerId) {
+        if self.disk_mut(id).has_lost_data_in(parent) {
+            self.suspect_loss(id);
+        }
         self.replace_top(id, Some(parent));
         let (generation, disk) = (self.generation(), self.disk_mut(id));
         (disk.history.pending, disk.history.rolled_back) = (None, Some(generation));

@@ -12,6 +12,7 @@ mod groups;
 mod layers;
 mod reconciliation;
 mod removal;
+mod suspicions;
 
 use paddock_state_base::{Part, Refusal};
 use paddock_types::{DiskId, Generation};

@@ -69,6 +69,12 @@ impl Change<'_> {
                 self.topology(|it| it.remove_node(node, false, clock)).expect("the plan has tried that");
             }
         }
+        for &slot in plan.lost_slots.iter().chain(&plan.damaged_slots) {
+            self.topology(|it| it.give_up_missing_stores(slot));
+        }
+        for &disk in plan.disks.iter().chain(plan.snapshots.iter().map(|(disk, _)| disk)) {
+            self.access().catalogue().suspect_loss(disk);
+        }
         for &slot in &plan.unverified_slots {
             self.topology(|it| it.go_on_with_two_holders(slot, whole_copies));
         }

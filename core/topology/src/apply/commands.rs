@@ -7,7 +7,7 @@ use paddock_state_base::words::{flag, span};
 use paddock_state_base::{Format, Topic};
 use paddock_types::{DriveId, NodeId};
 
-use crate::{Intent, Settings, Topology};
+use crate::{Intent, RECORDED_LOSSES, Settings, Topology};
 
 pub type Rules<'a> = paddock_state_base::Rules<'a, Topology>;
 
@@ -69,6 +69,18 @@ pub fn keep_drive(drive: DriveId) -> Rules<'static> {
         move |change| change.keep_drive(drive),
     )
     .sets(removal_of(drive))
+}
+
+pub fn release_drive(drive: DriveId) -> Rules<'static> {
+    Rules::new(
+        RECORDED_LOSSES.format(),
+        move |state| format!("drive release {}", state.drive_label(drive)),
+        move |change| {
+            change.release_drive(drive);
+            Ok(())
+        },
+    )
+    .overtaken_if(move |state, seen| state.returned_stores(drive).any(|(_, returned)| returned > seen))
 }
 
 pub fn begin_maintenance(

@@ -26,6 +26,7 @@ impl Change<'_> {
         }
         let is_fresh = |(drive, listed): (_, &DriveArrival)| {
             listed.previous_rejoin == self.state.drive(drive).map(|record| record.rejoin_epoch)
+                && self.state.given_up_store(drive, listed.watermark).is_none()
         };
         require(arrival.listed().all(is_fresh))
     }

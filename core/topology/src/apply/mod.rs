@@ -8,6 +8,7 @@ pub mod commands;
 mod drives;
 mod era;
 mod gateways;
+mod given_up;
 mod levelling;
 mod links;
 mod lost_entries;

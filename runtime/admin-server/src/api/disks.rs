@@ -314,6 +314,7 @@ pub(super) fn describe(view: &View, disk: &membership::Disk, used: &Used) -> Dis
         pending_snapshot: history.pending.clone(),
         clone_of,
         flattening: history.flattening,
+        may_have_lost_data: disk.suspect_since.is_some(),
         coalescing: view.is_coalescing(disk),
         recovering: history.pending_recovery().is_some(),
         recovered: history.recovery.and_then(|it| it.outcome).map(|it| Recovered {

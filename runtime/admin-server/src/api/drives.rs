@@ -204,7 +204,8 @@ fn describe(report: &ClusterReport, id: DriveId, drive: &membership::Drive) -> D
         node,
         number: id.number(),
         state: describe_state(drive.state),
-        failed: drive.is_failed(),
+        failed: drive.is_failed() && !view.awaits_release(id),
+        awaits_release: view.awaits_release(id),
         problem: drive
             .outage
             .as_ref()

@@ -1,9 +1,10 @@
 //! Showing what has been lost, and accepting that.
 
+use std::num::NonZeroU16;
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use axum::extract::{Query, State};
+use axum::extract::{Path, Query, State};
 use paddock_admin_types::{Kind, Loss, LossAcceptance, Problem};
 use paddock_credentials::Serial;
 use paddock_membership::words::natural;
@@ -13,6 +14,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
+use super::disks::find_disk;
 use super::nodes::find_node;
 use super::{ApiError, JsonResult};
 
@@ -56,6 +58,12 @@ fn next_loss(view: &View, plan: &LossPlan) -> Result<Loss, Problem> {
         return Ok(changes);
     }
     let mut unnamed = plan.given_up.iter().filter(|drive| !plan.named.contains(&drive.host()));
+    if let Some(&drive) = unnamed.clone().find(|&&drive| view.awaits_release(drive)) {
+        let name = view.drive_label(drive);
+        return Err(Problem::new(Kind::Unsafe, "drive_set_aside", "no slot is given up yet")
+            .because(format!("{name} has copies of the lost slots, and is set aside since an earlier loss"))
+            .next(format!("export its blocks if you may need them; then paddock drive release {name}")));
+    }
     let Some(drive) = unnamed.find(|&&drive| view.is_still_aside(drive)) else {
         return Ok(describe(view, plan));
     };
@@ -110,6 +118,55 @@ pub(super) async fn accept(
         Ok(Command::AcceptLoss { nodes, whole_copies, fingerprint, clock: Serial::now().0 })
     };
     cluster.command(key.with(&acceptance), command).await.map(drop)
+}
+
+/// Say that the disk has been checked or restored, so that it is no longer marked with `may_have_lost_data`
+#[utoipa::path(
+    post, path = "/disks/{name}/loss-acknowledgement", operation_id = "acknowledge_loss",
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK))
+)]
+pub(super) async fn acknowledge(
+    State(cluster): State<Cluster>,
+    Path(name): Path<String>,
+    key: IdempotencyKey,
+) -> Result<(), ApiError> {
+    let command = |view: &View| Ok(Command::AcknowledgeLoss { disk: Some(find_disk(view, &name)?.id) });
+    cluster.command(key, command).await.map(drop)
+}
+
+/// The same for every disk
+#[utoipa::path(
+    post, path = "/loss/acknowledgement", operation_id = "acknowledge_all_losses",
+    params(IdempotencyKeyHeader), responses((status = OK))
+)]
+pub(super) async fn acknowledge_all(
+    State(cluster): State<Cluster>,
+    key: IdempotencyKey,
+) -> Result<(), ApiError> {
+    cluster.command(key, |_| Ok(Command::AcknowledgeLoss { disk: None })).await.map(drop)
+}
+
+/// Let a drive that was given up rejoin. It then erases the last copies of any lost writes
+#[utoipa::path(
+    post, path = "/nodes/{name}/drives/{number}/release", operation_id = "release_drive",
+    params(("name" = String, Path), ("number" = u16, Path), IdempotencyKeyHeader), responses((status = OK))
+)]
+pub(super) async fn release_drive(
+    State(cluster): State<Cluster>,
+    Path((name, number)): Path<(String, NonZeroU16)>,
+    key: IdempotencyKey,
+) -> Result<(), ApiError> {
+    let command = |view: &View| {
+        let node = find_node(view, &name)?;
+        let drive = view.unreleased_drives().find(|it| (it.host(), it.number()) == (node, number.get()));
+        let refusal = || {
+            Problem::new(Kind::Conflict, "not_set_aside", format!("cannot release {name}/{number}"))
+                .because("it has not returned after accept-loss gave it up")
+                .next("paddock status")
+        };
+        Ok(Command::ReleaseDrive { drive: drive.ok_or_else(refusal)? })
+    };
+    cluster.command(key, command).await.map(drop)
 }
 
 fn parse_fingerprint(text: &str) -> Result<u64, Problem> {

@@ -362,6 +362,15 @@ impl Cluster {
         self.wait_until(|cluster| cluster.state().losses_accepted_since(&before).contains(&slot));
     }
 
+    /// Waits until the node has returned with a drive that was given up, and lets that rejoin.
+    #[track_caller]
+    pub fn release_drive(&mut self, node: HostId) {
+        let drive = self.drive(node);
+        self.wait_until(|cluster| cluster.state().awaits_release(drive));
+        self.command(Command::ReleaseDrive { drive });
+        self.wait_until(|cluster| cluster.takes_requests(node));
+    }
+
     /// Accepts the loss of entries whenever a drive is set aside, until these nodes take requests.
     #[track_caller]
     pub fn accept_lost_entries(&mut self, nodes: &[HostId]) {

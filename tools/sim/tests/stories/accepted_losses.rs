@@ -61,6 +61,7 @@ fn an_orphan_write_that_a_read_went_without_does_not_show_after_an_accepted_loss
 
     let guest = cluster.take_over(cluster.gateway(2), block);
     let word = cluster.read(guest, block);
+    assert!(cluster.disk(block).suspect_since.is_some());
     expect_failure("it reads tuesday", || assert_eq!(word, "monday", "it reads {word}"));
 }
 
@@ -152,7 +153,8 @@ fn a_write_that_follows_an_accepted_loss_is_not_deleted_when_a_drive_that_was_gi
         cluster.wait_until(|cluster| cluster.has_intercepted(report));
 
         let resyncs = cluster.intercept_all(Traffic::Resyncs);
-        cluster.start(late);
+        cluster.launch(late);
+        cluster.release_drive(late);
         let guest = cluster.open(cluster.gateway(2), block);
         cluster.write(guest, block, "tuesday");
         if loses_intact {
@@ -221,6 +223,7 @@ fn a_copy_that_was_given_up_does_not_change_the_slot_when_its_node_returns() {
     for node in zone {
         cluster.launch(node);
     }
+    cluster.release_drive(dead);
     cluster.settle();
     assert_eq!([dead, wiped, behind].map(|node| cluster.copy_on(node, block)), [Some("monday"); 3]);
 }

@@ -612,7 +612,8 @@ fn an_unwritten_block_stays_readable_after_resyncs_that_do_not_fit_and_the_loss_
 }
 
 /// The operator gives up a holder that is `Out` with the last data of a block. The rest of its zone is `Out` too, unless
-/// the holder `is_replaced`. Returns what the block reads as before it is back, and afterwards, and the holder's copy then.
+/// the holder `is_replaced`. Returns what the block reads as before it is back, and once it has been
+/// released and has rejoined, and the holder's copy just before its release.
 fn read_after_a_given_up_holder_returns(
     is_replaced: bool,
     is_drive_old: bool,
@@ -642,14 +643,16 @@ fn read_after_a_given_up_holder_returns(
     let before = cluster.read(guest, block);
 
     cluster.run_for(minutes(1));
-    cluster.start(last);
+    cluster.launch(last);
     for node in small {
         cluster.set_capacity(node, 1 << 30);
     }
+    cluster.run_for(minutes(3));
+    assert_eq!(cluster.read(guest, block), before);
+    let copy = cluster.copy_on(last, block);
+    cluster.release_drive(last);
     cluster.run_for(minutes(1));
-    let after = cluster.read(guest, block);
-    cluster.run_for(minutes(2));
-    ([before, after], cluster.copy_on(last, block))
+    ([before, cluster.read(guest, block)], copy)
 }
 
 #[test]
@@ -671,7 +674,7 @@ fn a_holder_that_was_given_up_brings_the_last_data_of_a_block_back() {
 fn a_holder_that_was_given_up_keeps_the_last_data_of_a_block_when_it_returns() {
     for is_replaced in [true, false] {
         let (_, copy) = read_after_a_given_up_holder_returns(is_replaced, false);
-        expect_failure("is erased", || assert_eq!(copy, Some("tuesday"), "the copy is erased"));
+        assert_eq!(copy, Some("tuesday"), "the copy is erased");
     }
 }
 

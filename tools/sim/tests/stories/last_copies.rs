@@ -858,7 +858,8 @@ fn a_node_that_an_acceptance_has_removed_can_bring_back_the_last_good_copy_of_a_
     cluster.release(levellings);
 
     cluster.run_for(minutes(2));
-    cluster.start(named[0]);
+    cluster.launch(named[0]);
+    cluster.release_drive(named[0]);
 
     cluster.wait_until(|cluster| lost_blocks(cluster).is_empty());
     assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));

@@ -29,6 +29,7 @@ impl Run {
         let Some(through) = self.take_quorum_status()? else { return Ok(false) };
         let world = &mut self.world;
         let has_leader = world.quorum_status.as_ref().is_some_and(|it| it.leader.is_some());
+        let unreleased = world.head().unreleased_drives().next();
         if needs_forced_quorum(world) && !self.has_forced_quorum {
             self.has_forced_quorum = true;
             world.totals.add_work(Work::StallsForForcedQuorum, 1);
@@ -40,6 +41,8 @@ impl Run {
             world.command(through, Command::SetQuota { project: PROJECT.into(), bytes: None });
         } else if self.has_forced_quorum && world.head().drives_set_aside().next().is_some() {
             world.command(through, world.head().acceptance_of_lost_entries());
+        } else if let Some(drive) = unreleased {
+            world.command(through, Command::ReleaseDrive { drive });
         } else if world.head().placement().zones() < 3 && is_complete(world) {
             let host = world.add_node(Some(format!("spare{}", world.hosts.len())));
             world.start(host)?;

@@ -528,7 +528,10 @@ fn drives_that_are_put_back_after_an_accepted_loss_do_not_end_the_next_one() {
     cluster.write_to(&replaced, guest, block, "tuesday");
 
     for (node, drive) in drives {
-        put_back(&mut cluster, node, drive);
+        cluster.stop(node, Ending::Goodbye);
+        cluster.exchange_drive(node, drive);
+        cluster.launch(node);
+        cluster.release_drive(node);
     }
     cluster.lose(resyncs);
     assert_stays_lost(&mut cluster, block);
