@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use std::{mem, thread};
 
 use paddock_admin_types::{ForceQuorum as Request, Kind, Loss, Problem, Status, VoterState, VoterStatus};
+use paddock_membership::LOST_CHANGES;
 use serde_json::json;
 
 use crate::context::{Confirmation, Context, Outcome};
@@ -53,7 +54,7 @@ pub(crate) struct AcceptLoss {
 impl ForceQuorum {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
-        let Status { quorum, voters, .. } = client.status()?;
+        let Status { quorum, voters, format, .. } = client.status()?;
         let waiting = names(&voters, |voter| voter.state == VoterState::Waiting);
         if quorum {
             return Err(Request::refusal("the cluster has a quorum"));
@@ -62,7 +63,10 @@ impl ForceQuorum {
         }
         let request = Request { voters };
         request.check()?;
-        let (risk, answer) = risk_of_forcing(&request.voters);
+        let (mut risk, answer) = risk_of_forcing(&request.voters);
+        if format < LOST_CHANGES.format().0 {
+            risk += " It also raises the cluster's format to 4, so nodes and gateways of release 0.3.0 stop until they are upgraded.";
+        }
         self.confirmation.ask(risk, &answer)?;
         client.force_quorum(&request)?;
 
@@ -96,7 +100,8 @@ fn risk_of_forcing(voters: &[VoterStatus]) -> (String, String) {
         let risk = format!(
             "This is not safe.{change} These voters are silent or have lost their event logs, and may have been the \
              only ones to know of the latest changes: {}. Disks and snapshots may vanish, and acknowledged writes may \
-             be lost. If their hosts ever run again with the drives that they had, they can go on as a second cluster.",
+             be lost. If their hosts ever run again with the drives that they had, they can go on as a second cluster. \
+             Every attachment and token ends, so every VM must be restarted.",
             missing.join(", ")
         );
         return (risk, format!("give up {}", missing.join(" ")).trim_end().to_owned());
@@ -166,7 +171,8 @@ fn risk_of_lost_changes(loss: &Loss) -> String {
     format!(
         "The cluster has lost changes that these hosts had acted on: {}. Disks and snapshots may have vanished, or come \
          back with later data. This lets any drives that were set aside rejoin, and they then delete the blocks of \
-         whatever has vanished. This cannot be undone.",
+         whatever has vanished. Every attachment and token ends, unless they all have since the loss, so every VM may \
+         have to be restarted. This cannot be undone.",
         loss.hosts_with_lost_changes.join(", ")
     )
 }

@@ -4,7 +4,11 @@
 //! the log from then on must not reuse any of their numbers. A forced voter moves to a term of the next era, and
 //! so does every leader that it helps to elect. The first entry of such a term begins the era, before anything
 //! else can be ordered. Generations and ids carry their era in their high bits, and so outrank all that were lost.
+//!
+//! The term also says why its era begins. Raft makes a term durable, and passes it to whichever voter comes to lead, so
+//! no crash or election can let an era begin without what its cause requires.
 
+use paddock_state_base::{Feature, Format};
 use paddock_types::{Epoch, Generation, HistoryMark, Position};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +18,48 @@ use crate::Topology;
 const TERM_BITS: u32 = 44;
 /// A generation or an id has its era above this many bits.
 const NUMBER_BITS: u32 = 40;
+
+/// Changes that an operator gives up end every attachment, and mark every disk.
+pub const LOST_CHANGES: Feature = Feature::since(Format::FOURTH);
+
+/// Why an era begins. Each cause has its own range of the era's terms. The graver has the higher terms, and so prevails
+/// in an election.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum EraCause {
+    /// A leader has found that entries are lost, or release 0.3.0 has forced a quorum.
+    Unstated,
+    Forced,
+    /// The operator was told that this is not safe.
+    ForcedWithLoss,
+}
+
+impl EraCause {
+    /// Where the range of [`Self::Forced`] begins. That of [`Self::ForcedWithLoss`] follows it.
+    const FIRST_FORCED: u64 = Era::TERMS / 2 + Self::MARGIN;
+    const RANGE: u64 = Era::TERMS / 16 * 3;
+    /// Room at the end of each range for the elections before the era's first entry.
+    const MARGIN: u64 = 1 << 34;
+
+    /// Meaningful for the term that begins an era. Its later elections may reach any range.
+    pub fn of_term(term: u64) -> Self {
+        match (term % Era::TERMS).checked_sub(Self::FIRST_FORCED) {
+            None => Self::Unstated,
+            Some(..Self::RANGE) => Self::Forced,
+            Some(_) => Self::ForcedWithLoss,
+        }
+    }
+
+    /// How many of an era's terms to skip. Two histories that begin with the same term would pass for one, so this is
+    /// as random as it can be, and still leave an eighth of the era for elections.
+    pub fn skipped_terms(self, random: u64) -> u64 {
+        let forced = Self::FIRST_FORCED + random % (Self::RANGE - Self::MARGIN);
+        match self {
+            Self::Unstated => random % (Era::TERMS / 2),
+            Self::Forced => forced,
+            Self::ForcedWithLoss => forced + Self::RANGE,
+        }
+    }
+}
 
 /// Grows with each forced quorum. A cluster begins in era 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -70,6 +116,18 @@ impl Topology {
     /// The term that began this era, or zero in the first. Two forced histories differ in it.
     pub fn era_term(&self) -> u64 {
         self.eras.last().map_or(0, |start| start.term)
+    }
+
+    /// Whether a forced quorum has to raise the format before anything else is ordered. The rules that keep clients from
+    /// the wrong disk after it would otherwise wait for nodes that are gone.
+    pub fn needs_forced_rise(&self) -> bool {
+        !self.has(LOST_CHANGES) && EraCause::of_term(self.era_term()) >= EraCause::Forced
+    }
+
+    /// Whether a quorum was forced with a loss, and the attachments have not ended since.
+    pub fn was_forced_beyond_known_losses(&self) -> bool {
+        let mut later = self.eras.iter().filter(|start| Era::of_term(start.term) > self.losses_known_before);
+        self.has(LOST_CHANGES) && later.any(|start| EraCause::of_term(start.term) == EraCause::ForcedWithLoss)
     }
 
     /// The era of this history's entry at `position`, which must be no later than the state's own.

@@ -48,7 +48,7 @@ pub use cost::WORK_OF_LEVELLINGS;
 pub use damage::BlockId;
 pub use drive::{Drive, DriveInfo, DriveRemoval, Outage, Trouble};
 pub use epoch::{Causes, EpochRecord};
-pub use era::{Era, EraStart};
+pub use era::{Era, EraCause, EraStart, LOST_CHANGES};
 pub use event::{Arrival, Departure, DriveArrival, DriveDeparture, Elapsed, PlannedMove, Rebalance};
 pub use gateway::{GatewayMember, GatewayProcess, Session};
 pub use given_up::{GivenUpStore, RECORDED_LOSSES};

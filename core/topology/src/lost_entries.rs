@@ -10,7 +10,7 @@ use paddock_state_base::Format;
 use paddock_types::{DriveId, HistoryMark, Peer, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::Topology;
+use crate::{Era, LOST_CHANGES, Topology};
 
 /// A drive that has been absent for more elections than this is judged by the position of its mark alone.
 const MAX_TERMS: usize = 256;
@@ -91,6 +91,15 @@ impl Topology {
     /// could outrank a later one. The leader therefore begins an era, as a forced quorum does.
     pub fn needs_new_era(&self) -> bool {
         self.lost_entries.set_aside.values().any(|it| it.relies_on.era_term == self.mark.era_term)
+    }
+
+    /// Whether accepting the signs up to this position gives up changes for which the attachments have not ended. A
+    /// process of another history is no such sign: it may be part of a copy of the cluster, or lie.
+    pub fn would_accept_unknown_losses(&self, through: Position) -> bool {
+        let mut accepted =
+            self.lost_entries.set_aside.values().filter(|it| !it.is_accepted && it.since <= through);
+        self.has(LOST_CHANGES)
+            && accepted.any(|it| Era::of_term(it.relies_on.era_term) >= self.losses_known_before)
     }
 
     pub fn last_sign_of_lost_entries(&self) -> Position {

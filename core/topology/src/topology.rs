@@ -10,8 +10,8 @@ use paddock_types::{DriveId, Epoch, GatewayId, HistoryMark, NodeId, Position, Se
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockId, EpochRecord, EraStart, GatewayMember, GivenUpStore, LostEntries, Member, Members, Move, Session,
-    Settings, Slot, Slots,
+    BlockId, EpochRecord, Era, EraStart, GatewayMember, GivenUpStore, LostEntries, Member, Members, Move,
+    Session, Settings, Slot, Slots,
 };
 
 /// The cluster's nodes, drives and gateways, and where each slot is. Cloning it is cheap, and shares memory.
@@ -38,6 +38,9 @@ pub struct Topology {
     pub boot_ids: OrdMap<NodeId, (Session, String)>,
     #[serde(default, with = "paddock_types::added")]
     pub given_up: OrdMap<(DriveId, StoreId), GivenUpStore>,
+    /// Every attachment has ended in this era or since, so changes that earlier eras have lost need end no more.
+    #[serde(default, with = "paddock_types::added")]
+    pub losses_known_before: Era,
 }
 
 impl Topology {
@@ -58,6 +61,7 @@ impl Topology {
             lost_entries: LostEntries::default(),
             boot_ids: OrdMap::new(),
             given_up: OrdMap::new(),
+            losses_known_before: Era::default(),
         }
     }
 

@@ -33,7 +33,7 @@ pub(crate) fn accept_lost_entries(through: Position) -> Rules<'static, State> {
         Format::THIRD,
         |_| "accept-loss of the latest changes".into(),
         move |change| {
-            change.topology(|it| it.accept_lost_entries(through));
+            change.accept_lost_entries(through);
             Ok(())
         },
     )
