@@ -26,17 +26,17 @@ Only if the connection comes from another IP address does the receiver call back
 - **A node that the operator has moved,** with `paddock node address`. The command proposes the event that a node used to propose for itself, so it needs no new format. It refuses a node that runs, since a mistyped address would cut that off.
 - **A host under the receiver's `contacts`.** That works without a quorum, and was already the step for moving most nodes at once.
 - **A host with a newer credential, if one of its own contacts is a recorded address.** The plan was to refuse these too, which would have added a step on every survivor to the runbook for lost voters. But `join --contact` already says which cluster the operator means. A host that was joined to a rehearsal has the copy's addresses there.
-- **A name that the log does not know,** unless its history shows a fork or a later era. Refusing all of these was the first idea. It would cost a quorum: a voter that was away while a new node became a voter may have only that node left to learn from.
+- **A name that the log does not know,** unless its history shows a fork, a later era, or a change of address that the receiver has not seen. The last was added after the rest, for a copy of so many voters that it needs no force: a wiped node knows no name at all, and followed such a copy. Refusing all of these was the first idea. It would cost a quorum: a voter that was away while a new node became a voter may have only that node left to learn from.
 
 A link from release 0.3.0 counts from the recorded host. From any other it is judged by its history until format 4, so that a cluster behind address translation can still be rolled.
 
 ## One witness
 
-No true node can now enter a copy without its operator. So one node that shows a later forced quorum at its recorded address stops a history. Two are still needed if a revoked node could have misled that witness.
+No true node can now enter a copy without its operator. So one node that shows a later forced quorum at its recorded address stops a history. Two are still needed if a revoked node could have misled that witness, which is when it cannot show every revocation of the history that is to stop.
 With one witness, the side that stopped was gone before the other had heard of the fork, and status named nobody. `a_history_that_was_given_up_stops_and_is_named_once_it_meets_its_nodes_in_the_forced_one` showed that. A process now says so before it stops.
 
 If both sides were forced, the one whose era began with the lower term still stops. Stopping both would leave the choice to the operator, but the first to hear stops before the other must have heard, so chance would pick all the same.
 
 ## Cost
 
-Moving a node takes one command more. A node that was off while every node that it knows moved needs new `contacts`. So does a wiped node of a cluster that was ever forced, if all its contacts are gone.
+Moving a node takes one command more. A node that was off while every node that it knows moved needs new `contacts`. So does a wiped node of a cluster that was ever forced or has moved a node, if all its contacts are gone.

@@ -7,15 +7,11 @@
 //!
 //! The log has no address for a gateway, or for a host that is joining. Those count unless their history may be another.
 
-use paddock_membership::{Era, Feature, Format, State};
+use paddock_membership::{Era, NAMED_ADDRESSES, State};
 use paddock_types::{NodeId, Origin, Peer, Position, Whereabouts};
 
 use crate::message::{Body, Request, Statement};
 use crate::{Learner, Message};
-
-/// Every node names its address when it dials. Until then, a link from another host may be that of a true node whose
-/// address is translated.
-const NAMED_ADDRESSES: Feature = Feature::since(Format::FOURTH);
 
 /// Judges a link that a node has dialed with a credential of this serial. `contacts` are the receiver's.
 pub fn whereabouts(
@@ -62,9 +58,12 @@ impl Learner {
         let history = message.provenance.filter(|_| !self.ignores(from, message));
         let is_forked = history.is_some_and(|theirs| self.shows_fork(message, theirs, term_at));
         let is_later_era = history.is_some_and(|it| Era::of_term(it.installed.term) > self.state().era());
+        // A copy of most voters needs no force, and then differs only in that its nodes have moved.
+        let is_unknown = matches!(from, Peer::Node(node) if self.state().member(node).is_none());
+        let has_moved = is_unknown && history.is_some_and(|it| it.last_change_of_address > self.position());
         match whereabouts {
             Whereabouts::InPlace => return None,
-            Whereabouts::Unrecorded if is_alone || !(is_forked || is_later_era) => return None,
+            Whereabouts::Unrecorded if is_alone || !(is_forked || is_later_era || has_moved) => return None,
             Whereabouts::Unrecorded | Whereabouts::Elsewhere => {}
         }
         if is_forked {
@@ -90,7 +89,7 @@ impl Learner {
 mod tests {
     use std::sync::Arc;
 
-    use paddock_membership::{Arrival, Entry, Event, Proposal, ProposalId, Session, Settings, View};
+    use paddock_membership::{Arrival, Entry, Event, Format, Proposal, ProposalId, Session, Settings, View};
 
     use super::*;
 

@@ -55,7 +55,9 @@ pub use given_up::{GivenUpStore, RECORDED_LOSSES};
 pub use levelling::{Levelling, MAX_LEVELLINGS_OPENED};
 pub use links::{Probed, Reach};
 pub use lost_entries::{LostEntries, SetAside};
-pub use member::{Absence, Intent, MaintenanceReservation, Member, MemberState, Stock, VoterBoot};
+pub use member::{
+    Absence, Intent, MaintenanceReservation, Member, MemberState, NAMED_ADDRESSES, Stock, VoterBoot,
+};
 pub use overtaken::Overtaken;
 pub use per_drive::{PerDrive, Watermarks};
 pub use quorum::ReplicaSet;

@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
+use paddock_state_base::{Feature, Format};
 use paddock_types::{Epoch, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{HeartbeatId, Reach, Session, Topology};
+
+/// Every node names its address when it dials, and the state says when one last changed (address rule). Until then, a link
+/// from another host may be that of a true node whose address is translated.
+pub const NAMED_ADDRESSES: Feature = Feature::since(Format::FOURTH);
 
 /// Names the processes of a node that share one note, and so remember each other's votes (voter-recovery rule).
 /// A process that finds no note begins a later boot, and the voters then ignore all earlier ones.

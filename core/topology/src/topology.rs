@@ -41,6 +41,9 @@ pub struct Topology {
     /// Every attachment has ended in this era or since, so changes that earlier eras have lost need end no more.
     #[serde(default, with = "paddock_types::added")]
     pub losses_known_before: Era,
+    /// The entry that last changed a node's address. Every copy of the cluster at other addresses has one of its own.
+    #[serde(default, with = "paddock_types::added")]
+    pub last_change_of_address: Position,
 }
 
 impl Topology {
@@ -61,6 +64,7 @@ impl Topology {
             lost_entries: LostEntries::default(),
             boot_ids: OrdMap::new(),
             given_up: OrdMap::new(),
+            last_change_of_address: Position(0),
             losses_known_before: Era::default(),
         }
     }

@@ -1,7 +1,7 @@
 //! Quorums that are forced on copies of nodes. One that gives a history up must stop it, and a rehearsal must not.
 
 use paddock_consensus::RunningVoter;
-use paddock_membership::Era;
+use paddock_membership::{Command, Era, Event};
 
 use crate::cluster::Cluster;
 use crate::{LEASE, seconds};
@@ -27,6 +27,42 @@ fn a_history_that_was_given_up_stops_although_the_forced_node_has_restarted() {
 fn a_history_that_was_given_up_stops_although_it_shares_only_one_node_with_the_forced_one() {
     let cluster = let_the_sides_meet(force_node_0_beside_copies_of(Cluster::of(3, 3), &[1, 2]));
     assert_eq!([0, 3, 4, 1, 2].map(|host| cluster.runs(host)), [true, true, true, false, false]);
+}
+
+#[test]
+fn one_node_stops_a_history_that_was_given_up_although_nodes_were_revoked_before_and_since() {
+    let revoke = |cluster: &mut Cluster, name: &str| {
+        let command = Command::Revoke { subject: format!("node/{name}"), through: 1 };
+        let seen = cluster.position(0);
+        cluster.order(0, Event::command(command, seen), seconds(3)).unwrap();
+    };
+    let mut cluster = Cluster::of(3, 3);
+    revoke(&mut cluster, "before");
+    let mut cluster = force_node_0_beside_copies_of(cluster, &[1, 2]);
+    revoke(&mut cluster, "since");
+
+    let cluster = let_the_sides_meet(cluster);
+    assert_eq!([0, 1, 2].map(|host| cluster.runs(host)), [true, false, false]);
+}
+
+#[test]
+fn a_wiped_node_does_not_stray_into_a_copy_that_needed_no_force() {
+    let mut cluster = Cluster::of(5, 5);
+    cluster.run_for(seconds(1));
+    cluster.power_off(cluster.all());
+    cluster.hosts[4].file.clear();
+    let copies = Vec::from_iter((0..4).map(|node| cluster.add_copy_elsewhere(node)));
+    for &copy in &copies {
+        give_as_contacts(&mut cluster, copy, &copies);
+    }
+    cluster.start(copies.clone());
+    cluster.run_for(LEASE * 2);
+    cluster.create_disk(copies[0], "rehearsal");
+
+    cluster.start([4]);
+    cluster.run_for(LEASE * 4);
+
+    assert!(cluster.process(4).control.view().is_none());
 }
 
 #[test]

@@ -9,7 +9,7 @@ use paddock_types::{DriveId, Epoch, GatewayId, NodeId, SEATS};
 use super::{Change, HostChange};
 use crate::{
     Absence, Arrival, Departure, Drive, DriveArrival, Elapsed, HeartbeatId, Intent, Member, MemberState,
-    Reach, Session, Stock, VoterBoot, Watermarks,
+    NAMED_ADDRESSES, Reach, Session, Stock, VoterBoot, Watermarks,
 };
 
 impl Change<'_> {
@@ -39,7 +39,7 @@ impl Change<'_> {
             self.state.drive(drive).is_some_and(|record| record.watermark.store == listed.watermark.store)
         };
         let own_drives = Vec::from_iter(arrival.listed().filter(is_its_own).map(|(drive, _)| drive));
-        let unreleased = self.state.unreleased_drives().filter(|drive| drive.host() == node);
+        let unreleased = Vec::from_iter(self.state.unreleased_drives().filter(|drive| drive.host() == node));
         let is_needed = self.state.host_slot_count(node) > 0
             || self.state.host_stand_in_count(node) > 0
             || own_drives.iter().copied().chain(unreleased).any(|drive| rescuers.contains(&drive));
@@ -171,6 +171,9 @@ impl Change<'_> {
     pub fn change_address(&mut self, node: NodeId, rejoin_epoch: Epoch, address: &str) -> Outcome {
         require(self.current(node, rejoin_epoch)?.address != address)?;
         self.state.members.update(node, |member| address.clone_into(&mut member.address));
+        if self.state.has(NAMED_ADDRESSES) {
+            self.state.last_change_of_address = self.state.position;
+        }
         self.cause(node, "changed address");
         Ok(())
     }
