@@ -105,7 +105,10 @@ impl MovePlanner {
             reports.contains_key(&Peer::Node(drive.host()))
                 && store_of(reports, drive).is_none_or(|it| !it.has_copies)
         };
-        let has_offered_all = |drive| state.is_out(drive) || (state.is_present(drive) && is_empty(drive));
+        let has_offered_all = |drive| {
+            (state.is_out(drive) && !state.awaits_release(drive))
+                || (state.is_present(drive) && is_empty(drive))
+        };
         let nodes = state.members().filter(|&(node, member)| {
             state.may_retire(node)
                 && (member.is_given_up || state.drives_of(node).all(|(drive, _)| has_offered_all(drive)))

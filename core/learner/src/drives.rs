@@ -148,6 +148,12 @@ impl OwnDrives {
         (!drives.is_empty()).then(|| Event::SetAside { node_name: node_name.into(), drives })
     }
 
+    pub(crate) fn awaits_release(&self, state: &State) -> bool {
+        self.requests
+            .iter()
+            .any(|(&drive, (request, _))| state.given_up_store(drive, request.found).is_some())
+    }
+
     /// The working drives that ask to rejoin. `heard` is what the voters have heard from earlier processes.
     pub(crate) fn arrivals(&self, state: &State, heard: &Watermarks) -> Vec<DriveArrival> {
         let arrival = |(&drive, (request, _)): (_, &(RejoinRequest, _))| {

@@ -39,10 +39,9 @@ impl Change<'_> {
             self.state.drive(drive).is_some_and(|record| record.watermark.store == listed.watermark.store)
         };
         let own_drives = Vec::from_iter(arrival.listed().filter(is_its_own).map(|(drive, _)| drive));
-        let unreleased = Vec::from_iter(self.state.unreleased_drives().filter(|drive| drive.host() == node));
         let is_needed = self.state.host_slot_count(node) > 0
             || self.state.host_stand_in_count(node) > 0
-            || own_drives.iter().copied().chain(unreleased).any(|drive| rescuers.contains(&drive));
+            || own_drives.iter().any(|drive| rescuers.contains(drive));
         let is_rebuilt = own_drives.is_empty()
             && !arrival.drives.is_empty()
             && arrival.serial > member.serial.max(member.removed_serial);
