@@ -99,6 +99,8 @@ pub struct Fairness {
     /// If not, most of their queue is on their own thread, where that disk does not feel it.
     pub slack: Duration,
     pub distant_slack: Duration,
+    /// About the longest queue that a worker builds on its links while no disk is quiet.
+    pub link_slack: Duration,
 }
 
 impl Default for Fairness {
@@ -114,6 +116,7 @@ impl Default for Fairness {
             slice_blocks: 16,
             slack: Duration::from_micros(100),
             distant_slack: Duration::from_micros(1500),
+            link_slack: Duration::from_millis(10),
         }
     }
 }

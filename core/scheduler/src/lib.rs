@@ -7,12 +7,14 @@
 //!
 //! - Every disk may always have a small *window* of work under way.
 //! - The disks that want more, the *deep* ones, get equal parts of a *shared window*.
+//! - They also share the [`link_window`], so that no other disk finds a long queue on a link.
 //! - While drives say that they serve a quiet disk, bulk requests are cut into slices, and *busy* disks are *throttled*:
 //!   their shared window is only as wide as builds no queue on the way.
 //! - A piece that has *stalled* on a fault in its slot makes no work for the nodes, and leaves the window.
 //!
 //! Limits that an operator has set are enforced by the [`rate_limiter`].
 
+mod link_window;
 mod rate_limiter;
 #[cfg(test)]
 mod tests;
@@ -27,11 +29,14 @@ use paddock_types::{AdaptiveWindow, DriveId, Sample, Time};
 use paddock_wire::Class;
 use slab::Slab;
 
+use self::link_window::LinkWindow;
 use self::rate_limiter::RateLimiter;
 use self::usage::Usage;
 
 /// Busy disks are throttled for this long after a drive has said that it serves a quiet one.
 const THROTTLE_MEMORY: Duration = Duration::from_millis(250);
+/// A write of 16 KiB.
+const MIN_SLICE_WORK: u64 = 4;
 
 #[derive(Debug)]
 pub struct Scheduler<T> {
@@ -48,6 +53,7 @@ pub struct Scheduler<T> {
     /// Until when busy flows are throttled, and the window that they then share.
     throttle_until: Time,
     window: AdaptiveWindow<DriveId>,
+    link_window: LinkWindow,
     /// Until when one of the flows here counts as quiet.
     has_quiet_flow_until: Time,
     /// The weight of all pieces that are under way.
@@ -94,6 +100,7 @@ impl<T> Scheduler<T> {
             waiting_jobs: 0,
             throttle_until: Time::ZERO,
             window: AdaptiveWindow::default(),
+            link_window: LinkWindow::default(),
             has_quiet_flow_until: Time::ZERO,
             under_way: 0,
             timers: BTreeSet::new(),
@@ -176,10 +183,41 @@ impl<T> Scheduler<T> {
     /// or a piece that is larger than the window would never start.
     pub fn is_window_full(&self, now: Time, id: FlowId) -> bool {
         let flow = &self.flows[id.0];
+        if flow.under_way > 0 && self.share_of_links(id).is_some_and(|share| flow.under_way >= share) {
+            return true;
+        }
         let Some(borrowed) = flow.under_way.checked_sub(self.fairness.window) else { return false };
         let shared = borrowed * self.deep_flows;
         shared >= self.fairness.shared_window
             || (self.is_throttled(now, id) && !self.window.has_room(shared + 1))
+    }
+
+    /// `None` unless the flow is deep.
+    fn share_of_links(&self, id: FlowId) -> Option<u64> {
+        (self.flows[id.0].load > self.fairness.window).then(|| self.link_window.width() / self.deep_flows)
+    }
+
+    /// Lets `cut` replace the flow's next job, if that is about to start and is more than the flow's share of the links.
+    /// It gets the piece, and into how many it should be cut.
+    pub fn cut_next(&mut self, now: Time, id: FlowId, cut: impl FnOnce(&T, u64) -> Option<Vec<(u64, T)>>) {
+        let Some(next) = self.flows.get(id.0).and_then(|flow| flow.waiting.front()) else { return };
+        let Some(share) = self.share_of_links(id).map(|share| share.max(MIN_SLICE_WORK)) else { return };
+        if next.weight <= share || self.is_window_full(now, id) {
+            return;
+        }
+        let Some(slices) = cut(&next.piece, next.weight.div_ceil(share)) else { return };
+        let flow = &mut self.flows[id.0];
+        let whole = flow.waiting.pop_front().expect("it was just cut");
+        let load = flow.load - whole.weight + slices.iter().map(|&(weight, _)| weight).sum::<u64>();
+        self.waiting_jobs += slices.len() - 1;
+        for (nth, (weight, piece)) in slices.into_iter().enumerate().rev() {
+            flow.waiting.push_front(Job {
+                weight,
+                charged_bytes: whole.charged_bytes.filter(|_| nth == 0),
+                piece,
+            });
+        }
+        self.set_load(id, load);
     }
 
     pub fn export_of(&self, id: FlowId) -> &str {
@@ -266,6 +304,11 @@ impl<T> Scheduler<T> {
             let slack = if now < self.has_quiet_flow_until { slack } else { distant_slack };
             self.window.observe(sample, self.under_way, slack);
         }
+    }
+
+    /// Takes the work of any data that a guest has waited for, and its time on the links.
+    pub fn observe_link(&mut self, now: Time, sample: (u64, Duration)) {
+        self.link_window.observe(now, sample, self.under_way, self.fairness.link_slack);
     }
 
     fn is_throttled(&self, now: Time, id: FlowId) -> bool {

@@ -11,7 +11,7 @@ use paddock_quorum_io::operation::target::IoTarget;
 use paddock_quorum_io::quorum::state::QuorumIo;
 use paddock_scheduler::FlowId;
 use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BYTES, ObjectIndex, Time};
-use paddock_wire::MAX_DATA_BLOCKS;
+use paddock_wire::{MAX_DATA_BLOCKS, read_work, write_work};
 use smallvec::SmallVec;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -43,6 +43,8 @@ pub(crate) struct GuestRequest {
 /// What a request knows of one of its pieces, or of a run of objects that need none.
 #[derive(Debug)]
 struct Part {
+    /// The number that it had before any piece was cut, and where in that piece it begins.
+    order: (usize, usize),
     /// Which of the piece's bytes the guest asked for.
     wanted: Range<usize>,
     /// What the piece counts for in its disk's window. It counts for nothing once it has stalled.
@@ -127,7 +129,12 @@ impl GuestRequest {
             } else {
                 let weight = io.weight(wanted.len().try_into().expect("a piece lies within one object"));
                 pieces.push((self.parts.len(), piece));
-                self.parts.push(Part { wanted, weight: Some(weight), result: None });
+                self.parts.push(Part {
+                    order: (self.parts.len(), 0),
+                    wanted,
+                    weight: Some(weight),
+                    result: None,
+                });
             }
             looked_at += if is_absent { 0 } else { bytes.end - at };
             at = bytes.end;
@@ -136,10 +143,36 @@ impl GuestRequest {
         Ok(pieces)
     }
 
+    /// Puts the `slices` of a piece that has not started in its place. Returns each with the number of its part.
+    pub(crate) fn cut(&mut self, part: usize, slices: Vec<Piece>) -> Vec<(usize, Piece)> {
+        let ((origin, begins), wanted) = (self.parts[part].order, self.parts[part].wanted.clone());
+        let (mut at, mut cut) = (0, Vec::new());
+        self.remaining += slices.len() - 1;
+        for slice in slices {
+            let (blocks, bytes) = (slice.range.count().into(), slice.range.bytes());
+            let new = Part {
+                order: (origin, begins + at),
+                wanted: clip(at..at + bytes, &wanted).expect("a piece has no block that is not wanted"),
+                weight: Some(if self.writes { write_work(blocks) } else { read_work(blocks) }),
+                result: None,
+            };
+            if at == 0 {
+                cut.push((part, slice));
+                self.parts[part] = new;
+            } else {
+                cut.push((self.parts.len(), slice));
+                self.parts.push(new);
+            }
+            at += bytes;
+        }
+        cut
+    }
+
     fn skip(&mut self, bytes: usize) {
         match self.parts.last_mut() {
             Some(Part { wanted, result: Some(_), .. }) => wanted.end += bytes,
             _ => self.parts.push(Part {
+                order: (self.parts.len(), 0),
                 wanted: 0..bytes,
                 weight: None,
                 result: Some(Ok(PieceResult::Skipped)),
@@ -171,6 +204,7 @@ impl GuestRequest {
     /// `io_target` is what the client's requests are aimed at by now. In another generation, a node may have recovered blocks
     /// in an object that was skipped, so a status then ends before the first of those.
     pub(crate) fn finish(mut self, io_target: impl Fn() -> Option<IoTarget>) -> Result<Outcome, IoError> {
+        self.parts.sort_unstable_by_key(|part| part.order);
         for Part { wanted, result, .. } in self.parts {
             match (&mut self.outcome, result.expect("every piece has ended")?) {
                 (Outcome::Extents(extents), PieceResult::Skipped) => {
@@ -318,7 +352,7 @@ mod tests {
             let read = Io::Read { offset: 0, length: 4096 };
             let mut request = GuestRequest::new(Time::ZERO, ClientId(1), 1, FlowId(0), target, &read);
             let result = Some(Ok(PieceResult::Blocks(blocks)));
-            request.parts.push(Part { wanted: 0..BLOCK_BYTES, weight: None, result });
+            request.parts.push(Part { order: (0, 0), wanted: 0..BLOCK_BYTES, weight: None, result });
             request.finish(|| Some(target)).err()
         });
         assert_eq!(errors, [None, Some(IoError::Damaged)]);

@@ -37,11 +37,14 @@ impl Gateway {
         self.review_stalls_at = Time::NEVER;
         self.withdraw_reads();
         let (mut flows, mut disks) = (BTreeSet::new(), BTreeSet::new());
+        // On a slow link, every piece that followed would seem to stall too, until all that waits had been sent at once.
+        let may_leave_window = !self.io.tracker.are_links_backed_up();
         for (_, io_target, requester) in self.operations.stalled(&self.cx, &self.io) {
             if let IoTarget::Disk(token) = io_target {
                 disks.insert(token.disk);
             }
             if let Requester::Guest { request, part } = requester
+                && may_leave_window
                 && let Some(request) = self.requests.get_mut(request)
                 && let Some(weight) = request.stall(part)
             {

@@ -1,7 +1,7 @@
 //! A piece is the unit of work: some blocks of one object, and what to do with them.
 
 use bytes::Bytes;
-use paddock_types::{BlockRange, Blocks, Generation, ObjectIndex, Stamp, Version, Voucher};
+use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, Generation, ObjectIndex, Stamp, Version, Voucher};
 use paddock_wire::Class;
 
 #[derive(Clone, Debug)]
@@ -15,6 +15,27 @@ pub struct Piece {
 impl Piece {
     pub fn new(index: ObjectIndex, range: BlockRange, purpose: Purpose) -> Self {
         Self { index, range, purpose, class: Class::Ordinary }
+    }
+
+    /// Cuts a read, or a write of whole blocks, into about so many slices. Returns `None` for any other piece, and for data
+    /// that has changed in memory: the new checksums would vouch for it.
+    pub fn cut(&self, slices: u64) -> Option<Vec<Self>> {
+        let (first, end) = (self.range.start, self.range.end);
+        let step = self.range.count().div_ceil(slices.try_into().unwrap_or(u16::MAX));
+        let slice = |start: u16| {
+            let range = BlockRange::new(start, end.min(start + step));
+            let at = usize::from(start - first) * BLOCK_BYTES;
+            let purpose = match &self.purpose {
+                Purpose::Read => Purpose::Read,
+                Purpose::Write(data) => {
+                    Purpose::Write(GuestData::new(data.bytes.slice(at..at + range.bytes())))
+                }
+                _ => return None,
+            };
+            Some(Self { index: self.index, range, purpose, class: self.class })
+        };
+        let slices = Option::from_iter((first..end).step_by(step.into()).map(slice))?;
+        (!matches!(&self.purpose, Purpose::Write(data) if !data.is_intact())).then_some(slices)
     }
 }
 
@@ -117,4 +138,21 @@ pub enum PieceResult {
     Zeroes(Vec<bool>),
     /// The object maps show that there is nothing to report or to discard.
     Skipped,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_in_which_a_bit_has_flipped_gets_no_new_checksums_by_being_cut() {
+        let mut bytes = vec![7; 4 * BLOCK_BYTES];
+        let sound = GuestData::new(bytes.clone().into());
+        bytes[100] ^= 1;
+        let counts = [sound.clone(), GuestData { bytes: bytes.into(), ..sound }].map(|data| {
+            let piece = Piece::new(ObjectIndex(0), BlockRange::new(0, 4), Purpose::Write(data));
+            piece.cut(2).map(|slices| slices.len())
+        });
+        assert_eq!(counts, [Some(2), None]);
+    }
 }

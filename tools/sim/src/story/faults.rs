@@ -1,11 +1,13 @@
 //! The faults that a story can inject into its cluster.
 
+use std::time::Duration;
+
 use paddock_store_api::MemoryDevice;
 use paddock_types::{BLOCK_BYTES, ObjectId, Time};
 
 use super::{Block, Cluster, Ending, HostId, Thread, Traffic};
 use crate::host::{Media, blocks_on, locate};
-use crate::network::{Bottleneck, Lane};
+use crate::network::{Bottleneck, Lane, LinkFault};
 use crate::totals::Fault;
 use crate::world::Interceptor;
 
@@ -91,6 +93,18 @@ impl Cluster {
     /// Lets the node handle only so many bytes a second, for guests and resyncs together.
     pub fn limit_speed_of(&mut self, node: HostId, bytes_per_second: u64) {
         self.world.network.slow_nodes.insert(node, Bottleneck::new(bytes_per_second));
+    }
+
+    /// Adds up to `longest` to each request of the gateway.
+    pub fn delay_requests(&mut self, gateway: HostId, longest: Duration) {
+        let (from, to) = (vec![gateway], self.nodes());
+        self.world.network.link_faults.push(LinkFault {
+            name: 0,
+            from,
+            to,
+            lanes: &[Lane::Guest],
+            delay: Some(longest),
+        });
     }
 
     pub fn pause(&mut self, host: HostId, threads: &[Thread]) {

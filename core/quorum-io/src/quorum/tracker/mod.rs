@@ -17,6 +17,7 @@ use std::mem;
 use std::time::Duration;
 
 use paddock_membership::Overtaken;
+
 use paddock_types::{DriveId, Epoch, SlotId, Time};
 use paddock_wire::{Class, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
 
@@ -67,6 +68,8 @@ pub struct ReplicaTracker {
     newest_operation: OperationId,
     /// Every request before this one is known to be overdue.
     prompt_from: RequestId,
+    /// A quick answer has shown that the data which was sent before this time is in no long queue of the links.
+    links_clear_before: Time,
     latency: Latency,
     overtaken: Overtaken,
     /// The replicas that need a ping or have hints to be sent, and when to see to them.
@@ -126,8 +129,8 @@ struct Sent {
     at: Time,
     epoch: Epoch,
     bytes: usize,
-    /// Its work, if it is of a busy disk.
-    bulk_work: Option<u64>,
+    class: Class,
+    work: u64,
     purpose: RequestPurpose,
 }
 
@@ -314,8 +317,9 @@ impl ReplicaTracker {
         replica.asked_at = cx.now;
         let id = self.next_id;
         self.next_id.0 += 1;
-        let bulk_work = (class == Class::Bulk).then(|| ask.work());
-        self.sent.insert(id.0, Sent { drive, at: cx.now, epoch: cx.view.epoch(), bytes, bulk_work, purpose });
+        let work = ask.work();
+        self.sent
+            .insert(id.0, Sent { drive, at: cx.now, epoch: cx.view.epoch(), bytes, class, work, purpose });
         let request = Request { class, ..Request::new(id, &cx.view, ask) };
         cx.out.push_back(Output::Request { to: drive, request });
         id
@@ -348,6 +352,13 @@ impl ReplicaTracker {
         let sent = self.take(reply.id)?;
         let replica = self.replicas.entry(drive).or_default();
         let (took, hedge) = (cx.now - sent.at, self.latency.hedge_delay(cx));
+        if took.saturating_sub(Duration::from_micros(reply.spent_micros.into())) >= cx.tuning.silence / 2 {
+            self.links_clear_before = Time::ZERO;
+        } else {
+            // A small answer may have passed just ahead of the data that was asked for with it.
+            let same_instant = Duration::from_micros((sent.bytes > REQUEST_BYTES).into());
+            self.links_clear_before = self.links_clear_before.max(sent.at + same_instant);
+        }
         // A lasting slowdown must raise the hedge delay, and a pause must not. So a sample is capped, and all the late
         // requests that a replica had at one time count once.
         if took <= hedge {

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use paddock_gateway_types::Context;
-use paddock_types::{DriveId, Sample, Time};
-use paddock_wire::{Reply, RequestId};
+use paddock_types::{BLOCK_BYTES, DriveId, Sample, Time};
+use paddock_wire::{Class, Reply, ReplyBody, RequestId, read_work};
 
-use super::{ReplicaTracker, Space};
+use super::{OperationId, REQUEST_BYTES, ReplicaTracker, RequestPurpose, Space};
 use crate::quorum::health::Health;
 
 /// Further time at a drive counts as time on the way. A long queue there harms no quiet disk, but makes requests overdue.
@@ -34,10 +34,41 @@ impl ReplicaTracker {
 
     /// How long a busy disk's request and this reply to it have been on the way. Ask before the reply is received.
     pub fn time_on_the_way(&self, now: Time, drive: DriveId, reply: &Reply) -> Option<Sample<DriveId>> {
-        let sent = self.sent.get(reply.id.0)?;
-        let work = sent.bulk_work?;
+        let sent = self.sent.get(reply.id.0).filter(|sent| sent.class == Class::Bulk)?;
         let at_drive = Duration::from_micros(reply.spent_micros.into()).min(MAX_TIME_AT_DRIVE);
-        Some(Sample { kind: drive, work, took: (now - sent.at).saturating_sub(at_drive) })
+        Some(Sample { kind: drive, work: sent.work, took: (now - sent.at).saturating_sub(at_drive) })
+    }
+
+    /// The work of a guest's data, and how long that has been on the links. Ask before the reply is received.
+    ///
+    /// It counts only if its operation still `is_under_way`, or a replica that limps would slow down the guests that do without it.
+    pub fn time_on_the_links(
+        &self,
+        now: Time,
+        reply: &Reply,
+        is_under_way: impl Fn(OperationId) -> bool,
+    ) -> Option<(u64, Duration)> {
+        let sent = self
+            .sent
+            .get(reply.id.0)
+            .filter(|sent| sent.class != Class::Background && sent.bytes > REQUEST_BYTES)?;
+        let RequestPurpose::Operation(operation) = sent.purpose else { return None };
+        let work = match &reply.body {
+            ReplyBody::Blocks(blocks) if !blocks.data.is_empty() => {
+                read_work((blocks.data.len() / BLOCK_BYTES) as u64)
+            }
+            body if body.is_done() => sent.work,
+            _ => return None,
+        };
+        let took = (now - sent.at).saturating_sub(Duration::from_micros(reply.spent_micros.into()));
+        is_under_way(operation).then_some((work, took))
+    }
+
+    /// Whether data is unanswered, and nothing that was sent with it or since has come back quickly. Replicas that seem
+    /// silent may then only be behind this gateway's own queue.
+    pub fn are_links_backed_up(&self) -> bool {
+        let oldest = self.sent.iter().find(|(_, sent)| sent.bytes > REQUEST_BYTES);
+        oldest.is_some_and(|(_, sent)| self.links_clear_before <= sent.at)
     }
 
     pub(crate) fn unanswered_bytes(&self, drive: DriveId) -> usize {

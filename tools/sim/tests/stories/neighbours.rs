@@ -1,0 +1,187 @@
+//! A guest that asks six times a second does not wait behind its neighbours' streams, and they still fill the link.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use paddock_sim::story::{Block, Cluster, Guest, HostId, Pending, Sim};
+use paddock_types::{BLOCK_BYTES, OBJECT_BYTES};
+
+const MEGABIT: u64 = 125_000;
+/// As QEMU has over NBD, of 1 MiB each.
+const DEPTH: usize = 16;
+const BLOCKS: u64 = 256;
+const STEP: Duration = Duration::from_millis(1);
+const LIGHT_GAP: Duration = Duration::from_millis(167);
+
+struct Stream {
+    guest: Guest,
+    first: Block,
+    writes: bool,
+    outstanding: VecDeque<Pending>,
+    ended: u64,
+}
+
+struct Scene {
+    cluster: Cluster,
+    light: (Guest, Block),
+    streams: Vec<Stream>,
+}
+
+#[derive(Debug)]
+struct Seen {
+    median_wait: Duration,
+    longest_wait: Duration,
+    /// The MiB that each stream has moved.
+    moved: Vec<u64>,
+}
+
+impl Scene {
+    fn new(sim: Sim, streams: usize, writes: bool) -> Self {
+        let mut cluster = sim.auditing_one_write_in(1000).start();
+        let block = cluster.create_disk("light");
+        let light = (cluster.open(cluster.gateway(1), block), block);
+        let streams = Vec::from_iter((0..streams).map(|nth| {
+            let first = cluster.create_disk_of(&format!("stream-{nth}"), 8 * OBJECT_BYTES);
+            if !writes {
+                let filler = cluster.open(cluster.gateway(2), first);
+                for nth in 0..DEPTH as u64 {
+                    let write = cluster.begin_long_write(filler, first.plus(nth * BLOCKS), BLOCKS, "monday");
+                    cluster.finish(write).unwrap();
+                }
+                cluster.close(filler);
+            }
+            Stream {
+                guest: cluster.open(cluster.gateway(1), first),
+                first,
+                writes,
+                outstanding: VecDeque::new(),
+                ended: 0,
+            }
+        }));
+        Self { cluster, light, streams }
+    }
+
+    fn step(&mut self) {
+        for Stream { guest, first, writes, outstanding, ended } in &mut self.streams {
+            while let Some(done) = outstanding.pop_front_if(|it| self.cluster.has_ended(*it)) {
+                self.cluster.finish(done).unwrap();
+                *ended += 1;
+            }
+            while outstanding.len() < DEPTH {
+                let at = first.plus((*ended + outstanding.len() as u64) % DEPTH as u64 * BLOCKS);
+                outstanding.push_back(match writes {
+                    true => self.cluster.begin_long_write(*guest, at, BLOCKS, "monday"),
+                    false => self.cluster.begin_long_read(*guest, at, BLOCKS),
+                });
+            }
+        }
+        self.cluster.run_for(STEP);
+    }
+
+    /// The light guest writes and reads in turn.
+    fn run_for(&mut self, span: Duration) -> Seen {
+        let ended = |scene: &Self| Vec::from_iter(scene.streams.iter().map(|it| it.ended));
+        let (before, end, mut waits, (guest, block)) =
+            (ended(self), self.cluster.age() + span, Vec::new(), self.light);
+        let (mut pending, mut asked) = (None, self.cluster.age() - LIGHT_GAP);
+        while self.cluster.age() < end {
+            if pending.take_if(|it| self.cluster.has_ended(*it)).is_some() {
+                waits.push(self.cluster.age() - asked);
+            }
+            if pending.is_none() && self.cluster.age() >= asked + LIGHT_GAP {
+                asked = self.cluster.age();
+                pending = Some(match waits.len() % 2 {
+                    0 => self.cluster.begin_write(guest, block, "tuesday"),
+                    _ => self.cluster.begin_read(guest, block),
+                });
+            }
+            self.step();
+        }
+        waits.extend(pending.map(|_| self.cluster.age() - asked));
+        waits.sort();
+        let moved = ended(self).iter().zip(before).map(|(after, before)| after - before).collect();
+        Seen { median_wait: waits[waits.len() / 2], longest_wait: waits[waits.len() - 1], moved }
+    }
+}
+
+/// Lets the streams begin on a link of so many Mbit/s, and then watches them. Also returns the percentage of the link that
+/// their data has filled.
+fn watch(sim: Sim, megabits: u64, streams: usize, writes: bool) -> (Seen, u64) {
+    let mut scene = Scene::new(sim, streams, writes);
+    let (rate, copies) = (megabits * MEGABIT, if writes { 3 } else { 1 });
+    let time_for = |mib: u64| Duration::from_millis(mib * copies * BLOCKS * BLOCK_BYTES as u64 * 1000 / rate);
+    scene.cluster.limit_link_of(scene.cluster.gateway(1), rate);
+    scene.run_for(time_for(if writes { 4 } else { 12 }).max(Duration::from_millis(500)));
+    let span = time_for(40).max(Duration::from_secs(2));
+    let seen = scene.run_for(span);
+    let filled = (time_for(seen.moved.iter().sum()).as_millis() * 100 / span.as_millis()).try_into().unwrap();
+    println!("{megabits} Mbit/s, {streams} streams, writes: {writes}: {seen:?}, {filled}%");
+    (seen, filled)
+}
+
+#[test]
+fn a_light_guest_waits_briefly_beside_two_streams_which_fill_a_link_of_any_speed() {
+    for (megabits, most_millis) in [(1000, 50), (50, 200), (10, 600)] {
+        for writes in [true, false] {
+            let (seen, filled) = watch(Sim::new(), megabits, 2, writes);
+            let most = Duration::from_millis(most_millis);
+            assert!(seen.median_wait < most / 2 && seen.longest_wait < most);
+            // On a slow link many reads are overdue, and so are asked of a second replica.
+            assert!(filled >= if writes || megabits == 1000 { 90 } else { 33 });
+        }
+    }
+}
+
+#[test]
+fn a_lone_stream_fills_its_link() {
+    for megabits in [1000, 50, 10] {
+        assert!(watch(Sim::new(), megabits, 1, true).1 >= 90);
+    }
+}
+
+#[test]
+fn streams_of_different_workers_share_a_link_and_a_light_guest_waits_briefly() {
+    for (megabits, most_millis) in [(1000, 100), (50, 400)] {
+        let (seen, filled) = watch(Sim::new().gateway_workers(4), megabits, 4, true);
+        let all: u64 = seen.moved.iter().sum();
+        assert!(seen.moved.iter().all(|&it| it >= all / 16) && filled >= 85);
+        assert!(seen.longest_wait < Duration::from_millis(most_millis));
+    }
+}
+
+#[test]
+fn a_light_guest_waits_briefly_again_soon_after_a_fast_link_has_become_slow() {
+    for writes in [true, false] {
+        let mut scene = Scene::new(Sim::new(), 2, writes);
+        scene.run_for(Duration::from_millis(50));
+        scene.cluster.limit_link_of(scene.cluster.gateway(1), 50 * MEGABIT);
+        scene.run_for(Duration::from_secs(9));
+
+        assert!(scene.run_for(Duration::from_secs(3)).longest_wait < Duration::from_millis(200));
+    }
+}
+
+/// A lone stream of 8 MiB/s meets a fault, and keeps its rate.
+fn assert_not_slowed_by(fault: impl FnOnce(&mut Cluster, HostId)) {
+    let mut scene = Scene::new(Sim::new(), 1, true);
+    let gateway = scene.cluster.gateway(1);
+    scene.cluster.limit_link_of(gateway, 200 * MEGABIT);
+    scene.run_for(Duration::from_secs(1));
+
+    fault(&mut scene.cluster, gateway);
+
+    scene.run_for(Duration::from_secs(4));
+    let seen = scene.run_for(Duration::from_secs(8));
+    println!("{seen:?}");
+    assert!(seen.moved[0] >= 8 * 7);
+}
+
+#[test]
+fn a_stream_is_not_slowed_by_a_delay_that_is_not_of_its_making() {
+    assert_not_slowed_by(|cluster, gateway| cluster.delay_requests(gateway, Duration::from_millis(150)));
+}
+
+#[test]
+fn a_stream_is_not_slowed_by_one_replica_that_limps() {
+    assert_not_slowed_by(|cluster, _| cluster.limit_speed_of(cluster.nodes()[0], 10 * MEGABIT));
+}
