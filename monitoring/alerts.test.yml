@@ -186,7 +186,15 @@ tests:
       - { series: 'paddock_cluster_culprit{instance="a",code="LINKS_BROKEN",name="n5"}', values: '1x3' }
       - { series: 'paddock_cluster_culprit{instance="b",code="LINKS_BROKEN",name="n5"}', values: '1x3' }
       - { series: 'paddock_cluster_culprit{instance="a",code="DRIVES_SLOW",name="n2/3"}', values: '1x3' }
+      - { series: 'paddock_cluster_culprit{instance="a",code="LINKS_SLOW",name="n4"}', values: '1x3' }
     alert_rule_test:
+      - eval_time: 1m
+        alertname: "PaddockLinkSlow"
+        exp_alerts:
+          - exp_labels: { severity: warning, name: n4 }
+            exp_annotations:
+              summary: "The link of n4 is slow, or loses packets."
+              runbook: runbooks.md#links_slow
       - eval_time: 1m
         alertname: "PaddockLinkBroken"
         exp_alerts:

@@ -132,6 +132,13 @@ groups:
           summary: "A link of {{ $labels.name }} passes heartbeats, but no data."
           runbook: runbooks.md#links_broken
 
+      - alert: PaddockLinkSlow
+        expr: max by (name) (paddock_cluster_culprit{code="LINKS_SLOW"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The link of {{ $labels.name }} is slow, or loses packets."
+          runbook: runbooks.md#links_slow
+
       - alert: PaddockDriveSlow
         expr: max by (name) (paddock_cluster_culprit{code="DRIVES_SLOW"}) == 1
         labels: { severity: warning }

@@ -32,6 +32,8 @@ pub struct Tuning {
     pub hint_max: Duration,
     /// The time between two probes of a link, unless half a lease is longer.
     pub probe_interval: Duration,
+    /// How many probes a node sends at once in each round, to find slow ports. Zero turns that off.
+    pub probes_per_burst: u64,
     /// An open that would be refused waits this long for an event that may be on its way, such as the disk's
     /// creation or its release by another host.
     pub open_timeout: Duration,
@@ -66,6 +68,7 @@ impl Default for Tuning {
             hint_delay: Duration::from_secs(1),
             hint_max: Duration::from_secs(10),
             probe_interval: Duration::from_millis(2500),
+            probes_per_burst: 32,
             open_timeout: Duration::from_millis(400),
             repropose: Duration::from_secs(1),
             transfer_bytes_per_second: 256 << 20,

@@ -13,6 +13,7 @@
 //! protocol the guest speaks.
 
 mod attachment;
+mod bursts;
 mod gateway;
 mod probes;
 

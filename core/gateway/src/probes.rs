@@ -15,6 +15,8 @@ use paddock_quorum_io::quorum::tracker::ReplicaTracker;
 use paddock_types::{DiskId, DriveId, Epoch, NodeId, SlotId, Time};
 use paddock_wire::{Request, RequestBody, RequestId};
 
+use crate::bursts::Bursts;
+
 const SAMPLE: usize = 12;
 /// With the late ones, and those whose turn it is.
 const MAX_WATCHED: usize = 16;
@@ -31,6 +33,7 @@ pub(crate) struct Probes {
     /// The replica outside the sample that has last had its turn.
     last_turn: Option<DriveId>,
     rounds: usize,
+    bursts: Bursts,
 }
 
 #[derive(Debug)]
@@ -101,10 +104,14 @@ impl Probes {
             let request = Request::new(RequestId(u64::MAX - self.sent), &cx.view, RequestBody::Probe);
             cx.out.push_back(Output::Request { to: watch.drive, request });
         }
+        if let Some((me, _)) = own_node(cx).filter(|_| self.is_for_node) {
+            self.bursts.round(cx, me);
+        }
         self.start(cx);
     }
 
-    pub(crate) fn hear_echo(&mut self, from: DriveId) {
+    pub(crate) fn hear_echo(&mut self, now: Time, from: DriveId, id: RequestId) {
+        self.bursts.hear_echo(now, from, id);
         if let Some(watch) = self.watched.get_mut(&from.host()) {
             (watch.misses, watch.ahead_of) = (0, None);
         }
@@ -113,6 +120,7 @@ impl Probes {
     pub(crate) fn report(&self) -> Probed {
         let unreached = self.watched.iter().filter(|(_, watch)| watch.is_broken()).map(|(&node, _)| node);
         Probed::new(unreached, self.watched.values().any(|it| !it.is_in_own_zone && !it.is_broken()))
+            .with_slow(self.bursts.slow_nodes())
     }
 
     /// A node stays watched for as long as it owes an answer.

@@ -16,10 +16,14 @@ const SLOW_FACTOR: u32 = 5;
 const QUICK_MICROS: u32 = 5_000;
 /// With fewer, a slow drive could be its own median.
 const MIN_COMPARED: usize = 3;
+/// One node alone may have a bad path of its own.
+const MIN_WITNESSES: usize = 2;
 
 pub(crate) struct Culprits {
     /// Each with the process that complains first. A standalone gateway is heard only if it has a disk.
     pub(crate) links: Vec<(Peer, NodeId)>,
+    /// The nodes whose port is slow, or loses packets.
+    pub(crate) slow_ports: Vec<NodeId>,
     pub(crate) slow_drives: Vec<DrivePace>,
 }
 
@@ -37,8 +41,13 @@ impl Culprits {
             |&(from, _): &(Peer, NodeId)| !matches!(from, Peer::Gateway(id) if !has_disks(state, id));
         Self {
             links: state.broken_links(reports).into_iter().filter(matters).collect(),
+            slow_ports: slow_ports(state, reports),
             slow_drives: DrivePace::all(state, reports).into_iter().filter(|it| it.is_slow).collect(),
         }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.links.is_empty() && self.slow_ports.is_empty() && self.slow_drives.is_empty()
     }
 
     pub(crate) fn complaining_gateways(&self) -> impl Iterator<Item = GatewayId> {
@@ -102,6 +111,22 @@ impl DrivePace {
         all.sort_by_key(|it| std::cmp::Reverse(it.pace.latency_micros));
         all
     }
+}
+
+/// Only nodes are believed.
+fn slow_ports(state: &State, reports: &Reports) -> Vec<NodeId> {
+    let mut witnesses = BTreeMap::<_, usize>::new();
+    for (&peer, heard) in reports {
+        if matches!(peer, Peer::Node(node) if state.is_host_present(node))
+            && heard.age < state.settings().lease
+        {
+            for node in heard.report.gateway.probed.slow() {
+                *witnesses.entry(node).or_default() += 1;
+            }
+        }
+    }
+    witnesses.retain(|&node, &mut count| count >= MIN_WITNESSES && state.is_host_present(node));
+    witnesses.into_keys().collect()
 }
 
 fn median(paces: &[Pace], of: fn(&Pace) -> u32) -> u32 {

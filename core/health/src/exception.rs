@@ -75,6 +75,7 @@ codes! {
     DrivesSetAside = "DRIVES_SET_ASIDE", Warning, "export their blocks if you may need them, as the runbook says; then paddock drive release DRIVE";
     OtherHistory = "OTHER_HISTORY", Warning, "stop any of them that runs as a second cluster, and check your disks and snapshots; then paddock accept-loss";
     LinksBroken = "LINKS_BROKEN", Warning, "look at the MTU, cable, switch port and firewall of those hosts; stop no other zone until then";
+    LinksSlow = "LINKS_SLOW", Warning, "look at the speed and the error counters of those hosts' ports; stop no other zone until then";
     DrivesSlow = "DRIVES_SLOW", Warning, "paddock top, and look at those drives and their hosts; if it lasts, paddock drive replace";
     DrivesFailed = "DRIVES_FAILED", Warning, "paddock drive replace, or paddock drive remove; their copies are made anew meanwhile";
     ServicesDown = "SERVICES_DOWN", Warning, "those hosts' logs say why; each tries again every second, and needs no restart";
@@ -315,6 +316,11 @@ impl ExceptionList<'_> {
             Code::LinksBroken,
             "heartbeats pass, but no data, on the links of",
             culprits.blamed_hosts(state),
+        );
+        self.nodes(
+            Code::LinksSlow,
+            "far slower than the others, or losing packets, on the links of",
+            |node, _| culprits.slow_ports.contains(&node),
         );
         let drives = culprits.slow_drives.iter().filter_map(|slow| {
             let trouble = format!("{} ms a request", slow.pace.latency_micros / 1000);

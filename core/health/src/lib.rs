@@ -194,7 +194,7 @@ impl Health {
         let backlog = backlog::Backlog::of(state, reports, &findings.copies_left, space.slot_bytes);
         (health.bytes_to_move, health.time_to_move) = (backlog.bytes, backlog.time_left());
         let culprits = Culprits::of(state, reports);
-        health.has_culprits = !culprits.slow_drives.is_empty() || !culprits.links.is_empty();
+        health.has_culprits = !culprits.is_empty();
         if waited >= state.settings().grace {
             cut_off.extend(culprits.complaining_gateways());
         }

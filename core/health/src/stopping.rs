@@ -81,6 +81,12 @@ pub fn reason_not_to_stop(
             relied_on[&to]
         ));
     }
+    if let Some(slow) = culprits.slow_ports.iter().find(|node| relied_on.contains_key(node)) {
+        let (name, why) = (state.name_of(*slow), relied_on[slow]);
+        return Some(format!(
+            "the link of {name}, {why}, is slow or loses packets, and every write would wait for it"
+        ));
+    }
     if let Some(slow) = culprits.slow_drives.iter().find(|it| relied_on.contains_key(&it.drive.host())) {
         return Some(format!("{} is slow, and every write would wait for it", describe(slow.drive)));
     }

@@ -13,6 +13,9 @@ pub struct Probed {
     unreached: [Option<NodeId>; Self::PLACES],
     /// A node outside the process's own zone answers, or has only just ceased to.
     reaches_another_zone: bool,
+    /// The nodes whose port seems slow, or to lose packets.
+    #[serde(default, with = "paddock_types::added")]
+    slow: [Option<NodeId>; Self::WATCHED_PORTS],
 }
 
 /// How well a node exchanges data with the other nodes, best first. It steers background work, and no answer depends on it.
@@ -28,10 +31,26 @@ pub enum Reach {
 
 impl Probed {
     const PLACES: usize = 16;
+    /// Each node measures the ports of so many others.
+    pub const WATCHED_PORTS: usize = 4;
 
     pub fn new(unreached: impl IntoIterator<Item = NodeId>, reaches_another_zone: bool) -> Self {
         let mut unreached = BTreeSet::from_iter(unreached).into_iter();
-        Self { unreached: std::array::from_fn(|_| unreached.next()), reaches_another_zone }
+        Self {
+            unreached: std::array::from_fn(|_| unreached.next()),
+            reaches_another_zone,
+            slow: Default::default(),
+        }
+    }
+
+    #[must_use]
+    pub fn with_slow(self, slow: impl IntoIterator<Item = NodeId>) -> Self {
+        let mut slow = BTreeSet::from_iter(slow).into_iter();
+        Self { slow: std::array::from_fn(|_| slow.next()), ..self }
+    }
+
+    pub fn slow(&self) -> BTreeSet<NodeId> {
+        self.slow.into_iter().flatten().collect()
     }
 
     #[must_use]
@@ -40,6 +59,7 @@ impl Probed {
             self.unreached().chain(other.unreached()),
             self.reaches_another_zone || other.reaches_another_zone,
         )
+        .with_slow(&self.slow() | &other.slow())
     }
 
     pub fn unreached(&self) -> impl Iterator<Item = NodeId> + use<> {

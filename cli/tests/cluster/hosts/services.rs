@@ -181,3 +181,12 @@ fn another_program_s_socket_and_lock_in_the_vhost_folder_are_left_alone() {
     monitor.set_nonblocking(true).unwrap();
     assert!(monitor.accept().is_err(), "the gateway has connected to it");
 }
+
+#[test]
+fn a_node_with_several_workers_measures_another_s_port() {
+    let site = Site::founded();
+    site.reconfigure("n1/node.toml", |config| config.nbd.workers = Some(4.try_into().unwrap()));
+    let site = Site::grow(site, 2);
+
+    until("it has a measurement", || site.log("n1").contains("a burst of probes has come back"));
+}

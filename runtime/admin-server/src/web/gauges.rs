@@ -84,7 +84,7 @@ fn of_status(out: &mut Exposition<'_>, status: &Status) -> fmt::Result {
     out.gauges("slots", "Slots, by conditions that may overlap", "condition", slots.map(widen))?;
     let help = "The hosts and drives that status blames for broken links, or for being slow";
     let mut culprits = out.0.encode_descriptor("culprit", help, None, MetricType::Gauge)?;
-    for code in [Code::LinksBroken, Code::DrivesSlow].map(Code::name) {
+    for code in [Code::LinksBroken, Code::LinksSlow, Code::DrivesSlow].map(Code::name) {
         // This series is always there, so that a healthy cluster does not look like a missing metric.
         culprits.encode_family(&[("code", code), ("name", "")])?.encode_gauge(&0_u64)?;
         for name in exceptions.iter().filter(|it| it.code == code).flat_map(|it| &it.names) {

@@ -1,0 +1,54 @@
+//! Ports that pass everything, but slowly (culprit rule).
+
+use paddock_health::{Code, reason_not_to_stop};
+use paddock_sim::story::{Cluster, HostId, Sim};
+
+use crate::minutes;
+
+const MEGABIT: u64 = 125_000;
+
+fn measuring(nodes: usize) -> Cluster {
+    let probes = paddock_gateway::Tuning::default().probes_per_burst;
+    Sim::new().nodes(nodes).zones(3).tune(|it| it.gateway.probes_per_burst = probes).start()
+}
+
+fn named(cluster: &mut Cluster) -> Vec<String> {
+    let exceptions = cluster.health(cluster.nodes()[0]).exceptions.into_iter();
+    exceptions.filter(|it| it.code == Code::LinksSlow).flat_map(|it| it.names).collect()
+}
+
+fn may_stop(cluster: &mut Cluster, node: HostId) -> bool {
+    let reports = cluster.reports(node);
+    reason_not_to_stop(cluster.state(), &reports, &[cluster.id(node)], cluster.lease(), minutes(2)).is_none()
+}
+
+#[test]
+fn a_slow_port_is_named_alone_in_an_idle_cluster_and_only_its_zone_may_stop_until_it_is_mended() {
+    for (count, megabits) in [(3, 10), (6, 100), (21, 10)] {
+        let mut cluster = measuring(count);
+        let slow = cluster.nodes()[2];
+        cluster.limit_speed_of(slow, megabits * MEGABIT);
+
+        cluster.run_for(minutes(1));
+        assert_eq!(named(&mut cluster), [cluster.member(slow).name.clone()], "among {count}");
+        for node in cluster.nodes() {
+            assert_eq!(may_stop(&mut cluster, node), cluster.member(node).zone == cluster.member(slow).zone);
+        }
+
+        cluster.limit_speed_of(slow, 10_000 * MEGABIT);
+        cluster.run_for(minutes(1));
+        assert!(named(&mut cluster).is_empty());
+    }
+}
+
+#[test]
+fn no_port_is_named_if_all_are_equally_slow() {
+    let mut cluster = measuring(6);
+    for node in cluster.nodes() {
+        cluster.limit_speed_of(node, 20 * MEGABIT);
+    }
+    for _ in 0..20 {
+        cluster.run_for(cluster.lease());
+        assert!(named(&mut cluster).is_empty());
+    }
+}
