@@ -4,7 +4,7 @@
 //! never fetched again.
 
 use paddock_gateway::{Export, Io, IoError, Outcome};
-use paddock_types::{MAX_REQUEST_BYTES, RequestCost, part_bytes};
+use paddock_types::{RequestCost, part_bytes};
 use virtio_bindings::virtio_blk::*;
 
 use crate::chain::Chain;
@@ -17,6 +17,9 @@ pub const MAX_ZERO_SECTORS: u32 = 1 << 21;
 /// A larger read or write is done in parts of at most this size, one after another, because the worker serves
 /// nobody else while it copies.
 pub const PART_BYTES: u32 = 2 << 20;
+/// With its status, an answer's length must fit in 32 bits. The device announces a far lower limit, but UEFI firmware
+/// ignores that, and reads a whole boot file at once.
+const MAX_DATA_BYTES: u64 = u32::MAX as u64 - 1;
 /// The size of a request's header: a type, a priority and a sector.
 const HEADER_BYTES: u64 = 16;
 /// The size of the range of a discard or a zeroing: a sector, a count of sectors and flags.
@@ -184,7 +187,7 @@ impl BlkOp {
             let fits = (1..=limit).contains(&bytes) && offset.checked_add(bytes)? <= export.size;
             Some((offset, u32::try_from(bytes).ok().filter(|_| fits)?))
         };
-        let data = |bytes: u64| checked_range(sector, bytes, MAX_REQUEST_BYTES.into());
+        let data = |bytes: u64| checked_range(sector, bytes, MAX_DATA_BYTES);
         let kind = u32::from_le_bytes(kind);
         let op = match kind {
             VIRTIO_BLK_T_IN => data(writable_bytes).map(|(offset, length)| Self::Read { offset, length }),
