@@ -68,9 +68,32 @@ fn nbd_takes_tls_1_2_and_the_cluster_s_port_does_not() {
     succeed(&mut qemu_io_as(&friend));
 
     complaint_of(&mut qemu_io_as(&server));
+    assert!(
+        tls_1_2_suite(&host, &friend).contains("CHACHA20"),
+        "the connection would end after 2^24 records"
+    );
     let admin_api = format!("https://{}:7400/v1/status", rig.process("n1").address);
     let said = complaint_of(&mut tool(&format!("curl -sSk --noproxy * --tls-max 1.2 {admin_api}")));
     assert!(said.contains("alert protocol version"), "{said}");
+}
+
+/// What the gateway agrees on with a client that prefers AES-GCM.
+fn tls_1_2_suite(host: &str, client: &Path) -> String {
+    const SCRIPT: &str = r#"
+import socket, ssl, struct, sys
+host, folder = sys.argv[1:]
+plain = socket.create_connection((host, 10809))
+plain.recv(18, socket.MSG_WAITALL)
+plain.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 5, 0))
+plain.recv(20, socket.MSG_WAITALL)
+context = ssl.create_default_context()
+context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+context.maximum_version = ssl.TLSVersion.TLSv1_2
+context.set_ciphers("ECDHE+AESGCM:ECDHE+CHACHA20")
+context.load_cert_chain(folder + "/client-cert.pem", folder + "/client-key.pem")
+print(context.wrap_socket(plain).cipher()[0])
+"#;
+    succeed(Command::new("python3").args(["-c", SCRIPT, host]).arg(client))
 }
 
 /// Restarts the gateway with a certificate for `host`, and returns the folder of that.

@@ -66,6 +66,7 @@ impl Tls {
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(clients)
             .with_single_cert(certificates(&self.certificate)?, key)?;
+        config.ignore_client_order = true;
         // NBD clients never resume a session.
         config.send_tls13_tickets = 0;
         config.session_storage = Arc::new(NoServerSessionStorage {});
@@ -74,8 +75,12 @@ impl Tls {
 }
 
 /// NBD requires TLS 1.2 of a server, and `nbd-client` offers nothing else. Paddock's other ports take only 1.3.
-fn tls_1_2_suites() -> [SupportedCipherSuite; 4] {
+///
+/// ChaCha20 comes first. TLS 1.2 cannot change its keys, so with AES-GCM a connection must end after 2^24 records.
+fn tls_1_2_suites() -> [SupportedCipherSuite; 6] {
     [
+        cipher_suite::TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+        cipher_suite::TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
         cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
         cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
         cipher_suite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
