@@ -249,8 +249,8 @@ impl QuorumWrite {
         let is_full = |drive| is_asked(drive) && call.is_full(drive);
         let may_store = |drive| !is_full(drive) && is_awaited(drive);
         // So is a home drive that has lost its seat or is losing it, unless it is back and its fill may never fit.
-        // A drive with ample space refuses writes too, until its fill has reached their objects.
-        let may_be_early = call.slot.unneeded_home().is_some() && matches!(self.stage, Stage::Storing { .. });
+        // A drive with ample space refuses writes and reservations too, until its fill has reached their objects.
+        let may_be_early = call.slot.unneeded_home().is_some();
         let is_stuck =
             |drive| (call.has_refused(drive) && !may_be_early) || self.stuck_fills.contains(&drive);
         let may_return = |drive| call.slot.is_holder(drive) || !cx.view.is_present(drive) || !is_stuck(drive);
