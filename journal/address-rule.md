@@ -28,7 +28,8 @@ Only if the connection comes from another IP address does the receiver call back
 - **A host with a newer credential, if one of its own contacts is a recorded address.** The plan was to refuse these too, which would have added a step on every survivor to the runbook for lost voters. But `join --contact` already says which cluster the operator means. A host that was joined to a rehearsal has the copy's addresses there.
 - **A name that the log does not know,** unless its history shows a fork, a later era, or a change of address that the receiver has not seen. The last was added after the rest, for a copy of so many voters that it needs no force: a wiped node knows no name at all, and followed such a copy. Refusing all of these was the first idea. It would cost a quorum: a voter that was away while a new node became a voter may have only that node left to learn from.
 
-A link from release 0.3.0 counts from the recorded host. From any other it is judged by its history until format 4, so that a cluster behind address translation can still be rolled.
+A link from release 0.3.0 names no address, and so is judged by its history. At first it counted fully if it came from the recorded host, but a copy on another port of that host could then have stopped the original.
+From any other host it is refused only from format 4 on, so that a cluster behind address translation can still be rolled.
 
 ## One witness
 

@@ -34,9 +34,11 @@ pub fn whereabouts(
             let is_successor = serial > member.serial && has_joined_here();
             if is_successor { Whereabouts::Unrecorded } else { Whereabouts::Elsewhere }
         }
-        (Origin::Host(host), Some((_, member))) if member.host() == Some(host) => Whereabouts::InPlace,
-        (Origin::Host(_), Some((state, _))) if state.has(NAMED_ADDRESSES) => Whereabouts::Elsewhere,
-        (Origin::Host(_), Some(_)) => Whereabouts::Unrecorded,
+        // Even the recorded host may have a copy on another port.
+        (Origin::Host(host), Some((state, member))) => {
+            let may_be_true = member.host() == Some(host) || !state.has(NAMED_ADDRESSES);
+            if may_be_true { Whereabouts::Unrecorded } else { Whereabouts::Elsewhere }
+        }
     }
 }
 
@@ -116,7 +118,7 @@ mod tests {
             let view = with_n1_at("[fd00::1]:7400", format);
             whereabouts(Some(&view), &[], (NodeId::of("n1"), 1), &Origin::Host(host.to_owned()))
         };
-        assert_eq!(judge(Format::THIRD, "[fd00::1]"), Whereabouts::InPlace);
+        assert_eq!(judge(Format::FOURTH, "[fd00::1]"), Whereabouts::Unrecorded);
         assert_eq!(judge(Format::THIRD, "[fd00::2]"), Whereabouts::Unrecorded);
         assert_eq!(judge(Format::FOURTH, "[fd00::2]"), Whereabouts::Elsewhere);
     }
