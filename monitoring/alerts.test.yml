@@ -123,6 +123,7 @@ tests:
       - { series: 'paddock_cluster_exception{code="BACKUP_OVERDUE",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="TOO_FEW_ZONES",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="UPGRADE_STUCK",instance="a"}', values: '0x200 1x100' }
+      - { series: 'paddock_cluster_exception{code="ZONES_ASSUMED",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="HOST_SPANS_ZONES",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="OTHER_HISTORY",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="DISKS_NEED_CHECKING",instance="a"}', values: '0x200 1x100' }
@@ -142,6 +143,7 @@ tests:
           - { labels: '{alertname="PaddockTooFewZones"}', value: 1 }
           - { labels: '{alertname="PaddockUpgradeStuck"}', value: 1 }
           - { labels: '{alertname="PaddockHostSpansZones"}', value: 1 }
+          - { labels: '{alertname="PaddockZonesAssumed"}', value: 1 }
           - { labels: '{alertname="PaddockOtherHistory"}', value: 1 }
           - { labels: '{alertname="PaddockDisksNeedChecking"}', value: 1 }
           - { labels: '{alertname="PaddockDrivesSetAside"}', value: 1 }

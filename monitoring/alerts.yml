@@ -190,6 +190,14 @@ groups:
           summary: "Nodes of one host are in different zones."
           runbook: runbooks.md#host_spans_zones
 
+      - alert: PaddockZonesAssumed
+        expr: max(paddock_cluster_exception{code="ZONES_ASSUMED"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Nodes in virtual machines have no named zone, and may share a physical host."
+          runbook: runbooks.md#zones_assumed
+
       - alert: PaddockNodesFlapping
         expr: max(paddock_cluster_exception{code="NODES_FLAPPING"}) == 1
         for: 1m

@@ -42,5 +42,18 @@ LXC and systemd-nspawn mount an id of their own over the kernel's. We had claime
 Whole seconds would join hosts that boot together after a blackout, so it is exact to 0.1 ms. It misses containers with a clock of their own, a step of the time between two nodes' starts, and a moment on the edge between two such values.
 `as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_of_their_own` was an expected failure until then.
 
-VMs of one physical host cannot be told. Their nodes see just what they would see on two hosts. Like a shared rack, that is for the operator to say with a zone.
-`as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_and_an_uptime_of_their_own` is the expected failure.
+## Virtual machines
+
+VMs of one physical host cannot be told. Their nodes see just what they would see on two hosts. But a node can tell that it is virtual, and so that its default zone is a guess. The quick start on three imitated VMs said "three copies", with no warning.
+
+| Default for a virtual node | Result |
+| --- | --- |
+| All share one zone, or each must name one. | Safe, but the quick start fails on VMs, where most people try it. |
+| A zone of its own, with a warning. | A large cluster would put two copies on one host although others had room. |
+| A zone of its own until the cluster has three, and then it must name one. | Chosen. With three zones every slot uses all of them, so naming them could not place a copy better. |
+
+Status warns with `ZONES_ASSUMED` while a virtual node has its default zone, and so does not say "three copies". A host's name stays the operator's word, as in Ceph, so a wrong one is still silent. So is a hypervisor that hides every sign of itself.
+
+The same trial showed a VM without a hardware clock running unguarded against reverts, with nothing said. Status now names it in `REVERTS_UNGUARDED`. That is no warning, since some hypervisors offer no such clock.
+
+`as_root_virtual_machines_that_name_no_zone_are_not_said_to_have_three_copies_and_a_fourth_is_refused` shows all three.

@@ -9,7 +9,7 @@ use paddock_membership::{
     BlockId, DISK_SERVICE, Disk, Drive, DriveInfo, Intent, Member, MemberState, Reports, Seat, Service,
     SpaceEstimate, State, Trouble, store_of,
 };
-use paddock_types::{DriveId, NodeId};
+use paddock_types::{DriveId, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::culprits::Culprits;
@@ -84,12 +84,14 @@ codes! {
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
     HostSpansZones = "HOST_SPANS_ZONES", Warning, "give the nodes of one host one zone, with paddock node zone";
     UpgradeStuck = "UPGRADE_STUCK", Warning, "start them with the new program; if a host is dead, paddock gateway evict HOST; a node also waits for its grace period";
+    ZonesAssumed = "ZONES_ASSUMED", Warning, "name each one's physical host or rack, with paddock node zone NODE ZONE";
     RecoveryPaused = "RECOVERY_PAUSED", Warning, "paddock recovery resume";
     DisksWaiting = "DISKS_WAITING", Ok, "nothing if it passes; if not, look at their limits, and the network to and between nodes";
     Rebalancing = "REBALANCING", Ok, "nothing; to follow it, paddock recovery watch";
     Drained = "DRAINED", Ok, "remove them, or put them back in service";
     Upgrading = "UPGRADING", Ok, "upgrade or start them, or take `hold_format` out of their configuration";
     Maintenance = "MAINTENANCE", Ok, "paddock maintenance end, when they are back";
+    RevertsUnguarded = "REVERTS_UNGUARDED", Ok, "give them a hardware clock, or never revert or copy them with their memory";
     GatewaysAway = "GATEWAYS_AWAY", Ok, "start that gateway; if its host is dead, paddock gateway evict HOST";
     DisksHeld = "DISKS_HELD", Ok, "nothing if their VMs still run; if their host is dead, paddock gateway evict HOST";
     HostsBarred = "HOSTS_BARRED", Ok, "stop their old VMs, then paddock gateway readmit HOST";
@@ -119,6 +121,7 @@ pub(crate) fn find(
     found.in_outages();
     found.in_culprits(culprits);
     found.in_services(reports);
+    found.in_virtual_machines(reports);
     found.in_blocks();
     found.in_guests(unserved, health);
     found.in_ownership();
@@ -336,6 +339,16 @@ impl ExceptionList<'_> {
             Some((name.clone(), format!("{name} ({})", keys.join(", "))))
         });
         self.described(Code::ServicesDown, "running without a part of their configuration", hosts.collect());
+    }
+
+    fn in_virtual_machines(&mut self, reports: &Reports) {
+        let blind = |node| reports.get(&Peer::Node(node)).map(|it| it.report.blind_spots).unwrap_or_default();
+        let prefix =
+            "virtual, and each taken for a zone of its own, so one physical host may have several copies";
+        // `node zone` changes the state, and not the node's configuration.
+        self.nodes(Code::ZonesAssumed, prefix, |node, member| blind(node).zone && member.zone == member.name);
+        let prefix = "in virtual machines without a hardware clock, and so may not notice a revert";
+        self.nodes(Code::RevertsUnguarded, prefix, |node, _| blind(node).clock);
     }
 
     fn in_blocks(&mut self) {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Format, GatewayReport, Missing, Probed, Rates, Report, Services, Traffic};
+use paddock_membership::{
+    BlindSpots, Format, GatewayReport, Missing, Probed, Rates, Report, Services, Traffic,
+};
 use paddock_types::Time;
 
 const RATE_WINDOW: Duration = Duration::from_secs(3);
@@ -14,6 +16,7 @@ pub struct Reports {
     gateway_workers: Vec<(GatewayReport, Time)>,
     credential_expires_soon: bool,
     services_down: Services,
+    blind_spots: BlindSpots,
 }
 
 impl Reports {
@@ -28,6 +31,10 @@ impl Reports {
 
     pub fn set_credential_expires_soon(&mut self, expires_soon: bool) {
         self.credential_expires_soon = expires_soon;
+    }
+
+    pub fn set_blind_spots(&mut self, blind_spots: BlindSpots) {
+        self.blind_spots = blind_spots;
     }
 
     pub fn set_services_down(&mut self, services: Services) {
@@ -62,6 +69,7 @@ impl Reports {
             rates: Rates::default(),
             credential_expires_soon: self.credential_expires_soon,
             services_down: self.services_down,
+            blind_spots: self.blind_spots,
             ..Report::default()
         }
     }

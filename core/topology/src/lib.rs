@@ -63,7 +63,8 @@ pub use per_drive::{PerDrive, Watermarks};
 pub use quorum::ReplicaSet;
 pub use rejoin::Verdict;
 pub use report::{
-    GatewayReport, HeartbeatId, Missing, Pace, Rates, ReceivedReport, Report, Reports, StoreReport, store_of,
+    BlindSpots, GatewayReport, HeartbeatId, Missing, Pace, Rates, ReceivedReport, Report, Reports,
+    StoreReport, store_of,
 };
 pub use seat::{Seat, SeatChange, Standing};
 pub use seats::can_serve;

@@ -112,6 +112,17 @@ pub struct Report {
     /// What its configuration asks for, and it cannot provide.
     #[serde(default, with = "paddock_types::added")]
     pub services_down: Services,
+    #[serde(default, with = "paddock_types::added")]
+    pub blind_spots: BlindSpots,
+}
+
+/// What a node in a virtual machine cannot see.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlindSpots {
+    /// Its physical host. Its configuration names no zone either.
+    pub zone: bool,
+    /// A hardware clock, which would show a revert.
+    pub clock: bool,
 }
 
 impl Report {
@@ -136,6 +147,7 @@ impl Report {
             credential_expires_soon: self.credential_expires_soon,
             outlasts_reservation: Position::default(),
             services_down: self.services_down,
+            blind_spots: BlindSpots::default(),
         }
     }
 }

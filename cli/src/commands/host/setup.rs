@@ -115,7 +115,7 @@ pub(crate) struct NodeArgs {
     /// Where the other nodes reach this one. The default port is 7400
     #[arg(long, value_name = "IP[:PORT]", value_parser = parse_address)]
     address: SocketAddr,
-    /// Shared by nodes that can fail or reboot together [default: that of this host's other nodes, or else its own]
+    /// Shared by nodes that can fail or reboot together [default: that of this host's other nodes, or else its own; a virtual machine needs one once the cluster has three]
     #[arg(long, value_parser = parse_name)]
     zone: Option<String>,
     /// Its share of the data, in percent of what its drives' size would give it
@@ -144,7 +144,8 @@ impl Init {
         let authority = Authority::generate().map_err(failed("credential"))?;
         let credential =
             authority.issue_with(Role::Node, name, Serial::FIRST).map_err(failed("credential"))?;
-        let node = NodeConfig { authority: Some("authority.pem".into()), ..node };
+        let zone = zone::choose(name, &node, &Default::default())?;
+        let node = NodeConfig { authority: Some("authority.pem".into()), zone, ..node };
         let settings = Settings { lease, grace, hold, ..Settings::default() };
         host.home.save(&credential)?;
         let draft = Draft::save(&host.config(Role::Node, Vec::new(), Some(node.clone()))?, dir)?;
@@ -247,9 +248,19 @@ impl Host {
         let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
         let (node, storage) = node.map(|node| node.check(&self.home)).transpose()?.unzip();
         let Admission { credential, contacts, zones } = enrol(name)?;
-        let node = node.map(|node| NodeConfig { zone: zone::choose(node.zone, &zones), ..node });
         self.check_socket()?;
         self.home.save(&credential)?;
+        let with_zone = |node| zone::choose(name, &node, &zones).map(|zone| NodeConfig { zone, ..node });
+        // The token admits this name only once, so the next attempt must use what it has given.
+        let node = node.map(with_zone).transpose().map_err(|problem| {
+            let credential = self.home.dir.join("node.pem");
+            let contact = contacts.first().map_or_else(|| "ADDRESS".into(), ToString::to_string);
+            problem.next(format!(
+                "run this again, with no token, and add the name of that physical host or of its rack: \
+                 --zone ZONE --credential {} --contact {contact}",
+                credential.display()
+            ))
+        })?;
         let storage_note =
             node.as_ref().zip(storage.as_ref()).map(|(node, it)| it.describe(&node.data)).unwrap_or_default();
         if let Some(storage) = storage {

@@ -6,7 +6,6 @@ use std::process::Command;
 
 use paddock_admin_types::Node;
 use paddock_daemon::Config;
-use paddock_known_issue::expect_failure;
 
 use super::{Site, enter_a_network, free_address, join_gateway, node_arguments};
 use crate::rig::{PADDOCK, succeed, until};
@@ -148,15 +147,6 @@ fn as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_it
 fn as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_of_their_own() {
     let site = three_zones_on_one_host([0; 3]);
     until("status names the host's nodes", || has_host_that_spans_zones(&site));
-}
-
-/// Virtual machines differ in both.
-#[test]
-fn as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_and_an_uptime_of_their_own() {
-    let site = three_zones_on_one_host([1, 2, 3]);
-    expect_failure("one host has every copy unnoticed", || {
-        assert!(has_host_that_spans_zones(&site), "one host has every copy unnoticed");
-    });
 }
 
 fn three_zones_on_one_host(added_uptimes: [u32; 3]) -> Site {

@@ -14,6 +14,7 @@ mod shortages;
 mod side_outputs;
 mod storage;
 mod twins;
+mod virtual_machines;
 mod voters;
 
 use std::fs::{self, File};

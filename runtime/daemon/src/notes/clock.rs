@@ -5,7 +5,7 @@
 //! start removes the notes, which makes the revert an old drive after a loss of power. A false alarm, as after a pause
 //! of the virtual machine, costs only a verification.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -15,6 +15,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Note;
+use crate::virtual_host::is_virtual;
 
 /// In whole seconds. Anybody may read it.
 const HARDWARE_CLOCK: &str = "/sys/class/rtc/rtc0/since_epoch";
@@ -23,14 +24,6 @@ const JUMP_MILLIS: u64 = 2000;
 const MAX_READING_TIME: Duration = Duration::from_millis(100);
 /// A reading can fail while the clock ticks.
 const READING_ATTEMPTS: usize = 5;
-/// Only x86 has the processor's flag, and a hypervisor may hide that.
-const SIGNS_OF_A_HYPERVISOR: [(&str, &[&str]); 5] = [
-    ("proc/cpuinfo", &[" hypervisor"]),
-    ("proc/device-tree/compatible", &["dummy-virt", "xenvm"]),
-    ("sys/class/dmi/id/sys_vendor", &["QEMU", "VMware", "Xen"]),
-    ("sys/class/dmi/id/product_name", &["KVM", "Virtual", "OpenStack"]),
-    ("sys/hypervisor/type", &["xen"]),
-];
 
 /// Reads how many milliseconds the hardware clock is ahead of the kernel's. `None` if it cannot.
 pub(super) type Lead = Box<dyn Fn() -> Option<i64> + Send + Sync>;
@@ -58,6 +51,11 @@ impl ClockGuard {
         Ok(Self { lead, last: Mutex::new(now), note })
     }
 
+    /// Whether this is a virtual machine whose hardware clock cannot be read.
+    pub(crate) fn is_blind(&self) -> bool {
+        self.last.lock().expect("a panic ends the process").is_none() && is_virtual(Path::new("/"))
+    }
+
     /// Call this between reading messages and answering them. After a jump the note keeps the earlier lead, so that the
     /// node's next process sees the jump too. A clock that can no longer be read may have jumped.
     pub(crate) fn has_jumped(&self) -> bool {
@@ -82,12 +80,6 @@ fn is_jump(before: i64, after: i64) -> bool {
 pub(super) fn lead_of_this_host() -> Lead {
     let clock = File::open(HARDWARE_CLOCK).ok().filter(|_| is_virtual(Path::new("/")));
     Box::new(move || (0..READING_ATTEMPTS).find_map(|_| read_lead(clock.as_ref()?)))
-}
-
-pub(super) fn is_virtual(root: &Path) -> bool {
-    SIGNS_OF_A_HYPERVISOR.iter().any(|(file, words)| {
-        fs::read_to_string(root.join(file)).is_ok_and(|text| words.iter().any(|word| text.contains(word)))
-    })
 }
 
 fn read_lead(clock: &File) -> Option<i64> {

@@ -279,6 +279,6 @@ fn a_virtual_machine_is_recognised_without_the_flag_of_x86() {
         let path = root.path().join(file);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, text).unwrap();
-        assert_eq!(super::clock::is_virtual(root.path()), is_virtual, "{text}");
+        assert_eq!(crate::virtual_host::is_virtual(root.path()), is_virtual, "{text}");
     }
 }
