@@ -68,7 +68,7 @@ fn a_raw_image_that_ends_before_its_partitions_do_is_imported_only_on_the_operat
 fn a_raw_image_is_refused_if_it_ends_before_its_file_system_or_its_gpt_does_or_within_a_sector() {
     let rig = small_cluster(1);
     let put = |bytes: &str, offset| format!("printf '{bytes}' | dd of=image bs=1 seek={offset} conv=notrunc");
-    let gpt = [put("EFI PART", 512), put(r"\377\377\017", 544)].join(" && ");
+    let gpt = "echo ,,L | /sbin/sfdisk --label gpt image".to_owned();
     let iso = [put(r"\001CD001", 32768), put(r"\0\0\004", 32848)].join(" && ");
     let kinds = ["ext4 -q", "xfs -q", "btrfs -q", "ntfs -FQ", "fat -F 16", "fat -F 32", "exfat"];
     let file_systems = kinds.map(|kind| format!("/sbin/mkfs.{kind} image"));
@@ -92,6 +92,66 @@ fn a_raw_image_without_a_partition_table_is_refused_if_it_is_cut_short() {
     paddock_known_issue::expect_failure("it was imported", || {
         assert!(!import.status.success(), "it was imported")
     });
+}
+
+#[test]
+fn an_image_whose_download_has_left_zeroes_for_its_end_is_refused_by_its_gpt() {
+    let rig = small_cluster(1);
+    shell(&rig, "truncate --size 8M whole && echo ,,L | /sbin/sfdisk --label gpt whole");
+    shell(&rig, "head --bytes 4M whole > half && truncate --size 8M half");
+
+    assert!(refusal(&rig, "disk import half vm").contains("second header"));
+    assert!(!has_imported_from_a_pipe(&rig, "half", "vm --size 8M"));
+
+    assert!(rig.json::<Vec<Disk>>("disk list").is_empty());
+    assert!(has_imported_from_a_pipe(&rig, "whole", "vm --size 8M"));
+    run(&rig, "disk import half half --raw");
+}
+
+#[test]
+fn a_luks_image_that_ends_before_its_data_begins_is_refused() {
+    let rig = small_cluster(1);
+    for kind in ["luks1", "luks2"] {
+        let format =
+            format!("/sbin/cryptsetup luksFormat --type {kind} --pbkdf pbkdf2 --pbkdf-force-iterations 1000");
+        shell(&rig, &format!("rm -f image && truncate --size 20M image && printf secret | {format} image -"));
+        run(&rig, &format!("disk import image {kind}"));
+        shell(&rig, "truncate --size 1M image");
+        assert!(refusal(&rig, "disk import image short").contains("is cut short"), "{kind}");
+    }
+}
+
+#[test]
+fn an_import_is_verified_by_a_checksum_and_says_so_if_it_has_none() {
+    let rig = cluster_with_an_image();
+    shell(
+        &rig,
+        "sha256sum guest.raw > sum && cp guest.raw bad && printf XX | dd of=bad bs=1 seek=70000 conv=notrunc",
+    );
+    let line = fs::read_to_string(rig.dir().join("sum")).unwrap();
+    let size = fs::metadata(rig.dir().join("guest.raw")).unwrap().len();
+    let options = format!("vm --size {size} --sha256 {}", &line[..64]);
+
+    assert!(refusal(&rig, &format!("disk import bad {options}")).contains("another checksum"));
+    assert!(!has_imported_from_a_pipe(&rig, "bad", &options));
+    assert!(refusal(&rig, "disk import guest.raw vm --sha256 1234").contains("64 hexadecimal digits"));
+
+    assert!(rig.json::<Vec<Disk>>("disk list").is_empty());
+    assert!(has_imported_from_a_pipe(&rig, "guest.raw", &options));
+    let remark = |import: &mut Command| {
+        let output = import.output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let pasted = format!("\u{feff} {}\r\n", line.trim_end().to_uppercase());
+    assert_eq!(remark(command(&rig, "disk import guest.raw checked --sha256").arg(pasted)), "");
+    assert!(remark(&mut command(&rig, "disk import bad unchecked")).contains("not verified"));
+}
+
+fn has_imported_from_a_pipe(rig: &Rig, file: &str, options: &str) -> bool {
+    let mut import = command(rig, &format!("disk import - {options}")).stdin(Stdio::piped()).spawn().unwrap();
+    _ = import.stdin.take().unwrap().write_all(&fs::read(rig.dir().join(file)).unwrap());
+    import.wait().unwrap().success()
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, IsTerminal, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -95,6 +95,12 @@ impl Input<'_> {
                 .next("let whatever writes it finish, or stop its VM, and import it again"));
         }
         Ok(())
+    }
+
+    pub(super) fn read_at(&self, offset: u64, length: u32) -> Outcome<Vec<u8>> {
+        let mut bytes = vec![0; length as usize];
+        self.file.read_exact_at(&mut bytes, offset).map_err(file_error(self.path))?;
+        Ok(bytes)
     }
 
     /// Where a file of this length may have data. A device, or a file system that cannot tell, has it everywhere.

@@ -5,7 +5,7 @@ pub(super) const HEADER_BYTES: u64 = 68 << 10;
 
 /// Zero if nothing in the image's first bytes says.
 pub(super) fn stated_length(head: &[u8]) -> u64 {
-    [mbr, gpt, ext4, xfs, btrfs, ntfs, fat, exfat, iso_9660]
+    [mbr, gpt, ext4, xfs, btrfs, ntfs, fat, exfat, iso_9660, squashfs, lvm, luks_1, luks_2]
         .into_iter()
         .filter_map(|length| length(head))
         .max()
@@ -34,9 +34,14 @@ fn mbr(head: &[u8]) -> Option<u64> {
     entries.iter().filter_map(end).max()
 }
 
+/// The size of a sector, if the image has a GPT. Its header is in the second.
+pub(super) fn gpt_sector(head: &[u8]) -> Option<usize> {
+    [512, 4096].into_iter().find(|&sector| signature(head, sector, b"EFI PART").is_some())
+}
+
 /// The header's second copy is in the last sector.
 fn gpt(head: &[u8]) -> Option<u64> {
-    let sector = [512, 4096].into_iter().find(|&sector| signature(head, sector, b"EFI PART").is_some())?;
+    let sector = gpt_sector(head)?;
     u64::from_le_bytes(field(head, sector + 32)?).checked_add(1)?.checked_mul(sector as u64)
 }
 
@@ -83,4 +88,34 @@ fn exfat(head: &[u8]) -> Option<u64> {
 fn iso_9660(head: &[u8]) -> Option<u64> {
     signature(head, 0x8000, b"\x01CD001")?;
     Some(u64::from(u32::from_le_bytes(field(head, 0x8050)?)) * 2048)
+}
+
+fn squashfs(head: &[u8]) -> Option<u64> {
+    signature(head, 0, b"hsqs").and(signature(head, 28, &[4, 0]))?;
+    field(head, 40).map(u64::from_le_bytes)
+}
+
+/// The size of a physical volume. Its label is in one of the first four sectors.
+fn lvm(head: &[u8]) -> Option<u64> {
+    let label = (0..4).map(|sector| sector * 512).find(|&at| signature(head, at, b"LABELONE").is_some())?;
+    let header = label + usize::try_from(u32::from_le_bytes(field(head, label + 20)?)).ok()?;
+    field(head, header + 32).map(u64::from_le_bytes)
+}
+
+/// LUKS takes whatever length its device has, so this is only where the encrypted data begins.
+fn luks_1(head: &[u8]) -> Option<u64> {
+    signature(head, 0, b"LUKS\xba\xbe\0\x01")?;
+    Some(u64::from(u32::from_be_bytes(field(head, 104)?)) * 512)
+}
+
+/// Likewise, unless the data was given a fixed size.
+fn luks_2(head: &[u8]) -> Option<u64> {
+    signature(head, 0, b"LUKS\xba\xbe\0\x02")?;
+    let text = head.get(4096..)?.split(|&byte| byte == 0).next()?;
+    let metadata: serde_json::Value = serde_json::from_slice(text).ok()?;
+    let ends = metadata["segments"].as_object()?.values().map(|segment| {
+        let number = |name| segment[name].as_str().and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
+        number("offset").saturating_add(number("size"))
+    });
+    ends.max()
 }

@@ -14,16 +14,20 @@ use paddock_admin_types::{Disk, Kind, NewDiff, NewImport, Problem, Snapshot};
 use paddock_diff::{Changes, Check, Checksum, Diff, DiffError, Header, Reader, Record, Writer};
 use paddock_nbd_client::{self as nbd, BULK_REQUEST_BYTES, Map, Uri};
 use paddock_types::BLOCK_BYTES;
+use ring::digest::{Context, SHA256};
 
+use super::damage::{Sha256, check_headers, cut_short};
 use super::files::{Input, file_error};
 use super::formats::{Format, SIGNATURE_BYTES};
-use super::lengths::{HEADER_BYTES, stated_length};
+use super::lengths::stated_length;
 use super::{
-    Copier, check_still_open, checksum_of_ranges, data_bytes, interrupt, nbd_error, recorded_checksum, runs,
-    snapshot_of,
+    Copier, ImportOptions, check_still_open, checksum_of_ranges, data_bytes, interrupt, nbd_error,
+    recorded_checksum, runs, snapshot_of,
 };
 use crate::commands::snapshots::{SnapshotName, await_snapshot};
-use crate::context::{Outcome, Progress, progress_bar};
+use crate::context::{Outcome, Progress, progress_bar, spinner};
+
+const HASHED_AT_ONCE: u32 = 1 << 20;
 
 /// What a backup has written to its disk.
 #[derive(Default)]
@@ -45,16 +49,13 @@ struct Base {
 pub(super) struct Imported {
     pub(super) id: u64,
     pub(super) bytes: u64,
+    /// Whether a checksum has shown that the disk is what its source was.
+    pub(super) is_verified: bool,
 }
 
 impl Copier<'_> {
-    pub(super) fn import(
-        &self,
-        input: &Input,
-        name: &str,
-        is_raw: bool,
-        size: Option<u64>,
-    ) -> Outcome<Imported> {
+    pub(super) fn import(&self, input: &Input, name: &str, wanted: &ImportOptions) -> Outcome<Imported> {
+        let &ImportOptions { raw: is_raw, size, sha256 } = wanted;
         let (failed, mut head) = (file_error(input.path), Vec::new());
         (&input.file).take(SIGNATURE_BYTES as u64).read_to_end(&mut head).map_err(failed)?;
         let mut tail = vec![0; input.length.map_or(0, |_| head.len())];
@@ -67,11 +68,21 @@ impl Copier<'_> {
             _ if head.is_empty() => {
                 Err(Problem::new(Kind::Invalid, "file", format!("{} is empty", input.path.display())))
             }
-            None if !is_raw => {
-                check_length(input, &head, size).and_then(|()| self.import_image(input, stream, name, size))
+            None => {
+                if !is_raw {
+                    check_before_copying(input, &head, size)?;
+                }
+                self.check_file(input, sha256)?;
+                let imported = self.import_image(input, stream, name, wanted)?;
+                Ok(Imported { is_verified: sha256.is_some(), ..imported })
             }
-            None => self.import_image(input, stream, name, size),
+            Some(Format::Full) if sha256.is_some() && input.length.is_none() => {
+                Err(Problem::new(Kind::Invalid, "own_checksums", "--sha256 is not for a backup in a pipe")
+                    .because("a backup has checksums of its own, which are always verified")
+                    .next("leave out --sha256"))
+            }
             Some(Format::Full) => {
+                self.check_file(input, sha256)?;
                 let mut backup = Reader::new(stream).map_err(bad_backup)?;
                 input.catch_signals()?;
                 self.import_backup(&mut backup, name, size)
@@ -92,12 +103,23 @@ impl Copier<'_> {
         }
     }
 
+    /// A file is hashed before any disk is made, and a pipe as it is copied.
+    fn check_file(&self, input: &Input, sha256: Option<Sha256>) -> Outcome {
+        let (Some(sha256), Some(length)) = (sha256, input.length) else { return Ok(()) };
+        let (mut hashed, _progress) = (Context::new(&SHA256), spinner("computing the checksum"));
+        for offset in (0..length).step_by(HASHED_AT_ONCE as usize) {
+            let bytes = (length - offset).try_into().unwrap_or(u32::MAX).min(HASHED_AT_ONCE);
+            hashed.update(&input.read_at(offset, bytes)?);
+        }
+        input.check_unchanged().and(sha256.check(input, hashed))
+    }
+
     fn import_image(
         &self,
         input: &Input,
         mut stream: impl Read,
         name: &str,
-        size: Option<u64>,
+        &ImportOptions { raw, size, sha256 }: &ImportOptions,
     ) -> Outcome<Imported> {
         let path = input.path.display();
         let Some(size) = size.or(input.length) else {
@@ -122,19 +144,32 @@ impl Copier<'_> {
             (size.checked_next_multiple_of(512).unwrap_or(size), self.labels.clone().into());
         input.catch_signals()?;
         self.fill_new_disk(name, &NewImport { size: rounded, labels, private: false }, |disk, _| {
+            let mut hashed = sha256.map(|_| Context::new(&SHA256));
             let written = if input.length.is_some() {
                 write_image(disk, &input.data(size), |offset, piece| {
                     input.file.read_exact_at(piece, offset).map_err(failed)
                 })
             } else {
                 write_image(disk, slice::from_ref(&(0..size)), |_, piece| {
-                    stream.read_exact(piece).map_err(failed)
+                    stream.read_exact(piece).map_err(failed)?;
+                    if let Some(hashed) = &mut hashed {
+                        hashed.update(piece);
+                    }
+                    Ok(())
                 })
             };
             // A change comes first, since it explains a read or a write past the end.
             let bytes = input.check_unchanged().and(written)?;
-            if input.length.is_none() && stream.read(&mut [0]).map_err(failed)? > 0 {
-                return Err(wrong_size("longer"));
+            if input.length.is_none() {
+                if stream.read(&mut [0]).map_err(failed)? > 0 {
+                    return Err(wrong_size("longer"));
+                }
+                sha256.zip(hashed).map_or(Ok(()), |(sha256, hashed)| sha256.check(input, hashed))?;
+                if !raw {
+                    check_headers(input, size, |offset, length| {
+                        disk.read(offset, length).map_err(nbd_error)
+                    })?;
+                }
             }
             self.admin.finish_import(name, self.id.0).map(|()| bytes)
         })
@@ -193,7 +228,7 @@ impl Copier<'_> {
         if filled.is_err() {
             _ = self.admin.abandon_import(name, self.id.0);
         }
-        filled.map(|bytes| Imported { id: new.id, bytes })
+        filled.map(|bytes| Imported { id: new.id, bytes, is_verified: true })
     }
 
     /// Returns the bytes of data that it copied.
@@ -434,23 +469,20 @@ fn bad_backup(error: DiffError) -> Problem {
     Problem::from_error(Kind::Invalid, "bad_diff", &error)
 }
 
-/// Refuses a raw image that shows that it is cut short. Of a pipe, only `head` can be looked at.
-fn check_length(input: &Input, head: &[u8], size: Option<u64>) -> Outcome {
-    let mut head = head.to_vec();
-    if let Some(length) = input.length {
-        head.resize(length.min(HEADER_BYTES).try_into().expect("headers are short"), 0);
-        input.file.read_exact_at(&mut head, 0).map_err(file_error(input.path))?;
-    }
-    let cause = match (size.or(input.length), stated_length(&head)) {
-        (Some(length), needed) if length < needed => {
-            format!("its partitions or its file system need {needed} bytes")
-        }
-        (Some(length), _) if size.is_none() && !length.is_multiple_of(512) => {
-            "it ends within a sector".to_owned()
-        }
-        _ => return Ok(()),
+/// Of a pipe only the `head` is known so far, and its other headers are checked once they are on the disk.
+fn check_before_copying(input: &Input, head: &[u8], size: Option<u64>) -> Outcome {
+    let Some(length) = input.length else {
+        let needed = stated_length(head);
+        return match size {
+            Some(size) if size < needed => {
+                Err(cut_short(input, format!("its first sector says that it has {needed} bytes")))
+            }
+            _ => Ok(()),
+        };
     };
-    Err(Problem::new(Kind::Invalid, "wrong_size", format!("{} is cut short", input.path.display()))
-        .because(cause)
-        .next("fetch it again; if it was shortened on purpose, add --raw"))
+    check_headers(input, length, |offset, length| input.read_at(offset, length))?;
+    if size.is_none() && !length.is_multiple_of(512) {
+        return Err(cut_short(input, "it ends within a sector".into()));
+    }
+    Ok(())
 }
