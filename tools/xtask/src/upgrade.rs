@@ -187,7 +187,7 @@ impl Load {
         if !self.0.wait()?.success() {
             return Err(format!("a load met an error or a wrong answer: {report}").into());
         }
-        let stall = serde_json::from_str::<serde_json::Value>(&report)?["longest_stall_ms"].as_f64();
+        let stall = serde_json::from_str::<serde_json::Value>(&report)?["load"]["longest_stall_ms"].as_f64();
         Ok(stall.ok_or_else(|| format!("a load has not reported its longest stall: {report}"))?)
     }
 }
