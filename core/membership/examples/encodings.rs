@@ -41,7 +41,7 @@ fn main() {
     let mut fleet = Fleet::new(disks);
     (0..KEEP).for_each(|night| _ = fleet.night(night));
     let state = &fleet.cluster.state;
-    for (name, encode, decode) in CODECS {
+    for (name, encode, decode) in CODECS.into_iter().take(2) {
         let (bytes, encoding) = best_of_three(|| encode(state));
         let (decoded, decoding) = best_of_three(|| decode(&bytes));
         let survives = decoded.as_ref() == Some(state);
