@@ -18,11 +18,9 @@ use crate::{Bound, Disk, Disks, Group, GroupId, Layer, Layers, LoggedFloors, Los
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalogue {
     pub topology: Topology,
-    #[serde(with = "paddock_types::apart")]
     pub disks: Disks,
     pub trash: Trash,
     pub groups: OrdMap<GroupId, Group>,
-    #[serde(with = "paddock_types::apart")]
     pub layers: Layers,
     pub lost_hints: LostHints,
     pub floors: OrdMap<DiskId, LoggedFloors>,

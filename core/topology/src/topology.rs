@@ -28,7 +28,6 @@ pub struct Topology {
     pub settings: Settings,
     pub members: Members,
     pub gateways: OrdMap<GatewayId, GatewayMember>,
-    #[serde(with = "paddock_types::apart")]
     pub slots: Slots,
     /// The slots with two replicas in one zone. This is an index, which is derived from the other fields.
     pub zone_conflicts: OrdSet<SlotId>,

@@ -36,6 +36,6 @@ pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
     if is::<D::Error, postcard::Error>() { Ok(T::default()) } else { T::deserialize(deserializer) }
 }
 
-pub(crate) fn is<A, B>() -> bool {
+fn is<A, B>() -> bool {
     typeid::of::<A>() == typeid::of::<B>()
 }
