@@ -69,6 +69,11 @@ impl Upgrade {
         let stall_at_old = at_old.finish()?;
         site.restart("g2")?;
         site.await_rise()?;
+        // An operator's machine, or a driver, may be upgraded last.
+        for line in ["status", "disk snapshot clone late", "disk list"] {
+            let words = line.split(' ');
+            cmd!(shell, "{old} {words...}").run()?;
+        }
         at_new.check_runs().and_then(|()| throughout.check_runs())?;
         let (stall_at_new, stall_with_restarts) = (at_new.finish()?, throughout.finish()?);
 

@@ -128,6 +128,8 @@ fn a_key_without_a_position_is_refused_since_its_late_repeat_could_not_be_recogn
     let (status, problem) = site.api().call(roll_back, &["idempotency-key: 4f1c"], "");
 
     assert_eq!((status, problem["code"].as_str()), (400, Some("position_missing")));
+    // The client of release 0.3.0 asks like this.
+    assert_eq!(site.api().call("GET /position", &["idempotency-key: 4f1c"], "").0, 200);
     assert_eq!(site.client("n2", "vm").read(0, 6).unwrap(), b"monday");
 }
 

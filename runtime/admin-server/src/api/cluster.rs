@@ -80,6 +80,8 @@ pub(crate) struct Freshness {
 #[derive(Clone, Copy)]
 pub(super) struct IdempotencyKey {
     id: ProposalId,
+    /// The client has chosen the key, and so may repeat the request.
+    is_given: bool,
     /// What `GET /position` told the client before it made the request, if it says.
     seen: Option<Generation>,
 }
@@ -247,6 +249,10 @@ impl Cluster {
     ) -> Result<(), ApiError> {
         if let Some(project) = self.scope().project {
             command.default_to_project(&project);
+        }
+        // Only a command needs the position. The client of release 0.3.0 sends a key with every request, and reads too.
+        if key.is_given && key.seen.is_none() {
+            return Err(position_missing().into());
         }
         if key.seen > Some(view.latest_generation()) {
             return Err(bad_position().into());
@@ -427,10 +433,7 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
         let seen = parts.headers.get(SEEN_HEADER).map(|seen| {
             seen.to_str().ok().and_then(|seen| seen.parse().ok()).map(Generation).ok_or_else(bad_position)
         });
-        if key.is_some() && seen.is_none() {
-            return Err(position_missing().into());
-        }
-        let key = Self { id, seen: seen.transpose()? };
+        let key = Self { id, is_given: key.is_some(), seen: seen.transpose()? };
         // A limited credential must neither learn the outcome of another's request, nor decide it beforehand.
         let scope = parts.extensions.get::<Identity>().map(|caller| &caller.scope);
         Ok(key.with(&(parts.method.as_str(), parts.uri.path(), parts.uri.query(), scope)))
