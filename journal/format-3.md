@@ -1,3 +1,5 @@
+Superseded in part by [format 4](format-4.md), which replaces `additions.rs` and the rule for whom a rise waits.
+
 # Format 3
 
 ## The problem

@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 
 use paddock_access::NODE_PREFIX;
-use paddock_state_base::Format;
 use paddock_types::{NodeId, Position};
 
 use crate::{Command, Entry, Event, Proposal, State};
@@ -12,7 +11,9 @@ use crate::{Command, Entry, Event, Proposal, State};
 impl State {
     /// Whether the leader must add an [`Event::DigestState`] to the next entry, which has these proposals.
     pub fn needs_digest_after(&self, proposals: &[Proposal]) -> bool {
-        self.format() == Format::THIRD && proposals.iter().any(self.revocation_test())
+        self.has(crate::DISK_SERVICE)
+            && !self.has(crate::format::BUILT_IN_RULES)
+            && proposals.iter().any(self.revocation_test())
     }
 
     /// Ends every entry in format 4, and before that one with an [`Event::DigestState`].

@@ -6,7 +6,6 @@
 //! operator accepts the loss.
 
 use imbl::{OrdMap, OrdSet};
-use paddock_state_base::Format;
 use paddock_types::{DriveId, HistoryMark, Peer, Position};
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +56,7 @@ impl Topology {
 
     /// Whether the cluster's format has the events that report lost entries.
     pub fn records_lost_entries(&self) -> bool {
-        self.format() >= Format::THIRD
+        self.has(paddock_state_base::DISK_SERVICE)
     }
 
     /// Whether the log has been told that the drive's store relies on this lost entry.

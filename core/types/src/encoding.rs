@@ -6,7 +6,7 @@
 //! its struct, and a variant's its place in its enum.
 //!
 //! Older programs must understand whatever they can, so most values are numbered only while an
-//! [added field](crate::added) is set in them. journal/numbered-fields.md has the measurements.
+//! [added field](crate::added) is set in them. journal/format-4.md has the measurements.
 
 use postbag::cfg::{Slim, Version};
 use postcard::ser_flavors::{Flavor, Size};
