@@ -12,7 +12,7 @@ Only the last was built this time.
 | Option | Verdict |
 | --- | --- |
 | Remember each drive's watermark, and distrust a drive that rejoins below it. | [Built before, and taken out.](bugs/gateway-s-evidence-protects-too-little.md) It cannot say which blocks are gone, so whole slots fail. Excerpts no longer have watermarks either. |
-| Have the gateway tell the cluster. | A gateway that is broken into could then stop any slot. Nodes would have to sign their watermarks. |
+| Have the gateway tell the cluster. | A gateway that is broken into could then stop any slot. Nodes would have to sign their watermarks, [as they now do](signed-watermarks.md) for the cases that floors miss. |
 | Keep the data, and write it again. | It gives the right answer, but takes all that is written in several leases, which can be gigabytes. |
 | Remember each write's stamp. | Chosen. It fails exactly the blocks that are gone, whatever the fault, and needs no message and no event. |
 
@@ -48,3 +48,10 @@ A layer has room for 256 floors, and all share [room for more](bugs/floors-at-th
 Damage that a quorum has is logged only while there are under 240. Floors end with their layer, or with an `accept-loss` that cuts guests off.
 
 The first failed read of a block takes at least 100 ms longer, and needs the voters. Each read makes one more search of a table, which is nearly always empty.
+
+## One filter, and one table of progress
+
+Floors and bounds each rewrote a read's result in a loop of their own, four lines apart. Three types each kept a part of what the gateway had seen of a drive: its highest watermark, whether it was reverted, and in each batch whether the voters had heard it.
+Now `filter.rs` says what a read may return, and `progress.rs` has one record for each boot of a drive. Both the filter and the question whether the voters would notice a loss have a table of cases. All stories passed unchanged.
+
+That showed one doubtful spot, by reading. A drive's first reply entered the table even if it was a refusal, which can come from a process that has yet to rejoin on an old drive. A vouch could then have rested on it. Refusals no longer count. No story shows that case.

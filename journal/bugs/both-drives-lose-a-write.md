@@ -1,5 +1,7 @@
 # If both drives that acknowledged a write lose it, the older data is read (open)
 
+[Signed watermarks](../signed-watermarks.md) have since narrowed this to a gateway that dies with the drives.
+
 ## How it showed
 
 In the simulator. A and B acknowledge a write that C misses. Both lose power before their next heartbeats, and both drives come back from just before the write. A read returns the older data, with no error.

@@ -1,5 +1,7 @@
 # A disk's last writes left no trace if they were many, or its token was removed at once
 
+[Signed watermarks](../signed-watermarks.md) have since cured what this entry left open.
+
 ## How it showed
 
 Two drives stop after a write, the disk is closed or snapshotted, and both come back without the write. Another host then read older data, although [the gateway knew better](both-drives-lose-a-write.md#a-trace-before-each-parting), in five cases:

@@ -2,6 +2,8 @@
 //!
 //! Both may have lost a write unnoticed. Its floor must then be logged, or another host would read the older data.
 
+use std::mem;
+
 use paddock_gateway_types::Context;
 use paddock_membership::Disk;
 use paddock_quorum_io::operation::piece::{Piece, Purpose};
@@ -22,17 +24,23 @@ pub struct FloorCheck {
     /// No write that it looks for has a later stamp.
     latest: Stamp,
     resume_at: Time,
+    /// Its last read has ended, and the floors have yet to hear of that.
+    has_ended: bool,
 }
 
 impl FloorCheck {
     /// Starts what can be started. Returns when to call this again if no read ends.
     pub fn advance(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         io: &mut QuorumIo,
         operations: &mut Operations,
         disk: &Disk,
     ) -> Option<Time> {
+        if mem::take(&mut self.has_ended) {
+            io.floors.note_checked(disk.id);
+        }
+        io.review_deposit(cx, disk.id);
         let (objects, latest) = io.floors.take_unchecked(&cx.view, disk.id);
         if !objects.is_empty() {
             self.left.retain(|index| !objects.contains(index));
@@ -60,6 +68,7 @@ impl FloorCheck {
             self.left.insert(0, index);
             self.resume_at = cx.after_back_off();
         }
+        self.has_ended = self.is_done();
     }
 
     /// The disk's seal and its detachment wait for this.

@@ -90,7 +90,12 @@ impl Feed {
             Control::new(config, file, Time::ZERO).unwrap()
         };
         let Member { zone, weight, address, .. } = state.member(id("n2")).unwrap().clone();
-        let role = paddock_consensus::Role::Node { zone, weight, address };
+        let role = paddock_consensus::Role::Node {
+            zone,
+            weight,
+            address,
+            digest_key: paddock_types::DigestKey([0; 16]),
+        };
         let gateway =
             |name: String| (GatewayId::of(&name), start(&name, paddock_consensus::Role::Gateway, &[]));
         Self {

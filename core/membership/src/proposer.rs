@@ -28,6 +28,9 @@ impl Event {
             Self::GatewayHello { ref name, .. } => Proposer::Gateway(GatewayId::of(name)),
             Self::GatewayGone { gateway, .. } => Proposer::Gateway(gateway),
             Self::Attach { to: by, .. } | Self::RequestDrain { by, .. } => Proposer::Gateway(by.gateway),
+            Self::DepositWatermarks { by, .. } | Self::WithdrawWatermarks { by, .. } => {
+                Proposer::Gateway(by.gateway)
+            }
             Self::SwitchOver(request) | Self::WithdrawSwitchOver(request) => {
                 Proposer::Gateway(request.by.gateway)
             }
@@ -43,7 +46,8 @@ impl Event {
 
             // The owner answers each probe with an event, so a stranger could use up the owner's quota.
             Self::ProbeOwner { disk, .. } => Proposer::Reader(disk),
-            Self::Barrier => Proposer::Anyone,
+            // The drives' signatures speak for those watermarks.
+            Self::Barrier | Self::WatermarksSeen(_) => Proposer::Anyone,
             _ => Proposer::Node,
         }
     }

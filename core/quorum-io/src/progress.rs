@@ -5,11 +5,13 @@
 //! | every reply | A watermark that falls within one boot shows a host that was reverted with its memory. None of that process's answers counts again (rejoin rule). |
 //! | vouching | The highest watermark covers every write that the drive has acknowledged to this gateway (rejoin rule). |
 //! | floors | A write needs no floor once the voters have heard its drives (floor rule). |
+//! | the log | The highest signed watermark shows the voters what they have not heard (rejoin rule). |
 
 use std::collections::BTreeMap;
+use std::mem;
 
 use paddock_membership::View;
-use paddock_types::{DriveId, Epoch, Position, Watermark};
+use paddock_types::{DriveId, Epoch, Position, SignedWatermark, Watermark};
 use paddock_wire::{Reply, RequestId};
 use smallvec::SmallVec;
 
@@ -29,6 +31,9 @@ struct Record {
     seen: Option<Seen>,
     /// The voters have had a heartbeat that the drive sent after this round of requests for one.
     heard_in: u64,
+    /// The highest watermark that the drive has signed.
+    signed: Option<SignedWatermark>,
+    is_signed_logged: bool,
 }
 
 /// The highest watermark in the answers of one boot.
@@ -51,6 +56,12 @@ impl Progress {
             return false;
         }
         let (record, is_latest) = self.record((drive, reply.watermark.boot));
+        if let Some(signature) = reply.signature
+            && record.signed.is_none_or(|it| it.watermark < reply.watermark)
+        {
+            record.signed = Some(SignedWatermark { drive, watermark: reply.watermark, signature });
+            record.is_signed_logged = false;
+        }
         let latest =
             Seen { watermark: reply.watermark, position: reply.position, next_request, is_reverted: false };
         let seen = record.seen.get_or_insert(latest);
@@ -72,6 +83,16 @@ impl Progress {
     /// Whether the voters have heard the drive in a later round than this.
     pub(crate) fn is_heard_after(&self, (drive, boot): Boot, round: u64) -> bool {
         self.0.get(&drive).into_iter().flatten().any(|it| it.boot == boot && it.heard_in > round)
+    }
+
+    pub(crate) fn signed(&self, (drive, boot): Boot) -> Option<SignedWatermark> {
+        self.0.get(&drive)?.iter().find(|it| it.boot == boot)?.signed
+    }
+
+    /// The boot's highest signed watermark, for the log. `None` if that has been taken before.
+    pub(crate) fn take_signed(&mut self, (drive, boot): Boot) -> Option<SignedWatermark> {
+        let record = self.0.get_mut(&drive)?.iter_mut().find(|it| it.boot == boot)?;
+        record.signed.filter(|_| !mem::replace(&mut record.is_signed_logged, true))
     }
 
     /// The drive's highest watermark, and how far it had followed the log. A reverted drive may have passed that

@@ -40,6 +40,9 @@ pub struct Drive {
     pub last_report: Watermark,
     /// It has gone back to a state in which it held the seats that it has lost, so it has nothing that is ruled out.
     pub is_earlier_state: bool,
+    /// Its latest ones, oldest first.
+    #[serde(default, with = "paddock_types::added")]
+    pub unproven_rejoins: Vec<crate::UnprovenRejoin>,
 }
 
 /// What a node has found out about a drive. The texts are only shown.
@@ -138,8 +141,19 @@ impl Drive {
     pub fn for_gateways(&self) -> Self {
         static NO_INFO: LazyLock<Arc<DriveInfo>> = LazyLock::new(Arc::default);
         let info = Arc::clone(&NO_INFO);
-        let (watermark, last_report, opening, rejoins, left_at, lost_at) = Default::default();
-        Self { info, watermark, last_report, opening, rejoins, left_at, lost_at, ..self.clone() }
+        let (watermark, last_report, opening, rejoins, left_at, lost_at, unproven_rejoins) =
+            Default::default();
+        Self {
+            info,
+            watermark,
+            last_report,
+            opening,
+            rejoins,
+            left_at,
+            lost_at,
+            unproven_rejoins,
+            ..self.clone()
+        }
     }
 }
 

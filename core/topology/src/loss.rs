@@ -22,15 +22,17 @@ impl Topology {
             seat.is_at_home()
                 && self.is_present(seat.drive)
                 && !self.may_lack_data(seat.drive, id)
-                && !self.is_unverified_since_override(seat)
+                && !self.may_not_be_whole(seat)
         };
         let third = slot.seats.iter().find(|seat| !self.is_source(seat.occupant(), id))?;
-        (slot.seats.iter().filter(is_whole).count() == 2 && !self.is_unverified_since_override(third))
+        (slot.seats.iter().filter(is_whole).count() == 2 && !self.may_not_be_whole(third))
             .then(|| third.occupant())
     }
 
-    fn is_unverified_since_override(&self, seat: &Seat) -> bool {
-        seat.standing == Standing::Unverified && self.slots.is_doubted_since_override(seat.drive)
+    /// Whether more speaks against the seat than a mere loss of power.
+    fn may_not_be_whole(&self, seat: &Seat) -> bool {
+        (seat.standing == Standing::Unverified && self.slots.is_doubted_since_override(seat.drive))
+            || self.lacks_writes(seat)
     }
 
     /// Whether the node's copy may have a damaged block. A full list may leave out any.
@@ -69,7 +71,7 @@ impl Topology {
     pub fn has_lost_data(&self, id: SlotId) -> bool {
         let Some(slot) = self.slot(id).filter(|_| self.is_lost(id)) else { return false };
         !slot.replica_set().has_enough_copies(|drive| !self.is_out(drive) && slot.stand_in() != Some(drive))
-            || slot.seats.iter().any(|seat| self.is_unverified_since_override(seat))
+            || slot.seats.iter().any(|seat| self.may_not_be_whole(seat))
     }
 
     /// Whether the word of the slot's gateways may verify the drive's seat, since their guests would otherwise be cut off

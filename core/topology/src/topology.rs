@@ -44,6 +44,9 @@ pub struct Topology {
     /// The entry that last changed a node's address. Every copy of the cluster at other addresses has one of its own.
     #[serde(default, with = "paddock_types::added")]
     pub last_change_of_address: Position,
+    /// The watermarks that each gateway has deposited.
+    #[serde(default, with = "paddock_types::added")]
+    pub deposits: OrdMap<GatewayId, crate::Deposits>,
 }
 
 impl Topology {
@@ -66,6 +69,7 @@ impl Topology {
             given_up: OrdMap::new(),
             last_change_of_address: Position(0),
             losses_known_before: Era::default(),
+            deposits: OrdMap::new(),
         }
     }
 

@@ -31,7 +31,7 @@ pub struct BlindedDigest(pub [u8; 16]);
 pub struct DigestKey(pub [u8; 16]);
 
 impl DigestKey {
-    /// Blocks, blinded digests and the key of tags have inputs of different lengths, so none passes for another.
+    /// Blocks, blinded digests, signatures and the key of tags have inputs of different lengths, so none passes for another.
     pub(crate) fn hash(self, input: &[u8]) -> [u8; 16] {
         SipHasher24::new_with_key(&self.0).hash(input).as_bytes()
     }

@@ -140,6 +140,7 @@ fn drive(node: NodeId, old: &old::Member, summaries: &Summaries) -> Drive {
         rejoins_while_behind: old.rejoins_while_behind,
         left_at: old.continuity.left_at,
         lost_at: old.continuity.lost_at,
+        unproven_rejoins: Vec::new(),
         last_report: summary.map_or(old.watermark, |it| it.watermark),
         is_earlier_state: false,
     }

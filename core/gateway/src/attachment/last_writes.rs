@@ -4,13 +4,15 @@
 //! waits until the voters have heard those drives' watermarks. If those are silent, it logs the floors of the newest
 //! writes. If that leaves any out, it keeps the disk until the drives are heard or their writes are checked.
 //!
+//! It then logs the watermarks that those drives have signed, since a blackout takes what the voters have only just heard.
+//!
 //! Scripts close disks faster than nodes may send heartbeats, and expect them to be free at once. So a plain close only
 //! asks for the heartbeats if all three replicas have the writes.
 
 use std::task::Poll;
 
 use paddock_gateway_types::{Context, Proposals};
-use paddock_membership::{Disk, Floor};
+use paddock_membership::{Disk, Floor, SIGNED_WATERMARKS};
 use paddock_quorum_io::floors;
 use paddock_quorum_io::quorum::state::QuorumIo;
 use paddock_types::{BLOCK_BYTES, Time};
@@ -65,7 +67,13 @@ impl LastWrites {
             self.ask_at = cx.now + cx.tuning.resend;
             ask_for_heartbeats(cx, io, disk);
         }
-        if unheard.are_too_many || !unheard.newest.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        // A gateway that stops cannot keep the disk, so the watermarks must do for the writes that are left out.
+        let keeps_disk = unheard.are_too_many && !(cx.is_stopping && cx.view.has(SIGNED_WATERMARKS));
+        if keeps_disk || !unheard.newest.is_empty() {
+            return Poll::Pending;
+        }
+        io.log_watermarks(cx, disk.id);
+        Poll::Ready(())
     }
 
     /// It is ready once the drives have been heard, or have taken too long.

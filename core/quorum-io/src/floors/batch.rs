@@ -1,7 +1,9 @@
 //! Floors that a gateway remembers and forgets together.
 
-use paddock_membership::State;
-use paddock_types::{LayerId, SlotId, Stamp};
+use std::ops::Range;
+
+use paddock_membership::{Floor, State};
+use paddock_types::{LayerId, SlotId, Stamp, Time};
 use rangemap::RangeMap;
 
 use super::holders::Holders;
@@ -16,10 +18,33 @@ pub(super) struct Batch {
     pub began: u64,
     /// By the block's number on its disk.
     pub stamps: RangeMap<u64, Stamp>,
-    /// A check has begun since its last write, or it needs none.
-    pub is_checked: bool,
+    pub written_at: Time,
+    pub check: Check,
+    pub trace: Trace,
     /// The last round of requests for heartbeats before its last write.
     pub round: u64,
+}
+
+/// The search for a batch's writes on their drives, which logs the floors of those that are missing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Check {
+    /// None has begun since its last write.
+    #[default]
+    Open,
+    Begun,
+    Ended,
+    /// The voters would notice a loss, or it would take three drives.
+    Needless,
+}
+
+/// What the log has of the holders' watermarks from after a batch's last write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Trace {
+    #[default]
+    None,
+    /// They count if this process ends.
+    Deposited,
+    Logged,
 }
 
 /// Where a batch's writes went.
@@ -44,8 +69,29 @@ impl Batch {
         running.filter(move |&it| !is_too_late && !progress.is_heard_after(it, self.round))
     }
 
-    pub(super) fn needs_check(&self, view: &State) -> bool {
-        !self.is_checked && self.origin.holders.have_two_stopped(view) && !view.is_stalled(self.origin.slot)
+    pub(super) fn awaits_check(&self, view: &State) -> bool {
+        self.check == Check::Open && self.origin.holders.have_two_stopped(view)
+    }
+
+    /// Whether a loss of its writes could go unnoticed, once this gateway no longer looks after them.
+    pub(super) fn needs_trace(&self, view: &State, progress: &Progress, now: Time) -> bool {
+        // A blackout takes what the voters have only just heard.
+        let is_saved =
+            || self.written_at + view.settings().lease * 2 <= now && self.is_watched(view, progress);
+        let is_logged = |(blocks, &stamp): (&Range<u64>, &Stamp)| {
+            view.logged_floors(self.origin.layer)
+                .any(|it| it.covers(&Floor { blocks: blocks.clone(), stamp }))
+        };
+        self.trace != Trace::Logged
+            && self.check != Check::Ended
+            && !is_saved()
+            && !self.stamps.iter().all(is_logged)
+    }
+
+    pub(super) fn skip_check(&mut self) {
+        if self.check == Check::Open {
+            self.check = Check::Needless;
+        }
     }
 
     pub(super) fn is_in_doubt(&self, view: &State) -> bool {

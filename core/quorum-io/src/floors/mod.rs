@@ -18,12 +18,12 @@ use paddock_membership::{Disk, Event, Floor, State};
 use paddock_types::{Blocks, DiskId, DriveId, LayerId, ObjectIndex, SlotId, Stamp, Time, Version};
 use paddock_wire::FencingToken;
 
-use self::batch::{Batch, Origin};
+use self::batch::{Batch, Check, Origin, Trace};
 pub use self::heartbeats::HeartbeatRequests;
 use self::holders::Holders;
 use self::overrides::Overrides;
 pub(crate) use self::place::{Place, runs};
-use crate::progress::Progress;
+use crate::progress::{Boot, Progress};
 
 /// By this sweep after a write, its drives have had a later heartbeat answered, or have been reported gone. Sweeps are at
 /// least a lease apart, and come only with answers, so a blackout does not count.
@@ -34,7 +34,7 @@ const MAX_RUNS_IN_A_BATCH: usize = 4096;
 /// Beyond this many batches in doubt, over all disks, the oldest are forgotten.
 const MAX_BATCHES_IN_DOUBT: usize = 1024;
 /// The voters drop a gateway's event of over 1 KiB.
-const MAX_IN_AN_EVENT: usize = 24;
+pub(crate) const MAX_IN_AN_EVENT: usize = 24;
 
 #[derive(Debug, Default)]
 pub struct Floors {
@@ -55,7 +55,8 @@ impl Floors {
         blocks: &Blocks,
     ) {
         if let Some(batch) = self.open_batch(view, now, (layer, index), |slot| Holders::of(view, slot)) {
-            (batch.is_checked, batch.round) = (false, round);
+            (batch.check, batch.trace) = (Check::Open, Trace::None);
+            (batch.round, batch.written_at) = (round, now);
             let written = runs(index, blocks).filter(|&(_, version)| version != Version::UNWRITTEN);
             batch.stamps.extend(written.map(|(run, version)| (run, version.stamp)));
         }
@@ -110,21 +111,59 @@ impl Floors {
         runs.flat_map(place::objects).filter(|index| index.offset() < disk.size).collect()
     }
 
+    /// Whether two holders of some of the disk's writes have stopped, and no check of those has begun.
     pub fn has_unchecked(&self, view: &State, disk: DiskId) -> bool {
-        self.of(disk).any(|it| it.needs_check(view))
+        self.of(disk).any(|it| it.awaits_check(view))
     }
 
     /// The disk's objects whose writes must be looked for now, and the latest stamp of those.
     pub fn take_unchecked(&mut self, view: &State, disk: DiskId) -> (BTreeSet<ObjectIndex>, Stamp) {
         let (mut objects, mut latest) = (BTreeSet::new(), Stamp::default());
-        for batch in self.of_mut(disk).filter(|it| it.needs_check(view)) {
-            batch.is_checked = true;
+        for batch in self.of_mut(disk).filter(|it| it.awaits_check(view) && !view.is_stalled(it.origin.slot))
+        {
+            batch.check = Check::Begun;
             for (run, &stamp) in batch.stamps.iter() {
                 objects.extend(place::objects(run));
                 latest = latest.max(stamp);
             }
         }
         (objects, latest)
+    }
+
+    /// Notes that every object which has been [taken](Self::take_unchecked) has been looked at.
+    pub fn note_checked(&mut self, disk: DiskId) {
+        for batch in self.of_mut(disk).filter(|it| it.check == Check::Begun) {
+            batch.check = Check::Ended;
+        }
+    }
+
+    /// The holders of those writes to the disk whose check must wait for their slot, unless they have been taken before.
+    pub(crate) fn take_stalled(
+        &mut self,
+        view: &State,
+        progress: &Progress,
+        now: Time,
+        disk: DiskId,
+    ) -> Vec<Boot> {
+        let is_stalled = |it: &Batch| it.awaits_check(view) && view.is_stalled(it.origin.slot);
+        let new = self.of_mut(disk).filter(|it| it.trace == Trace::None && is_stalled(it));
+        leave_trace(new.filter(|it| it.needs_trace(view, progress, now)), Trace::Deposited)
+    }
+
+    /// Whether writes to the disk rely on a deposit of watermarks.
+    pub(crate) fn needs_deposit(&self, disk: DiskId) -> bool {
+        self.of(disk).any(|it| it.trace == Trace::Deposited && it.check != Check::Ended)
+    }
+
+    /// The holders of those writes to the disk whose loss only this gateway would notice. The caller must log their watermarks.
+    pub(crate) fn take_untraced(
+        &mut self,
+        view: &State,
+        progress: &Progress,
+        now: Time,
+        disk: DiskId,
+    ) -> Vec<Boot> {
+        leave_trace(self.of_mut(disk).filter(|it| it.needs_trace(view, progress, now)), Trace::Logged)
     }
 
     /// The running drives that the voters must hear before they would notice the loss of the disk's writes.
@@ -148,15 +187,15 @@ impl Floors {
 
     /// Notes that the running holders have all the disk's writes. A batch with three of those survives the loss of two.
     pub fn note_three_copies(&mut self, view: &State, disk: DiskId) {
-        for batch in self.of_mut(disk) {
-            batch.is_checked |= batch.origin.holders.are_three_running(view);
+        for batch in self.of_mut(disk).filter(|it| it.origin.holders.are_three_running(view)) {
+            batch.skip_check();
         }
     }
 
     /// Spares the disk's next attachment the check of the writes that the voters have heard of.
     pub fn note_detachment(&mut self, view: &State, progress: &Progress, disk: DiskId) {
-        for batch in self.of_mut(disk) {
-            batch.is_checked |= batch.is_watched(view, progress);
+        for batch in self.of_mut(disk).filter(|it| it.is_watched(view, progress)) {
+            batch.skip_check();
         }
     }
 
@@ -169,8 +208,9 @@ impl Floors {
     }
 
     fn unwatched(&self, view: &State, progress: &Progress, disk: &Disk) -> impl Iterator<Item = &Batch> {
-        self.of(disk.id)
-            .filter(|it| !it.is_checked && !it.is_watched(view, progress) && it.shows_in(view, disk.top))
+        self.of(disk.id).filter(|it| {
+            it.check == Check::Open && !it.is_watched(view, progress) && it.shows_in(view, disk.top)
+        })
     }
 
     fn open_batch(
@@ -201,8 +241,8 @@ impl Floors {
         {
             batches.remove(oldest);
         }
-        let (stamps, is_checked, round) = Default::default();
-        batches.push(Batch { origin, began: self.sweeps, stamps, is_checked, round });
+        let (stamps, check, trace, round) = Default::default();
+        batches.push(Batch { origin, began: self.sweeps, stamps, written_at: now, check, trace, round });
         batches.last_mut()
     }
 
@@ -236,6 +276,16 @@ pub fn events(
         generation,
         floors: floors.to_vec(),
     })
+}
+
+/// Returns the batches' holders.
+fn leave_trace<'a>(batches: impl Iterator<Item = &'a mut Batch>, trace: Trace) -> Vec<Boot> {
+    let mut holders = BTreeSet::new();
+    for batch in batches {
+        batch.trace = trace;
+        holders.extend(batch.origin.holders.iter());
+    }
+    Vec::from_iter(holders)
 }
 
 fn slots_of(disk: DiskId) -> RangeInclusive<(DiskId, SlotId)> {

@@ -20,4 +20,5 @@ pub mod state;
 pub mod survey;
 pub mod tracker;
 mod transit;
+mod watermarks;
 pub mod write;

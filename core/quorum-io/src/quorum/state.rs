@@ -25,6 +25,8 @@ pub struct QuorumIo {
     /// there is no space. A read may undo those. Forgetting one is safe: a read then tries to repair it, and
     /// abandons it again.
     pub abandoned: BTreeSet<Stamp>,
+    /// The disks for which watermarks have been deposited, and not withdrawn.
+    pub(crate) deposits: BTreeSet<DiskId>,
     /// Until when each disk's reads wait for a levelling, instead of restamping.
     levelling_waits: BTreeMap<DiskId, Time>,
     /// The sequence number of the latest stamp. It is shared by all disks and never reset, so that no order

@@ -106,6 +106,7 @@ impl Change<'_> {
             lost_at: Epoch::default(),
             last_report: arrival.watermark,
             is_earlier_state: false,
+            unproven_rejoins: Vec::new(),
         };
         self.state.members.insert_drive(drive, record);
     }

@@ -17,6 +17,7 @@ mod members;
 mod move_index;
 mod moves;
 mod seats;
+mod signed_watermarks;
 
 use std::cell::{Cell, OnceCell};
 

@@ -7,7 +7,7 @@ use paddock_state_base::{Outcome, require};
 use paddock_types::{DriveId, Epoch, Losses, SlotId, Watermark};
 
 use super::Change;
-use crate::{DriveArrival, SeatChange, Standing, Verdict};
+use crate::{DriveArrival, SIGNED_WATERMARKS, SeatChange, Standing, Verdict};
 
 impl Change<'_> {
     /// Gives the drive's seats the standing that its drive has earned. Call this before the member is updated. Returns
@@ -26,6 +26,7 @@ impl Change<'_> {
         if verdict == Verdict::Unproven {
             self.state.slots.doubt_drive(drive, self.epoch, false);
             self.call_off_fills_from(drive);
+            self.note_unproven_rejoin(drive, arrival);
         }
         if !lost.is_empty() {
             self.lose_seats(drive, lost.iter().copied());
@@ -49,8 +50,19 @@ impl Change<'_> {
             for slot in slots.into_iter().filter(|_| verdict != Verdict::Behind) {
                 self.put_back(drive, slot, verdict);
             }
+            if verdict == Verdict::Unproven {
+                self.note_unproven_rejoin(drive, arrival);
+            }
         }
         self.state.slots.record_loss(drive, replaced.map(|store| (store, lost)));
+    }
+
+    fn note_unproven_rejoin(&mut self, drive: DriveId, arrival: &DriveArrival) {
+        if self.state.has(SIGNED_WATERMARKS) {
+            self.state
+                .members
+                .update_drive(drive, |it| it.note_unproven_rejoin(self.epoch, arrival.watermark));
+        }
     }
 
     /// Whatever move the slot has was planned for a lost seat.

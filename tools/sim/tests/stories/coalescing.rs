@@ -131,9 +131,10 @@ fn a_clone_that_is_flattened_in_the_middle_of_its_base_s_coalesce_has_what_was_m
 
 /// Only `old` and `partner` acknowledge "tuesday". It is sealed, and the drive of `old` then loses it unnoticed. The
 /// resync of `old` finds nothing new in the coalesce's destination, and comes to the source after the merge.
+/// From format 4 on, the gateway's watermarks would give the drive away.
 #[test]
 fn a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().in_format_3());
     let [old, partner, behind] = cluster.replicas(block);
     take_snapshot(&mut cluster, block, "first");
     cluster.settle();

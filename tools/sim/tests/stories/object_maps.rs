@@ -108,9 +108,10 @@ fn an_object_beyond_the_first_page_of_a_listing_is_no_hole() {
     assert_eq!(cluster.read(guest, clone), "monday");
 }
 
+/// From format 4 on, the gateway's watermarks would give the drive away.
 #[test]
 fn a_drive_that_has_gone_back_does_not_make_a_hole_of_what_it_has_lost() {
-    let (mut cluster, _, image) = empty_disk(seven_nodes());
+    let (mut cluster, _, image) = empty_disk(seven_nodes().in_format_3());
     let (writer, middle) = open_clone(&mut cluster, image, "web-2");
     let mut replicas = cluster.replicas(middle);
     replicas.sort_by_key(|&node| cluster.leader() == Some(node));

@@ -42,13 +42,13 @@ fn lose_twice(cluster: &mut Cluster, block: Block, step: impl FnOnce(&mut Cluste
 }
 
 /// Two replicas of the block, and their drives as the voters have last heard of them.
-fn two_losers(cluster: &mut Cluster, block: Block) -> [(HostId, Backup); 2] {
+pub(super) fn two_losers(cluster: &mut Cluster, block: Block) -> [(HostId, Backup); 2] {
     let [first, second, _] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
     [first, second].map(|node| (node, cluster.back_up(node)))
 }
 
-fn go_back<const N: usize>(cluster: &mut Cluster, losers: [(HostId, Backup); N]) {
+pub(super) fn go_back<const N: usize>(cluster: &mut Cluster, losers: [(HostId, Backup); N]) {
     for (node, backup) in losers.clone() {
         cluster.restore(node, backup);
     }
@@ -138,7 +138,7 @@ fn a_gateway_logs_no_floor_for_another_host_s_disk_nor_one_that_later_writes_can
 /// Has the block's gateway give up the layer that it has written, and returns the block as another host can read it.
 type Parting = fn(&mut Cluster, Guest, Block) -> Block;
 
-fn close(cluster: &mut Cluster, guest: Guest, block: Block) -> Block {
+pub(super) fn close(cluster: &mut Cluster, guest: Guest, block: Block) -> Block {
     cluster.close(guest);
     cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
     block
@@ -150,7 +150,7 @@ fn close_without_waiting(cluster: &mut Cluster, guest: Guest, block: Block) -> B
     block
 }
 
-fn seal(cluster: &mut Cluster, _: Guest, block: Block) -> Block {
+pub(super) fn seal(cluster: &mut Cluster, _: Guest, block: Block) -> Block {
     take_snapshot(cluster, block, "daily");
     cluster.clone_disk(block, "daily", "web-2")
 }
@@ -216,7 +216,7 @@ fn three_drives_do_not_lose_a_write_unnoticed_before_the_heartbeats_that_a_plain
         cluster.lose(heartbeats);
         block
     });
-    expect_failure("unnoticed", || assert!(is_noticed, "the loss has gone unnoticed"));
+    assert!(is_noticed, "the loss has gone unnoticed");
 }
 
 /// The two drives stop after "tuesday" and so many `later` writes, and return without them after the parting.
@@ -428,9 +428,10 @@ fn no_sound_block_comes_under_a_floor_although_hundreds_around_it_are_lost() {
 }
 
 /// Nothing has logged the floor, so the node that recovers the disk writes nothing.
+/// From format 4 on, the gateway's watermarks would give the drives away.
 #[test]
 fn a_recovery_still_ends_the_error_once_its_disk_has_been_removed_and_restored() {
-    let (mut cluster, guest, block) = monday(seven_nodes().half_blocks());
+    let (mut cluster, guest, block) = monday(seven_nodes().in_format_3().half_blocks());
     lose_a_write_twice_after(&mut cluster, guest, block, |cluster| {
         cluster.command(Command::TakeOver { disk: block.disk });
         cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
@@ -550,96 +551,29 @@ fn a_lost_write_gives_an_error_elsewhere_although_earlier_stalls_have_used_up_it
 }
 
 #[test]
-fn a_lost_write_gives_an_error_elsewhere_although_its_gateway_is_fenced_just_after_the_close() {
-    let fence: Parting = |cluster, guest, block| {
-        cluster.close(guest);
-        cluster.command(Command::TakeOver { disk: block.disk });
-        cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
-        block
-    };
-    let (mut cluster, guest, block) = part_beside_a_stalled_slot(fence, 0);
-    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
-}
-
-#[test]
-fn two_drives_do_not_lose_a_write_unnoticed_in_a_blackout_just_after_a_close() {
-    black_out_just_after(|cluster, guest, block| {
-        cluster.close(guest);
-        block
-    });
-}
-
-#[test]
-fn two_drives_do_not_lose_a_write_unnoticed_in_a_blackout_just_after_a_snapshot() {
-    black_out_just_after(|cluster, _, block| {
-        cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
-        cluster.wait_until(|cluster| cluster.disk(block).history.snapshots.len() == 1);
-        block
-    });
-}
-
-fn black_out_just_after(parting: Parting) {
-    let (mut cluster, guest, block) = monday(seven_nodes());
-    let losers = two_losers(&mut cluster, block);
-    cluster.write_to(&losers.each_ref().map(|it| it.0), guest, block, "tuesday");
-    parting(&mut cluster, guest, block);
-    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
-    expect_failure("two drives of the slot went back unnoticed", move || {
-        for (node, backup) in losers {
-            cluster.restore(node, backup);
-        }
-        for host in cluster.everyone() {
-            cluster.launch(host);
-        }
-        cluster.run_for(minutes(1));
-        if !cluster.state().is_lost(cluster.slot_id(block)) {
-            let guest = cluster.take_over(cluster.gateway(2), block);
-            assert_fails(&mut cluster, guest, block);
-        }
-    });
-}
-
-#[test]
 fn every_lost_write_gives_an_error_elsewhere_although_its_gateway_is_stopped_while_it_awaits_both_drives() {
-    let (mut cluster, guest, block) = end_the_wait(0, stop);
+    let (mut cluster, block) = end_the_wait(0, stop);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    assert_fails(&mut cluster, guest, block.plus(99));
     assert_fails(&mut cluster, guest, block);
 }
 
-#[test]
-fn every_lost_write_gives_an_error_although_its_gateway_is_stopped_with_no_room_for_floors() {
-    let (mut cluster, guest, block) = end_the_wait(200, stop);
-    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
-}
-
-/// A token's removal fences its gateway in the same way.
-#[test]
-fn every_lost_write_gives_an_error_although_its_gateway_is_fenced_while_it_awaits_both_drives() {
-    let (mut cluster, guest, block) = end_the_wait(0, |cluster, _, block| {
-        cluster.command(Command::TakeOver { disk: block.disk });
-        cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
-    });
-    expect_failure("promise 2", || assert_fails(&mut cluster, guest, block));
-}
-
-fn stop(cluster: &mut Cluster, guest: Guest, _: Block) {
+pub(super) fn stop(cluster: &mut Cluster, guest: Guest, _: Block) {
     cluster.prepare_to_stop(guest.gateway);
     cluster.run_for(Duration::from_secs(1));
     cluster.stop(guest.gateway, Ending::Goodbye);
 }
 
-/// A disk with so many floors is closed beside a stalled slot, and its gateway's wait comes to an `end`. Returns a guest
-/// on another host, and the block of the oldest write that was lost.
-fn end_the_wait(floors: u64, end: fn(&mut Cluster, Guest, Block)) -> (Cluster, Guest, Block) {
+/// A disk with so many floors is closed beside a stalled slot, and its gateway's wait comes to an `end`. Returns the
+/// block of the oldest write that was lost.
+pub(super) fn end_the_wait(floors: u64, end: fn(&mut Cluster, Guest, Block)) -> (Cluster, Block) {
     let (mut cluster, guest, [block, sound], losers) = stall_after_many_writes();
     use_up_floors(&mut cluster, guest, sound, floors);
     cluster.run_for(cluster.lease() * 2);
     close_without_waiting(&mut cluster, guest, block);
     end(&mut cluster, guest, block);
     go_back(&mut cluster, losers);
-
-    let guest = cluster.take_over(cluster.gateway(2), block);
-    assert_fails(&mut cluster, guest, block.plus(99));
-    (cluster, guest, block)
+    (cluster, block)
 }
 
 #[test]

@@ -1,0 +1,62 @@
+# Signed watermarks: a gateway's proof of how far a drive had come
+
+## The problem
+
+Two drives can [lose a write before any voter has heard of it](bugs/both-drives-lose-a-write.md). Its gateway then logs a [floor](floors.md), but only while it has the disk. Six expected failures showed older data although the gateway had known better.
+It had been fenced, had stopped with no room for floors, or had closed or snapshotted the disk just before a blackout. We then found two more cases: it stops while another write stalls, or it dies while it waits for the two drives.
+
+The gateway has seen each drive's watermark in its answers, and that is all that the voters need. But they trust no gateway, and a false watermark would cost a sound drive all its seats.
+
+## The design
+
+A drive signs the watermark in its answer to each write, with the key that only nodes have. The gateway keeps the highest of each drive and boot. A voter checks the signatures before it takes the event.
+
+| When | The gateway | and the state |
+| --- | --- | --- |
+| It seals, detaches or loses a disk, or stops with one that is stalled. | logs the watermarks of that disk's last writes. | raises the logged watermarks, so that the rejoin rule does the rest: the slot stalls with `DATA_LOST`. |
+| Two drives of such writes have stopped, and their slot is stalled. | *deposits* them, and withdraws them after its floor check. | counts them only if the gateway's process ends. |
+| Either comes after the drive has rejoined. | does the same. | compares them with that rejoin. If the drive had gone back, and so had another of the slot or one was given up, it marks the slot's disks. |
+
+The gateway leaves out the writes that it has looked for, those that logged floors cover, and those that are two leases old and were heard. So every case that gave `EIO` for just the lost blocks still does.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Believe a former writer without a signature, and only warn. | Not built. It needs no change of the protocol, but can never keep a stale read from happening. |
+| Send the watermark to the drive, as a vouch does. | Not built. A gateway that stops is gone before the drive is back. |
+| Log the watermarks as soon as two drives have stopped. | Tried, in "Try logging the watermarks as soon as two drives of a slot have stopped". It needs no deposits. But 4 of 210 stories about old drives failed: a gateway that lives can fail just the lost blocks, and now all slots of both drives waited for an operator. |
+| Log them after a delay of some leases. | Not built. It would pass those stories, and miss a gateway that outlives the drives by seconds, as on another battery. |
+| Deposit them. | Chosen. It costs two events and one table. |
+| Treat a drive as behind when a late watermark refutes it. | Not built. It has taken writes since, and may have been verified. One old drive beside one reboot would then need an operator. |
+| Let the watermarks replace the heartbeats and floors at a parting. | Not built. That would delete a mechanism once format 3 is gone, and the wait for two silent drives. But those cases would stall whole slots, where they now fail single blocks. |
+
+## A wrong guess
+
+We first logged the watermarks whenever an attachment ended. But a gateway that was merely reported gone keeps its guest, attaches the disk again and can still log floors. `the_floor_of_such_a_write_outlasts_a_forced_quorum` then stalled.
+An owner now logs them only if it has missed a seal.
+
+## Cost
+
+Each answer to a write has 8 more bytes, and takes one SipHash of 30 bytes. That took 38 ns in a loop of 50 million, in three runs on a busy machine. Reads cost nothing more.
+
+A close or a snapshot within two leases of a write adds one event for each 24 drives that were written, with about 27 bytes for each drive, by arithmetic. Nothing waits for it.
+We have not measured a night of snapshots of busy disks with that, nor the deposits of a large blackout that spares the gateways.
+
+A single drive that has gone back is now noticed more often. It then loses its seats and is filled again, as when the voters have heard it.
+
+## What remains
+
+**The gateway dies with the drives.** Take two runs that are the same until a moment *t*. In one, A and B acknowledge a write. Before they or the gateway have sent anything else, all three lose power, and the drives go back to *t*. In the other, the three lose power before the write is sent, and the drives are sound.
+Everything that survives is the same in both runs. The second must be served, so the first reads older data. No design avoids that, short of a third party's answer to every write, which only moves the limit to that party.
+
+Ours has a longer window than the proof, since the gateway deposits only once the drives are reported gone, which takes a lease. It could deposit for every slow answer, at the price of events in each hiccup. We did not try that.
+
+**The gateway is cut off, and loses its disk.** Until it is back, the others cannot tell it from a dead one, so they may read older data. It then reports the loss.
+That report misses a slot that has left one of the two drives meanwhile, and a drive that has had four more unproven rejoins. Those two have no proof: the state could keep a history of both.
+
+**The order of two proposals.** The watermarks go ahead of the event that seals or detaches the disk, usually in one message. If the network lost only the first message, a blackout before its repeat could still take them.
+
+## Test
+
+The stories are in `old_drives/signed_watermarks.rs`, and each rule has a mutant.
