@@ -33,7 +33,8 @@ impl QuorumIo {
         let holders = self.floors.take_stalled(&cx.view, &self.progress, cx.now, disk);
         let seen = Vec::from_iter(holders.into_iter().filter_map(|it| self.progress.signed(it)));
         for seen in seen.chunks(MAX_IN_AN_EVENT) {
-            cx.propose(Event::WatermarksSeen(seen.to_vec()));
+            self.deposits.insert(disk);
+            cx.propose(Event::DepositWatermarks { by: cx.me, disk, seen: seen.to_vec() });
         }
         if !self.floors.needs_deposit(disk) {
             self.withdraw_deposit(cx, disk);
