@@ -95,7 +95,7 @@ impl Cluster {
         self.world.network.slow_nodes.insert(node, Bottleneck::new(bytes_per_second));
     }
 
-    /// Adds up to `longest` to each request of the gateway.
+    /// Adds up to `longest` to each request of the gateway, unless its link is limited.
     pub fn delay_requests(&mut self, gateway: HostId, longest: Duration) {
         let (from, to) = (vec![gateway], self.nodes());
         self.world.network.link_faults.push(LinkFault {

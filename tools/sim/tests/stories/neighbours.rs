@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use paddock_sim::story::{Block, Cluster, Guest, HostId, Pending, Sim};
+use paddock_sim::story::{Block, Cluster, Guest, Pending, Sim};
 use paddock_types::{BLOCK_BYTES, OBJECT_BYTES};
 
 const MEGABIT: u64 = 125_000;
@@ -161,27 +161,29 @@ fn a_light_guest_waits_briefly_again_soon_after_a_fast_link_has_become_slow() {
     }
 }
 
-/// A lone stream of 8 MiB/s meets a fault, and keeps its rate.
-fn assert_not_slowed_by(fault: impl FnOnce(&mut Cluster, HostId)) {
-    let mut scene = Scene::new(Sim::new(), 1, true);
-    let gateway = scene.cluster.gateway(1);
-    scene.cluster.limit_link_of(gateway, 200 * MEGABIT);
-    scene.run_for(Duration::from_secs(1));
-
-    fault(&mut scene.cluster, gateway);
-
-    scene.run_for(Duration::from_secs(4));
-    let seen = scene.run_for(Duration::from_secs(8));
-    println!("{seen:?}");
-    assert!(seen.moved[0] >= 8 * 7);
-}
-
 #[test]
 fn a_stream_is_not_slowed_by_a_delay_that_is_not_of_its_making() {
-    assert_not_slowed_by(|cluster, gateway| cluster.delay_requests(gateway, Duration::from_millis(150)));
+    let moved_with = |sim: Sim| {
+        let mut scene = Scene::new(sim, 1, true);
+        scene.cluster.delay_requests(scene.cluster.gateway(1), Duration::from_millis(150));
+        let moved = Vec::from_iter((0..8).map(|_| scene.run_for(Duration::from_secs(1)).moved[0]));
+        println!("{moved:?}");
+        moved[4..].iter().sum::<u64>()
+    };
+
+    let unbounded =
+        moved_with(Sim::new().tune(|it| it.gateway.fairness.link_slack = Duration::from_secs(100)));
+
+    assert!(moved_with(Sim::new()) >= unbounded * 8 / 10);
 }
 
 #[test]
 fn a_stream_is_not_slowed_by_one_replica_that_limps() {
-    assert_not_slowed_by(|cluster, _| cluster.limit_speed_of(cluster.nodes()[0], 10 * MEGABIT));
+    let mut scene = Scene::new(Sim::new(), 1, true);
+    scene.cluster.limit_link_of(scene.cluster.gateway(1), 200 * MEGABIT);
+    scene.cluster.limit_speed_of(scene.cluster.nodes()[0], 10 * MEGABIT);
+    scene.run_for(Duration::from_secs(4));
+
+    // The link carries three copies of 8 MiB in a second.
+    assert!(scene.run_for(Duration::from_secs(8)).moved[0] >= 8 * 7);
 }
