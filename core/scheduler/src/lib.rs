@@ -307,8 +307,8 @@ impl<T> Scheduler<T> {
     }
 
     /// Takes the work of any data that a guest has waited for, and its time on the links.
-    pub fn observe_link(&mut self, now: Time, sample: (u64, Duration)) {
-        self.link_window.observe(now, sample, self.under_way, self.fairness.link_slack);
+    pub fn observe_link(&mut self, sample: (u64, Duration)) {
+        self.link_window.observe(sample, self.under_way, self.fairness.link_slack);
     }
 
     fn is_throttled(&self, now: Time, id: FlowId) -> bool {

@@ -9,33 +9,44 @@
 
 use std::time::Duration;
 
-use paddock_types::Time;
-
 /// One write of 1 MiB. A link of 10 Mbit/s takes 2.5 s for its three copies.
 const FIRST_WIDTH: f64 = 172.0;
 /// A window that is no wider cannot take its own queue for a slower way.
 const NARROW: f64 = 6.0;
 /// The width gains this much in each round trip, so that workers which share a link end up with equal parts.
 const GAIN: f64 = 1.0;
-/// About how many answers it takes to learn how much delay is not of this worker's making.
-const MEMORY: u32 = 8;
+/// About how many answers the window looks back on.
+const MEMORY: u32 = 32;
+/// A window that fills a link has about half of its answers late. With fewer than this, it builds no queue of its own.
+const LATE_WHEN_FULL: f64 = 0.4;
+/// Each prompt answer to a full window takes one such part off the foreign delay. Workers that share a slow link would
+/// otherwise outbid each other, since each takes the others' queues for foreign.
+const DECAY_PARTS: u32 = 8;
+/// So many late answers to a narrow window, with few prompt ones between, show a delay that is not of its making.
+const LATE_TO_BLAME_OTHERS: u32 = 12;
 /// An answer that takes this many times too long narrows the window at once, since the next may be seconds away.
 const FAR_TOO_LATE: u32 = 8;
-/// Beside a foreign delay, a full window is cut to a quarter this seldom. Its own queue would hide that the delay has ended.
-const DRAIN_INTERVAL: Duration = Duration::from_secs(5);
-const ROUND_TRIPS_BETWEEN_DRAINS: u32 = 64;
 
 #[derive(Debug)]
 pub(crate) struct LinkWindow {
     width: f64,
     /// How long the answers take even with a narrow window, as on a long way or behind others' traffic.
     foreign_delay: Duration,
-    drained_at: Time,
+    late_share: f64,
+    late_while_narrow: u32,
+    /// How long the latest of those answers have taken.
+    narrow_delay: Duration,
 }
 
 impl Default for LinkWindow {
     fn default() -> Self {
-        Self { width: FIRST_WIDTH, foreign_delay: Duration::ZERO, drained_at: Time::ZERO }
+        Self {
+            width: FIRST_WIDTH,
+            foreign_delay: Duration::ZERO,
+            late_share: 0.0,
+            late_while_narrow: 0,
+            narrow_delay: Duration::ZERO,
+        }
     }
 }
 
@@ -46,19 +57,24 @@ impl LinkWindow {
     }
 
     /// An answer is on time if it has taken a third longer than is unavoidable, and `slack` on top.
-    pub(crate) fn observe(
-        &mut self,
-        now: Time,
-        (work, took): (u64, Duration),
-        under_way: u64,
-        slack: Duration,
-    ) {
+    pub(crate) fn observe(&mut self, (work, took): (u64, Duration), under_way: u64, slack: Duration) {
         let (work, took) = (work as f64, took.max(Duration::from_micros(1)));
         let on_time = self.foreign_delay * 4 / 3 + slack;
         let is_late = took > on_time;
-        if took < self.foreign_delay || (is_late && self.width <= NARROW) {
-            // The first late answers have still stood behind what a wider window had sent.
-            self.foreign_delay = (self.foreign_delay * (MEMORY - 1) + took.min(on_time)) / MEMORY;
+        self.late_share += (f64::from(is_late) - self.late_share) / f64::from(MEMORY);
+        if !is_late {
+            self.late_while_narrow = self.late_while_narrow.saturating_sub(2);
+            // The window's own queue would hide that the foreign delay has ended.
+            if self.late_share > LATE_WHEN_FULL && self.width <= under_way as f64 {
+                self.foreign_delay -= self.foreign_delay / DECAY_PARTS;
+            }
+        } else if self.width <= NARROW && work <= NARROW {
+            // The first of these have still stood behind what a wider window had sent.
+            self.narrow_delay = (self.narrow_delay * 3 + took.min(on_time * FAR_TOO_LATE)) / 4;
+            self.late_while_narrow += 1;
+            if self.late_while_narrow == LATE_TO_BLAME_OTHERS {
+                (self.foreign_delay, self.late_while_narrow, self.late_share) = (self.narrow_delay, 0, 0.0);
+            }
         }
 
         // A prompt answer says nothing about a width that is far from being used.
@@ -71,10 +87,6 @@ impl LinkWindow {
             self.width = self.width.max(work * slack.div_duration_f64(took));
         } else if took > on_time * FAR_TOO_LATE {
             self.width = self.width.min(under_way as f64 * on_time.div_duration_f64(took)).max(1.0);
-        } else if self.foreign_delay > slack
-            && now - self.drained_at > DRAIN_INTERVAL.max(took * ROUND_TRIPS_BETWEEN_DRAINS)
-        {
-            (self.width, self.drained_at) = ((self.width / 4.0).max(1.0), now);
         }
     }
 }
