@@ -18,7 +18,7 @@ Only the last was built.
 
 - Only answers that a guest has waited for count, without their time at the drive. So a replica that limps slows nobody.
 - A piece that is more than its disk's share is cut as it starts, down to 16 KiB. Cutting on arrival would come too late for the 16 MiB that a stream sends before the first answer.
-- If answers stay late with the narrowest window, the delay is somebody else's, and is allowed for.
+- If answers stay late with a narrow window, the delay is somebody else's, and is allowed for. That is forgotten again while the window is full.
 
 ## What we got wrong
 
@@ -30,6 +30,10 @@ Each row is the median wait of the light guest in `neighbours.rs`, beside writes
 | The window alone | On 10 Mbit/s the guest still waited for the whole 100 s of the run. One piece takes longer there than a replica may be silent. So each piece seemed to have stalled on a fault, and left the window for the next. |
 | Pieces leave the window only after some quick answer. | Writes were cured, and reads not. A read's small companion came back quickly, just ahead of the data. Only data, or a later request, now shows that the links are clear. |
 | A slack of 25 ms | 43 ms, and reads filled only 71% of 1 Gbit/s: they were overdue, and asked of a second replica. With 10 ms: 18 ms, and 98%. |
+| Each answer that is quicker than the foreign delay lowers it. | Its story passed, and its mutant survived: the simulator ignores an added delay on a limited link. With a real delay of up to 150 ms, a stream fell from 75 MiB/s to 3. |
+| Each late answer to a narrow window raises it. | The stream swung between 6 and 84 MiB/s, and four workers on 1 Gbit/s outbid each other up to 86 ms. |
+| Twelve late answers to a window of 6 set it. | The stream kept its rate. But on 50 Mbit/s each of four workers took the others' queues for foreign: 194 to 267 ms, whether it was forgotten faster or learned more slowly. |
+| The same, with a window of 4 | 150 ms. But on paper, a constant delay of 10 to 20 ms would hold the window just above that for ever. So late answers now count up to a width of 48, at a sixteenth: 93 ms. |
 
 ## Where it stands
 
@@ -38,13 +42,13 @@ Two streams have 16 requests of 1 MiB each outstanding. Each cell has the light 
 
 | Mbit/s | Writes, without | Writes | Reads, without | Reads |
 | --- | --- | --- | --- | --- |
-| 1,000 | 201; 202; 100% | 16; 21; 99% | 264; 286; 45% | 14; 16; 99% |
-| 50 | 4,028; 6,385; 100% | 47; 113; 97% | over 6,500; 37% | 32; 84; 80% |
-| 10 | 20,187; 29,247; 97% | 165; 400; 97% | over 33,000; 19% | 158; 379; 47% |
+| 1,000 | 201; 202; 100% | 18; 28; 99% | 264; 286; 45% | 10; 14; 98% |
+| 50 | 4,028; 6,385; 100% | 17; 66; 100% | over 6,500; 37% | 14; 26; 100% |
+| 10 | 20,187; 29,247; 97% | 69; 290; 97% | over 33,000; 19% | 83; 344; 47% |
 
-A lone stream fills 97 to 100% of each link. When a fast link falls to 50 Mbit/s, what was already sent takes 4 to 5 s to drain.
+A lone stream fills 97 to 100% of each link. When a fast link falls to 50 Mbit/s, what was already sent takes some seconds to drain.
 
-On real processes, with 1 Gbit/s and two streams of 39 MiB/s together, the write and read now take 36 ms.
+The runs on real processes are from before the last four tries. With 1 Gbit/s and two streams of 39 MiB/s together, the write and read now take 36 ms.
 
 Where the processor is the limit, a cost could not be told from the noise. These are three runs of 2 s each, in MiB/s, with a build for tests on four cores of an overloaded machine.
 An earlier comparison with the previous program had shown up to half less in single runs, so this should be measured again on a quiet machine.
@@ -58,6 +62,6 @@ An earlier comparison with the previous program had shown up to half less in sin
 ## What remains
 
 - Reads on a slow link are still asked twice, since the hedge delay is at most 40 ms.
-- Four workers share 1 Gbit/s as unevenly as three to one over two seconds.
+- A stream that meets a new foreign delay of over 10 ms is slow until the window has learned it, which took two seconds in the story.
 - The window does not see a queue in a drive. Streams give way there only to quiet disks.
 - [A steady stream beside a quiet disk](bugs/backlog-never-drains.md#what-remains) is throttled as before. This window cannot replace that throttle, whose aim is a hundred times shorter.

@@ -12,7 +12,7 @@ use std::time::Duration;
 /// One write of 1 MiB. A link of 10 Mbit/s takes 2.5 s for its three copies.
 const FIRST_WIDTH: f64 = 172.0;
 /// A window that is no wider cannot take its own queue for a slower way.
-const NARROW: f64 = 6.0;
+const NARROW: f64 = 4.0;
 /// The width gains this much in each round trip, so that workers which share a link end up with equal parts.
 const GAIN: f64 = 1.0;
 /// About how many answers the window looks back on.
@@ -23,7 +23,10 @@ const LATE_WHEN_FULL: f64 = 0.4;
 /// otherwise outbid each other, since each takes the others' queues for foreign.
 const DECAY_PARTS: u32 = 8;
 /// So many late answers to a narrow window, with few prompt ones between, show a delay that is not of its making.
-const LATE_TO_BLAME_OTHERS: u32 = 12;
+const LATE_TO_BLAME_OTHERS: u32 = 12 * NARROW_WEIGHT;
+/// Answers that are only a little late leave the window at up to this width, so those count too, but for less.
+const MODEST: f64 = 48.0;
+const NARROW_WEIGHT: u32 = 16;
 /// An answer that takes this many times too long narrows the window at once, since the next may be seconds away.
 const FAR_TOO_LATE: u32 = 8;
 
@@ -63,16 +66,16 @@ impl LinkWindow {
         let is_late = took > on_time;
         self.late_share += (f64::from(is_late) - self.late_share) / f64::from(MEMORY);
         if !is_late {
-            self.late_while_narrow = self.late_while_narrow.saturating_sub(2);
+            self.late_while_narrow = self.late_while_narrow.saturating_sub(2 * NARROW_WEIGHT);
             // The window's own queue would hide that the foreign delay has ended.
             if self.late_share > LATE_WHEN_FULL && self.width <= under_way as f64 {
                 self.foreign_delay -= self.foreign_delay / DECAY_PARTS;
             }
-        } else if self.width <= NARROW && work <= NARROW {
+        } else if self.width <= MODEST && work <= self.width.max(NARROW) {
             // The first of these have still stood behind what a wider window had sent.
             self.narrow_delay = (self.narrow_delay * 3 + took.min(on_time * FAR_TOO_LATE)) / 4;
-            self.late_while_narrow += 1;
-            if self.late_while_narrow == LATE_TO_BLAME_OTHERS {
+            self.late_while_narrow += if self.width <= NARROW { NARROW_WEIGHT } else { 1 };
+            if self.late_while_narrow >= LATE_TO_BLAME_OTHERS {
                 (self.foreign_delay, self.late_while_narrow, self.late_share) = (self.narrow_delay, 0, 0.0);
             }
         }
@@ -87,6 +90,22 @@ impl LinkWindow {
             self.width = self.width.max(work * slack.div_duration_f64(took));
         } else if took > on_time * FAR_TOO_LATE {
             self.width = self.width.min(under_way as f64 * on_time.div_duration_f64(took)).max(1.0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_window_opens_on_a_way_of_any_length() {
+        for millis in [1, 11, 15, 19, 30, 45, 200] {
+            let mut window = LinkWindow::default();
+            for _ in 0..10_000 {
+                window.observe((4, Duration::from_millis(millis)), window.width(), Duration::from_millis(10));
+            }
+            assert!(window.width() > 1024, "{window:?} on a way of {millis} ms");
         }
     }
 }
