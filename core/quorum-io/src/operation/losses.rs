@@ -60,6 +60,8 @@ impl Operation {
                 blocks.clone().zip(&mut repairs).filter(|(_, it)| **it == ReadRepair::WriteBack).count();
             let is_wanted =
                 lone > 0 || is_below_floor(version) || logged.len() + new.len() < MAX_FLOORS_FOR_STATUS;
+            // The log has the bound already, and a spoilt base could take all the room for floors.
+            let is_wanted = is_wanted && version != filter::LATE_IN_BASE;
             let floor = Floor { blocks, stamp: version.stamp };
             if is_lost(version) && is_wanted && !logged.iter().any(|it| it.covers(&floor)) {
                 new.push(floor);

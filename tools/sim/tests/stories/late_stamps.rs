@@ -53,6 +53,8 @@ fn assert_only_the_third_block_fails(cluster: &mut Cluster, clone: Block) {
     assert_eq!(cluster.finish(long), Err(IoError::Damaged));
     let found = [0, 1, 2, 3].map(|nth| try_read(cluster, guest, clone.plus(nth)));
     assert_eq!(found, [Ok("monday"), Ok("wednesday"), Err(IoError::Damaged), Ok("")]);
+    // A spoilt base may have millions of such blocks.
+    assert_eq!(cluster.state().logged_floors(cluster.disk(clone).top).count(), 0);
 }
 
 #[test]
