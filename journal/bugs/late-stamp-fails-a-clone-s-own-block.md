@@ -21,6 +21,8 @@ In a base, such a version now shows as one fixed damaged version, with the lowes
 
 A reader of the snapshot itself still finds the late stamp, since a dirty bitmap must report that block as changed.
 
+Our first form logged a floor for each such block, since it looks like one that is below its floor. A spoilt base could have taken all the room for floors. None is logged now.
+
 ## Cost
 
 None. Floors and marks that an earlier release has left with a late stamp stay until `disk recover` or an overwrite.

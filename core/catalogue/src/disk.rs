@@ -68,6 +68,9 @@ pub struct Disk {
     /// When the disk last may have lost data, unless an operator has acknowledged that since.
     #[serde(default, with = "paddock_types::added")]
     pub suspect_since: Option<Position>,
+    /// The number of the first block that has failed for a floor or a bound, until an operator acknowledges the loss.
+    #[serde(default, with = "paddock_types::added")]
+    pub failing_block: Option<u64>,
 }
 
 // Off by default, because the scheduler already shields a quiet disk, and a limit holds a disk back even on an idle

@@ -35,7 +35,7 @@ pub use group::{Group, GroupId, GroupMember, Retention};
 pub use history::{DiskRecovery, History, Recovered, Snapshot, Transfer, TransferSource};
 pub use labels::{Label, LabelTotals, Labels, PROJECT_KEY};
 pub use lazy_box::{LazyBox, StaticDefault};
-pub use logged_floors::{Floor, LoggedFloors};
+pub use logged_floors::{FAILING_BLOCKS, Floor, LoggedFloors};
 pub use lost_hints::LostHints;
 pub use owners::{
     Access, Attachment, BitmapBase, Hold, Key, KeyState, Migration, OwnerChange, Ownership, Process, Role,

@@ -5,10 +5,14 @@
 
 use std::ops::Range;
 
+use paddock_state_base::{Feature, Format};
 use paddock_types::{DiskId, LayerId, OBJECT_BLOCKS, ObjectId, ObjectIndex, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Catalogue;
+
+/// Gateways name a block that fails for a floor or a bound, so that status shows it.
+pub const FAILING_BLOCKS: Feature = Feature::since(Format::FOURTH);
 
 /// A read of these blocks must find this stamp or a later one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

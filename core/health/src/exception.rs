@@ -209,8 +209,12 @@ impl ExceptionList<'_> {
 
     fn in_accepted_losses(&mut self) {
         let state = self.state;
-        let disks = state.suspect_disks(None).filter(|disk| !disk.is_removed()).map(|disk| disk.name.clone());
-        self.names(
+        let disks = state.suspect_disks(None).filter(|disk| !disk.is_removed()).map(|disk| {
+            let offset = disk.failing_block.map(|block| block * paddock_types::BLOCK_BYTES as u64);
+            let failure = offset.map_or(String::new(), |it| format!(" (a read has failed at byte {it})"));
+            (disk.name.clone(), format!("{}{failure}", disk.name))
+        });
+        self.described(
             Code::DisksNeedChecking,
             "blocks may have gone back to older data or zeroes in",
             disks.collect(),

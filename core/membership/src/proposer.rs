@@ -41,6 +41,7 @@ impl Event {
             | Self::ConfirmOwner { disk, generation, .. }
             | Self::Drained { disk, generation, .. }
             | Self::Recovered { disk, generation, .. }
+            | Self::BlockFails { disk, generation, .. }
             | Self::LogFloors { disk, generation, .. }
             | Self::MarkedClean { disk, generation } => Proposer::AttachedGateway(disk, generation),
 

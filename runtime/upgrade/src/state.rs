@@ -176,6 +176,7 @@ fn disk(old: &old::Disk, now: Moment, ids: &Reopened) -> Disk {
         closed: old.closed,
         drain: None,
         suspect_since: None,
+        failing_block: None,
         last_owner_change: match old.last_owner_change {
             old::OwnerChange::Ordinary => OwnerChange::Ordinary,
             old::OwnerChange::Migrated => OwnerChange::Migrated,

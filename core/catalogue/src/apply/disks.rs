@@ -49,6 +49,7 @@ impl Change<'_> {
             limits: LazyBox::default(),
             access: Access::Anyone,
             suspect_since: None,
+            failing_block: None,
             unfinished: None,
         };
         self.extend(&mut disk, size);

@@ -2,8 +2,9 @@
 //!
 //! A block that has gone back reads like any other, so only this mark tells a disk's users to check it.
 
+use paddock_state_base::{Outcome, require};
 use paddock_topology::RECORDED_LOSSES;
-use paddock_types::DiskId;
+use paddock_types::{BLOCK_BYTES, DiskId, Generation};
 
 use super::Change;
 
@@ -14,10 +15,21 @@ impl Change<'_> {
         }
     }
 
+    /// The disk's gateway has failed a block of which no drive has a damaged copy to report.
+    pub fn block_fails(&mut self, id: DiskId, generation: Generation, block: u64) -> Outcome {
+        self.state.check_attached(id, generation)?;
+        let disk = self.disk_mut(id);
+        require(disk.failing_block.is_none())?;
+        disk.failing_block = Some(block.min(disk.size / BLOCK_BYTES as u64));
+        self.suspect_loss(id);
+        Ok(())
+    }
+
     /// `None` stands for every disk.
     pub(super) fn acknowledge_loss(&mut self, disk: Option<DiskId>) {
         for id in Vec::from_iter(self.state.suspect_disks(disk).map(|disk| disk.id)) {
-            self.disk_mut(id).suspect_since = None;
+            let disk = self.disk_mut(id);
+            (disk.suspect_since, disk.failing_block) = (None, None);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::task::Poll;
 
 use paddock_gateway_types::{Context, IoError};
-use paddock_membership::Floor;
+use paddock_membership::{Event, FAILING_BLOCKS, Floor};
 use paddock_types::{BLOCK_BYTES, Blocks, Version};
 
 use super::Operation;
@@ -41,7 +41,7 @@ impl Operation {
         Ok(())
     }
 
-    /// Proposes the floors of the damaged blocks. It is ready once the view has them, so that they outlast this process.
+    /// Proposes the floors of the damaged blocks, and a block for status to name. It is ready once the view has them, so that they outlast this process.
     pub(super) fn log_floors(&self, cx: &mut Context, found: &ReadResult) -> Poll<()> {
         let (IoTarget::Disk(token), Ok((_, top))) = (self.io_target, self.io_target.resolve(&cx.view)) else {
             return Poll::Ready(());
@@ -67,7 +67,16 @@ impl Operation {
                 new.push(floor);
             }
         }
-        if new.is_empty() {
+        // No drive has a damaged copy of such a block to report.
+        let unlisted =
+            floors::runs(self.piece.index, &found.blocks).find(|&(_, it)| is_lost(it) && is_below_floor(it));
+        let is_unnamed = cx.view.has(FAILING_BLOCKS)
+            && cx.view.disk(token.disk).is_some_and(|it| it.failing_block.is_none());
+        let unnamed = unlisted.filter(|_| is_unnamed).map(|(blocks, _)| blocks.start);
+        if let Some(block) = unnamed {
+            cx.propose(Event::BlockFails { disk: token.disk, generation: token.generation, block });
+        }
+        if new.is_empty() && unnamed.is_none() {
             return Poll::Ready(());
         }
         new.truncate(Floor::MAX_IN_A_LAYER);

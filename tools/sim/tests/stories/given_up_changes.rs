@@ -668,6 +668,6 @@ fn status_names_a_block_of_a_revived_clone_that_fails_for_later_data() {
     let (mut cluster, _, clone) = revived_clone();
     assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
     cluster.run_for(cluster.lease());
-    let is_named = !crate::damage::lost_blocks(&cluster).is_empty();
-    expect_failure("unnamed", || assert!(is_named, "it is unnamed"));
+    let message = crate::old_drives::floors::needs_checking(&mut cluster);
+    assert!(message.contains("web-2 (a read has failed at byte 0)"), "{message}");
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use paddock_gateway::IoError;
+use paddock_health::Code;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event, Floor, MemberState, Removal};
 use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Traffic};
@@ -510,13 +511,27 @@ fn status_names_a_failing_block_whose_write_only_one_running_replica_has() {
     assert_eq!(lost_blocks(&cluster), [("web-1", 0)]);
 }
 
-/// No drive has a damaged copy to report, and the log does not know when the block is overwritten.
+/// What status says of the disks that need checking.
+pub(crate) fn needs_checking(cluster: &mut Cluster) -> String {
+    let exceptions = cluster.health(cluster.leader().unwrap()).exceptions;
+    exceptions.into_iter().filter(|it| it.code == Code::DisksNeedChecking).map(|it| it.message).collect()
+}
+
+/// No drive has a damaged copy to report.
 #[test]
 fn status_names_a_block_whose_write_both_drives_have_lost() {
-    let (mut cluster, guest, block) = without_tuesday();
-    assert_fails(&mut cluster, guest, block);
-    cluster.run_for(cluster.lease());
-    expect_failure("unnamed", || assert_eq!(lost_blocks(&cluster), [("web-1", 0)], "it is unnamed"));
+    let (mut cluster, guest, first) = monday(seven_nodes());
+    let block = first.plus(2);
+    lose_a_write_twice(&mut cluster, guest, block);
+    for _ in 0..2 {
+        assert_fails(&mut cluster, guest, block);
+        cluster.run_for(cluster.lease());
+        assert!(needs_checking(&mut cluster).ends_with("web-1 (a read has failed at byte 8192)"));
+
+        cluster.command(Command::AcknowledgeLoss { disk: Some(block.disk) });
+        cluster.run_for(cluster.lease());
+        assert_eq!(needs_checking(&mut cluster), "");
+    }
 }
 
 #[test]

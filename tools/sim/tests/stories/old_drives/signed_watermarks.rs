@@ -108,7 +108,6 @@ fn a_gateway_that_has_found_its_lost_write_leaves_no_deposit_behind() {
 
     let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
-    assert_eq!(cluster.disk(block).suspect_since, None);
 }
 
 /// The blackout takes the voters' notes of the heartbeats that the gateway has asked for.
