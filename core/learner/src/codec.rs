@@ -103,3 +103,24 @@ pub fn budget(bytes: usize) -> impl FnMut(usize) -> bool {
         first || used <= bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde::Deserialize;
+
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Report(u8, #[serde(default, with = "paddock_types::added")] u8);
+
+    #[test]
+    fn a_message_has_its_added_field_only_once_its_sender_s_cluster_has_format_4() {
+        for (audience, version, added) in [(Audience::Mixed, 9, 0), (Audience::Upgraded, 10, 7)] {
+            let mut frame = Vec::new();
+            encode(&Report(1, 7), audience, &mut frame);
+            assert_eq!((frame[0], decode(&frame)), (version, Ok(Report(1, added))));
+        }
+        let blank = crate::applied::Snapshot::blank().state;
+        assert_eq!((blank.format(), Audience::of(&blank)), (Format::NEWEST, Audience::Mixed));
+    }
+}
