@@ -13,7 +13,7 @@ mod report;
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_membership::{
-    Attachment, BitmapBase, ExportStatus, Key, KeyState, Revocation, SnapshotId, Step, View,
+    Attachment, BitmapBase, Excerpt, ExportStatus, Key, KeyState, Revocation, SnapshotId, Step,
 };
 use paddock_types::{DiskId, Generation, Position, Time};
 
@@ -223,10 +223,10 @@ impl Admissions {
     }
 
     /// Whether the export's attachments or revocations have changed since the `earlier` view.
-    pub fn has_changed_since(&self, cx: &Context, earlier: &View) -> bool {
+    pub fn has_changed_since(&self, cx: &Context, earlier: &Excerpt) -> bool {
         let (name, host) = (&self.name, cx.me.gateway);
         let version =
-            |view: &View| view.export_status(name, host).map(|it| (it.disk.id, it.snapshot, it.version));
+            |view: &Excerpt| view.export_status(name, host).map(|it| (it.disk.id, it.snapshot, it.version));
         !earlier.covers_export(name)
             || version(earlier) != version(&cx.view)
             || earlier.owners().revocations(name) != cx.view.owners().revocations(name)

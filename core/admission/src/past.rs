@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use paddock_gateway_types::OpenError;
-use paddock_membership::{Era, ExportStatus, Format, Key, KeyState, Process, Role, View};
+use paddock_membership::{Era, Excerpt, ExportStatus, Format, Key, KeyState, Process, Role};
 use paddock_types::{DiskId, Generation};
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +39,7 @@ impl Past {
     /// Why the client must not have an export that the state would give it.
     pub(super) fn objection(
         &self,
-        view: &View,
+        view: &Excerpt,
         name: &str,
         status: ExportStatus,
         key: Key,
@@ -64,7 +64,7 @@ impl Past {
     }
 
     /// Whether the host may have lost its notes of a VM, whose disk's name a forced quorum has given back to this disk.
-    fn may_be_forgotten(&self, view: &View, status: ExportStatus, key: Key) -> bool {
+    fn may_be_forgotten(&self, view: &Excerpt, status: ExportStatus, key: Key) -> bool {
         let is_known = self.admitted.is_some()
             || status.record(key).is_some()
             || self.first_admitted.is_some_and(|at| Era::and_position(at).0 < view.era());
@@ -84,7 +84,7 @@ impl Past {
 
 /// Why a guest that has run before must not get the export outside a migration.
 pub fn objection_to_arrival(
-    view: &View,
+    view: &Excerpt,
     status: ExportStatus,
     hypervisor: Option<Process>,
 ) -> Option<OpenError> {

@@ -1,9 +1,8 @@
 //! The state that all parts of the gateway share.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-use paddock_membership::{Event, GatewayProcess, View};
+use paddock_membership::{Event, Excerpt, GatewayProcess};
 use paddock_types::Time;
 
 use crate::{Output, Tuning};
@@ -16,7 +15,7 @@ const BACK_OFF_RETRIES: u32 = 4;
 pub struct Context {
     pub me: GatewayProcess,
     pub now: Time,
-    pub view: Arc<View>,
+    pub view: Excerpt,
     pub tuning: Tuning,
     /// The process is about to stop, so no background work is started.
     pub is_stopping: bool,
@@ -24,7 +23,7 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(me: GatewayProcess, view: Arc<View>, tuning: Tuning) -> Self {
+    pub fn new(me: GatewayProcess, view: Excerpt, tuning: Tuning) -> Self {
         Self { me, now: Time::ZERO, view, tuning, is_stopping: false, out: VecDeque::new() }
     }
 

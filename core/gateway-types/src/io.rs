@@ -1,7 +1,7 @@
 //! What a front end asks of the gateway, and what it gets back.
 
 use bytes::Bytes;
-use paddock_membership::State;
+use paddock_membership::Excerpt;
 use paddock_types::{BLOCK_BYTES, Generation};
 use paddock_wire::{read_work, write_work};
 use smallvec::SmallVec;
@@ -46,7 +46,7 @@ pub struct Export {
 
 impl Export {
     /// What opening `name` would give, without attaching it.
-    pub fn of(state: &State, name: &str) -> Option<Self> {
+    pub fn of(state: &Excerpt, name: &str) -> Option<Self> {
         let (disk, export) = match state.snapshot_named(name) {
             Some((disk, snapshot)) => (disk, Self { size: snapshot.size, read_only: true }),
             None => state.disk_named(name).map(|disk| (disk, Self { size: disk.size, read_only: false }))?,

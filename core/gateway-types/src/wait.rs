@@ -1,7 +1,7 @@
 //! Why a guest's request has not ended yet: the values that `Gateway::waits`
 //! returns.
 
-use paddock_membership::State;
+use paddock_membership::Excerpt;
 use paddock_types::{DriveId, SlotId, Time};
 
 use crate::ClientId;
@@ -87,7 +87,7 @@ pub enum CallStatus {
 
 impl WaitReason {
     /// The reason in an operator's words, to follow "waits for".
-    pub fn describe(&self, state: &State) -> String {
+    pub fn describe(&self, state: &Excerpt) -> String {
         let words = match self {
             Self::Window => "its turn behind other requests to its disk",
             Self::Limit => "the disk's I/O limit",
@@ -115,7 +115,7 @@ impl WaitReason {
 }
 
 impl Need {
-    fn describe(self, state: &State) -> String {
+    fn describe(self, state: &Excerpt) -> String {
         match self {
             Self::SpaceReservation => "a quorum to reserve space".to_owned(),
             Self::WriteQuorum => "a write quorum".to_owned(),

@@ -71,7 +71,7 @@ impl Bursts {
         watch.burst =
             Some(Burst { ids: first..first + count, sent_at: cx.now, first_echo_at: None, missing: count });
         for id in first..first + count {
-            let request = Request::new(RequestId(id), &cx.view, RequestBody::Probe);
+            let request = Request::of_gateway(RequestId(id), &cx.view, RequestBody::Probe);
             cx.out.push_back(Output::Request { to: watch.drive, request });
         }
     }

@@ -101,7 +101,7 @@ impl Probes {
             }
             self.sent += 1;
             // Counting down keeps these apart from the tracker's ids.
-            let request = Request::new(RequestId(u64::MAX - self.sent), &cx.view, RequestBody::Probe);
+            let request = Request::of_gateway(RequestId(u64::MAX - self.sent), &cx.view, RequestBody::Probe);
             cx.out.push_back(Output::Request { to: watch.drive, request });
         }
         if let Some((me, _)) = own_node(cx).filter(|_| self.is_for_node) {

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::iter;
 
 use paddock_gateway_types::{Context, IoError};
-use paddock_membership::{Disk, Event, State, Transfer, TransferSource};
+use paddock_membership::{Disk, Event, Excerpt, Transfer, TransferSource};
 use paddock_quorum_io::quorum::state::QuorumIo;
 use paddock_quorum_io::quorum::tracker::OperationId;
 use paddock_types::{
@@ -144,9 +144,9 @@ impl Copier {
     }
 
     /// Whether the transfer copies from the same layers in both states, under the same revisions.
-    pub fn reads_alike(&self, states: [&State; 2]) -> bool {
+    pub fn reads_alike(&self, states: [&Excerpt; 2]) -> bool {
         let [earlier, later] = states.map(|state| {
-            sources(state, self.transfer).map(|(_, layer)| (layer, Target::Sealed(layer).revision(state)))
+            sources(state, self.transfer).map(|(_, layer)| (layer, Target::Sealed(layer).revision_in(state)))
         });
         earlier.eq(later)
     }
@@ -240,12 +240,12 @@ impl Copier {
 }
 
 /// The layer of this lineage that the transfer copies from. A coalesce in that lineage can change it.
-pub fn source(state: &State, transfer: Transfer, lineage: Lineage) -> Option<LayerId> {
+pub fn source(state: &Excerpt, transfer: Transfer, lineage: Lineage) -> Option<LayerId> {
     sources(state, transfer).find(|&(of, _)| of == lineage).map(|(_, layer)| layer)
 }
 
 /// The layers that the transfer copies from, one for each lineage, from the top down.
-pub(super) fn sources(state: &State, transfer: Transfer) -> impl Iterator<Item = (Lineage, LayerId)> {
+pub(super) fn sources(state: &Excerpt, transfer: Transfer) -> impl Iterator<Item = (Lineage, LayerId)> {
     let (first, most) = match transfer.from {
         TransferSource::Replicas(layer) => (layer, 1),
         TransferSource::Base(base) => (base, usize::MAX),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use paddock_gateway_types::Context;
-use paddock_membership::{Disk, Standing, State};
+use paddock_membership::{Disk, Excerpt, Standing};
 use paddock_quorum_io::quorum::state::QuorumIo;
 use paddock_types::{DriveId, Epoch, Position, SlotId, Time, Watermark};
 use paddock_wire::{FencingToken, RequestBody};
@@ -34,9 +34,9 @@ impl Vouching {
     }
 
     /// Notes the seats that were verified in the `earlier` view, and whose drives have rejoined since.
-    pub fn note_rejoins(&mut self, cx: &Context, io: &QuorumIo, earlier: &State, disk: &Disk) {
+    pub fn note_rejoins(&mut self, cx: &Context, io: &QuorumIo, earlier: &Excerpt, disk: &Disk) {
         // A stand-in that had acknowledged nothing at its last rejoin may have done so since.
-        let boot_in = |state: &State, drive| state.drive(drive).map(|it| it.rejoin_epoch);
+        let boot_in = |state: &Excerpt, drive| state.drive(drive).map(|it| it.rejoin_epoch);
         self.seats.retain(|&(_, drive), seen| {
             seen.is_some() || boot_in(earlier, drive) == boot_in(&cx.view, drive)
         });

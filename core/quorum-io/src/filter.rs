@@ -9,7 +9,7 @@
 
 use std::iter;
 
-use paddock_membership::{Bound, State};
+use paddock_membership::{Bound, Excerpt};
 use paddock_types::{BLOCK_BYTES, BlocksBuilder, Content, DiskId, Generation, Stamp, Tag, Version};
 use smallvec::SmallVec;
 
@@ -44,7 +44,7 @@ pub(crate) struct Filter {
 }
 
 impl Filter {
-    pub(crate) fn of(view: &State, floors: &Floors, place: Place, reader: DiskId) -> Self {
+    pub(crate) fn of(view: &Excerpt, floors: &Floors, place: Place, reader: DiskId) -> Self {
         let (mut filter, numbers) = (Self::of_bounds(view, place, reader), place.numbers());
         let offset = |number: u64| {
             usize::try_from(number.clamp(numbers.start, numbers.end) - numbers.start)
@@ -60,13 +60,13 @@ impl Filter {
     }
 
     /// For a recovery, in which the operator asks for whatever data is left. It takes no write that is known to be late.
-    pub(crate) fn for_recovery(view: &State, place: Place, reader: DiskId) -> Self {
+    pub(crate) fn for_recovery(view: &Excerpt, place: Place, reader: DiskId) -> Self {
         let mut filter = Self::of_bounds(view, place, reader);
         filter.bounds.retain(|it| !it.is_guess());
         filter
     }
 
-    fn of_bounds(view: &State, place: Place, reader: DiskId) -> Self {
+    fn of_bounds(view: &Excerpt, place: Place, reader: DiskId) -> Self {
         let bounds = view.bounds_of(place.layer, reader);
         let is_base = !bounds.is_empty() && view.disk_of_layer(place.layer).is_some_and(|it| it.id != reader);
         Self { first: place.numbers().start, floors: SmallVec::new(), bounds, is_base }

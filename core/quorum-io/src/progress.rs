@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use paddock_membership::View;
+use paddock_membership::Excerpt;
 use paddock_types::{DriveId, Epoch, Position, SignedWatermark, Watermark};
 use paddock_wire::{Reply, RequestId};
 use smallvec::SmallVec;
@@ -104,7 +104,7 @@ impl Progress {
     }
 
     /// A drive whose present process is known to have been reverted.
-    pub fn reverted(&self, view: &View) -> Option<DriveId> {
+    pub fn reverted(&self, view: &Excerpt) -> Option<DriveId> {
         self.0.keys().copied().find(|&drive| {
             let reverted = self.latest(drive).filter(|seen| seen.is_reverted);
             reverted.is_some_and(|seen| {

@@ -48,7 +48,7 @@ pub use inbox::{Inbox, Inboxes};
 pub use lookup::Lookup;
 pub use notes::Notes;
 pub use paddock_gateway::{AdmissionNotes, Ending, Export, Extent, Io, IoError, OpenError, Outcome};
-pub use paddock_membership::{BadToken, CopyId, ExportStatus, Key, Process, Subject, Token, View};
+pub use paddock_membership::{BadToken, CopyId, Excerpt, ExportStatus, Key, Process, Subject, Token, View};
 pub use paddock_types::{ClusterId, Generation, MAX_REQUEST_BYTES, RequestCost, Time};
 pub use pool::{Settings, WorkerPool};
 pub use read_barrier::ReadBarrier;

@@ -6,7 +6,7 @@ use paddock_process::ControlRequest;
 
 use crate::{Environment, Subject};
 
-/// A gateway's views have only its own disks. They [cover](paddock_membership::State::covers) this subject too, from as
+/// A gateway's views have only its own disks. They [cover](paddock_membership::Excerpt::covers) this subject too, from as
 /// soon as a node has answered until this is dropped.
 pub struct Lookup {
     environment: Arc<dyn Environment>,

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use crate::stats::Stats;
 use crate::threads::{Delivery, Threads};
 use crate::worker::{Command, Worker, latest_view};
-use crate::{Environment, Key, Lookup, Notes, PendingClient, ReadBarrier, Subject, View, exits};
+use crate::{Environment, Excerpt, Key, Lookup, Notes, PendingClient, ReadBarrier, Subject, exits};
 
 const MAX_DEFAULT_WORKERS: usize = 8;
 
@@ -95,8 +95,8 @@ impl WorkerPool {
     }
 
     /// The cluster's state, as far as this process has followed it. Other hosts' disks need a [`Lookup`].
-    pub fn view(&self) -> Arc<View> {
-        latest_view(&*self.environment)
+    pub fn view(&self) -> Excerpt {
+        latest_view(&*self.environment).into()
     }
 
     pub fn environment(&self) -> &Arc<dyn Environment> {
@@ -131,7 +131,7 @@ impl WorkerPool {
     /// Runs the background work that the cluster assigns to `node`, if this process is that node: the jobs of
     /// disks that have no guest, and flattening and reconciling layers. Never returns.
     pub async fn run_background_jobs(&self, node: NodeId) {
-        let (mut view, mut jobs) = (self.view(), NodeJobs::new(node));
+        let (mut view, mut jobs) = (latest_view(&*self.environment), NodeJobs::new(node));
         loop {
             for job in jobs.follow(&view) {
                 self.start_job(job);

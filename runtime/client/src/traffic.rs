@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_membership::{BusyDisks, DiskTraffic, Latencies, Rate, State, Traffic};
+use paddock_membership::{BusyDisks, DiskTraffic, Excerpt, Latencies, Rate, Traffic};
 use paddock_types::Time;
 
 use crate::stats::{IoKind, Total, Totals};
@@ -71,7 +71,7 @@ impl TrafficWindow {
     }
 
     /// Ends the window, and begins the next unless nothing at all has happened.
-    pub(crate) fn close(&mut self, now: Time, totals: Totals, disks: &[DiskActivity<'_>], state: &State) {
+    pub(crate) fn close(&mut self, now: Time, totals: Totals, disks: &[DiskActivity<'_>], state: &Excerpt) {
         let millis = self.began.map_or(1, |began| (now - began).as_millis().max(1));
         let per_second =
             |count: u64| (u128::from(count) * 1000).div_ceil(millis).try_into().unwrap_or(u64::MAX);

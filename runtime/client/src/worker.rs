@@ -180,6 +180,7 @@ impl Worker {
         // found the disk that it asks to open.
         if let Some(view) = self.views.changed() {
             self.core.install(now, view.clone());
+            let view = view.into();
             self.clients.announce_outside_reads(&view);
             self.clients.announce_growth(now, &mut self.core, &view);
         }
@@ -220,7 +221,7 @@ impl Worker {
 
     fn report(&mut self, now: Time) {
         if now >= self.traffic.deadline() {
-            let view = latest_view(&*self.environment);
+            let view = latest_view(&*self.environment).into();
             self.traffic.close(now, self.stats.totals(), &self.clients.take_activity(now), &view);
         } else if self.clients.requests() > 0 {
             self.traffic.ensure_open(now);

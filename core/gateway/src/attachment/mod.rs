@@ -319,7 +319,7 @@ impl DiskAttachment {
         let is_left_over = disk.attachment == Some(to);
         let event = if is_for_clients || is_left_over {
             Event::Attach { disk: disk.id, to, replaces }
-        } else if !cx.view.is_to_attach_at(disk, to.gateway) {
+        } else if !cx.view.whole().is_some_and(|it| it.is_to_attach_at(disk, to.gateway)) {
             return None;
         } else if let Some(backoff) = self.backoff {
             return backoff.probe(cx, disk);
@@ -384,7 +384,8 @@ impl DiskAttachment {
     /// Whether nothing here needs the disk any more, or a migration's destination waits for it.
     pub(crate) fn must_detach(&self, cx: &Context, disk: &Disk) -> bool {
         let is_for_clients = self.has_guests() && !disk.ownership.is_standby(cx.me);
-        let is_needed = is_for_clients || (self.is_background && cx.view.has_background_work(disk));
+        let is_needed = is_for_clients
+            || (self.is_background && cx.view.whole().is_some_and(|it| it.has_background_work(disk)));
         !is_needed || cx.view.is_switching_over(disk)
     }
 

@@ -136,7 +136,7 @@ impl Gateway {
     }
 
     /// Asks what has become of the export's clients that have no connection. Call this when a client has come or gone,
-    /// and when one of the [watched keys](paddock_membership::State::watched_keys) has met its fate.
+    /// and when one of the [watched keys](paddock_membership::Excerpt::watched_keys) has met its fate.
     pub fn note_fates(&mut self, now: Time, export: &str, fate_of: impl Fn(Key) -> Fate) {
         self.cx.now = now;
         admissions_of(&mut self.admissions, &mut self.cx, export).note_fates(&self.cx, fate_of);

@@ -3,7 +3,7 @@
 use std::mem;
 
 use paddock_jobs::transfer::{Copier, Role};
-use paddock_membership::{State, Transfer};
+use paddock_membership::{Excerpt, Transfer};
 use paddock_quorum_io::quorum::tracker::OperationId;
 use paddock_types::{DiskId, DriveId};
 use paddock_wire::Reply;
@@ -28,7 +28,7 @@ impl Gateway {
 
     /// Ends the transfers that the view no longer gives this node, and begins the same disks' next ones. Within an epoch,
     /// only a flattening depends on anything but its own disk.
-    pub(super) fn review_transfers(&mut self, earlier: &State) {
+    pub(super) fn review_transfers(&mut self, earlier: &Excerpt) {
         let is_new_epoch = earlier.epoch() != self.cx.view.epoch();
         let mut disks = mem::take(&mut self.flattened);
         if is_new_epoch {

@@ -38,7 +38,7 @@ impl State {
             through,
             it.min_basis(who)
         ))));
-        same!(both, |it| (it.last_revocation(), it.revocations_at(it.position)));
+        same!(both, |it| (it.last_rejoin(), it.last_revocation(), it.revocations_at(it.position)));
         same!(both, |it| (it.gateway(host), it.poses_as_node(Peer::Gateway(host)), it.watched_keys(me)));
         same!(both, |it| Vec::from_iter(it.tokens_at(host).map(|(name, key)| (name, it.owners.token(key)))));
         same!(both, |it| Vec::from_iter(it.owners.tokens().filter(|(_, issued)| issued.host == host)));
@@ -88,6 +88,18 @@ fn check_disk(both: [&State; 2], disk: &Disk, host: GatewayId) {
     same!(both, |it| Vec::from_iter(hosts_of(disk).map(|host| it.gateway(host))));
     same!(both, |it| Vec::from_iter(it.lost_guests(disk.id).into_iter().flatten().map(|&at| it.gateway(at))));
     same!(both, |it| (it.is_trusted_with(host, disk), it.may_read_a_snapshot(host, disk)));
+    same!(both, |it| (it.may_only_read(host, disk), it.is_switching_over(disk)));
+    same!(both, |it| disk
+        .ownership
+        .records()
+        .iter()
+        .filter_map(|key| key.process())
+        .find(|&process| process.gateway == host && it.may_attach(disk, process)));
+    same!(both, |it| (it.transfer_node(disk), Vec::from_iter(it.other_reconcilers(disk))));
+    same!(both, |it| (
+        Vec::from_iter(it.ready_transfers(disk)),
+        it.awaits_reconciliation_of_rollback(disk.id, host)
+    ));
     for &layer in disk.history.sealed.iter().chain([&disk.top]) {
         same!(both, |it| (it.layer(layer), Vec::from_iter(it.aliases_of(layer))));
         same!(both, |it| (it.awaits_reconciliation(layer, host), it.is_withheld(host, layer)));

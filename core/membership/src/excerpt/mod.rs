@@ -16,12 +16,14 @@
 //! | `part` | Says what each kind of part holds. A table that gateways read needs a place there. |
 //! | `cutter` | Cuts a node's state into parts, and keeps those that no entry has changed. |
 //! | `assembly` | Puts a gateway's state together from them. |
+//! | `questions` | Has the type [`Excerpt`], through which a gateway's code can ask only what an excerpt knows. |
 //! | `check` | Compares an excerpt's answers with the whole state's. |
 
 mod assembly;
 mod check;
 mod cutter;
 mod part;
+mod questions;
 
 use std::sync::Arc;
 
@@ -35,6 +37,7 @@ use crate::State;
 pub use self::assembly::Assembly;
 pub use self::cutter::{Cut, Cutter};
 pub use self::part::{PartId, Parts};
+pub use self::questions::Excerpt;
 
 /// Something of which a gateway needs to know, although its host may have no key for it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use paddock_membership::{Floor, State};
+use paddock_membership::{Excerpt, Floor};
 use paddock_types::{LayerId, SlotId, Stamp, Time};
 use rangemap::RangeMap;
 
@@ -58,23 +58,23 @@ pub(super) struct Origin {
 
 impl Batch {
     /// Whether the voters would notice the loss of any of its writes.
-    pub(super) fn is_watched(&self, view: &State, progress: &Progress) -> bool {
+    pub(super) fn is_watched(&self, view: &Excerpt, progress: &Progress) -> bool {
         self.origin.holders.are_watched(view, self.origin.slot, |it| progress.is_heard_after(it, self.round))
     }
 
     /// The holders whose heartbeats could still make it watched.
-    pub(super) fn awaited(&self, view: &State, progress: &Progress) -> impl Iterator<Item = Boot> {
+    pub(super) fn awaited(&self, view: &Excerpt, progress: &Progress) -> impl Iterator<Item = Boot> {
         let is_too_late = self.origin.holders.have_two_stopped(view);
         let running = self.origin.holders.running(view);
         running.filter(move |&it| !is_too_late && !progress.is_heard_after(it, self.round))
     }
 
-    pub(super) fn awaits_check(&self, view: &State) -> bool {
+    pub(super) fn awaits_check(&self, view: &Excerpt) -> bool {
         self.check == Check::Open && self.origin.holders.have_two_stopped(view)
     }
 
     /// Whether a loss of its writes could go unnoticed, once this gateway no longer looks after them.
-    pub(super) fn needs_trace(&self, view: &State, progress: &Progress, now: Time) -> bool {
+    pub(super) fn needs_trace(&self, view: &Excerpt, progress: &Progress, now: Time) -> bool {
         // A blackout takes what the voters have only just heard.
         let is_saved =
             || self.written_at + view.settings().lease * 2 <= now && self.is_watched(view, progress);
@@ -94,12 +94,12 @@ impl Batch {
         }
     }
 
-    pub(super) fn is_in_doubt(&self, view: &State) -> bool {
+    pub(super) fn is_in_doubt(&self, view: &Excerpt) -> bool {
         self.origin.holders.are_in_doubt(view)
     }
 
     /// Whether a read of this layer must show the writes.
-    pub(super) fn shows_in(&self, view: &State, layer: LayerId) -> bool {
+    pub(super) fn shows_in(&self, view: &Excerpt, layer: LayerId) -> bool {
         let written = view.resolve_layer(self.origin.layer);
         self.origin.overrides.are_the_latest(view, layer)
             && written.is_some_and(|written| view.chain(layer).any(|it| it == written))

@@ -34,7 +34,7 @@ impl HeartbeatRequests {
     pub fn ask(&mut self, cx: &mut Context, drives: &BTreeSet<DriveId>, class: Class) {
         let ask = RequestBody::AwaitHeartbeat { round: self.next_round() };
         // The tracker must not know these requests, or it would take a drive that holds one for slow.
-        let request = Request { class, ..Request::new(RequestId(u64::MAX), &cx.view, ask) };
+        let request = Request { class, ..Request::of_gateway(RequestId(u64::MAX), &cx.view, ask) };
         cx.out.extend(drives.iter().map(|&to| Output::Request { to, request: request.clone() }));
     }
 

@@ -1,7 +1,7 @@
 //! What has become of the drives that held a slot when some writes were made, and whether the cluster would notice if
 //! they lost those writes.
 
-use paddock_membership::{Drive, MemberState, ReplicaSet, Seat, Slot, Standing, State};
+use paddock_membership::{Drive, Excerpt, MemberState, ReplicaSet, Seat, Slot, Standing};
 use paddock_types::SlotId;
 use smallvec::SmallVec;
 
@@ -23,7 +23,7 @@ enum Knowledge {
 }
 
 impl Holders {
-    pub(super) fn of(view: &State, slot: SlotId) -> Self {
+    pub(super) fn of(view: &Excerpt, slot: SlotId) -> Self {
         let drives = view.slot(slot).into_iter().flat_map(|slot| slot.holders());
         Self(drives.filter_map(|drive| Some((drive, view.drive(drive)?.rejoin_epoch))).collect())
     }
@@ -36,24 +36,24 @@ impl Holders {
         self.0.is_empty()
     }
 
-    pub(super) fn running(&self, view: &State) -> impl Iterator<Item = Boot> {
+    pub(super) fn running(&self, view: &Excerpt) -> impl Iterator<Item = Boot> {
         let is_running = |&(drive, boot): &Boot| {
             view.drive(drive).is_some_and(|it| it.rejoin_epoch == boot && it.state.is_present())
         };
         self.iter().filter(is_running)
     }
 
-    pub(super) fn are_three_running(&self, view: &State) -> bool {
+    pub(super) fn are_three_running(&self, view: &Excerpt) -> bool {
         self.running(view).count() == ReplicaSet::COPIES
     }
 
     /// Whether so many have stopped that a write may have lost all its copies.
-    pub(super) fn have_two_stopped(&self, view: &State) -> bool {
+    pub(super) fn have_two_stopped(&self, view: &Excerpt) -> bool {
         self.0.len() - self.running(view).count() >= 2
     }
 
     /// Whether the writes may be gone unnoticed: two holders or all have stopped since, or one has yet to catch up.
-    pub(super) fn are_in_doubt(&self, view: &State) -> bool {
+    pub(super) fn are_in_doubt(&self, view: &Excerpt) -> bool {
         let is_catching_up = |(drive, boot): Boot| {
             view.drive(drive).is_some_and(|it| it.rejoin_epoch != boot && it.state == MemberState::CatchingUp)
         };
@@ -61,7 +61,7 @@ impl Holders {
     }
 
     /// Whether the voters would notice that a write has lost all its copies.
-    pub(super) fn are_watched(&self, view: &State, slot: SlotId, is_heard: impl Fn(Boot) -> bool) -> bool {
+    pub(super) fn are_watched(&self, view: &Excerpt, slot: SlotId, is_heard: impl Fn(Boot) -> bool) -> bool {
         let slot = view.slot(slot);
         let knowledge = |holder @ (drive, boot): Boot| {
             let has_stayed = seats(slot).any(|it| it.holder() == Some(drive))

@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
-use paddock_membership::{Disk, Event, Floor, State};
+use paddock_membership::{Disk, Event, Excerpt, Floor};
 use paddock_types::{Blocks, DiskId, DriveId, LayerId, ObjectIndex, SlotId, Stamp, Time, Version};
 use paddock_wire::FencingToken;
 
@@ -48,7 +48,7 @@ impl Floors {
     /// Notes a write to the layer that a quorum has acknowledged, after this `round` of requests for heartbeats.
     pub(crate) fn note_write(
         &mut self,
-        view: &State,
+        view: &Excerpt,
         now: Time,
         round: u64,
         (layer, index): (LayerId, ObjectIndex),
@@ -66,7 +66,7 @@ impl Floors {
     /// Returns whether any is news.
     pub(crate) fn note_damage(
         &mut self,
-        view: &State,
+        view: &Excerpt,
         now: Time,
         layer: LayerId,
         index: ObjectIndex,
@@ -85,7 +85,7 @@ impl Floors {
     }
 
     /// The floors at the place, whether this gateway remembers them or the log has them. They may reach beyond it.
-    pub(crate) fn at(&self, view: &State, place: Place) -> impl Iterator<Item = (Range<u64>, Stamp)> {
+    pub(crate) fn at(&self, view: &Excerpt, place: Place) -> impl Iterator<Item = (Range<u64>, Stamp)> {
         let Place { layer, index, since, .. } = place;
         let batches =
             view.disk_of_layer(layer).and_then(|disk| self.batches.get(&(disk.id, disk.slot_of(index))));
@@ -98,12 +98,12 @@ impl Floors {
             .filter(move |(_, stamp)| since.is_none_or(|since| stamp.generation >= since))
     }
 
-    pub(crate) fn has_any(&self, view: &State, place: Place) -> bool {
+    pub(crate) fn has_any(&self, view: &Excerpt, place: Place) -> bool {
         self.at(view, place).next().is_some()
     }
 
     /// The objects in which a read of this layer has floors. A drive lists no object whose only write it has lost.
-    pub fn objects(&self, view: &State, layer: LayerId) -> BTreeSet<ObjectIndex> {
+    pub fn objects(&self, view: &Excerpt, layer: LayerId) -> BTreeSet<ObjectIndex> {
         let Some(disk) = view.disk_of_layer(layer) else { return BTreeSet::new() };
         let remembered =
             self.of(disk.id).filter(|it| it.shows_in(view, layer)).flat_map(|it| it.stamps.iter());
@@ -112,12 +112,12 @@ impl Floors {
     }
 
     /// Whether two holders of some of the disk's writes have stopped, and no check of those has begun.
-    pub fn has_unchecked(&self, view: &State, disk: DiskId) -> bool {
+    pub fn has_unchecked(&self, view: &Excerpt, disk: DiskId) -> bool {
         self.of(disk).any(|it| it.awaits_check(view))
     }
 
     /// The disk's objects whose writes must be looked for now, and the latest stamp of those.
-    pub fn take_unchecked(&mut self, view: &State, disk: DiskId) -> (BTreeSet<ObjectIndex>, Stamp) {
+    pub fn take_unchecked(&mut self, view: &Excerpt, disk: DiskId) -> (BTreeSet<ObjectIndex>, Stamp) {
         let (mut objects, mut latest) = (BTreeSet::new(), Stamp::default());
         for batch in self.of_mut(disk).filter(|it| it.awaits_check(view) && !view.is_stalled(it.origin.slot))
         {
@@ -140,7 +140,7 @@ impl Floors {
     /// The holders of those writes to the disk whose check must wait for their slot, unless they have been taken before.
     pub(crate) fn take_stalled(
         &mut self,
-        view: &State,
+        view: &Excerpt,
         progress: &Progress,
         now: Time,
         disk: DiskId,
@@ -158,7 +158,7 @@ impl Floors {
     /// The holders of those writes to the disk whose loss only this gateway would notice. The caller must log their watermarks.
     pub(crate) fn take_untraced(
         &mut self,
-        view: &State,
+        view: &Excerpt,
         progress: &Progress,
         now: Time,
         disk: DiskId,
@@ -167,13 +167,24 @@ impl Floors {
     }
 
     /// The running drives that the voters must hear before they would notice the loss of the disk's writes.
-    pub(crate) fn unheard_drives(&self, view: &State, progress: &Progress, disk: &Disk) -> BTreeSet<DriveId> {
+    pub(crate) fn unheard_drives(
+        &self,
+        view: &Excerpt,
+        progress: &Progress,
+        disk: &Disk,
+    ) -> BTreeSet<DriveId> {
         let awaited = self.unwatched(view, progress, disk).flat_map(|it| it.awaited(view, progress));
         awaited.map(|(drive, _)| drive).collect()
     }
 
     /// The floors of the disk's newest writes whose loss nobody else would notice.
-    pub fn newest_unheard(&self, view: &State, progress: &Progress, disk: &Disk, most: usize) -> Vec<Floor> {
+    pub fn newest_unheard(
+        &self,
+        view: &Excerpt,
+        progress: &Progress,
+        disk: &Disk,
+        most: usize,
+    ) -> Vec<Floor> {
         let runs = self.unwatched(view, progress, disk).flat_map(|it| it.stamps.iter());
         let mut floors = Vec::from_iter(runs.map(|(blocks, &stamp)| Floor { blocks: blocks.clone(), stamp }));
         floors.sort_by_key(|it| Reverse(it.stamp));
@@ -181,19 +192,19 @@ impl Floors {
         floors
     }
 
-    pub fn has_unheard_before(&self, view: &State, progress: &Progress, disk: &Disk, round: u64) -> bool {
+    pub fn has_unheard_before(&self, view: &Excerpt, progress: &Progress, disk: &Disk, round: u64) -> bool {
         self.unwatched(view, progress, disk).any(|it| it.round < round)
     }
 
     /// Notes that the running holders have all the disk's writes. A batch with three of those survives the loss of two.
-    pub fn note_three_copies(&mut self, view: &State, disk: DiskId) {
+    pub fn note_three_copies(&mut self, view: &Excerpt, disk: DiskId) {
         for batch in self.of_mut(disk).filter(|it| it.origin.holders.are_three_running(view)) {
             batch.skip_check();
         }
     }
 
     /// Spares the disk's next attachment the check of the writes that the voters have heard of.
-    pub fn note_detachment(&mut self, view: &State, progress: &Progress, disk: DiskId) {
+    pub fn note_detachment(&mut self, view: &Excerpt, progress: &Progress, disk: DiskId) {
         for batch in self.of_mut(disk).filter(|it| it.is_watched(view, progress)) {
             batch.skip_check();
         }
@@ -207,7 +218,7 @@ impl Floors {
         self.batches.range_mut(slots_of(disk)).flat_map(|(_, batches)| batches)
     }
 
-    fn unwatched(&self, view: &State, progress: &Progress, disk: &Disk) -> impl Iterator<Item = &Batch> {
+    fn unwatched(&self, view: &Excerpt, progress: &Progress, disk: &Disk) -> impl Iterator<Item = &Batch> {
         self.of(disk.id).filter(|it| {
             it.check == Check::Open && !it.is_watched(view, progress) && it.shows_in(view, disk.top)
         })
@@ -215,7 +226,7 @@ impl Floors {
 
     fn open_batch(
         &mut self,
-        view: &State,
+        view: &Excerpt,
         now: Time,
         (layer, index): (LayerId, ObjectIndex),
         holders_of: impl FnOnce(SlotId) -> Holders,
@@ -247,7 +258,7 @@ impl Floors {
     }
 
     /// Forgets the writes whose loss the cluster would notice by now.
-    fn sweep(&mut self, view: &State, now: Time) {
+    fn sweep(&mut self, view: &Excerpt, now: Time) {
         (self.sweeps, self.sweep_at) = (self.sweeps + 1, now + view.settings().lease);
         let in_doubt = self.batches.values().flatten().filter(|it| it.is_in_doubt(view));
         let mut beginnings = Vec::from_iter(in_doubt.map(|it| it.began));

@@ -1,6 +1,6 @@
 //! The commands by which an operator gives up writes to a disk. They void the floors that a gateway remembers.
 
-use paddock_membership::{DiskRecovery, Snapshot, State};
+use paddock_membership::{DiskRecovery, Excerpt, Snapshot};
 use paddock_types::{LayerId, Position};
 
 /// The latest commands by which an operator may have given up writes to a disk.
@@ -13,7 +13,7 @@ pub(super) struct Overrides {
 }
 
 impl Overrides {
-    pub(super) fn of(view: &State, layer: LayerId) -> Option<Self> {
+    pub(super) fn of(view: &Excerpt, layer: LayerId) -> Option<Self> {
         let history = &view.disk_of_layer(layer)?.history;
         Some(Self {
             rewritten_at: history.rewritten_at,
@@ -23,7 +23,7 @@ impl Overrides {
     }
 
     /// Lets a loss that is accepted after a flattening void the floors. Until then they would give errors.
-    pub(super) fn follow_flattening(&mut self, view: &State, layer: LayerId) {
+    pub(super) fn follow_flattening(&mut self, view: &Excerpt, layer: LayerId) {
         let now = view.resolve_layer(layer).and_then(|layer| Self::of(view, layer));
         if let Some(now) = now.filter(|now| self.is_clone && !now.is_clone) {
             (self.rewritten_at, self.is_clone) = (now.rewritten_at, false);
@@ -32,7 +32,7 @@ impl Overrides {
 
     /// A recovery counts once it has ended, and not for the snapshots from before it. If it runs on this gateway, it finds
     /// the lost blocks by their floors.
-    pub(super) fn are_the_latest(self, view: &State, layer: LayerId) -> bool {
+    pub(super) fn are_the_latest(self, view: &Excerpt, layer: LayerId) -> bool {
         let Some((now, disk)) = Self::of(view, layer).zip(view.disk_of_layer(layer)) else { return false };
         let spares_layer = |recovery: DiskRecovery| {
             let is_earlier = |it: &Snapshot| it.layer == layer && it.requested.position <= recovery.asked_at;

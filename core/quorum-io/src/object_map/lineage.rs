@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::task::{Poll, ready};
 
 use paddock_gateway_types::Context;
-use paddock_membership::{Disk, State};
+use paddock_membership::{Disk, Excerpt};
 use paddock_types::{BlockRange, Blocks, LayerId, OBJECT_BLOCKS, ObjectIndex, SlotId, Time, Version};
 
 use crate::quorum::listing::Listing;
@@ -53,13 +53,13 @@ impl Listed {
 }
 
 impl LineageMap {
-    pub(super) fn new(state: &State, layer: LayerId) -> Self {
+    pub(super) fn new(state: &Excerpt, layer: LayerId) -> Self {
         let disk = state.disk_of_layer(layer).expect("the layer is of this state").clone();
         Self { layer, disk, slots: BTreeMap::new(), objects: BTreeMap::new() }
     }
 
     /// After a revision, the layer's id may stand for a later snapshot.
-    pub(super) fn is_current(&self, state: &State) -> bool {
+    pub(super) fn is_current(&self, state: &Excerpt) -> bool {
         let terms = |disk: &Disk| (disk.history.revision, disk.size, disk.history.flattening);
         state.disk(self.disk.id).is_some_and(|disk| terms(disk) == terms(&self.disk))
     }

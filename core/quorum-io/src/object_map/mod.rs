@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::iter;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use paddock_membership::State;
+use paddock_membership::Excerpt;
 use paddock_types::{DiskId, Epoch, Generation, LayerId, ObjectIndex, Position};
 
 use self::lineage::LineageMap;
@@ -53,7 +53,7 @@ enum Scope {
 }
 
 impl ObjectMaps {
-    pub(crate) fn of_bases(&mut self, state: &State, base: LayerId) -> Stack {
+    pub(crate) fn of_bases(&mut self, state: &Excerpt, base: LayerId) -> Stack {
         self.stack(state, base, Scope::Bases)
     }
 
@@ -85,7 +85,7 @@ impl ObjectMaps {
             .is_some_and(|word| word >> (index.0 % u64::BITS) & 1 == 1)
     }
 
-    fn stack(&mut self, state: &State, layer: LayerId, scope: Scope) -> Stack {
+    fn stack(&mut self, state: &Excerpt, layer: LayerId, scope: Scope) -> Stack {
         if self.epoch != state.epoch() || self.bytes > MAX_BYTES {
             self.stacks.clear();
             self.base_reads.retain(|&disk, _| state.disk(disk).is_some());

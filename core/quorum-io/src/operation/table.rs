@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use paddock_gateway_types::{Context, IoError};
-use paddock_membership::State;
+use paddock_membership::Excerpt;
 use paddock_types::{BlockRange, DiskId, DriveId, ObjectIndex, Time};
 use paddock_wire::{FencingToken, Reply};
 
@@ -213,7 +213,7 @@ impl<S: Copy, J: Copy> Operations<S, J> {
 
     /// Starts those reads again whose disk or base has been revised since the `earlier` state (fencing rule). A read
     /// goes on if that concerns only other layers, or a quick series of removals would starve it.
-    pub fn enter_revisions(&mut self, cx: &mut Context, io: &mut QuorumIo, earlier: &State) {
+    pub fn enter_revisions(&mut self, cx: &mut Context, io: &mut QuorumIo, earlier: &Excerpt) {
         let mut revised = BTreeMap::new();
         let mut is_revised =
             |disk| *revised.entry(disk).or_insert_with(|| cx.view.is_revised_after(disk, earlier.position()));

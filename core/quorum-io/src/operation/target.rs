@@ -3,7 +3,7 @@
 use std::iter;
 
 use paddock_gateway_types::{Context, IoError};
-use paddock_membership::{SnapshotId, State};
+use paddock_membership::{Excerpt, SnapshotId};
 use paddock_types::{DiskId, LayerId};
 use paddock_wire::{FencingToken, Target};
 
@@ -45,7 +45,7 @@ impl IoTarget {
     }
 
     /// What to ask the replicas for, and the layer that this means. Both can change with a revision.
-    pub(crate) fn resolve(self, state: &State) -> Result<(Target, LayerId), IoError> {
+    pub(crate) fn resolve(self, state: &Excerpt) -> Result<(Target, LayerId), IoError> {
         let disk = state.disk(self.disk()).ok_or(IoError::Fenced)?;
         match self {
             Self::Disk(token) | Self::Unattached(token) => Ok((Target::Disk(token), disk.top)),
@@ -57,17 +57,17 @@ impl IoTarget {
     }
 
     /// Whether a read asks for the same layers in both states, under the same revisions, down to the last base.
-    pub fn reads_alike(self, [earlier, later]: [&State; 2]) -> bool {
-        let terms = |state: &State| {
+    pub fn reads_alike(self, [earlier, later]: [&Excerpt; 2]) -> bool {
+        let terms = |state: &Excerpt| {
             let base_of =
                 |&(_, layer): &(Target, LayerId)| state.base(layer).map(|base| (Target::Sealed(base), base));
             let targets = iter::successors(self.resolve(state).ok(), base_of);
-            Vec::from_iter(targets.map(|(target, layer)| (layer, target.revision(state))))
+            Vec::from_iter(targets.map(|(target, layer)| (layer, target.revision_in(state))))
         };
         terms(earlier) == terms(later)
     }
 
-    pub fn size(self, state: &State) -> Option<u64> {
+    pub fn size(self, state: &Excerpt) -> Option<u64> {
         let disk = state.disk(self.disk())?;
         match self {
             Self::Disk(_) | Self::Unattached(_) => Some(disk.size),

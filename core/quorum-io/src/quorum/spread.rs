@@ -4,7 +4,7 @@
 //! nodes, but a read needs only two replicas of three. So every gateway works out the same plan of whom to
 //! leave out: slot by slot, the replica that has the most left to serve.
 
-use paddock_membership::{MemberState, State};
+use paddock_membership::{Excerpt, MemberState};
 use paddock_types::{BlockRange, DriveId, LayerId, ObjectIndex, Seats};
 use smallvec::SmallVec;
 
@@ -13,7 +13,7 @@ const PARTS: u32 = 3;
 
 /// The replica that a read of a sealed layer should leave out if it can.
 pub(crate) fn left_out(
-    state: &State,
+    state: &Excerpt,
     layer: LayerId,
     index: ObjectIndex,
     range: BlockRange,

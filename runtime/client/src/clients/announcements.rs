@@ -1,14 +1,14 @@
 //! Tells a worker's clients what a new view says of their disks.
 
 use paddock_gateway::Gateway;
-use paddock_membership::State;
+use paddock_membership::Excerpt;
 
 use super::{Clients, LAST_REPLIES_TIMEOUT, Stage};
 use crate::{Export, Time};
 
 impl Clients {
     /// Tells the clients of every disk that a snapshot, or the other side of a migration, has read.
-    pub(crate) fn announce_outside_reads(&mut self, state: &State) {
+    pub(crate) fn announce_outside_reads(&mut self, state: &Excerpt) {
         for (_, client) in self.clients.iter_mut().filter(|(_, it)| it.shown.may_be_remote()) {
             let Some(disk) = state.disk_named(&self.disks.by_key[client.usage.disk].name) else { continue };
             let latest = (state.oldest_writable_generation(disk), disk.drain.as_ref().map(|it| it.since));
@@ -21,7 +21,7 @@ impl Clients {
     }
 
     /// Tells the clients of every disk that has grown.
-    pub(crate) fn announce_growth(&mut self, now: Time, core: &mut Gateway, state: &State) {
+    pub(crate) fn announce_growth(&mut self, now: Time, core: &mut Gateway, state: &Excerpt) {
         let mut to_reconnect = Vec::new();
         for (key, client) in &mut self.clients {
             let export = Export::of(state, &self.disks.by_key[client.usage.disk].name);

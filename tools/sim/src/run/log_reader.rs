@@ -4,7 +4,9 @@
 
 use std::collections::BTreeSet;
 use std::iter;
+use std::sync::Arc;
 
+use paddock_gateway::Export;
 use paddock_membership::{Event, ProposalId, State, View};
 use paddock_types::SlotId;
 
@@ -62,5 +64,11 @@ impl LogReader {
             }
         }
         Some(LogStep { earlier, events })
+    }
+
+    /// The size of `DISK` or `DISK@SNAPSHOT`, or 0 if there is none.
+    pub(super) fn size_of(&self, export: &str) -> u64 {
+        let view = Arc::new(View::new(self.state.clone()));
+        Export::of(&view.into(), export).map_or(0, |export| export.size)
     }
 }

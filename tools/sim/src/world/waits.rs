@@ -23,7 +23,7 @@ impl World {
     pub(crate) fn explain_waits(&self) -> String {
         let explain = |host| {
             let Wait { tag, export, reason, .. } = self.waits_on(host).into_iter().next()?;
-            let (name, reason) = (&self.host(host).name, reason.describe(self.head()));
+            let (name, reason) = (&self.host(host).name, reason.describe(&self.head().clone().into()));
             Some(format!("; on {name}, operation {tag} on {export} waits for {reason}"))
         };
         self.running().filter_map(explain).collect()

@@ -320,7 +320,7 @@ impl ReplicaTracker {
         let work = ask.work();
         self.sent
             .insert(id.0, Sent { drive, at: cx.now, epoch: cx.view.epoch(), bytes, class, work, purpose });
-        let request = Request { class, ..Request::new(id, &cx.view, ask) };
+        let request = Request { class, ..Request::of_gateway(id, &cx.view, ask) };
         cx.out.push_back(Output::Request { to: drive, request });
         id
     }
