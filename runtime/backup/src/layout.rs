@@ -18,7 +18,7 @@ use paddock_admin_types::{Kind, Problem};
 use paddock_diff::{Checksum, Settings};
 use serde::{Deserialize, Serialize};
 
-use crate::objects::{FULL_OBJECT_BYTES, Stream};
+use crate::objects::{MAX_OBJECT_BYTES, Stream};
 use crate::{Backups, Result, damaged};
 
 pub(crate) const SIGNS: &str = "_store";
@@ -216,7 +216,7 @@ impl Backups<'_> {
                 Problem::new(Kind::Failed, "later_release", message).next("use that release of paddock")
             );
         }
-        let is_usable = |it: &Manifest| (1..=FULL_OBJECT_BYTES).contains(&it.object_bytes);
+        let is_usable = |it: &Manifest| (1..=MAX_OBJECT_BYTES).contains(&it.object_bytes);
         serde_json::from_slice(&text).ok().filter(is_usable).ok_or_else(|| damaged(name, "is no manifest"))
     }
 }

@@ -15,7 +15,9 @@ use crate::keys::Keys;
 use crate::{Backups, Result, damaged};
 
 const MIB: usize = 1 << 20;
-pub(crate) const FULL_OBJECT_BYTES: usize = 8 * MIB;
+pub(crate) const MAX_OBJECT_BYTES: usize = 8 * MIB;
+/// An S3 server takes each object at some 40 MiB/s, so many must fit into memory at once.
+pub(crate) const FULL_OBJECT_BYTES: usize = 4 * MIB;
 /// A restore has two objects of each diff in memory.
 pub(crate) const DIFF_OBJECT_BYTES: usize = 2 * MIB;
 /// What `zstd` and `age` may add to an object.

@@ -16,7 +16,7 @@ use crate::schedule::{Unit, snapshot_name, snapshots_of};
 use crate::send::{Order, source_of};
 use crate::{Backups, Cluster, Listed, Result, during, in_parallel, now, summarise};
 
-/// Each can have 72 MiB in its reads and in the object that it fills.
+/// Each can have 68 MiB in its reads and in the object that it fills.
 const UPLOADERS: usize = 3;
 /// In seconds: how soon a disk that has got its label is seen, and a failure is tried again.
 const MAX_PAUSE: u64 = 60;

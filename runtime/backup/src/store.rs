@@ -18,11 +18,11 @@ use tokio::sync::Semaphore;
 use crate::config::{Bucket, Config};
 use crate::{Result, damaged};
 
-/// Bounds the data that is being compressed, encrypted or sent, or the reverse. Each byte can be in memory twice.
-const MIB_IN_TRANSIT: usize = 64;
+/// Bounds the data that is being compressed, encrypted or sent, or the reverse. Only what a thread is working on is in memory twice.
+const MIB_IN_TRANSIT: usize = 96;
 /// For the work on the data, and again for a folder's files. The allocator keeps freed memory for each thread.
 const MAX_THREADS: usize = 8;
-/// All objects in transit share the link, so this is enough for about 1 Mbit/s.
+/// All objects in transit share the link, so this is enough for about 2 Mbit/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRIES: usize = 5;
 

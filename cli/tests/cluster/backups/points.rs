@@ -125,7 +125,7 @@ fn damage_to_any_object_is_named_and_gives_neither_a_disk_nor_an_earlier_point()
     let rig = small_cluster(1);
     let mut guest = Guest::new(&rig, 12 * MIB);
     init(&rig);
-    guest.write(0, 9 * MIB);
+    guest.write(0, 5 * MIB);
     now(&guest);
     guest.write(MIB, 100);
     let last = now(&guest);
