@@ -22,10 +22,15 @@ Labels go with the creation, and limits are set before the disk is finished. Bot
 
 A disk that an operator had attached is closed even to its project's trusted gateways. So the import attaches it to its own gateway before it writes, and detaches it at the end.
 
+An older backup's disk is in no project, so nobody can trust a gateway with it. From format 4 on, an import therefore opens its own disk anywhere, but only once, while that is empty.
+
 ## Cost
+
+We overlooked the diffs that follow an older full backup, and the tests of old data showed it. They are refused at a standalone gateway until the operator has said who may open the disk.
+Admitting every copy to a private disk without a project would have opened that disk to any gateway, which is the bug. So this stays, as a step of the upgrade.
 
 Release 0.3.0 cannot import the new full backups, and says so. The API does not say who has set a limit, so one that an operator restores becomes the operator's, which the project cannot raise.
 
 ## Tests
 
-All of *cluster* `backups::settings`.
+All of *cluster* `backups::settings`, and `a_host_that_is_not_trusted_opens_a_private_disk_only_as_its_import_and_only_while_it_is_empty`.

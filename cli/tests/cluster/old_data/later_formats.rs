@@ -82,7 +82,12 @@ fn assert_opens_whole(archive: &str) {
     assert!(of_project.contains("wide") && !of_project.contains("base"), "{of_project}");
 
     rig.run("trash restore removed");
-    shell(&dir, "$PADDOCK disk import first.full restored && $PADDOCK disk apply second.diff restored");
+    // Such a backup comes back private, so only a node's gateway takes its diffs.
+    let at_node = format!("--socket {}", rig.process("n1").socket.display());
+    shell(&dir, &format!("$PADDOCK disk import first.full restored {at_node}"));
+    shell(&dir, &format!("$PADDOCK disk apply second.diff restored {at_node}"));
+    assert!(rig.admin().disk("restored").unwrap().private);
+    rig.run("disk detach restored --to-anyone");
     assert_eq!(checksum(&dir, "restored@first"), checksum(&dir, "base@first"));
     for disk in ["removed", "restored"] {
         assert_eq!(checksum(&dir, disk), checksum(&dir, "base@second"));
