@@ -29,7 +29,8 @@ impl Keys {
         let (mut text, mut identities) = (String::new(), Vec::<Identity>::new());
         let read = File::open(path).and_then(|file| file.take(MAX_FILE_BYTES).read_to_string(&mut text));
         read.map_err(|error| unusable.clone().because(error))?;
-        for (line, number) in text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..) {
+        let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
+        for (line, number) in text.split(['\r', '\n']).map(str::trim).zip(1..) {
             if !line.is_empty() && !line.starts_with('#') {
                 let cause = format!(
                     "line {number} is no whole key; one begins with AGE-SECRET-KEY-PQ-1, and is on one line"
