@@ -23,12 +23,11 @@ Only the chosen option of each was built.
 ## What we had wrong
 
 - **Retention by count could be flushed.** The first runner stored every new snapshot that had the policy's name. A project's credential can take such snapshots, or remove the runner's, so a thief could have replaced a month of backups within an hour. We found that by reading. A period now gets one point.
-- Groups went by one label's value, so two projects' VMs named `web` would have been restored together. A group's name now begins with its project.
 - The first chain is shortened by the disk's id, to spread the full backups over the nights. A point from `now` switched that off, which the test of retention showed.
 
 ## Speed and memory
 
-500 MiB/s on four cores allows 8.2 processor seconds for a GiB. These are estimates for one core, made before building:
+500 MiB/s on four cores allows 8.2 processor seconds for a GiB. The design went by rough rates for one core. No stage was timed by itself, and this table was drawn up after the first measurement:
 
 | Stage | GiB/s | Seconds for a GiB | Threads |
 | --- | --- | --- | --- |
