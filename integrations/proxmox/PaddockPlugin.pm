@@ -350,6 +350,13 @@ my sub paddock_from_source ($scfg, $disk, @command) {
     };
 }
 
+# Proxmox may be about to load saved memory, or to plug the disk into a VM that has migrated. It keeps a hibernated VM's
+# disks locked, and rolls a snapshot's disks back with its memory, so it can vouch for them. No token could: a roll-back
+# ends every token, and a hibernated VM may wake on any host. A cluster of format 3 lacks the command, and needs none.
+my sub admit_saved_guest ($scfg, $disk) {
+    eval { paddock($scfg, qw(disk admit), $disk) };
+}
+
 # If the disk's guest comes from another host, this one becomes its standby, which takes the disk with its first write.
 # After a host's death, its VM must get all its disks at once, as their only client.
 sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
@@ -364,14 +371,14 @@ sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     end_old_migration($scfg, $disk);
     return $class->map_volume($storeid, $scfg, $volname) if is_always_mapped($disk);
     refuse_second_guest($scfg, $disk);
-    my $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@* or return 1;
-    if ($writer->{host} ne $host) {
-        return 1 if !$writer->{token} && !may_run_on($scfg, $disk, $writer->{host});
+    my $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@*;
+    if ($writer && $writer->{host} ne $host && ($writer->{token} || may_run_on($scfg, $disk, $writer->{host}))) {
         paddock_from_source($scfg, $disk, qw(disk migrate --to), $host);
-    } elsif ($writer->{token}) {
-        # The disk was mapped when this host went down.
-        $class->unmap_volume($storeid, $scfg, $volname);
+        return 1;
     }
+    # The disk was mapped when this host went down.
+    $class->unmap_volume($storeid, $scfg, $volname) if $writer && $writer->{token};
+    admit_saved_guest($scfg, $disk) if !$ENV{PVE_MIGRATED_FROM} && !($writer && $writer->{connected});
     return 1;
 }
 

@@ -18,13 +18,12 @@ MAX_STALE_GUESTS = 6
 class StaleGuest:
     """A connection that has lost its disk. Its last write may still await its answer.
 
-    Until an admin has readmitted its host, it must get nothing from a new connection either.
+    It must get nothing from a new connection either, even once an admin has readmitted its host.
     """
 
     disk: str
     connection: nbd.Connection
     answered: bool = False
-    is_barred: bool = True
 
 
 class ContestedDisks(ModelledDisks):
@@ -59,15 +58,9 @@ class ContestedDisks(ModelledDisks):
         return super().connect(socket, name)
 
     def readmit(self, disk, socket):
-        self.note_readmission(disk, socket)
-        command = ("gateway", "readmit", self.gateways[socket], "--disk", disk, "--force")
+        command = ("gateway", "readmit", self.gateways[socket], "--disk", disk)
         retry(" ".join(command), lambda: self.cluster.attempt(*command).returncode == 0)
         self.done["readmit"] += 1
-
-    def note_readmission(self, disk, socket):
-        for stale in self.stale_guests:
-            if (stale.disk, stale.connection.where) == (disk, socket):
-                stale.is_barred = False
 
     def close(self, name):
         """Stale guests try again now, because a bug is likeliest to let them into a disk that nobody has open."""
@@ -103,7 +96,6 @@ class ContestedDisks(ModelledDisks):
         for name in list(self.connections):
             self.close(name)
         socket = random.choice(self.sockets)
-        self.note_readmission(disk, socket)
         self.run_command("attach", disk, "--to", self.gateways[socket])
         self.change(disk)
         self.migrate(disk)
@@ -166,11 +158,10 @@ class ContestedDisks(ModelledDisks):
                 stale.connection.reply(nbd.WRITE, 512)
             self.require_errors(stale, stale.connection)
             self.done["retry"] += 1
-        if stale.is_barred:
-            with suppress(ConnectionError, FileNotFoundError, nbd.Refused):
-                self.done["reconnect"] += 1
-                with closing(connect_from(stale.connection.process, stale.connection.where, stale.disk)) as connection:
-                    self.require_errors(stale, connection)
+        with suppress(ConnectionError, FileNotFoundError, nbd.Refused):
+            self.done["reconnect"] += 1
+            with closing(connect_from(stale.connection.process, stale.connection.where, stale.disk)) as connection:
+                self.require_errors(stale, connection)
 
     def require_errors(self, stale, connection):
         for request in random.sample([(nbd.WRITE, 0, 512, b"G" * 512), (nbd.READ, 0, 512), (nbd.TRIM, 0, 512)], 3):

@@ -115,6 +115,13 @@ first.")]
         #[arg(long, conflicts_with = "name")]
         all: bool,
     },
+    /// Let a saved VM have its disks without the tokens that it ran with; first check that nobody has changed them
+    #[command(after_help = "Example:\n  paddock disk admit web-1 web-1-data")]
+    Admit {
+        /// Disks, for their next client, or DISK@SNAPSHOT, for all its readers
+        #[arg(required = true)]
+        names: Vec<String>,
+    },
     #[command(flatten)]
     Snapshots(snapshots::Command),
     #[command(flatten)]
@@ -244,6 +251,7 @@ impl Command {
                 let disk = client.take_over_disk(&name)?;
                 context.show(&disk, who_may_open(&disk));
             }
+            Self::Admit { names } => admit(context, &client, &names)?,
             Self::Map(_) => unreachable!("it has been run"),
             Self::Images(command) => command.run(context, &client)?,
             Self::Snapshots(command) => command.run(context, &client)?,
@@ -292,6 +300,12 @@ fn acknowledge_loss(context: &Context, client: &Client, name: Option<&str>) -> O
     Ok(())
 }
 
+fn admit(context: &Context, client: &paddock_admin_client::Client, names: &[String]) -> Outcome {
+    let disks = names.iter().map(|name| client.admit_client(name)).collect::<Result<Vec<_>, _>>()?;
+    context.show(&disks, format!("a saved VM may now open {}", names.join(", ")));
+    Ok(())
+}
+
 fn describe(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
     let (name, size, limits, attached) = (&disk.name, size(disk.size), limits(disk), attachment(disk));
     let notes = [
@@ -320,7 +334,9 @@ fn describe(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
     format!(
         "name         {name}\nsize         {size}\nlimits       {limits}\n\
              attached to  {attached}\n{notes}uri          {uri}\n\n\
-             For QEMU:\n{qemu}\n\nFor libvirt:\n{libvirt}"
+             For QEMU:\n{qemu}\n\nFor libvirt:\n{libvirt}\n\n\
+             A VM that may be saved needs a token instead. This prints its settings:\n\
+             paddock attachment create {name} --host HOST"
     )
 }
 

@@ -42,10 +42,10 @@ pub(crate) enum Command {
         /// Only this disk
         #[arg(long)]
         disk: Option<String>,
-        // Off by default, because a program that still works for its old guest would overwrite its successor's data. It
-        // lets a program that has lost a disk open it again without a restart. Use it once that guest has ended. The
-        // gain was not measured. See journal/bugs/readmission-lets-a-replaced-guest-in.md.
-        /// Also let in the programs that lost those disks, and restored VMs; old hypervisors and names stay out
+        // Off by default, because a replaced VM that was saved would overwrite its successor's data. It lets a saved VM
+        // be restored in a cluster of format 3, which lacks `disk admit`. The gain was not measured. See
+        // journal/one-writer.md.
+        /// Before format 4, also let in restored VMs, and the programs that lost those disks
         #[arg(long)]
         force: bool,
     },

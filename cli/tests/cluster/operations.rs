@@ -258,6 +258,10 @@ fn a_cold_start_with_a_voter_missing_waits_until_the_operator_forces_a_quorum() 
     rig.run("disk create ordered 4M");
     // Reads also need the third drive, which may have a write that another has lost.
     rig.start(&["n3"]).unwrap();
+    // This process is older than the forced quorum.
+    for disk in rig.admin().disks().unwrap() {
+        rig.run(&format!("disk admit {}", disk.name));
+    }
     disks.read_back().unwrap().assert_clean();
 }
 

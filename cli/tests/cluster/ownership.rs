@@ -363,24 +363,25 @@ fn a_replaced_guest_that_still_runs_writes_nothing_after_its_host_has_been_let_b
 }
 
 #[test]
-fn a_program_that_outlives_its_guest_opens_the_disk_again_only_once_it_is_readmitted_by_force() {
+fn a_program_that_has_lost_its_disk_stays_out_whatever_an_operator_says() {
     let rig = two_hosts(LONG_HOLD);
-    // The second round shows that a readmission does not cover a later loss of the disk.
-    for _ in 0..2 {
-        let old_guest = rig.open_at("g1").unwrap();
-        rig.kill(&["g1"]).unwrap();
-        drop(old_guest);
-        rig.run("disk take-over vm --yes");
-        rig.start_gateway("g1");
-        rig.run("disk attach vm --to g1");
-        assert!(rig.refusal_at("g1").contains("paddock gateway readmit g1 --disk vm"));
+    let old_guest = rig.open_at("g1").unwrap();
+    rig.kill(&["g1"]).unwrap();
+    drop(old_guest);
+    rig.run("disk take-over vm --yes");
+    rig.start_gateway("g1");
 
-        rig.run("gateway readmit g1 --disk vm");
-        assert!(rig.refusal_at("g1").contains("since this client had it"));
-
-        rig.run("gateway readmit g1 --disk vm --force");
-        rig.open_at("g1").unwrap().write(0, &[1]).unwrap();
+    for command in [
+        "disk attach vm --to g1",
+        "gateway readmit g1 --disk vm",
+        "gateway readmit g1 --force",
+        "disk admit vm",
+    ] {
+        rig.run(command);
+        assert!(rig.refusal_at("g1").contains("since this client had it"), "{command}");
     }
+
+    rig.open_disk_at("g1", "vm/next-guest").unwrap().write(0, &[1]).unwrap();
 }
 
 #[test]
@@ -552,7 +553,10 @@ fn a_replaced_guest_stays_out_although_its_proxy_was_restarted() {
 fn a_guest_behind_a_proxy_can_migrate_back_once_its_source_has_closed() {
     let rig = two_hosts(LONG_HOLD);
     let (_, _proxy, mut source) = open_through_new_proxy(&rig, "first", "vm/guest");
-    move_to_g2_and_name_g1(&rig);
+    rig.run("disk migrate vm --to g2");
+    let mut moved = rig.open_disk_at("g2", "vm/guest").unwrap();
+    moved.write(0, &[2]).unwrap();
+    rig.run("disk migrate vm --to g1");
     source.write_all(&raw::request(raw::DISCONNECT, 0, 0)).unwrap();
     raw::await_hang_up(&mut source);
 
@@ -818,10 +822,7 @@ fn a_disk_is_not_migrated_while_a_guest_that_has_lost_it_may_run() {
     rig.run("gateway readmit g1");
     assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
 
-    // It may have been saved.
     drop(replaced);
-    assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to n1"));
-    rig.run("gateway readmit g1 --force");
     rig.run("disk migrate vm --to n1");
 }
 
@@ -920,14 +921,12 @@ pub(crate) fn assert_awaits_replaced_guest(answer: &std::process::Output) {
 }
 
 #[test]
-fn only_a_forced_readmission_lets_a_process_in_that_still_has_its_old_connection() {
+fn no_readmission_lets_a_process_in_that_still_has_its_old_connection() {
     let rig = two_hosts(LONG_HOLD);
     let _old_connection = rig.open_at("g1").unwrap();
     rig.run("disk take-over vm --yes");
-    rig.run("gateway readmit g1");
-    assert!(rig.refusal_at("g1").contains("`paddock gateway readmit g1 --disk vm --force`"));
     rig.run("gateway readmit g1 --disk vm --force");
-    rig.open_at("g1").unwrap().write(0, &[1]).unwrap();
+    assert!(rig.refusal_at("g1").contains("may not reconnect"));
 }
 
 #[test]

@@ -4,8 +4,10 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use paddock_admin_types::{Disk, DiskAttachment};
+use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri};
+use paddock_membership::Format;
 use serde_json::json;
 
 use crate::guest::monitor::Monitor;
@@ -15,7 +17,7 @@ use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::script::Script;
 use crate::nbd::{listen, small_cluster, tool};
 use crate::ownership::assert_awaits_replaced_guest;
-use crate::rig::{Background, Rig, WAIT_TIMEOUT, succeed, until};
+use crate::rig::{Background, Rig, WAIT_TIMEOUT, options, succeed, until};
 
 const INCOMING: &str = "-incoming defer";
 
@@ -43,8 +45,14 @@ fn run_qemu(uri: &str, options: &str) -> Result<(), String> {
 #[track_caller]
 fn refusal_of_arrival(uri: &str) -> String {
     let said = run_qemu(uri, INCOMING).expect_err("the destination was let in");
-    assert!(said.contains("may be one that has lost") && said.contains("on g1"), "{said}");
+    assert!(said.contains("`paddock disk admit "), "{said}");
     said
+}
+
+/// Runs the command that a refusal names.
+#[track_caller]
+fn obey(rig: &Rig, refusal: &str) {
+    rig.run(refusal.split('`').nth(1).and_then(|line| line.strip_prefix("paddock ")).expect(refusal));
 }
 
 fn await_release(rig: &Rig) {
@@ -69,7 +77,6 @@ fn restart(rig: &Rig, gateway: &str) {
 #[test]
 fn a_hypervisor_that_receives_a_guest_gets_a_disk_that_one_has_lost_only_on_the_operator_s_word() {
     let rig = cluster();
-    run_qemu(&uri(&rig, "g2", "vm"), INCOMING).unwrap();
     let replaced = QemuIo::open(&rig, "g1", "vm", 3);
     rig.run("disk take-over vm --yes");
     run_qemu(&uri(&rig, "g2", "vm"), "").unwrap();
@@ -82,11 +89,10 @@ fn a_hypervisor_that_receives_a_guest_gets_a_disk_that_one_has_lost_only_on_the_
 
     refusal_of_arrival(&uri(&rig, "g1", "new"));
     refusal_of_arrival(&uri(&rig, "g2", "new/name"));
-    assert_awaits_replaced_guest(&rig.attempt("disk migrate new --to g1"));
+    rig.attempt("disk migrate new --to g1");
     refusal_of_arrival(&uri(&rig, "g1", "new"));
     let token = rig.issue("new --host g2 --standby");
-    let refusal = refusal_of_arrival(&token.uri);
-    rig.run(refusal.split('`').nth(1).and_then(|line| line.strip_prefix("paddock ")).expect(&refusal));
+    obey(&rig, &refusal_of_arrival(&token.uri));
     run_qemu(&token.uri, INCOMING).unwrap();
 }
 
@@ -113,9 +119,6 @@ fn a_guest_that_was_saved_at_the_destination_of_a_cancelled_migration_is_not_res
 
     drop(destination);
 
-    for host in ["n1", "g1"] {
-        assert_awaits_replaced_guest(&rig.attempt(&format!("disk migrate vm --to {host}")));
-    }
     drop(source);
     await_release(&rig);
     refusal_of_arrival(&uri(&rig, "g2", "vm"));
@@ -133,15 +136,17 @@ fn a_token_s_hypervisor_that_is_killed_has_lost_nothing_and_leaves_no_place_for_
     };
     let first = rig.issue("vm --host g1");
     kill_client_of("g1", &first.export);
+    run_qemu(&first.uri, INCOMING).unwrap();
     rig.withdraw(&first);
-    run_qemu(&uri(&rig, "g1", "vm"), INCOMING).unwrap();
 
-    let _replaced = QemuIo::open(&rig, "g1", "vm", 3);
+    let replaced = rig.issue("vm --host g1");
+    let _replaced = QemuIo::open(&rig, "g1", &replaced.export, 3);
     rig.run("disk take-over vm --yes");
-    let successor = rig.issue("vm --host g2");
-    kill_client_of("g2", &successor.export);
+    kill_client_of("g1", &rig.issue("vm --host g1").export);
 
-    refusal_of_arrival(&successor.uri);
+    for uri in [replaced.uri, uri(&rig, "g1", "vm")] {
+        run_qemu(&uri, INCOMING).expect_err("the replaced guest was let in");
+    }
 }
 
 #[test]
@@ -157,7 +162,8 @@ fn a_source_that_was_left_behind_does_not_migrate_again_until_it_has_ended() {
         refusal_of_arrival(&uri(&rig, "g1", "vm"));
 
         drop(source);
-        until("a saved guest is restored", || run_qemu(&uri(&rig, "g1", "vm"), INCOMING).is_ok());
+        rig.run("disk migrate vm --to n1");
+        rig.run("disk migrate vm --cancel");
     }
 }
 
@@ -181,6 +187,7 @@ fn a_disk_that_a_guest_has_lost_is_plugged_into_one_that_has_arrived_and_written
     let mut hypervisor = Script::start("qemu-kvm", &["-incoming"]);
     assert!(!hypervisor.opens(&rig, "g2", "vm"));
 
+    rig.run("disk admit root");
     assert!(hypervisor.opens(&rig, "g2", "root"));
     hypervisor.write();
 
@@ -201,7 +208,6 @@ fn a_disk_is_not_migrated_from_a_host_with_a_guest_that_has_lost_its_token() {
     rig.run("disk migrate vm --to g2 --from g1");
 }
 
-/// The cluster sees the same if the old guest was stopped, as a platform does before it issues the next token.
 #[test]
 fn a_disk_is_not_migrated_from_a_host_with_a_guest_that_has_lost_its_token_and_its_connection() {
     let rig = cluster();
@@ -211,8 +217,7 @@ fn a_disk_is_not_migrated_from_a_host_with_a_guest_that_has_lost_its_token_and_i
     rig.withdraw(&token);
     let _successor = rig.client("vm");
 
-    let answer = rig.attempt("disk migrate vm --to g2 --from g1");
-    expect_failure("the migration has begun", || assert_awaits_replaced_guest(&answer));
+    assert_awaits_replaced_guest(&rig.attempt("disk migrate vm --to g2 --from g1"));
 }
 
 /// The gateway gets the same bytes from a hypervisor that starts a new guest.
@@ -242,27 +247,29 @@ fn a_hypervisor_behind_a_proxy_that_receives_a_guest_gets_no_disk_that_one_has_l
     });
 }
 
-/// The cluster sees the same if it was the successor that was saved.
+/// The cluster sees the same if it is the successor that arrives.
 #[test]
-fn a_replaced_guest_that_was_saved_stays_out_although_an_operator_vouches_for_it() {
+fn a_replaced_guest_that_was_saved_is_not_restored_into_its_successor_s_migration() {
     let rig = cluster();
     replace_and_end_guest(&rig);
-    let stays_out = || {
-        let restore = run_qemu(&uri(&rig, "n1", "vm"), INCOMING);
-        expect_failure("was let in", || assert!(restore.is_err(), "the guest was let in"));
-    };
-    let successor = QemuIo::open(&rig, "g2", "vm", 3);
-
+    let _successor = QemuIo::open(&rig, "g2", "vm", 3);
     rig.run("disk migrate vm --from g2 --to n1");
-    stays_out();
 
-    rig.run("disk migrate vm --cancel");
-    successor.quit();
-    rig.run("gateway readmit g1 --force");
-    stays_out();
+    let restore = run_qemu(&uri(&rig, "n1", "vm"), INCOMING);
+
+    expect_failure("was let in", || assert!(restore.is_err(), "the guest was let in"));
 }
 
-/// The gateway gets the same bytes from a program that has done with its old guest.
+#[test]
+fn a_replaced_guest_that_was_saved_stays_out_after_a_forced_readmission() {
+    let rig = cluster();
+    replace_and_end_guest(&rig);
+
+    rig.run("gateway readmit g1 --force");
+
+    refusal_of_arrival(&uri(&rig, "g1", "vm"));
+}
+
 #[test]
 fn a_replaced_guest_in_an_unlisted_program_stays_out_after_a_forced_readmission() {
     let rig = cluster();
@@ -272,10 +279,9 @@ fn a_replaced_guest_in_an_unlisted_program_stays_out_after_a_forced_readmission(
     rig.run("gateway readmit g1 --force");
 
     let reconnection = Client::open(&Uri::unix(rig.process("g1").socket, "vm"), WAIT_TIMEOUT);
-    expect_failure("was let in", || assert!(reconnection.is_err(), "the guest was let in"));
+    assert!(reconnection.is_err(), "the guest was let in");
 }
 
-/// The cluster sees the same if the guest was saved at the destination.
 #[test]
 fn a_source_that_was_left_behind_and_saved_is_not_restored() {
     let rig = cluster();
@@ -286,9 +292,7 @@ fn a_source_that_was_left_behind_and_saved_is_not_restored() {
     drop(destination);
     await_release(&rig);
 
-    let restore = run_qemu(&uri(&rig, "g2", "vm"), INCOMING);
-
-    expect_failure("was let in", || assert!(restore.is_err(), "the guest was let in"));
+    refusal_of_arrival(&uri(&rig, "g2", "vm"));
 }
 
 #[test]
@@ -322,28 +326,9 @@ fn a_token_that_is_awaited_lets_its_own_hypervisor_back_in_and_no_other_that_rec
 
     restart(&rig, "g2");
 
-    refusal_of_arrival(&uri(&rig, "g2", &export));
+    let refusal = run_qemu(&uri(&rig, "g2", &export), INCOMING).expect_err("the destination was let in");
+    assert!(refusal.contains("another process on gateway g2 uses this token"), "{refusal}");
     assert!(successor.opens(&rig, "g2", &export));
-}
-
-/// Nothing that is left says which of the two processes has had the disk.
-#[test]
-fn a_host_without_its_notes_lets_only_an_awaited_token_s_own_hypervisor_back_in() {
-    let is_let_in = |is_rightful: bool| {
-        let rig = cluster();
-        let other = Script::start("qemu-kvm", &["-incoming"]);
-        let (successor, export) = successor_that_has_arrived(&rig);
-        rig.kill(&["g2"]).unwrap();
-        succeed(tool("find g2 -name admissions-* -delete").current_dir(rig.dir()));
-        rig.start(&["g2"]).unwrap();
-        rig.await_service().unwrap();
-        if is_rightful { successor } else { other }.opens(&rig, "g2", &export)
-    };
-    assert!(is_let_in(true), "the rightful guest is cut off");
-
-    let is_let_in = is_let_in(false);
-
-    expect_failure("was let in", || assert!(!is_let_in, "the destination was let in"));
 }
 
 /// The gateway gets the same bytes from a hypervisor that starts a new guest.
@@ -373,43 +358,37 @@ fn a_replaced_guest_that_is_loaded_from_a_snapshot_of_qemu_s_writes_nothing() {
     expect_failure("has written", || assert_eq!(byte, [0], "the guest has written"));
 }
 
-/// The cluster sees the same if it was the replaced guest that was saved.
 #[test]
 fn the_rightful_guest_of_a_disk_that_was_taken_over_is_restored() {
     let rig = cluster();
-    let replaced = QemuIo::open(&rig, "g1", "vm", 3);
-    rig.run("disk take-over vm --yes");
-    drop(replaced);
-    run_qemu(&uri(&rig, "g2", "vm"), "").unwrap();
-    await_release(&rig);
+    replace_and_end_guest(&rig);
+    let token = rig.issue("vm --host g2");
+    run_qemu(&token.uri, "").unwrap();
 
-    let restore = run_qemu(&uri(&rig, "g2", "vm"), INCOMING);
-
-    expect_failure("may be one that has lost", || restore.unwrap());
+    run_qemu(&token.uri, INCOMING).unwrap();
 }
 
-/// The cluster sees the same if the guest was saved at the destination.
 #[test]
 fn the_rightful_guest_of_a_disk_whose_migration_was_cancelled_is_restored() {
     let rig = cluster();
-    let source = QemuIo::open(&rig, "g2", "vm", 3);
+    let token = rig.issue("vm --host g2");
+    let source = QemuIo::open(&rig, "g2", &token.export, 3);
     rig.run("disk migrate vm --to g1");
-    let destination = QemuIo::open(&rig, "g1", "vm", 3);
+    let destination = QemuIo::open(&rig, "g1", &token.export, 3);
     rig.run("disk migrate vm --cancel");
     drop((source, destination));
-    await_release(&rig);
 
-    let restore = run_qemu(&uri(&rig, "g2", "vm"), INCOMING);
-
-    expect_failure("may be one that has lost", || restore.unwrap());
+    run_qemu(&uri(&rig, "g1", &token.export), INCOMING).expect_err("the destination's guest was restored");
+    run_qemu(&token.uri, INCOMING).unwrap();
 }
 
 #[test]
 fn the_readmission_that_a_refusal_names_lets_a_renamed_disk_migrate() {
     let rig = cluster();
-    let replaced = QemuIo::open(&rig, "g1", "vm/name", 3);
-    rig.run("disk take-over vm --yes");
+    let mut replaced = Script::start("proxy", &[]);
+    assert!(replaced.opens(&rig, "g1", "vm/name"));
     drop(replaced);
+    rig.run("disk take-over vm --yes");
     rig.run("disk rename vm new");
     let _successor = QemuIo::open(&rig, "g1", "new", 3);
     let migrate = "disk migrate new --from g1 --to g2";
@@ -430,9 +409,8 @@ fn a_replaced_guest_that_was_saved_is_not_restored_on_a_later_disk_of_the_same_n
         rig.run("disk create vm 4M");
         rig.run("gateway readmit g1");
 
-        refusal_of_arrival(&uri(&rig, "g2", "vm"));
+        obey(&rig, &refusal_of_arrival(&uri(&rig, "g2", "vm")));
 
-        rig.run("gateway readmit g1 --disk vm --force");
         run_qemu(&uri(&rig, "g2", "vm"), INCOMING).unwrap();
     }
 }
@@ -441,6 +419,7 @@ fn a_replaced_guest_that_was_saved_is_not_restored_on_a_later_disk_of_the_same_n
 fn a_guest_whose_snapshot_was_removed_does_not_arrive_at_a_later_one_of_the_same_name() {
     let rig = cluster();
     rig.run("disk snapshot vm latest");
+    rig.run("disk admit vm@latest");
     let reader = QemuIo::open(&rig, "g1", "vm@latest", 3);
     rig.run("disk remove vm@latest --yes");
     rig.run("disk snapshot vm latest");
@@ -451,8 +430,8 @@ fn a_guest_whose_snapshot_was_removed_does_not_arrive_at_a_later_one_of_the_same
     rig.run("gateway readmit g1");
     assert!(!arrives(), "it was restored");
 
-    rig.run("gateway readmit g1 --disk vm@latest --force");
-    assert!(arrives());
+    rig.run("disk admit vm@latest");
+    assert!(arrives() && arrives());
 }
 
 #[test]
@@ -469,8 +448,7 @@ fn a_client_that_has_closed_its_disk_after_a_reconnection_does_not_count_as_repl
 
     rig.run("disk migrate vm --cancel");
     second.quit();
-    run_qemu(&uri(&rig, "g1", "vm/third"), INCOMING).unwrap();
-    run_qemu(&uri(&rig, "g1", "vm/first"), "").expect_err("the old name was let in");
+    run_qemu(&uri(&rig, "g1", "vm/third"), "").unwrap();
 }
 
 #[test]
@@ -526,7 +504,6 @@ fn a_named_guest_that_has_been_idle_since_its_gateway_s_restart_frees_its_disk_a
     run_qemu(&uri(&rig, "g1", "vm/second"), "").unwrap();
 }
 
-/// The cluster sees the same if the reader that was killed was a proxy, and its guest arrives.
 #[test]
 fn a_guest_that_reads_a_snapshot_migrates_although_a_named_reader_has_lost_an_earlier_one() {
     let rig = cluster();
@@ -535,9 +512,9 @@ fn a_guest_that_reads_a_snapshot_migrates_although_a_named_reader_has_lost_an_ea
     rig.run("disk remove vm@latest --yes");
     rig.run("disk snapshot vm latest");
 
-    let arrives = Script::start("qemu-kvm", &["-incoming"]).opens(&rig, "g2", "vm@latest");
+    let token = rig.issue("vm@latest --host g2");
 
-    expect_failure("is refused", || assert!(arrives, "the destination is refused"));
+    assert!(Script::start("qemu-kvm", &["-incoming"]).opens(&rig, "g2", &token.export));
 }
 
 /// Returns once g1 has seen the guest's end, which it looks for at each open.
@@ -546,4 +523,82 @@ fn replace_and_end_guest(rig: &Rig) {
     rig.run("disk take-over vm --yes");
     drop(replaced);
     run_qemu(&uri(rig, "g1", "vm"), "").expect_err("the host is barred");
+}
+
+#[test]
+fn a_replaced_guest_that_was_saved_stays_out_in_format_3_and_after_the_rise() {
+    let rig = Rig::with(&Options { nodes: 3, gateways: 2, hold_format: Some(Format::THIRD), ..options() });
+    rig.run("disk create vm 4M");
+    run_qemu(&uri(&rig, "g2", "vm"), INCOMING).unwrap();
+    replace_and_end_guest(&rig);
+    let refusal = run_qemu(&uri(&rig, "g2", "vm"), INCOMING).expect_err("the guest was let in");
+    assert!(refusal.contains("`paddock gateway readmit g1 --disk vm --force`"), "{refusal}");
+
+    for name in ["n1", "n2", "n3", "g1", "g2"] {
+        crate::upgrades::release(&rig, name);
+    }
+    until("the format rises", || rig.status().format >= Format::FOURTH.0);
+    rig.run("gateway readmit g1");
+
+    refusal_of_arrival(&uri(&rig, "g2", "vm"));
+}
+
+#[test]
+fn a_second_vm_with_the_token_or_name_of_a_running_one_does_not_start() {
+    let rig = cluster();
+    rig.run("disk create named 4M");
+    for export in [rig.issue("vm --host g1").export, "named/guest".into()] {
+        let mut first = QemuIo::open(&rig, "g1", &export, 60);
+        first.run("write -q -P 1 0 4k");
+
+        for _ in 0..2 {
+            let refusal = run_qemu(&uri(&rig, "g1", &export), "").expect_err("the second VM has started");
+            assert!(refusal.contains("gateway g1"), "{refusal}");
+            restart(&rig, "g1");
+        }
+
+        first.run("read -q -P 1 0 4k");
+        drop(first);
+        run_qemu(&uri(&rig, "g1", &export), "").unwrap();
+    }
+}
+
+#[test]
+fn a_vm_migrates_to_a_new_qemu_on_its_own_host_and_to_another_host_with_its_token() {
+    let rig = cluster();
+    rig.run("disk create plain 4M");
+    let token = rig.issue("vm --host g1").export;
+    let start = |name: &str, gateway: &str, export: &str, options: &str| {
+        let line = format!(
+            "qemu-system-x86_64 -M none -nodefaults -display none -qmp unix:{name},server=on,wait=off \
+             -drive if=none,id=d0,format=raw,file={} {options}",
+            uri(&rig, gateway, export)
+        );
+        (Background::spawn(tool(&line).current_dir(rig.dir())), Monitor::connect(&rig.dir().join(name)))
+    };
+    let write = |monitor: &mut Monitor, byte: u8| {
+        monitor.ask(
+            "human-monitor-command",
+            &json!({ "command-line": format!(r#"qemu-io d0 "write -q -P {byte} 0 4k""#) }),
+        );
+    };
+    for (case, (disk, export, to)) in
+        [("plain", "plain", "g1"), ("vm", &*token, "g1"), ("vm", &*token, "g2")].into_iter().enumerate()
+    {
+        let (_old, mut old) = start(&format!("old-{case}"), "g1", export, "");
+        rig.run(&format!("disk migrate {disk} --to {to}"));
+        let (_new, mut new) =
+            start(&format!("new-{case}"), to, export, &format!("-incoming unix:channel-{case}"));
+        write(&mut old, 1);
+
+        old.ask("migrate", &json!({ "uri": format!("unix:channel-{case}") }));
+
+        until("the VM has arrived", || new.ask("query-status", &json!({}))["running"] == true);
+        write(&mut new, 2);
+        old.ask("cont", &json!({}));
+        write(&mut old, 3);
+        let reader = rig.issue(&format!("{disk} --host {to} --read-only --label reader"));
+        assert_eq!(crate::tokens::open(&reader).unwrap().read(0, 1).unwrap(), [2], "{export} to {to}");
+        rig.withdraw(&reader);
+    }
 }

@@ -6,7 +6,7 @@
 //! [`Ownership`](paddock_catalogue::Ownership) decides which host has the right, and this module which process exercises
 //! it.
 
-use paddock_catalogue::{Disk, Hold, Role};
+use paddock_catalogue::{Disk, Hold};
 use paddock_topology::{GatewayMember, GatewayProcess, Member};
 use paddock_types::{DriveId, GatewayId, NodeId, ObjectIndex};
 
@@ -28,7 +28,7 @@ impl AccessControl {
 
     /// The owner's gateway, if it is thought to be running and has a client connected.
     pub fn connected_owner(&self, disk: &Disk) -> Option<&GatewayMember> {
-        let mut served = disk.ownership.attachments().filter(|it| it.role != Role::Standby);
+        let mut served = disk.ownership.attachments().filter(|it| !disk.ownership.is_remote(it));
         self.gateway(served.find(|it| it.hold == Hold::Unneeded)?.host)
     }
 
@@ -92,7 +92,7 @@ impl AccessControl {
     fn needs_to_be_clean(&self, disk: &Disk) -> bool {
         self.has_damaged_top(disk)
             || disk.ownership.owner().is_some_and(|it| self.may_only_read(it.host, disk))
-            || disk.ownership.standby().is_some()
+            || disk.ownership.standby().is_some_and(|it| disk.ownership.is_remote(it))
     }
 
     /// Whether this gateway, as part of a node, should attach the disk in the background now.

@@ -24,6 +24,7 @@ pub use import::{ImportedCredentials, ImportedKey};
 pub use log_readers::LogReader;
 pub use node_revocations::{NODE_PREFIX, RevocationDigest, StateDigests};
 pub use owners::{
-    ExportStatus, HoldElapsed, HostKeys, IssuedToken, KeyReport, KeyStep, LossesByDisk, LossesByName,
-    NameKeys, NewToken, Obstacle, OwnerEvent, Owners, Revocation, RevokedKeys, WatchedKey,
+    Doubt, ExportStatus, HoldElapsed, HostKeys, IssuedToken, KeyReport, KeyStep, LossesByDisk, LossesByName,
+    NameKeys, NewToken, ONE_WRITER, Obstacle, OwnerEvent, Owners, Revocation, RevokedKeys, Uptime,
+    WatchedKey,
 };

@@ -6,6 +6,7 @@ use paddock_membership::{
 };
 use paddock_types::{DiskId, Generation, Position, Time};
 
+use super::arrival::Objection;
 use super::{Admissions, Connection, ConnectionState};
 
 /// How long an open waits for the disk's owner to answer a probe.
@@ -141,7 +142,7 @@ impl Admissions {
             Some(obstacle) => {
                 opening.probed = None;
                 // A token says when it was issued, so the gateway can tell that its view is behind.
-                let is_behind = matches!(connection.key, Key::Token(it) if it.issued > cx.view.position());
+                let is_behind = connection.key.token().is_some_and(|it| it.issued > cx.view.position());
                 return match opening.refuse_after_timeout(cx, self.error(cx, connection.key, obstacle)) {
                     Decision::Refuse(_) if is_behind && cx.now < opening.give_up_at(cx) => {
                         Decision::Wait(Some(opening.give_up_at(cx)))
@@ -151,13 +152,16 @@ impl Admissions {
             }
             None => {}
         }
-        match connection.past.objection(&cx.view, &self.name, status, connection.key) {
-            Some(error) if snapshot.is_none() => return probe_owner(cx, disk, None, opening, error),
-            Some(error) => return opening.refuse_after_timeout(cx, error),
+        match connection.arrival.objection(&cx.view, status, connection.key) {
+            Some(Objection::Wait) => return Decision::Wait(None),
+            Some(Objection::Refuse(error)) if snapshot.is_none() => {
+                return probe_owner(cx, disk, None, opening, error);
+            }
+            Some(Objection::Refuse(error)) => return opening.refuse_after_timeout(cx, error),
             None => opening.probed = None,
         }
         let Some(record) = self.reported(cx, status, connection) else { return Decision::Wait(None) };
-        let is_unattached = record.role == Role::Standby || cx.view.may_only_read(cx.me.gateway, disk);
+        let is_unattached = disk.ownership.is_remote(record) || cx.view.may_only_read(cx.me.gateway, disk);
         if snapshot.is_none() && !is_unattached && disk.attachment != Some(cx.me) {
             return Decision::Wait(None);
         }
@@ -179,11 +183,16 @@ impl Admissions {
     fn obstacle<'a>(&self, cx: &Context, status: ExportStatus<'a>, key: Key) -> Option<Obstacle<'a>> {
         let is_leaving = |rival: &Attachment| {
             (rival.host, rival.role) == (cx.me.gateway, Role::Writer)
-                && !rival.key.is_token()
+                && (!rival.key.is_token() || rival.key.is_alike(key))
                 && matches!(self.departure(cx, rival), Some(Step::Lapse | Step::End))
         };
-        if let Some(obstacle) = status.obstacle_of_readmitted(key) {
-            return Some(obstacle);
+        if let Some(host) = status.readmitted_at(key) {
+            return Some(Obstacle::Revoked(host));
+        }
+        // The state takes a process that shows a token for that token's client, if it has none on record.
+        let is_unseen_user = |it: &Connection| it.is_open() && it.key != key && it.key == key.used_by(None);
+        if let Some(record) = status.record(key).filter(|_| self.connections.iter().any(is_unseen_user)) {
+            return Some(Obstacle::InUse(record));
         }
         status.admission(key).err().filter(|it| !matches!(it, Obstacle::InUse(rival) if is_leaving(rival)))
     }
@@ -194,8 +203,10 @@ impl Admissions {
         let Some(status) = self.status(cx) else { return Vec::new() };
         let opening = self.connections.iter().filter(|it| it.is_opening());
         let mut entrants = Vec::from_iter(opening.filter(|it| self.obstacle(cx, status, it.key).is_none()));
-        entrants.retain(|it| it.past.objection(&cx.view, &self.name, status, it.key).is_none());
-        let needs_role = |key: Key| status.snapshot.is_none() && !key.is_token();
+        entrants.retain(|it| it.arrival.objection(&cx.view, status, it.key).is_none());
+        let needs_role = |key: Key| {
+            status.snapshot.is_none() && status.record(key).is_none_or(|it| it.role != Role::Reader)
+        };
         let first = entrants.iter().map(|it| it.key).find(|&key| needs_role(key));
         entrants.retain(|it| !needs_role(it.key) || Some(it.key) == first);
         entrants
@@ -215,6 +226,7 @@ impl Admissions {
         };
         let is_current = (record.state, record.session) == (KeyState::Connected, Some(cx.me.session))
             && record.serial >= connection.serial
+            && record.key.process() == connection.key.process()
             && !self.requested_base(cx, connection).is_some_and(lacks);
         is_current.then_some(record)
     }
@@ -222,8 +234,11 @@ impl Admissions {
     /// The dirty bitmaps that the key may have: at most one snapshot for each name, and the earliest that it may still
     /// be using.
     pub(super) fn bases(&self, cx: &Context, status: ExportStatus, key: Key) -> Vec<BitmapBase> {
-        let elsewhere = status.records.iter().filter(|it| it.key == key && it.host != cx.me.gateway);
-        let recorded = elsewhere.flat_map(|it| &it.bases).chain(&self.clients[&key].lost_bases).copied();
+        let elsewhere = status.records.iter().filter(|it| it.key.is_alike(key) && it.host != cx.me.gateway);
+        let recorded = elsewhere
+            .flat_map(|it| &it.bases)
+            .chain(self.clients.get(&key).into_iter().flat_map(|it| &it.lost_bases))
+            .copied();
         let admitted = self.connections_of(key).filter_map(|it| it.admitted_base);
         let opening = self.connections_of(key).filter(|it| it.is_opening());
         let mut bases = Vec::<BitmapBase>::new();
@@ -242,8 +257,12 @@ impl Admissions {
 
     /// Until when the key's client may be a mere inspection that happened to come first, and that is about to close.
     fn may_be_inspecting_until(&self, cx: &Context, key: Key) -> Option<Time> {
-        let first_came = self.connections_of(key).map(|it| it.arrived).min().filter(|_| !key.is_token())?;
-        let has_written = self.clients[&key].has_written;
+        let first_came = self
+            .connections_of(key)
+            .map(|it| it.arrived)
+            .min()
+            .filter(|_| !key.is_token() || key.process().is_some())?;
+        let has_written = self.clients.get(&key)?.has_written;
         (!has_written).then(|| first_came + cx.view.settings().lease)
     }
 
@@ -263,6 +282,7 @@ impl Admissions {
             Obstacle::InUse(rival) => {
                 let owner = cx.view.host_name(rival.host);
                 match rival.hold {
+                    _ if key.is_token() && rival.key.is_alike(key) => OpenError::TokenInUse { name, owner },
                     _ if key.is_token() => OpenError::ReadElsewhere { name, owner },
                     _ if rival.key.is_token() => OpenError::HasToken { name, owner },
                     Hold::Suspended | Hold::Running(_) | Hold::Expired => OpenError::Held { name, owner },

@@ -6,31 +6,31 @@
 //! One that has may have another connection that reconnects only when it is next used, so its close proves nothing.
 //! A key that the state knew before this process did has lost one.
 
+mod arrival;
 mod decision;
-mod past;
 mod report;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_membership::{
-    Attachment, BitmapBase, Excerpt, ExportStatus, Key, KeyState, Revocation, SnapshotId, Step,
+    Attachment, BitmapBase, Excerpt, ExportStatus, Key, KeyState, ONE_WRITER, Revocation, Role, SnapshotId,
+    Step,
 };
 use paddock_types::{DiskId, Generation, Position, Time};
 
+pub use self::arrival::Arrival;
 use self::decision::Opening;
 pub use self::decision::{Admission, ExportId};
-pub use self::past::objection_to_arrival;
-pub use self::past::{AdmissionNotes, Admitted, Past};
 use paddock_gateway_types::Context;
 use paddock_gateway_types::Proposals;
-use paddock_gateway_types::{ClientId, Ending, Fate};
+use paddock_gateway_types::{ClientId, Ending, Fate, OpenError};
 
 /// Goes by the export's name, because that is what a client reconnects to.
 #[derive(Debug)]
 pub struct Admissions {
     name: String,
     /// The connections that wait for a view which covers the name, each with its key and the base that it has named.
-    newcomers: Vec<(ClientId, Key, Option<String>, Past)>,
+    newcomers: Vec<(ClientId, Key, Option<String>, Arrival)>,
     /// In the order of their arrival.
     connections: Vec<Connection>,
     /// Every key with a connection, and those of which the state has yet to hear something.
@@ -46,9 +46,15 @@ pub struct Admissions {
 #[derive(Debug)]
 struct Connection {
     id: ClientId,
+    shown: Key,
+    /// As the export's records have it.
     key: Key,
-    past: Past,
+    arrival: Arrival,
+    /// It has reconnected, or a loaded guest could have got the export with it.
+    may_load: bool,
     serial: u64,
+    /// It is a standby on its writer's host, and has a write waiting.
+    wants_disk: bool,
     state: ConnectionState,
     arrived: Time,
     /// The snapshot since which it wants to know the changes, if it has asked for a dirty bitmap.
@@ -106,7 +112,8 @@ impl Connection {
 impl Client {
     /// Takes in the record of a key whose connections this process has not watched.
     fn adopt(&mut self, record: &Attachment) {
-        self.has_lost |= record.state != KeyState::Idle || !record.bases.is_empty();
+        self.has_lost |=
+            record.state != KeyState::Idle || !record.bases.is_empty() || record.key.process().is_some();
         self.lost_bases.extend(&record.bases);
         self.absence = match record.state {
             KeyState::Connected | KeyState::Awaited => Some(Step::Await),
@@ -122,22 +129,31 @@ impl Admissions {
         Self { name, newcomers, connections, clients, serial: 0, reported_under: None, proposals }
     }
 
-    pub fn connect(&mut self, id: ClientId, key: Key, base: Option<&str>, past: Past) {
-        self.newcomers.push((id, key, base.map(str::to_owned), past));
+    pub fn connect(&mut self, id: ClientId, key: Key, base: Option<&str>, arrival: Arrival) {
+        self.newcomers.push((id, key, base.map(str::to_owned), arrival));
     }
 
     /// The view must cover the name. It says whether a key has lost a connection, and a key that wrongly seemed not to
     /// would have its revocation ended.
     pub fn take_in_newcomers(&mut self, cx: &Context, latest_serial: &mut u64) {
-        for (id, key, base, past) in std::mem::take(&mut self.newcomers) {
+        for (id, shown, base, arrival) in std::mem::take(&mut self.newcomers) {
             *latest_serial += 1;
             self.serial = *latest_serial;
+            let status = self.status(cx);
+            let key = status.map_or(shown.used_by(None), |it| it.key_on_record(shown));
+            let may_load = status.is_some_and(|it| {
+                arrival::reconnects(it, key)
+                    || arrival::objection_to_loaded_guest(&cx.view, it, key).is_none()
+            });
             self.client(cx, key);
             self.connections.push(Connection {
                 id,
+                shown,
                 key,
-                past,
+                arrival,
+                may_load,
                 serial: self.serial,
+                wants_disk: false,
                 state: ConnectionState::Opening(Opening::new(cx.now)),
                 arrived: cx.now,
                 base,
@@ -189,6 +205,31 @@ impl Admissions {
         }
     }
 
+    pub fn set_wants_disk(&mut self, id: ClientId, wants_disk: bool) {
+        for connection in self.connections.iter_mut().filter(|it| it.id == id) {
+            connection.wants_disk = wants_disk;
+        }
+    }
+
+    /// Whether the connection is a standby on its writer's host, whose writes must wait until the disk has moved.
+    pub fn is_local_standby(&self, cx: &Context, id: ClientId) -> bool {
+        let (Some(connection), Some(status)) = (self.connection(id), self.status(cx)) else { return false };
+        let record = status.record(connection.key).filter(|_| connection.is_open());
+        record.is_some_and(|it| it.role == Role::Standby && !status.disk.ownership.is_remote(it))
+    }
+
+    /// Why an open connection must not be served, now that its hypervisor has loaded a guest: its `is_first`, or one in
+    /// place of another.
+    pub fn objection_to_loaded_guest(&self, cx: &Context, id: ClientId, is_first: bool) -> Option<OpenError> {
+        let (connection, status) =
+            (self.connection(id).filter(|it| !(it.may_load && is_first))?, self.status(cx)?);
+        // The token counts as used by now, if only by this connection.
+        if is_first && cx.view.has(ONE_WRITER) && !status.is_vouched_for() {
+            return Some(OpenError::LoadedGuest { name: self.name.clone() });
+        }
+        arrival::objection_to_loaded_guest(&cx.view, status, connection.key)
+    }
+
     /// Asks what has become of each of this host's keys that has no open connection.
     pub fn note_fates(&mut self, cx: &Context, fate_of: impl Fn(Key) -> Fate) {
         let records = self.status(cx).into_iter().flat_map(|status| status.own_records()).map(|it| it.key);
@@ -201,6 +242,10 @@ impl Admissions {
 
     pub fn changes_since(&self, id: ClientId) -> Option<Generation> {
         Some(self.connection(id)?.admitted_base?.sealed)
+    }
+
+    pub fn connections(&self) -> impl Iterator<Item = ClientId> {
+        self.connections.iter().map(|it| it.id)
     }
 
     pub fn open_connections(&self) -> impl Iterator<Item = ClientId> {
@@ -229,6 +274,7 @@ impl Admissions {
             |view: &Excerpt| view.export_status(name, host).map(|it| (it.disk.id, it.snapshot, it.version));
         !earlier.covers_export(name)
             || version(earlier) != version(&cx.view)
+            || earlier.format() != cx.view.format()
             || earlier.owners().revocations(name) != cx.view.owners().revocations(name)
     }
 
@@ -240,6 +286,13 @@ impl Admissions {
             if !connection.is_in_force(cx, status) {
                 connection.state = ConnectionState::Fenced;
                 fenced.push(connection.id);
+            }
+            // The format may have risen, or the view may only now have the token.
+            let key = status.map_or(connection.key, |it| it.key_on_record(connection.shown));
+            if key != connection.key && (connection.is_open() || connection.is_opening()) {
+                let client = self.clients[&connection.key].clone();
+                self.clients.entry(key).or_insert(client);
+                connection.key = key;
             }
         }
         for (&key, client) in &mut self.clients {
@@ -287,7 +340,7 @@ impl Admissions {
     }
 
     fn connections_of(&self, key: Key) -> impl Iterator<Item = &Connection> {
-        self.connections.iter().filter(move |connection| connection.key == key)
+        self.connections.iter().filter(move |connection| key.stands_for(connection.key))
     }
 
     /// `may_submit` says whether the gateway takes a connection's requests.
@@ -315,7 +368,7 @@ impl Connection {
             }
             // Its key may have made way for the host's next. But a token goes only when it is taken from its client.
             ConnectionState::Closing => status
-                .filter(|it| !self.key.is_token() || it.record(self.key).is_some())
+                .filter(|it| !self.key.is_token() || it.own_records().any(|it| it.key.is_alike(self.key)))
                 .is_some_and(|it| it.snapshot.is_some() || it.disk.ownership.is_used_by(cx.me)),
             ConnectionState::Opening(_) | ConnectionState::Fenced => true,
         }

@@ -41,8 +41,6 @@ impl Admissions {
             let steps = Vec::from_iter(due.chain(arrivals).take(KeyReport::MAX_STEPS));
             if must_void || !steps.is_empty() {
                 let (disk, snapshot, replaces) = version;
-                let is_unwritten =
-                    status.disk.ownership.writer().is_some_and(|it| self.has_only_read(it.key));
                 let report = KeyReport {
                     disk,
                     snapshot,
@@ -50,7 +48,7 @@ impl Admissions {
                     replaces,
                     serial: self.serial,
                     steps,
-                    is_unwritten,
+                    is_unwritten: false,
                 };
                 events.push(OwnerEvent::Report(report).into());
                 self.reported_under = Some(version);
@@ -64,13 +62,7 @@ impl Admissions {
         self.proposals.deadline()
     }
 
-    /// Whether the key is done, and this process has seen all its requests, and none was a write.
-    fn has_only_read(&self, key: Key) -> bool {
-        let is_done = self.connections_of(key).all(Connection::is_opening);
-        is_done && self.clients.get(&key).is_some_and(|it| !it.has_lost && !it.has_written)
-    }
-
-    /// One step for each key with a connection that may be admitted once the state knows of it.
+    /// One step for each key with a connection that may be admitted once the state knows of it, or that asks for the disk.
     fn arrivals(&self, cx: &Context, status: ExportStatus) -> Vec<KeyStep> {
         let mut steps = Vec::<KeyStep>::new();
         let is_registered =
@@ -86,6 +78,20 @@ impl Admissions {
             if self.reported(cx, status, connection).is_none() && steps.iter().all(|it| it.key != key) {
                 steps.push(KeyStep { key, step: Step::Connect, bases: self.bases(cx, status, key) });
             }
+        }
+        for connection @ &Connection { id, key, .. } in self.connections.iter().filter(|it| it.is_open()) {
+            let step = if status
+                .record(key)
+                .is_some_and(|it| it.key.process() != key.process() && it.key.is_alike(key))
+            {
+                // The connection is from before a token's record could name its process.
+                Step::Connect
+            } else if connection.wants_disk && self.is_local_standby(cx, id) {
+                Step::Write
+            } else {
+                continue;
+            };
+            steps.push(KeyStep { key, step, bases: self.bases(cx, status, key) });
         }
         steps
     }
@@ -113,7 +119,7 @@ impl Admissions {
                 None => Step::End,
             },
         };
-        (state.after(step, key) != state).then_some(step)
+        (state.after(step, key) != state || (step == Step::End && key.process().is_some())).then_some(step)
     }
 
     /// Whether the key would lapse, but is a standby. The source's writer would then revoke it, although a standby
@@ -132,14 +138,13 @@ impl Admissions {
     fn ended_revocations(&self, cx: &Context) -> impl Iterator<Item = Event> {
         let has_ended = |key: Key| {
             // A token stays out without its revocation, which only says that it has a client.
-            if key.is_token() {
+            if key.is_token() && key.process().is_none() {
                 return self.connections_of(key).all(Connection::is_opening);
             }
             let is_fenced = self.connections_of(key).any(|it| matches!(it.state, ConnectionState::Fenced));
             self.clients.get(&key).is_some_and(|it| it.fate == Fate::Ended || !(it.has_lost || is_fenced))
         };
-        let ended = (self.revocations(cx))
-            .filter(move |it| has_ended(it.key) && !cx.view.is_only_trace_of_loss(&self.name, it));
+        let ended = self.revocations(cx).filter(move |it| it.awaits_end() && has_ended(it.key));
         ended.map(|it| {
             OwnerEvent::RevokedEnded {
                 export: self.name.clone(),

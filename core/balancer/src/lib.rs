@@ -241,7 +241,7 @@ impl Balancer {
             return Some(Event::RaiseFormat(understood));
         }
         // Until this, the guests that lose a disk go unnoted. The next command would also bring it.
-        Some(state.barrier()).filter(|it| self.has_raised_format && matches!(it, Event::WatchLosses))
+        state.missing_rules_of_format_3().filter(|_| self.has_raised_format)
     }
 
     /// Proposes to log the watermarks that have advanced.

@@ -45,7 +45,10 @@ impl Disk {
 
     /// The request that a migration's destination has made, or would make now.
     pub fn switch_over_request(&self) -> Option<SwitchOverRequest> {
-        let (standby, withdrawals) = (self.ownership.standby()?, self.ownership.migration()?.withdrawals);
+        let (standby, withdrawals) = (
+            self.ownership.standby().filter(|it| self.ownership.is_remote(it))?,
+            self.ownership.migration()?.withdrawals,
+        );
         Some(SwitchOverRequest { disk: self.id, by: standby.process()?, since: standby.since, withdrawals })
     }
 }

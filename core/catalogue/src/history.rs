@@ -81,6 +81,9 @@ pub struct Snapshot {
     pub has_lost_data: bool,
     /// Of its contents, once a copy has worked that out. A diff names its base by this, and so need not read it.
     pub checksum: Option<[u8; 16]>,
+    /// An operator vouches for all its readers.
+    #[serde(default, with = "paddock_types::added")]
+    pub is_vouched_for: bool,
 }
 
 /// A background job in which a node copies blocks, with their stamps, into a layer: a flattening or a reconciliation.

@@ -26,11 +26,15 @@ pub enum OpenError {
     )]
     HostBarred { name: String, host: String },
     #[error(
-        "{name} was changed, taken or removed since this client had it, so it may not reconnect; start a new client \
-         or ask for `{name}/NEW-CLIENT-NAME`, or if this one is no hypervisor and has no name, have an admin let it back in \
-         with `paddock gateway readmit {host} --disk {name} --force`"
+        "{name} was opened by another client, changed, taken or removed since this client had it on {host}, so it may \
+         not reconnect; start a new client, or ask for `{name}/NEW-CLIENT-NAME`"
     )]
     Revoked { name: String, host: String },
+    #[error(
+        "another process on gateway {owner} uses this token of {name}; give each VM a token of its own, or see \
+         `paddock disk migrate`"
+    )]
+    TokenInUse { name: String, owner: String },
     #[error(
         "disk {name} is in use on gateway {owner} by another client; close that first, read a snapshot, or see \
          `paddock attachment create --read-only`"
@@ -56,21 +60,27 @@ pub enum OpenError {
     )]
     TooManyKeys { name: String, host: String },
     #[error(
-        "this client has had another disk or snapshot as {name}, before a forced quorum undid some changes; \
-         give that its name back, or start a new client"
+        "this process is older than a forced quorum, and may have had another disk as {name}; start it again, or if \
+         it has not, have an admin run `paddock disk admit {name}`"
     )]
-    AnotherDisk { name: String },
+    OlderThanForcedQuorum { name: String },
     #[error(
-        "this VM may have had another disk as {name}, before a forced quorum undid some changes; \
-         start it again, or open that disk once with another client"
+        "this client may have had another disk as {name}, in changes that the cluster has lost; use a token, or once \
+         every client from before the loss has stopped, have an admin run `paddock gateway readmit {host}`"
     )]
-    MayHaveHadAnother { name: String },
+    UnknownName { name: String, host: String },
+    #[error(
+        "this hypervisor loads a guest whose memory may not fit {name}, since it has neither a prepared migration nor \
+         the token that the guest ran with; if the disk is as that guest left it, have an admin run \
+         `paddock disk admit {name}`, and name the VM's other disks there too"
+    )]
+    LoadedGuest { name: String },
+    /// Only in a cluster of format 3.
     #[error(
         "this hypervisor receives a running guest, which may be one that has lost {name} on {host}; \
-         if it is not, have an admin run `paddock gateway readmit {host} --disk {name}{}",
-        if *.needs_force { " --force`" } else { "`, and finish the upgrade if that is not enough" }
+         if it is not, have an admin run `paddock gateway readmit {host} --disk {name} --force`"
     )]
-    MayBeReplaced { name: String, host: String, needs_force: bool },
+    MayBeReplaced { name: String, host: String },
     #[error("this gateway has too many clients to open {name}; close some")]
     TooManyClients { name: String },
     #[error(

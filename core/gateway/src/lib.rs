@@ -18,7 +18,7 @@ mod gateway;
 mod probes;
 
 pub use gateway::Gateway;
-pub use paddock_admission::{AdmissionNotes, Admitted, Past};
+pub use paddock_admission::Arrival;
 pub use paddock_gateway_types::{
     CallStatus, ClientId, Ending, Export, Extent, Fairness, Fate, Io, IoError, Need, OpenError, Outcome,
     Output, Tuning, Wait, WaitReason,

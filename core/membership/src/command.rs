@@ -209,6 +209,9 @@ commands! {
     ReleaseDrive { drive: DriveId } => topology::release_drive(*drive),
     /// Takes the mark off a disk that may have lost data, or with `None` off every disk.
     AcknowledgeLoss { disk: Option<DiskId> } => catalogue::acknowledge_loss(*disk),
+    /// Lets the disk's next writer in although it is a loaded guest, or from before a forced quorum. For a snapshot, that
+    /// goes for all its readers.
+    Admit { disk: DiskId, snapshot: Option<String> } => hosts::admit(*disk, snapshot.as_deref()),
 }
 
 impl Command {

@@ -259,7 +259,7 @@ fn take_apart(state: &State) -> (Base, Additions) {
 
 /// Starts from an empty state, so that later formats' tables need no line here.
 fn put_together(base: Base, additions: Additions) -> State {
-    let mut state = State::empty(base.settings);
+    let mut state = State::genesis(base.settings);
     (state.outcomes, state.audited) = (base.outcomes, base.audited);
 
     let access = &mut state.access;

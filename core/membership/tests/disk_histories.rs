@@ -223,10 +223,7 @@ impl History {
                 let token = Box::new(NewToken { snapshot, host, role, label: name, random: [0; 12] });
                 Command::CreateToken { disk, token }
             }
-            _ => match record.ownership.attachments().next()?.key {
-                Key::Token(token) => Command::RemoveToken(token),
-                _ => return None,
-            },
+            _ => Command::RemoveToken(record.ownership.attachments().next()?.key.token()?),
         })
     }
 }

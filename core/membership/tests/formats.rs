@@ -103,5 +103,6 @@ fn a_loss_from_before_format_3_still_counts_after_the_rise_and_a_readmission() {
     cluster.order(Event::RaiseFormat(Format::FOURTH)).unwrap();
     cluster.command(Command::readmit(host.gateway, None, false)).unwrap();
 
-    assert!(cluster.state.lost_guests(disk).is_some_and(|hosts| hosts.contains(&host.gateway)));
+    assert!(cluster.connect(host, vm_on(host)).is_err());
+    assert!(cluster.state.replaced_guest(cluster.disk("d1"), None, GatewayId::of("g2")).is_some());
 }

@@ -8,7 +8,11 @@ use paddock_types::*;
 
 /// A disk with a snapshot, which a guest on the first of three hosts has open.
 fn running_guest() -> (Cluster, DiskId, [GatewayProcess; 3]) {
-    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    running_guest_in(Format::NEWEST)
+}
+
+fn running_guest_in(format: Format) -> (Cluster, DiskId, [GatewayProcess; 3]) {
+    let mut cluster = Cluster::founded_with(Settings { format, ..Settings::default() }, 3, 3).with_disks(1);
     let disk = cluster.disk("d1").id;
     cluster.command(Command::Snapshot { disk, name: "monday".into() }).unwrap();
     let hosts = ["g1", "g2", "g3"].map(|name| cluster.hello(name, 1));
@@ -66,16 +70,13 @@ fn a_disk_admits_no_second_key_until_its_client_has_closed_and_no_late_report_at
 }
 
 #[test]
-fn a_lapsed_key_keeps_nobody_out_and_resumes_until_the_disk_is_changed() {
+fn a_lapsed_key_keeps_nobody_out_and_resumes_until_the_disk_is_opened_or_changed() {
     let changes: [fn(&mut Cluster, GatewayProcess); 5] = [
         |cluster, other| {
             cluster.open(other).unwrap();
             cluster.close(other).unwrap();
         },
-        // Only the last of two successors has left the disk as it found it.
         |cluster, other| {
-            cluster.open(other).unwrap();
-            cluster.close(other).unwrap();
             cluster.open(other).unwrap();
             close_unwritten(cluster, other);
         },
@@ -91,9 +92,6 @@ fn a_lapsed_key_keeps_nobody_out_and_resumes_until_the_disk_is_changed() {
         let lapse =
             |cluster: &mut Cluster| cluster.order(cluster.step(first, vm_on(first), Step::Lapse)).unwrap();
         lapse(&mut cluster);
-        cluster.open(second).unwrap();
-        assert!(cluster.open(first).is_err());
-        close_unwritten(&mut cluster, second);
         cluster.open(first).unwrap();
 
         lapse(&mut cluster);
@@ -102,7 +100,7 @@ fn a_lapsed_key_keeps_nobody_out_and_resumes_until_the_disk_is_changed() {
         assert!([first, third].into_iter().all(|at| cluster.connect(at, vm_on(first)).is_err()));
         assert!(!is_barred(&cluster, first));
         cluster.command(Command::Readmit { host: first.gateway, disk: None, force: true }).unwrap();
-        cluster.open(first).unwrap();
+        assert!(cluster.open(first).is_err());
     }
 }
 
@@ -120,7 +118,7 @@ fn a_host_with_64_revoked_names_admits_new_names_once_it_is_readmitted_and_none_
     };
     assert!(!admission(&cluster, name(64)) && admission(&cluster, vm_on(host)));
     let token = issue(&mut cluster, host, Role::Writer, "").unwrap();
-    cluster.connect(host, Key::Token(token)).unwrap();
+    cluster.connect(host, Key::issued(token)).unwrap();
     cluster.command(Command::RemoveToken(token)).unwrap();
 
     cluster.command(Command::LiftBars { host: host.gateway, disk: None }).unwrap();
@@ -152,11 +150,11 @@ fn a_token_keeps_its_disk_whatever_its_client_and_its_gateway_do_until_it_is_rem
     assert_eq!(issue(&mut cluster, first, Role::Writer, ""), Ok(token));
     assert!(matches!(issue(&mut cluster, first, Role::Reader, ""), Err(Refusal::LabelTaken { .. })));
     assert!(matches!(issue(&mut cluster, first, Role::Writer, "a\nb"), Err(Refusal::BadLabel { .. })));
-    assert!(cluster.connect(second, Key::Token(token)).is_err(), "it works on another host");
+    assert!(cluster.connect(second, Key::issued(token)).is_err(), "it works on another host");
 
-    cluster.connect(first, Key::Token(token)).unwrap();
+    cluster.connect(first, Key::issued(token)).unwrap();
     cluster.attach(first).unwrap();
-    cluster.order(cluster.step(first, Key::Token(token), Step::End)).unwrap();
+    cluster.order(cluster.step(first, Key::issued(token), Step::End)).unwrap();
     cluster.report_gone(first);
     cluster.run_for(seconds(3600));
     assert!(cluster.open(first).is_err() && cluster.open(second).is_err());
@@ -168,7 +166,7 @@ fn a_token_keeps_its_disk_whatever_its_client_and_its_gateway_do_until_it_is_rem
         cluster.command(Command::RemoveToken(token)).unwrap();
     }
     assert_eq!(cluster.disk("d1").attachment, None, "a host that is only cut off could still write");
-    assert!(cluster.connect(first, Key::Token(token)).is_err() && !is_barred(&cluster, first));
+    assert!(cluster.connect(first, Key::issued(token)).is_err() && !is_barred(&cluster, first));
     assert_ne!(issue(&mut cluster, first, Role::Writer, ""), Ok(token));
 }
 
@@ -178,7 +176,7 @@ fn a_take_over_ends_a_token_and_a_new_one_works_on_the_host_that_it_has_barred()
     cluster.close(host).unwrap();
     for command in [Command::TakeOver { disk }, Command::Evict { host: host.gateway, force: false }] {
         let tokens = [(Role::Writer, "vm"), (Role::Reader, "backup")]
-            .map(|(role, label)| Key::Token(issue(&mut cluster, host, role, label).unwrap()));
+            .map(|(role, label)| Key::issued(issue(&mut cluster, host, role, label).unwrap()));
         assert!(tokens.iter().all(|&key| cluster.connect(host, key).is_ok()));
 
         cluster.command(command).unwrap();
@@ -208,7 +206,7 @@ fn removing_a_writer_s_token_finishes_its_migration_and_removing_the_standby_s_c
         let ownership = &cluster.disk("d1").ownership;
         assert_eq!(
             Vec::from_iter(ownership.attachments().map(|it| (it.key, it.role))),
-            [(Key::Token(kept), Role::Writer)]
+            [(Key::issued(kept), Role::Writer)]
         );
         assert_eq!(ownership.migration(), None);
     }
@@ -218,7 +216,7 @@ fn removing_a_writer_s_token_finishes_its_migration_and_removing_the_standby_s_c
 fn a_read_only_token_works_only_where_the_disk_is_served_and_gives_way_to_a_writer() {
     let (mut cluster, _, [first, second, third]) = running_guest();
     let [near, far] =
-        [first, second].map(|host| Key::Token(issue(&mut cluster, host, Role::Reader, "").unwrap()));
+        [first, second].map(|host| Key::issued(issue(&mut cluster, host, Role::Reader, "").unwrap()));
     cluster.connect(first, near).unwrap();
     assert!(cluster.connect(second, far).is_err());
     cluster.close(first).unwrap();
@@ -312,7 +310,8 @@ fn a_hold_runs_only_while_the_gateway_is_absent_and_then_begins_anew() {
 }
 
 #[test]
-fn whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted() {
+fn whatever_takes_a_disk_from_an_absent_host_keeps_its_guest_out_and_only_a_take_over_or_an_eviction_bars_it()
+{
     let takings: [fn(&mut Cluster, [GatewayProcess; 3]); 6] = [
         |cluster, _| cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap(),
         |cluster, [first, ..]| cluster.command(Command::Evict { host: first.gateway, force: false }).unwrap(),
@@ -335,7 +334,7 @@ fn whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted() {
             cluster.command(Command::create_disk("d1", GIB)).unwrap();
         },
     ];
-    for take in takings {
+    for (take, bars) in takings.into_iter().zip([true, true, false, false, false, false]) {
         let (mut cluster, _, hosts @ [first, ..]) = running_guest();
         cluster.report_gone(first);
         take(&mut cluster, hosts);
@@ -346,14 +345,14 @@ fn whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted() {
         );
 
         let restarted = cluster.hello("g1", 2);
-        assert!(is_barred(&cluster, first) && cluster.open(restarted).is_err());
+        assert!(is_barred(&cluster, first) == bars && cluster.open(restarted).is_err());
         let migration = Command::Migrate { disk: cluster.disk("d1").id, to: Some(first.gateway) };
-        assert!(matches!(cluster.command(migration), Err(Refusal::Barred { .. })));
+        assert_eq!(matches!(cluster.command(migration), Err(Refusal::Barred { .. })), bars);
 
         cluster
             .command(Command::Readmit { host: first.gateway, disk: Some("another".into()), force: false })
             .unwrap();
-        assert!(is_barred(&cluster, first));
+        assert_eq!(is_barred(&cluster, first), bars);
         cluster.command(Command::Readmit { host: first.gateway, disk: None, force: false }).unwrap();
         assert!(cluster.open(restarted).is_err(), "the old guest was let in");
         cluster.connect(restarted, name(1)).unwrap();
@@ -528,9 +527,9 @@ fn a_gateway_that_never_said_hello_is_fenced_when_the_disk_is_attached_to_anothe
 
 #[test]
 fn a_process_from_before_an_upgrade_is_readmitted_without_force_only_if_it_is_no_hypervisor() {
-    let (mut cluster, disk, [host, ..]) = running_guest();
+    let (mut cluster, disk, [host, ..]) = running_guest_in(Format::THIRD);
     let process = Process { boot: 0xaaaa_1234, pid: 7, started: 99 };
-    let (program, hypervisor) = (Key::Program(process, 1), Key::Vm(process));
+    let (program, hypervisor) = (Key::Process(process, Program::AtSocket(1)), Key::vm(process));
     cluster.close(host).unwrap();
     cluster.connect(host, program.shortened()).unwrap();
     cluster.command(Command::TakeOver { disk }).unwrap();
@@ -548,8 +547,8 @@ fn a_process_from_before_an_upgrade_is_readmitted_without_force_only_if_it_is_no
 #[test]
 fn a_readmitted_host_s_guest_migrates_although_a_name_or_a_process_of_another_namespace_has_lost_its_disk_there()
  {
-    let vm_in = |namespace: u64| Key::Vm(Process { boot: namespace << 16 | 0x1234, pid: 7, started: 99 });
-    for (format, loser) in [(Format::FIRST, Key::Name([1; 16])), (Format::THIRD, vm_in(1))] {
+    let vm_in = |namespace: u64| Key::vm(Process { boot: namespace << 16 | 0x1234, pid: 7, started: 99 });
+    for (format, loser) in [(Format::FIRST, Key::named([1; 16])), (Format::THIRD, vm_in(1))] {
         let mut cluster =
             Cluster::founded_with(Settings { format, ..Settings::default() }, 3, 3).with_disks(1);
         let (disk, host) = (cluster.disk("d1").id, cluster.hello("g1", 1));
@@ -564,6 +563,7 @@ fn a_readmitted_host_s_guest_migrates_although_a_name_or_a_process_of_another_na
             })
             .unwrap();
         cluster.connect(host, vm_in(2)).unwrap();
+        cluster.order(Event::RaiseFormat(Format::FOURTH)).unwrap();
 
         let obstacle =
             cluster.state.replaced_guest(cluster.disk("d1"), Some(host.gateway), GatewayId::of("g2"));
@@ -576,7 +576,7 @@ fn a_client_from_before_an_upgrade_that_reconnects_during_its_migration_displace
     let mut cluster = Cluster::founded_with(Settings::default(), 3, 3).with_disks(1);
     cluster.order(Event::WatchLosses).unwrap();
     let (disk, source, to) = (cluster.disk("d1").id, cluster.hello("g1", 1), cluster.hello("g2", 1));
-    let (guest, standby) = (Key::Name([1; 16]), Key::Name([2; 16]));
+    let (guest, standby) = (Key::named([1; 16]), Key::named([2; 16]));
     cluster.connect(source, guest.shortened()).unwrap();
     cluster.command(Command::Migrate { disk, to: Some(to.gateway) }).unwrap();
     cluster.connect(to, standby).unwrap();
@@ -594,10 +594,10 @@ fn a_readmission_from_before_format_3_still_counts_after_the_rise() {
     let mut cluster =
         Cluster::founded_with(Settings { format: Format::FIRST, ..Settings::default() }, 3, 3).with_disks(1);
     let (disk, host) = (cluster.disk("d1").id, cluster.hello("g1", 1));
-    cluster.connect(host, Key::Name([1; 16])).unwrap();
+    cluster.connect(host, Key::named([1; 16])).unwrap();
     cluster.command(Command::TakeOver { disk }).unwrap();
     cluster.command(Command::Readmit { host: host.gateway, disk: None, force: false }).unwrap();
-    cluster.connect(host, Key::Name([2; 16])).unwrap();
+    cluster.connect(host, Key::named([2; 16])).unwrap();
 
     cluster.order(Event::RaiseFormat(Format::THIRD)).unwrap();
     cluster.order(Event::WatchLosses).unwrap();

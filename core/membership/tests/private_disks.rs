@@ -68,7 +68,7 @@ fn a_snapshot_s_token_gives_its_host_neither_later_data_nor_the_right_to_write()
     let (mut cluster, host) = with_private_disk();
     let token = cluster.issue(host, Some("monday"), Role::Reader);
 
-    for key in [Key::Token(token), vm_on(host)] {
+    for key in [Key::issued(token), vm_on(host)] {
         _ = cluster.order(cluster.step(host, key, Step::Connect));
         assert!(cluster.attach(host).is_err());
     }
@@ -81,9 +81,9 @@ fn a_host_writes_a_private_disk_only_with_a_writer_s_token_and_keeps_no_right_af
     for role in [Role::Reader, Role::Writer] {
         let (mut cluster, host) = with_private_disk();
         let token = cluster.issue(host, None, role);
-        cluster.connect(host, Key::Token(token)).unwrap();
+        cluster.connect(host, Key::issued(token)).unwrap();
         assert_eq!(cluster.attach(host).is_ok(), role == Role::Writer, "a reader's host can write");
-        cluster.order(cluster.step(host, Key::Token(token), Step::End)).unwrap();
+        cluster.order(cluster.step(host, Key::issued(token), Step::End)).unwrap();
         assert_eq!(cluster.reads_of(host), [true; 3]);
         _ = cluster.order(cluster.step(host, vm_on(host), Step::Connect));
 

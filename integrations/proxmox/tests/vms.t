@@ -121,6 +121,27 @@ subtest 'a VM survives a failed migration, and then migrates' => sub {
     holds(5, $volume);
 };
 
+subtest 'a hibernated VM wakes on another host, and only if Proxmox starts it' => sub {
+    my ($vm, @wake) = (start($volume), '-incoming', "exec:cat $folder/memory");
+    $vm->ask('migrate', uri => "exec:cat >$folder/memory");
+    sleep(0.1) until $vm->ask('query-migrate')->{status} eq 'completed';
+    undef $vm;
+    $plugin->deactivate_volume('pool', $scfg, $volume);
+    on('g2');
+    my $wake = sub { Vm->start($plugin->qemu_blockdev_options($scfg, 'pool', $volume), @wake) };
+    {
+        local $SIG{PIPE} = 'IGNORE';
+        isnt(refusal($wake), 'none');
+    }
+
+    local $ENV{PVE_MIGRATED_FROM} = '';
+    $plugin->activate_volume('pool', $scfg, $volume);
+    $vm = $wake->();
+    sleep(0.1) until $vm->ask('query-status')->{running};
+    $vm->io('read -q -P 5 0 4k');
+    on('g1');
+};
+
 subtest 'a template is streamed to another storage, and its clone outlives it' => sub {
     my $template = $plugin->create_base('pool', $scfg, $volume);
     like(refusal(sub { $plugin->volume_resize($scfg, 'pool', $template, 32 << 20) }), qr/template/);
@@ -195,6 +216,8 @@ subtest 'a VM that is restarted on another host alone has a disk that it only re
         like(refusal(sub { $plugin->activate_volume('pool', $scfg, $archive) }), $outcome);
     }
     system("$paddock dev resume --dir $folder g1");
+    # It has lost its disk, and would try to reconnect for ten minutes before it ends.
+    kill('KILL', $old->{pid});
 };
 
 done_testing;

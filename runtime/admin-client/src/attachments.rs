@@ -36,6 +36,11 @@ impl Client {
         self.send(&Request::new(Method::DELETE, format!("/disks/{}/attachment", escaped(name))))
     }
 
+    /// Lets the next writer of a disk in, or all readers of a snapshot, although the cluster cannot vouch for them.
+    pub fn admit_client(&self, export: &str) -> Result<Disk> {
+        self.send(&Request::new(Method::POST, format!("/disks/{}/admit", escaped(export))))
+    }
+
     /// The attachments of one disk and its snapshots, of one host, or of all.
     pub fn attachments(&self, disk: Option<&str>, host: Option<&str>) -> Result<Vec<DiskAttachment>> {
         let filters = [("disk", disk), ("host", host)].into_iter();

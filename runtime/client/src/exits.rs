@@ -19,7 +19,7 @@ use crate::{Process, WorkerPool, keys};
 /// How soon a new client's process is watched, and a fate that the state does not show yet is reported again.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Also sees to it that each disk which is attached without a client has a worker. Never returns.
+/// Also sees to it that each disk which is attached without a client has a worker, and that a forced quorum is dated. Never returns.
 pub(crate) async fn watch(pool: &WorkerPool, me: GatewayProcess) {
     let (mut watched, mut watched_as_of) = (Vec::new(), Position(0));
     let (mut waits, mut awaited) = (JoinSet::new(), BTreeMap::<Process, AbortHandle>::new());
@@ -31,6 +31,7 @@ pub(crate) async fn watch(pool: &WorkerPool, me: GatewayProcess) {
                 pool.start_job(NodeJob::Attach(name.to_owned()));
             }
         }
+        pool.report_era(&view);
         drop(view);
         let processes = watched.iter().filter_map(|it| it.key.process());
         let processes = BTreeSet::from_iter(processes.filter(|&it| keys::is_of_this_boot(it)));

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
-use tokio::sync::watch;
-
-use crate::{Inboxes, Notes, Process, denial_marks, keys};
+use crate::marks::Mark;
+use crate::{Inboxes, Process, keys};
 
 static GUESTS: Mutex<BTreeMap<Process, Arc<Guest>>> = Mutex::new(BTreeMap::new());
 
@@ -20,8 +19,6 @@ pub struct Guest {
     has_begun_to_leave: AtomicBool,
     /// It has been denied, and has not been seen to reset a device since. Its writes fail meanwhile.
     is_suspect: AtomicBool,
-    /// The host's notes have yet to say one of those two.
-    is_note_due: AtomicBool,
     recalled: OnceLock<()>,
     /// How many [`Denial`]s there are.
     denials: AtomicUsize,
@@ -52,31 +49,23 @@ impl Guest {
 
     /// Says that the guest runs in this process, and is being migrated from it. The host's next gateway will know that too.
     pub fn begin_to_leave(&self) {
-        self.has_begun_to_leave.store(true, Ordering::Relaxed);
-        self.is_note_due.store(true, Ordering::Release);
+        if !self.has_begun_to_leave.swap(true, Ordering::Relaxed)
+            && let Some(process) = self.process
+        {
+            Mark::Leaving.set(process, true);
+        }
     }
 
     pub fn has_begun_to_leave(&self) -> bool {
         self.has_begun_to_leave.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn recall(&self, notes: &Notes) {
+    /// Takes in what an earlier gateway process has known. Only a front end that can [acquit](Self::acquit) the guest may.
+    pub fn recall(&self) {
         let Some(process) = self.process else { return };
-        // Later, this is ahead of the notes.
         self.recalled.get_or_init(|| {
-            self.has_begun_to_leave.store(notes.all().has_run_in(process), Ordering::Relaxed);
-            self.is_suspect.store(notes.all().is_denied(process), Ordering::Release);
-        });
-    }
-
-    pub(crate) fn update(&self, notes: &watch::Sender<Notes>) {
-        let Some(process) = self.process.filter(|_| self.is_note_due.load(Ordering::Relaxed)) else { return };
-        notes.send_modify(|notes| {
-            self.is_note_due.swap(false, Ordering::Acquire);
-            if self.has_begun_to_leave() {
-                notes.all_mut().note_run(process);
-            }
-            notes.all_mut().note_denial(process, self.is_suspect());
+            self.has_begun_to_leave.store(Mark::Leaving.is_set(process), Ordering::Relaxed);
+            self.is_suspect.store(Mark::Denied.is_set(process), Ordering::Release);
         });
     }
 
@@ -90,11 +79,10 @@ impl Guest {
     }
 
     fn set_suspect(&self, is_suspect: bool) {
-        if self.is_suspect.swap(is_suspect, Ordering::AcqRel) != is_suspect {
-            if let Some(process) = self.process {
-                denial_marks::set(process, is_suspect);
-            }
-            self.is_note_due.store(true, Ordering::Release);
+        if self.is_suspect.swap(is_suspect, Ordering::AcqRel) != is_suspect
+            && let Some(process) = self.process
+        {
+            Mark::Denied.set(process, is_suspect);
         }
     }
 
@@ -116,7 +104,7 @@ impl Guest {
         }
         // A store for each write would have the workers contend for the cache line.
         if !self.has_written.load(Ordering::Relaxed) {
-            if self.process.is_some_and(denial_marks::is_set) {
+            if self.process.is_some_and(|it| Mark::Denied.is_set(it)) {
                 return false;
             }
             self.has_written.store(true, Ordering::Relaxed);

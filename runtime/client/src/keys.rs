@@ -8,17 +8,20 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::str::FromStr;
 use std::sync::LazyLock;
+use std::time::Duration;
 use std::{fs, io};
 
 use nix::sys::socket::{getsockopt, sockopt};
 use paddock_gateway::Fate;
-use paddock_membership::Token;
+use paddock_membership::{Token, Uptime};
 use rustix::event::PollFlags;
 use rustix::io::Errno;
+use rustix::param::clock_ticks_per_second;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use crate::{BadToken, CopyId, Key, Process, is_ready};
+use crate::{BadToken, CopyId, Key, Process, Program, is_ready};
 
 /// This boot and this PID namespace, in which process ids have their meaning. `None` where the kernel does not say.
 static BOOT: LazyLock<Option<u64>> = LazyLock::new(|| {
@@ -42,10 +45,10 @@ pub(crate) fn read_boot_id() {
 pub fn split(name: &str) -> Result<(&str, Option<Key>), BadToken> {
     if let Some((export, client)) = name.split_once('/').filter(|(_, client)| !client.is_empty()) {
         let hash = xxh3_128(client.as_bytes()) << 32 | u128::from(short_hash(client.as_bytes()));
-        return Ok((export, Some(Key::Name(hash.to_le_bytes()))));
+        return Ok((export, Some(Key::named(hash.to_le_bytes()))));
     }
     if let Some((export, token)) = name.split_once(Token::SEPARATOR) {
-        return Ok((export, Some(Key::Token(token.parse()?))));
+        return Ok((export, Some(Key::issued(token.parse()?))));
     }
     let (export, copy) = CopyId::split(name);
     Ok((export, copy.map(Key::Copy)))
@@ -53,7 +56,7 @@ pub fn split(name: &str) -> Result<(&str, Option<Key>), BadToken> {
 
 /// The key of a process that is no hypervisor, and that reaches its gateway under this path or name.
 pub fn of_program(process: Process, gateway: &Path) -> Key {
-    Key::Program(process, short_hash(gateway.as_os_str().as_bytes()))
+    Key::Process(process, Program::AtSocket(short_hash(gateway.as_os_str().as_bytes())))
 }
 
 /// The process at the other end of a unix socket. `None` if it has no id in this PID namespace, or has ended.
@@ -64,6 +67,13 @@ pub fn peer_of(socket: &impl AsFd) -> io::Result<Option<Process>> {
 /// The process that the library runs in.
 pub fn this_process() -> io::Result<Option<Process>> {
     process(std::process::id())
+}
+
+/// The present moment, as the starts of processes are counted.
+pub(crate) fn uptime() -> Uptime {
+    let now = Duration::try_from(clock_gettime(ClockId::Boottime)).expect("it is not negative");
+    let ticks = now.as_millis() * u128::from(clock_ticks_per_second()) / 1000;
+    Uptime { boot: BOOT.unwrap_or_default(), ticks: ticks.try_into().unwrap_or(u64::MAX) }
 }
 
 fn process(pid: u32) -> io::Result<Option<Process>> {
@@ -166,7 +176,7 @@ mod tests {
     fn a_process_has_ended_once_it_is_a_zombie_or_its_id_is_another_s_and_never_in_another_boot() {
         let mut child = Command::new("sleep").arg("600").spawn().unwrap();
         let running = process(child.id()).unwrap().unwrap();
-        let fate = |process| fate_of(Key::Vm(process));
+        let fate = |process| fate_of(Key::vm(process));
         assert_eq!([running, running.shortened()].map(fate), [Fate::Unknown; 2]);
         assert_eq!(fate(Process { started: running.started - 1, ..running }), Fate::Ended);
 
@@ -182,9 +192,9 @@ mod tests {
     #[test]
     fn a_name_declares_a_key_or_is_plain() {
         assert_eq!(split("vm@monday"), Ok(("vm@monday", None)));
-        assert!(matches!(split("vm/a~b+1"), Ok(("vm", Some(Key::Name(_))))));
+        assert!(matches!(split("vm/a~b+1"), Ok(("vm", Some(key))) if key.is_name()));
         assert_ne!(split("vm/a"), split("vm/b"));
-        assert!(matches!(split("vm~7-000102030405060708090a0b"), Ok(("vm", Some(Key::Token(_))))));
+        assert!(matches!(split("vm~7-000102030405060708090a0b"), Ok(("vm", Some(key))) if key.is_token()));
         assert_eq!(split("vm~7"), Err(BadToken));
     }
 }

@@ -17,7 +17,6 @@
 mod budget;
 mod clients;
 mod context;
-mod denial_marks;
 mod environment;
 mod exits;
 mod frontend;
@@ -26,7 +25,7 @@ mod inbox;
 mod interrupter;
 pub mod keys;
 mod lookup;
-mod notes;
+mod marks;
 mod open_disks;
 mod packing;
 mod polling;
@@ -46,9 +45,10 @@ pub use frontend::{Disconnect, Frontend, PendingClient, ReceiveStatus, is_ready,
 pub use guest::{Denial, Guest};
 pub use inbox::{Inbox, Inboxes};
 pub use lookup::Lookup;
-pub use notes::Notes;
-pub use paddock_gateway::{AdmissionNotes, Ending, Export, Extent, Io, IoError, OpenError, Outcome};
-pub use paddock_membership::{BadToken, CopyId, Excerpt, ExportStatus, Key, Process, Subject, Token, View};
+pub use paddock_gateway::{Ending, Export, Extent, Io, IoError, OpenError, Outcome};
+pub use paddock_membership::{
+    BadToken, CopyId, Excerpt, ExportStatus, Key, Process, Program, Subject, Token, TokenId, View,
+};
 pub use paddock_types::{ClusterId, Generation, MAX_REQUEST_BYTES, RequestCost, Time};
 pub use pool::{Settings, WorkerPool};
 pub use read_barrier::ReadBarrier;

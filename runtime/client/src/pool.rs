@@ -10,16 +10,15 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use paddock_event_loop::Mailbox;
-use paddock_membership::{NodeJob, NodeJobs};
-use paddock_process::{BackgroundJob, WorkerAssignment};
+use paddock_membership::{NodeJob, NodeJobs, OwnerEvent};
+use paddock_process::{BackgroundJob, ControlRequest, WorkerAssignment};
 use paddock_types::NodeId;
 use prometheus_client::collector::Collector;
-use tokio::sync::watch;
 
 use crate::stats::Stats;
 use crate::threads::{Delivery, Threads};
 use crate::worker::{Command, Worker, latest_view};
-use crate::{Environment, Excerpt, Key, Lookup, Notes, PendingClient, ReadBarrier, Subject, exits};
+use crate::{Environment, Excerpt, Key, Lookup, PendingClient, ReadBarrier, Subject, exits, keys};
 
 const MAX_DEFAULT_WORKERS: usize = 8;
 
@@ -42,7 +41,6 @@ pub struct WorkerPool {
     settings: Settings,
     stats: Arc<Stats>,
     threads: Arc<Threads>,
-    notes: watch::Sender<Notes>,
     /// Locked to open a disk, never for I/O.
     table: Mutex<WorkerTable>,
 }
@@ -68,7 +66,7 @@ impl Settings {
 
 impl WorkerPool {
     pub fn new(environment: Arc<dyn Environment>, settings: Settings) -> Self {
-        crate::keys::read_boot_id();
+        keys::read_boot_id();
         let max_workers = settings.max_workers();
         let table = WorkerTable {
             workers: (0..max_workers).map(|_| None).collect(),
@@ -79,7 +77,6 @@ impl WorkerPool {
             environment,
             settings,
             stats: Arc::new(Stats::new(max_workers)),
-            notes: watch::Sender::default(),
             table: Mutex::new(table),
         }
     }
@@ -91,6 +88,7 @@ impl WorkerPool {
     /// pool is stopping. A name that the latest [view](Self::view) lacks may have been created a moment ago;
     /// a [`ReadBarrier`] settles that.
     pub fn open(&self, name: String, key: Key, client: Box<dyn PendingClient>) {
+        self.report_era(&self.view());
         self.post(name, |name| Command::Open { name, key, client });
     }
 
@@ -101,11 +99,6 @@ impl WorkerPool {
 
     pub fn environment(&self) -> &Arc<dyn Environment> {
         &self.environment
-    }
-
-    /// The process should save these as they change, and put them back before it opens a disk after its next start.
-    pub fn admission_notes(&self) -> &watch::Sender<Notes> {
-        &self.notes
     }
 
     pub fn look_up(&self, subject: Subject) -> Lookup {
@@ -154,6 +147,15 @@ impl WorkerPool {
         running().all(|worker| worker.ended.recv_timeout(left()) == Err(RecvTimeoutError::Disconnected))
     }
 
+    /// Has the log note which of this host's processes are older than the latest forced quorum, unless it has.
+    pub(crate) fn report_era(&self, view: &Excerpt) {
+        let host = self.environment.attachment().gateway;
+        if let Some(era) = view.unseen_era(host) {
+            let event = OwnerEvent::EraSeen { host, era, at: keys::uptime() };
+            self.environment.request(ControlRequest::Propose(event.into()));
+        }
+    }
+
     pub(crate) fn start_job(&self, job: NodeJob) {
         let job = BackgroundJob(job);
         self.post(job.worker_name().to_owned(), |_| Command::Job(job));
@@ -183,7 +185,6 @@ impl WorkerPool {
             self.environment.clone(),
             self.settings,
             self.stats.worker(index).clone(),
-            self.notes.clone(),
             alive,
         )?;
         let thread = self.threads.packing().add(index);

@@ -16,14 +16,13 @@ use paddock_membership::GatewayReport;
 use paddock_process::{BackgroundJob, GatewayEffect};
 use paddock_types::DriveId;
 use paddock_wire::Request;
-use tokio::sync::watch;
 
 use crate::clients::Clients;
 use crate::packing::Demand;
 use crate::router::Arrival;
 use crate::stats::WorkerStats;
 use crate::traffic::TrafficWindow;
-use crate::{Environment, Key, Notes, PendingClient, Settings, Time, View};
+use crate::{Environment, Key, PendingClient, Settings, Time, View};
 
 /// Clients have the tokens below this one.
 const MAILBOX: Token = Token(1 << 62);
@@ -70,7 +69,6 @@ impl Worker {
         environment: Arc<dyn Environment>,
         settings: Settings,
         stats: Arc<WorkerStats>,
-        notes: watch::Sender<Notes>,
         alive: mpsc::Sender<()>,
     ) -> io::Result<(Self, Arc<Mailbox<Command>>)> {
         let poll = Poll::new()?;
@@ -83,12 +81,7 @@ impl Worker {
             events: Events::with_capacity(1024),
             views: environment.views().subscribe(move || waker.wake()),
             core: Gateway::new(environment.attachment(), latest_view(&*environment), Tuning::default()),
-            clients: Clients::new(
-                poll.registry().try_clone()?,
-                settings.reconnect_on_growth,
-                stats.clone(),
-                notes,
-            ),
+            clients: Clients::new(poll.registry().try_clone()?, settings.reconnect_on_growth, stats.clone()),
             _alive: alive,
             report_at: Time::NEVER,
             traffic: TrafficWindow::default(),

@@ -96,8 +96,8 @@ fn state_of(claim: &Claim, nth: usize, is_snapshot: bool) -> KeyState {
 /// Today's gateway refuses the other clients, or they never reconnect.
 fn key_of(client: ClientIdentity) -> Option<Key> {
     let key = match client {
-        ClientIdentity::Process { boot, pid } => Key::Vm(Process { boot: boot.0.into(), pid, started: 0 }),
-        ClientIdentity::Named(hash) => Key::Name(u128::from(hash).to_le_bytes()),
+        ClientIdentity::Process { boot, pid } => Key::vm(Process { boot: boot.0.into(), pid, started: 0 }),
+        ClientIdentity::Named(hash) => Key::named(u128::from(hash).to_le_bytes()),
         ClientIdentity::Address(_) | ClientIdentity::Proxied | ClientIdentity::Copy(_) => return None,
     };
     Some(key.shortened())

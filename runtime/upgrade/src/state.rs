@@ -207,6 +207,7 @@ fn history(old: &old::History, now: Moment, ids: &Reopened) -> History {
         requested: Moment { position: Era::and_position(old.sealed).1, ..now },
         has_lost_data: old.has_lost_data,
         checksum: None,
+        is_vouched_for: false,
     };
     let mut history = History::default();
     history.snapshots = old.snapshots.iter().map(snapshot).collect();

@@ -226,9 +226,9 @@ impl Cluster {
             self.now,
             id,
             name,
-            Key::Vm(Process { boot: gateway as u64, pid: 1, started: 1 }),
+            Key::vm(Process { boot: gateway as u64, pid: 1, started: 1 }),
             None,
-            gateway::Past::default(),
+            gateway::Arrival::default(),
         );
         self.run_until(WAIT_TIMEOUT, |it| it.opened.contains_key(&id));
         assert_eq!(self.opened.get(&id), Some(&true), "{name} does not open");

@@ -268,10 +268,12 @@ fn a_guest_that_may_have_wrong_memory_writes_nothing_over_tcp() {
 }
 
 #[test]
-fn a_guest_that_is_loaded_from_a_snapshot_of_qemu_s_is_served_only_if_none_has_lost_its_disk() {
+fn a_guest_that_is_loaded_from_a_snapshot_of_qemu_s_is_served_only_with_its_token_or_on_an_operator_s_word() {
     let rig = cluster();
     succeed(tool("qemu-img create -q -f qcow2 state 1M").current_dir(rig.dir()));
-    let mut replaced = Vm::start(&rig, "g1", &DISKS[..1], STATE);
+    let token = rig.issue("vm --host g1");
+    until("the token has a socket", || rig.vhost_socket("g1", &token.export).exists());
+    let mut replaced = Vm::start(&rig, "g1", &[&token.export], STATE);
     for job in ["snapshot-save", "snapshot-load"] {
         replaced.reader.keeps_reading();
         replaced.reader.monitor.run_snapshot_job(job);
@@ -284,7 +286,7 @@ fn a_guest_that_is_loaded_from_a_snapshot_of_qemu_s_is_served_only_if_none_has_l
     loaded.reader.monitor.run_snapshot_job("snapshot-load");
 
     assert_is_refused_once_it_runs(&rig, &mut loaded);
-    rig.run("gateway readmit g1 --force");
+    rig.run("disk admit vm");
     loaded.reader.monitor.run_snapshot_job("snapshot-load");
     loaded.reader.keeps_reading();
 }
@@ -544,6 +546,7 @@ fn assert_is_restored(rig: &Rig, mut source: Vm) {
     until("the guest is saved", || source.reader.tell("query-migrate")["status"] == "completed");
     drop(source);
     until("the disk is free", || !rig.admin().disk("vm").unwrap().in_use);
+    rig.run("disk admit vm");
 
     let mut restored = Vm::start(rig, "g1", &DISKS[..1], "-S -incoming defer");
     restored.reader.monitor.ask("migrate-incoming", &json!({ "uri": "exec:cat saved" }));
@@ -682,6 +685,7 @@ fn refused_beside_a_disk_over_nbd(rig: &Rig, gateway: &str) -> Vm {
     let mut source = Vm::start(rig, "g1", &DISKS[..1], "");
     source.reader.keeps_reading();
     rig.run("disk migrate vm --to g2");
+    rig.run("disk admit idle");
     let options = format!(
         "-S -incoming unix:migration \
          -drive if=none,id=other,driver=nbd,server.type=unix,server.path={},export=idle,reconnect-delay=120",

@@ -206,8 +206,16 @@ impl Site {
         Uri::unix(socket, disk)
     }
 
+    /// It stands for a client that starts now, although the test's process may be older than a forced quorum.
     fn client(&self, gateway: &str, disk: &str) -> Client {
-        Client::open(&self.uri(gateway, disk), WAIT_TIMEOUT).unwrap()
+        let open = || Client::open(&self.uri(gateway, disk), WAIT_TIMEOUT);
+        match open() {
+            Err(refusal) if refusal.to_string().contains("may have had another disk") => {
+                self.run(&format!("disk admit {}", disk.split('/').next().unwrap()));
+                open().unwrap()
+            }
+            opened => opened.unwrap(),
+        }
     }
 }
 

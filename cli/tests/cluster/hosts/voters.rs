@@ -9,7 +9,6 @@ use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Exception, Status, VoterState};
 use paddock_consensus::{HeardNote, HeartbeatNote};
 use paddock_daemon::Config;
-use paddock_known_issue::expect_failure;
 use paddock_types::NodeId;
 use rustix::process::{Signal, kill_process};
 
@@ -262,80 +261,24 @@ fn old_event_logs_beside_current_stores_lose_no_disk_without_the_operator() {
 
 #[test]
 fn a_restarted_gateway_keeps_a_client_from_the_disk_to_which_a_forced_quorum_has_given_its_disk_s_name() {
-    assert_client_stays_out_once_undone(SWAP, Notes::Kept);
+    assert_client_stays_out_once_undone(SWAP, false);
 }
 
 #[test]
 fn a_restarted_gateway_keeps_a_client_from_a_removed_disk_that_a_forced_quorum_has_brought_back() {
-    assert_client_stays_out_once_undone(["disk remove vm --yes", "disk create vm 4M"], Notes::Kept);
+    assert_client_stays_out_once_undone(["disk remove vm --yes", "disk create vm 4M"], false);
 }
 
 #[test]
-fn a_guest_reaches_no_other_disk_after_a_forced_quorum_although_its_host_has_lost_its_notes() {
-    assert_client_stays_out_once_undone(SWAP, Notes::Lost);
-}
-
-#[test]
-fn a_program_reaches_no_other_disk_after_a_forced_quorum_although_its_host_has_lost_its_notes() {
-    expect_failure("has reached", || assert_client_stays_out_once_undone(SWAP, Notes::LostOfAProgram));
-}
-
-#[test]
-fn a_guest_reaches_no_other_disk_after_a_forced_quorum_although_its_host_has_lost_only_its_last_note() {
-    expect_failure("has reached", || assert_client_stays_out_once_undone(SWAP, Notes::LastLost));
-}
-
-#[test]
-fn a_guest_whose_notes_are_lost_reaches_no_other_disk_although_that_was_opened_since_the_forced_quorum() {
-    expect_failure("has reached", || assert_client_stays_out_once_undone(SWAP, Notes::LostBeforeAnOpen));
-}
-
-#[test]
-fn a_guest_that_is_older_than_its_gateway_gets_a_further_disk_after_a_forced_quorum() {
-    let mut site = Site::grow(founded_with_this_test_as_a_hypervisor(), 3);
-    site.run("disk create further 4M");
-    for node in ["n1", "n2", "n3"] {
-        site.power_off(node);
-    }
-    site.start("node", "n1");
-    site.start("node", "n2");
-    site.until_voters_wait(2);
-    site.run("force-quorum --yes");
-    site.start("node", "n3");
-
-    let further = paddock_load::Client::open(&site.uri("n1", "further"), crate::rig::WAIT_TIMEOUT);
-
-    let refusal = further.err().map(|it| it.to_string());
-    expect_failure("may have had another disk", || assert_eq!(refusal, None));
-}
-
-fn founded_with_this_test_as_a_hypervisor() -> Site {
-    let site = Site::founded();
-    let mut config = Config::load(&site.path("n1/node.toml")).unwrap();
-    config.nbd.hypervisors = vec![crate::scratch::OWN_NAME.to_owned()];
-    config.save(&site.path("n1/node.toml")).unwrap();
-    site
+fn a_client_reaches_no_other_disk_although_that_was_opened_since_the_forced_quorum() {
+    assert_client_stays_out_once_undone(SWAP, true);
 }
 
 const SWAP: [&str; 2] = ["disk rename vm former", "disk rename next vm"];
 
-/// What becomes of the host's notes of the client.
-#[derive(Clone, Copy, PartialEq)]
-enum Notes {
-    Kept,
-    Lost,
-    LostOfAProgram,
-    LastLost,
-    LostBeforeAnOpen,
-}
-
-fn assert_client_stays_out_once_undone(passing: [&str; 2], notes: Notes) {
+fn assert_client_stays_out_once_undone(passing: [&str; 2], is_opened_since: bool) {
     const NODES: [&str; 3] = ["n1", "n2", "n3"];
-    let site = match notes {
-        Notes::Kept | Notes::LostOfAProgram => Site::founded(),
-        _ => founded_with_this_test_as_a_hypervisor(),
-    };
-    let mut site = Site::grow(site, 3);
+    let mut site = Site::with_nodes(3);
     for command in ["disk create vm 4M", "disk create next 4M", "wait --timeout 120s"] {
         site.run(command);
     }
@@ -343,15 +286,6 @@ fn assert_client_stays_out_once_undone(passing: [&str; 2], notes: Notes) {
     let backups = logs.each_ref().map(|log| fs::read(log).unwrap());
     for command in passing {
         site.run(command);
-    }
-    // A synced save opens this first, and so never ends.
-    crate::rig::succeed(std::process::Command::new("mkfifo").arg(site.path("n1/admissions-n1.new")));
-    let latest_notes = site.path("n1/admissions-n1.latest");
-    let mut earlier_notes = Vec::new();
-    if notes == Notes::LastLost {
-        drop(site.client("n1", "former"));
-        until("that is noted", || latest_notes.exists());
-        earlier_notes = fs::read(&latest_notes).unwrap();
     }
     let mut lost = site.client("n1", "vm");
     lost.write(0, b"monday").unwrap();
@@ -361,24 +295,22 @@ fn assert_client_stays_out_once_undone(passing: [&str; 2], notes: Notes) {
     for (log, backup) in logs.iter().zip(backups) {
         restore_log(log, &backup);
     }
-    if notes != Notes::Kept {
-        fs::write(latest_notes, earlier_notes).unwrap();
-    }
     for node in NODES {
         site.start("node", node);
     }
     site.until_voters_wait(3);
     site.run("force-quorum --yes");
-    if notes == Notes::LostBeforeAnOpen {
-        drop(site.client("n1", "vm/another"));
+    if is_opened_since {
+        let uri = site.uri("n1", "vm").to_string();
+        let look = || Command::new("qemu-io").args(["-f", "raw", "-c", "quit", &uri]).output().unwrap();
+        until("a new process gets the disk", || look().status.success());
         until("the disk is free", || site.run("attachment list vm --json").trim() == "[]");
     }
 
     let again = paddock_load::Client::open(&site.uri("n1", "vm"), crate::rig::WAIT_TIMEOUT);
 
     let refusal = again.err().expect("the client has reached another disk").to_string();
-    let reason = if notes == Notes::Kept { "has had another disk" } else { "may have had another disk" };
-    assert!(refusal.contains(reason), "{refusal}");
+    assert!(refusal.contains("older than a forced quorum"), "{refusal}");
 }
 
 #[test]

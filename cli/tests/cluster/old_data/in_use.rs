@@ -48,7 +48,7 @@ fn all_that_the_old_program_stored_opens_after_an_upgrade_and_nothing_moves() {
     assert!(guest("running", "g1").contains("admitted"));
     for host in ["n1", "g1"] {
         let refusal = guest("displaced", host);
-        assert!(refusal.contains("readmit n1"), "{refusal}");
+        assert!(refusal.contains("readmit n1") || refusal.contains("had it on n1"), "{refusal}");
     }
     assert!(guest("another", "n1").contains("admitted"));
 

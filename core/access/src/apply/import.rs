@@ -4,7 +4,7 @@ use paddock_catalogue::{Attachment, Hold, KeyState, Role};
 
 use super::Change;
 use super::keys::Export;
-use crate::ImportedKey;
+use crate::{ImportedKey, Revocation};
 
 impl Change<'_> {
     pub fn import_key(&mut self, imported: &ImportedKey) {
@@ -12,7 +12,7 @@ impl Change<'_> {
         let hold = if imported.has_expired_hold { Hold::Expired } else { Hold::Suspended };
         let record = |role| Attachment { state, hold, ..Attachment::new(key, host, role, now) };
         if state == KeyState::Revoked {
-            return self.state.owners.note_end(name, &record(Role::Writer), now);
+            return self.state.owners.revoke(name, Revocation::of(&record(Role::Writer), now));
         }
         let status = self.state.export_status(name, host).expect("a key that is not revoked has an export");
         let export = Export { disk: status.disk.id, snapshot: status.snapshot, name };

@@ -9,7 +9,7 @@ use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId};
 
 use super::Change;
-use crate::{HoldElapsed, KeyReport, KeyStep, OwnerEvent};
+use crate::{HoldElapsed, KeyReport, KeyStep, ONE_WRITER, OwnerEvent, Revocation};
 
 /// A disk, or one of its snapshots.
 #[derive(Clone, Copy)]
@@ -26,8 +26,13 @@ impl Change<'_> {
             OwnerEvent::RevokedEnded { ref export, host, key, since } => {
                 let mut revocations = self.state.owners.revocations(export).iter();
                 let ended = revocations.find(|it| (it.host, it.key, it.since) == (host, key, since)).cloned();
-                self.note_end_of_revoked(export, &ended.ok_or(Refusal::Stale)?);
-                self.state.owners.step_revoked(export, host, Step::End, Some(key));
+                self.note_end_of_loser(export, &ended.ok_or(Refusal::Stale)?);
+                Ok(())
+            }
+            OwnerEvent::EraSeen { host, era, at } => {
+                require(self.state.unseen_era(host) == Some(era))?;
+                let watch = self.state.owners.watch_mut(host);
+                (watch.era, watch.first_seen) = (era, at);
                 Ok(())
             }
         }
@@ -60,6 +65,12 @@ impl Change<'_> {
             }
             match snapshot {
                 Some(id) => self.step_readers((id, name), by.gateway, step.step, is_meant),
+                None if step.step == Step::Write => {
+                    let ownership = &self.disk_mut(disk).ownership;
+                    if ownership.standby().is_some_and(|it| is_meant(it) && !ownership.is_remote(it)) {
+                        self.complete_migration(disk);
+                    }
+                }
                 None if report.is_unwritten && step.step == Step::End => {
                     self.end_unwritten(export, by, step.key)
                 }
@@ -71,11 +82,12 @@ impl Change<'_> {
 
     /// Attaches the key unless something stands in its way, and notes that this process has it connected.
     fn connect(&mut self, export: Export, by: GatewayProcess, serial: u64, step: &KeyStep) {
-        let (key, host, now) = (step.key, by.gateway, self.state.position);
+        let (host, now) = (by.gateway, self.state.position);
         let status = self.state.export_status(export.name, host).expect("the report was checked to name it");
+        let key = status.key_on_record(step.key);
         let Ok(role) = status.admission(key) else { return };
         if export.snapshot.is_none() {
-            self.complete_key(export.disk, host, key);
+            self.complete_key(export, host, key);
             self.make_way(export.disk, host, key, role);
         }
         self.state.owners.step_revoked(export.name, host, Step::Forget, Some(key));
@@ -102,45 +114,31 @@ impl Change<'_> {
         }
     }
 
-    /// Replaces a client's [shortened](Key::shortened) key, which would otherwise have to make way for the whole one. It
-    /// still does in the entries from before the state notes losses, since those must replay as they first did.
-    fn complete_key(&mut self, id: DiskId, host: GatewayId, key: Key) {
-        let is_own = |it: &Attachment| it.host == host && it.key != key && it.key.stands_for(key);
-        if self.state.lost_names.is_none() || !self.disk_mut(id).ownership.records().iter().any(is_own) {
-            return;
+    /// Gives the key to the record that it claims. A token then names this process, and its last one may not come back.
+    fn complete_key(&mut self, Export { disk: id, name, .. }: Export, host: GatewayId, key: Key) {
+        let status = self.state.export_status(name, host).expect("the report was checked to name it");
+        let claimed = status.claimable_record(key).filter(|it| it.key != key && self.completes_keys());
+        let Some(claimed) = claimed.cloned() else { return };
+        if claimed.key.is_token() && claimed.key.process().is_some() {
+            self.note_losses(id, std::slice::from_ref(&claimed));
         }
         self.change_ownership(id, |ownership| {
-            for record in ownership.records_mut().iter_mut().filter(|it| is_own(it)) {
+            for record in ownership.records_mut().iter_mut().filter(|it| **it == claimed) {
                 record.key = key;
             }
         });
-        self.change_migration(id, |it| it.of = it.of.map(|of| if of.stands_for(key) { key } else { of }));
+        self.change_migration(id, |it| {
+            it.of = it.of.map(|of| if of.stands_for(key) { key.used_by(None) } else { of })
+        });
     }
 
     /// Revokes the lapsed keys of a disk that its writer can change at any moment.
     pub(super) fn displace_lapsed(&mut self, id: DiskId) {
         let is_lapsed = |it: &Attachment| it.state == KeyState::Lapsed;
         let disk = self.disk_mut(id);
-        let lapsed = Vec::from_iter(disk.ownership.records().iter().filter(|it| is_lapsed(it)).cloned());
-        if disk.is_writable() && !lapsed.is_empty() {
-            // A standby's migration may be over by the time that the writer ends.
-            let kept = lapsed.into_iter().filter(|it| it.role == Role::Writer);
-            self.change_ownership(id, |ownership| ownership.displaced_mut().extend(kept));
+        if disk.is_writable() && disk.ownership.records().iter().any(is_lapsed) {
+            self.remember_displaced(id);
             self.step_keys(id, Step::Revoke, is_lapsed);
-        }
-    }
-
-    /// Ends a key. If that is the writer, it has changed nothing, and so the keys that it displaced may resume.
-    fn end_unwritten(&mut self, Export { disk: id, name, .. }: Export, by: GatewayProcess, key: Key) {
-        let ownership = &self.disk_mut(id).ownership;
-        let is_writer = ownership.writer().is_some_and(|it| (it.key, it.process()) == (key, Some(by)));
-        let is_last = is_writer && ownership.standby().is_none();
-        let displaced = if is_last { ownership.displaced().to_vec() } else { Vec::new() };
-        self.step_keys(id, Step::End, |it| (it.host, it.key) == (by.gateway, key));
-        for record in displaced {
-            if self.state.owners.lift_revocation(name, &record) {
-                self.change_ownership(id, |ownership| ownership.records_mut().push(record));
-            }
         }
     }
 
@@ -157,16 +155,16 @@ impl Change<'_> {
             (_, Role::Writer | Role::Standby) => true,
         };
         for displaced in ownership.attachments().filter(|it| is_in_the_way(it)) {
-            self.bar_if_absent(id, displaced);
-            // A script that was killed must be able to run again.
-            if displaced.host != host {
-                self.bar_if_vanished(id, displaced);
-            }
-            self.note_loser(id, displaced);
+            self.note_displaced_in_format_3(id, displaced, host);
             // A host that is thought to be gone may be only cut off, and still serving that client.
             if displaced.host != host || displaced.state == KeyState::Connected {
                 self.catalogue().fence_host(id, displaced.host);
             }
+        }
+        if self.state.has(ONE_WRITER) {
+            self.step_keys(id, Step::Revoke, |it| {
+                it.state.is_attached() && it.role != Role::Reader && is_in_the_way(it)
+            });
         }
         self.step_keys(id, Step::Lapse, |it| it.state.is_attached() && is_in_the_way(it));
         if role == Role::Writer && is_new {
@@ -174,8 +172,8 @@ impl Change<'_> {
             match ownership.migration() {
                 Some(migration) if migration.to == host => self.complete_migration(id),
                 // Otherwise the destination could take the disk from a guest that was never meant to move.
-                Some(migration) if migration.of.is_some_and(|of| of != key) => self.end_migration(id),
-                Some(_) => self.change_migration(id, |migration| migration.of = Some(key)),
+                Some(migration) if migration.of.is_some_and(|of| !of.is_alike(key)) => self.end_migration(id),
+                Some(_) => self.change_migration(id, |migration| migration.of = Some(key.used_by(None))),
                 None => {}
             }
         }
@@ -189,15 +187,6 @@ impl Change<'_> {
         }
     }
 
-    /// Bars the host of a client that loses the disk while its gateway is absent. Nobody knows what runs there, such
-    /// as a relay that has been restarted and so has a new key.
-    pub(super) fn bar_if_absent(&mut self, id: DiskId, loser: &Attachment) {
-        let is_running = self.state.gateway(loser.host).is_some_and(|gateway| gateway.live);
-        if !is_running && !loser.key.is_token() && !loser.key.is_copy() {
-            self.bar(id, loser.host);
-        }
-    }
-
     pub(super) fn bar(&mut self, id: DiskId, host: GatewayId) {
         let name = self.disk_mut(id).name.clone();
         self.state.owners.bar(&name, host, self.state.position);
@@ -205,24 +194,40 @@ impl Change<'_> {
 
     /// Takes the chosen keys of a disk through a step. A standby whose writer has gone by that is promoted.
     pub(super) fn step_keys(&mut self, id: DiskId, step: Step, which: impl Fn(&Attachment) -> bool) {
+        let ownership = &self.disk_mut(id).ownership;
+        let moving = ownership.migration().and_then(|it| it.token);
         if step == Step::Revoke {
-            self.keep_used_tokens(id, &which);
+            let losers = Vec::from_iter(ownership.records().iter().filter(|it| which(it)).cloned());
+            self.note_losses(id, &losers);
         }
-        let closed = self.closed_keys(id);
-        let ended = self.change_ownership(id, |ownership| step_each(ownership.records_mut(), step, which));
-        let name = self.disk_mut(id).name.clone();
-        for ended in ended {
-            self.state.owners.note_end(&name, &ended, self.state.position);
-            if closed.contains(&(ended.host, ended.key)) {
-                self.state.owners.call_closed(&name, |it| (it.host, it.key) == (ended.host, ended.key));
-            }
-            if let Key::Copy(copy) = ended.key {
+        let has_moving_token = |it: &Attachment| moving.is_some() && it.key.token() == moving;
+        let ended = self.change_ownership(id, |ownership| {
+            let ended = step_each(ownership.records_mut(), step, which);
+            // The writer's token is a standby only while it has a client there.
+            ownership.records_mut().retain(|it| {
+                !(has_moving_token(it) && (it.role, it.state) == (Role::Standby, KeyState::Idle))
+            });
+            ended
+        });
+        for Attachment { key, .. } in ended {
+            if let Key::Copy(copy) = key {
                 self.scratch.ended_copies.push((id, copy));
+            }
+            let remains = self.disk_mut(id).ownership.records().iter().any(|it| it.key.is_alike(key));
+            if let Some(token) = key.token().filter(|_| !remains) {
+                self.state.owners.end_token(token);
             }
         }
         let ownership = &self.disk_mut(id).ownership;
-        if ownership.standby().is_some() && ownership.writer().is_none() {
-            self.complete_migration(id);
+        let has_source = ownership.active_writer().is_some();
+        match ownership.standby() {
+            Some(standby) if ownership.writer().is_none() || (has_moving_token(standby) && !has_source) => {
+                self.complete_migration(id)
+            }
+            None if !has_source && ownership.migration().is_some_and(|it| it.is_local) => {
+                self.change_ownership(id, |it| *it.migration_mut() = None)
+            }
+            _ => {}
         }
         self.displace_lapsed(id);
     }
@@ -239,7 +244,13 @@ impl Change<'_> {
         let mut readers = owners.readers(host, snapshot).0.to_vec();
         if readers.iter().any(&which) {
             for ended in step_each(&mut readers, step, which) {
-                owners.note_end(name, &ended, now);
+                match ended.key.token() {
+                    Some(token) => owners.end_token(token),
+                    None if ended.state == KeyState::Revoked => {
+                        owners.revoke(name, Revocation::of(&ended, now))
+                    }
+                    None => {}
+                }
             }
             owners.set_readers(host, (snapshot, name), readers, now);
         }
@@ -304,9 +315,11 @@ impl Change<'_> {
             record.hold = self.state.next_hold(record);
             record.was_shared |= has_standby && record.role == Role::Writer;
         }
-        let use_of_writer = |it: &Ownership| it.active_writer().map(|it| (it.host, it.key, it.since));
+        let use_of_writer =
+            |it: &Ownership| it.active_writer().map(|it| (it.host, it.key.used_by(None), it.since));
         if use_of_writer(&after) != use_of_writer(&before) {
             after.displaced_mut().clear();
+            after.is_vouched_for = false;
         }
         let use_of_standby = |it: &Ownership| it.standby().map(|standby| (standby.key, standby.since));
         if use_of_standby(&after) != use_of_standby(&before)
@@ -337,6 +350,9 @@ fn step_each(
 ) -> Vec<Attachment> {
     for record in records.iter_mut().filter(|it| which(it)) {
         record.state = record.state.after(step, record.key);
+        if step == Step::End {
+            record.key = record.key.used_by(None);
+        }
     }
     records.extract_if(.., |it| matches!(it.state, KeyState::Unknown | KeyState::Revoked)).collect()
 }

@@ -1,8 +1,9 @@
 //! Applies the events of a live migration. A standby becomes the writer by its first write, or when the
 //! writer has gone. See [`Migration`].
 
+use crate::ONE_WRITER;
 use paddock_catalogue::{KeyState, Migration, OwnerChange, Role, Step, SwitchOverRequest, WriteDrain};
-use paddock_state_base::{Outcome, Refusal, require};
+use paddock_state_base::{Outcome, Refusal, Token, require};
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId, Generation, Position};
 
@@ -26,21 +27,27 @@ impl Change<'_> {
             let (name, host) = (disk.name.clone(), self.state.host_name(standby.host));
             return Err(Refusal::StillMigrating { name, host });
         }
-        self.open_place(id, to);
+        let token =
+            disk.ownership.writer().and_then(|it| it.key.token()).filter(|_| self.state.has(ONE_WRITER));
+        self.open_place(id, to, token);
         Ok(())
     }
 
-    /// Makes `to` the destination, unless it has the disk. No other host has a standby that protects the disk.
-    pub(super) fn open_place(&mut self, id: DiskId, to: GatewayId) {
+    /// Makes `to` the destination. No other host has a standby that protects the disk. The disk's own host can be one
+    /// only if its gateway can tell the guest's new process from the old one.
+    pub(super) fn open_place(&mut self, id: DiskId, to: GatewayId, token: Option<Token>) {
         if self.disk_mut(id).ownership.is_destination(to) {
             return;
         }
         self.end_migration(id);
+        let allows_local = self.state.has(ONE_WRITER);
         let disk = self.disk_mut(id);
-        if disk.attached_to() != Some(to) {
+        let source = disk.ownership.active_writer();
+        let is_local = allows_local && source.is_some_and(|it| it.host == to && it.key.process().is_some());
+        if disk.attached_to() != Some(to) || is_local {
             disk.last_owner_change = OwnerChange::Ordinary;
-            let of = disk.ownership.writer().map(|writer| writer.key);
-            let place = Box::new(Migration { to, of, switch_over: None, withdrawals: 0 });
+            let of = disk.ownership.writer().map(|writer| writer.key.used_by(None));
+            let place = Box::new(Migration { to, of, switch_over: None, withdrawals: 0, token, is_local });
             self.change_ownership(id, |ownership| *ownership.migration_mut() = Some(place));
         }
     }
@@ -112,6 +119,9 @@ impl Change<'_> {
         let Some(&Migration { to, .. }) = disk.ownership.migration() else { return };
         let (access, source) = (disk.access.moved_to(to), disk.attached_to().filter(|&host| host != to));
         let writer = disk.ownership.writer().cloned();
+        if let Some(token) = disk.ownership.standby().and_then(|it| it.key.token()) {
+            self.state.owners.move_token(token, to);
+        }
         self.change_ownership(id, |ownership| {
             *ownership.migration_mut() = None;
             for standby in ownership.records_mut().iter_mut().filter(|it| it.role == Role::Standby) {
@@ -137,8 +147,8 @@ impl Change<'_> {
 
     /// Leaves the disk with the source, and revokes any standby.
     pub(super) fn end_migration(&mut self, id: DiskId) {
-        let Some(&Migration { to, .. }) = self.disk_mut(id).ownership.migration() else { return };
-        if !self.state.is_of_node(to) {
+        let Some(&Migration { to, is_local, .. }) = self.disk_mut(id).ownership.migration() else { return };
+        if !self.state.is_of_node(to) && !is_local {
             self.catalogue().fence_host(id, to);
         }
         self.disk_mut(id).drain = None;

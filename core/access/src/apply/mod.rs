@@ -4,14 +4,15 @@ mod attachments;
 pub mod commands;
 mod copies;
 mod credentials;
+mod format_3;
 mod import;
 mod keys;
+mod losses;
 mod migration;
 mod names;
 mod ownership;
 mod projects;
 mod removal;
-mod replaced;
 mod tokens;
 
 use paddock_catalogue::Disk;
@@ -51,7 +52,7 @@ impl<'a> Change<'a> {
 
     /// The same event, applied to the catalogue.
     pub fn catalogue(&mut self) -> paddock_catalogue::Change<'_> {
-        let watches_losses = self.state.watches_losses();
+        let watches_losses = self.state.has_bounds();
         paddock_catalogue::Change::new(
             &mut self.state.catalogue,
             self.scratch.time,

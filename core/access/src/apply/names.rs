@@ -20,7 +20,7 @@ impl Change<'_> {
         self.state.check_name_free(name)?;
         disk.check_finished()?;
         self.check_name_unused(disk)?;
-        self.vacate_name(id);
+        self.revoke_disk_and_snapshots(id);
         self.state.catalogue.disks.update(id, |disk| disk.give_name(name, position));
         Ok(())
     }
@@ -36,8 +36,8 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Revokes every key of the disk and of its snapshots, under the name that the disk is about to give up.
-    pub(super) fn vacate_name(&mut self, id: DiskId) {
+    /// Revokes every key of the disk and of its snapshots, as before the disk gives its name up.
+    pub(super) fn revoke_disk_and_snapshots(&mut self, id: DiskId) {
         self.revoke_all_keys(id);
         let disk = self.state.disks.share(id).expect("the event was checked to name a disk");
         self.leave_losses_with_name(id, &disk.name);

@@ -2,9 +2,10 @@
 
 use paddock_catalogue::{Access, Attachment, Disk, KeyState, OwnerChange, Role, Step};
 use paddock_state_base::{Outcome, Refusal, SnapshotId};
-use paddock_types::{DiskId, GatewayId};
+use paddock_types::{DiskId, GatewayId, Position};
 
 use super::Change;
+use crate::ONE_WRITER;
 
 impl Change<'_> {
     /// Takes the disk from everybody but a standby, which is promoted: the operator may be finishing the migration
@@ -63,6 +64,10 @@ impl Change<'_> {
     pub(super) fn readmit(&mut self, host: GatewayId, only: Option<&str>, step: Step) -> Outcome {
         self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
         let is_meant = |name: &str| only.is_none_or(|only| only == name);
+        let step = if self.state.has(ONE_WRITER) { Step::CallStopped } else { step };
+        if only.is_none() && self.state.has(ONE_WRITER) && self.state.changes_lost() > Position(0) {
+            self.state.owners.watch_mut(host).readmitted = self.state.position;
+        }
         self.lift_bars(host, is_meant, step);
         match step {
             Step::Forget => self.make_room(host, is_meant, Step::Forget),
@@ -170,15 +175,14 @@ impl Change<'_> {
     pub fn revoke_all_keys(&mut self, id: DiskId) {
         self.end_migration(id);
         self.revoke_keys(id, |_| true);
+        self.change_ownership(id, |ownership| ownership.is_vouched_for = false);
     }
 
     /// Takes the disk from the chosen keys against their clients' will, and fences the host that served it for them.
     pub(super) fn revoke_keys(&mut self, id: DiskId, which: impl Fn(&Attachment) -> bool) {
         let ownership = self.disk_mut(id).ownership.clone();
         for loser in ownership.attachments().filter(|it| which(it)) {
-            self.bar_if_absent(id, loser);
-            self.bar_if_vanished(id, loser);
-            self.note_loser(id, loser);
+            self.note_loser_in_format_3(id, loser);
         }
         if let Some(owner) = ownership.owner().filter(|owner| which(owner)) {
             // A host that is thought to be gone may be only cut off, and still writing.

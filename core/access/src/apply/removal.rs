@@ -17,7 +17,7 @@ impl Change<'_> {
             self.check_name_unused(disk)?;
         }
         self.catalogue().withdraw_clone(id);
-        self.vacate_name(id);
+        self.revoke_disk_and_snapshots(id);
         self.catalogue().move_to_trash(id, how);
         Ok(())
     }

@@ -31,12 +31,12 @@ impl Change<'_> {
             return if is_alike { Ok(()) } else { Err(Refusal::LabelTaken { name: name.clone(), token }) };
         }
         let token = Token { issued: self.state.position, random };
-        let (key, role) = (Key::Token(token), self.role_of_new_token(name, wanted, role)?);
+        let (key, role) = (Key::issued(token), self.role_of_new_token(name, wanted, role)?);
         if self.state.owners.token(token).is_some() {
             return Err(Refusal::Stale);
         }
         if role == Role::Standby {
-            self.open_place(id, host);
+            self.open_place(id, host, None);
         }
         if role != Role::Reader {
             self.make_way(id, host, key, role);
@@ -82,14 +82,17 @@ impl Change<'_> {
     /// Removing a writer finishes its migration, and removing a standby cancels that. An unknown token is gone already.
     pub(super) fn remove_token(&mut self, token: Token) {
         let Some(&IssuedToken { disk, snapshot, host, .. }) = self.state.owners.token(token) else { return };
-        let is_meant = |it: &Attachment| it.key == Key::Token(token);
+        let is_meant = |it: &Attachment| it.key.token() == Some(token);
         if let Some(id) = snapshot {
             let name = self.state.export_name(disk, snapshot).expect("a token ends with its snapshot");
             self.step_readers((id, &name), host, Step::Revoke, is_meant);
-        } else if self.disk_mut(disk).ownership.standby().is_some_and(is_meant) {
-            self.end_migration(disk);
         } else {
-            self.revoke_keys(disk, is_meant);
+            if self.disk_mut(disk).ownership.standby().is_some_and(is_meant) {
+                self.end_migration(disk);
+            }
+            if self.state.owners.token(token).is_some() {
+                self.revoke_keys(disk, is_meant);
+            }
         }
         self.fence_if_keyless(disk, host);
     }

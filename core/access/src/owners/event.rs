@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use paddock_catalogue::{BitmapBase, Disk, Key, Role, Step};
+use crate::{ONE_WRITER, Uptime};
+use paddock_catalogue::{BitmapBase, Disk, Key, Program, Role, Step};
 use paddock_state_base::{Format, SnapshotId};
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId, Position, is_plain_name};
@@ -17,6 +18,12 @@ pub enum OwnerEvent {
         host: GatewayId,
         key: Key,
         since: Position,
+    },
+    /// When the host's gateway first saw the era that began at this position.
+    EraSeen {
+        host: GatewayId,
+        era: Position,
+        at: Uptime,
     },
 }
 
@@ -37,7 +44,7 @@ pub struct KeyReport {
     pub serial: u64,
     /// Applied in order. A step that may not happen is skipped.
     pub steps: Vec<KeyStep>,
-    /// The process has had the disk's writer connected throughout its present use, and that has never written.
+    /// Only release 0.3.0 and earlier set this: the process has had the disk's writer connected throughout its present use, and that has never written.
     pub is_unwritten: bool,
 }
 
@@ -69,12 +76,18 @@ impl KeyReport {
 
 impl OwnerEvent {
     pub fn format(&self) -> Format {
-        let is_new = |key: Key| key.in_format(Format::FIRST) != key;
-        let has_new_key = match self {
-            Self::Report(report) => report.steps.iter().any(|it| is_new(it.key)),
-            &Self::RevokedEnded { key, .. } => is_new(key),
+        let of_key = |key| match key {
+            Key::Token(_, Some(_)) => ONE_WRITER.format(),
+            Key::Process(_, Program::Jobs) => Format::THIRD,
+            _ => Format::ANY,
         };
-        if has_new_key { Format::THIRD } else { Format::default() }
+        let of_step =
+            |it: &KeyStep| if it.step == Step::Write { ONE_WRITER.format() } else { of_key(it.key) };
+        match *self {
+            Self::Report(ref report) => report.steps.iter().map(of_step).max().unwrap_or_default(),
+            Self::RevokedEnded { key, .. } => of_key(key),
+            Self::EraSeen { .. } => ONE_WRITER.format(),
+        }
     }
 
     /// The one gateway that may say this. `None` if it goes beyond what any gateway may say.
@@ -88,6 +101,7 @@ impl OwnerEvent {
             Self::RevokedEnded { export, host, .. } => {
                 export.splitn(2, '@').all(is_plain_name).then_some(*host)
             }
+            Self::EraSeen { host, .. } => Some(*host),
         }
     }
 }
@@ -108,29 +122,4 @@ pub struct NewToken {
     pub role: Role,
     pub label: String,
     pub random: [u8; 12],
-}
-
-#[cfg(test)]
-mod tests {
-    use paddock_catalogue::Process;
-    use paddock_topology::Session;
-
-    use super::*;
-
-    #[test]
-    fn a_report_needs_the_format_of_its_keys() {
-        for format in [Format::FIRST, Format::THIRD] {
-            let key = Key::Jobs(Process { boot: 1, pid: 1, started: 1 }).in_format(format);
-            let report = OwnerEvent::Report(KeyReport {
-                disk: DiskId(1),
-                snapshot: None,
-                by: GatewayProcess { gateway: GatewayId::of("g1"), session: Session(1) },
-                replaces: Position(1),
-                serial: 1,
-                steps: vec![KeyStep { key, step: Step::Connect, bases: Vec::new() }],
-                is_unwritten: false,
-            });
-            assert_eq!(report.format() == Format::THIRD, format == Format::THIRD);
-        }
-    }
 }

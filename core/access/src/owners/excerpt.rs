@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use imbl::OrdMap;
-use paddock_catalogue::{Disk, Key};
+use paddock_catalogue::Disk;
 use paddock_state_base::{SnapshotId, Token, changed_keys};
 use paddock_types::{GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::Readers;
+use super::arrivals::Watch;
 use crate::{IssuedToken, Owners, Revocation};
 
 /// The keys of all hosts that have lost one disk or snapshot.
@@ -34,6 +35,10 @@ pub struct HostKeys {
     last_release: Position,
     /// The other hosts' tokens that this one has asked about.
     tokens: Vec<(Token, IssuedToken)>,
+    #[serde(default, with = "paddock_types::added")]
+    watch: Option<Watch>,
+    #[serde(default, with = "paddock_types::added")]
+    changes_lost: Position,
 }
 
 impl RevokedKeys {
@@ -63,9 +68,9 @@ impl NameKeys {
         let readers = Vec::from_iter(snapshots.filter_map(|snapshot| readers_of(snapshot.id)));
         let records = disk.iter().flat_map(|disk| disk.ownership.records());
         let records = records.chain(readers.iter().flat_map(|(_, it)| &it.attachments));
-        let tokens = records.filter_map(|record| match record.key {
-            Key::Token(token) if record.host == host => Some((token, owners.token(token)?.clone())),
-            _ => None,
+        let tokens = records.filter(|it| it.host == host).filter_map(|record| {
+            let token = record.key.token()?;
+            Some((token, owners.token(token).filter(|it| it.host == host)?.clone()))
         });
         let bars =
             exports_of(&owners.bars, name).filter_map(|(it, all)| Some((it.clone(), *all.get(&host)?)));
@@ -91,11 +96,14 @@ impl HostKeys {
     pub fn of(owners: &Owners, host: GatewayId, asked: impl Iterator<Item = Token>) -> Self {
         let foreign = |token| Some((token, owners.token(token).filter(|it| it.host != host)?.clone()));
         let last_release = owners.readers.get(&host).map(|it| it.last_release).unwrap_or_default();
-        Self { host, last_release, tokens: asked.filter_map(foreign).collect() }
+        let (watch, changes_lost) = (owners.watches.get(&host).copied(), owners.changes_lost);
+        Self { host, last_release, tokens: asked.filter_map(foreign).collect(), watch, changes_lost }
     }
 
     pub fn put_in(self, owners: &mut Owners) {
         owners.readers.entry(self.host).or_default().last_release = self.last_release;
+        owners.watches.extend(self.watch.map(|it| (self.host, it)));
+        owners.changes_lost = self.changes_lost;
         owners.tokens.extend(self.tokens);
     }
 
@@ -109,6 +117,10 @@ impl Owners {
     pub fn exports_with_new_losses(&self, earlier: &Self) -> Vec<String> {
         let revoked = changed_keys(&earlier.revocations, &self.revocations);
         revoked.chain(changed_keys(&earlier.bars, &self.bars)).collect()
+    }
+
+    pub fn hosts_with_new_watches(&self, earlier: &Self) -> Vec<GatewayId> {
+        changed_keys(&earlier.watches, &self.watches).collect()
     }
 
     /// Each host whose readers of snapshots have changed, with the names of those snapshots.
@@ -126,7 +138,7 @@ impl Owners {
     pub fn revoked_processes(&self) -> BTreeMap<GatewayId, Vec<String>> {
         let mut by_host = BTreeMap::<_, Vec<_>>::new();
         for (export, all) in &self.revocations {
-            for revocation in all.iter().filter(|it| it.key.has_visible_end()) {
+            for revocation in all.iter().filter(|it| it.is_watched()) {
                 by_host.entry(revocation.host).or_default().push(export.clone());
             }
         }
@@ -150,7 +162,7 @@ pub(super) fn exports_of<'a, V>(
 
 #[cfg(test)]
 mod tests {
-    use paddock_catalogue::KeyState;
+    use paddock_catalogue::{Key, KeyState};
     use paddock_known_issue::expect_failure;
     use paddock_topology::Session;
 
@@ -162,8 +174,9 @@ mod tests {
     #[test]
     fn the_keys_of_sixty_thousand_clients_that_have_lost_one_export_fit_into_messages() {
         let (host, since, session) = (GatewayId::of("backup"), Position(1 << 20), Some(Session(u64::MAX)));
-        let keys = (0..60_000_u128).map(|client| Key::Name(client.to_le_bytes()));
-        let lost = keys.map(|key| Revocation { key, host, state: KeyState::Revoked, since, session });
+        let keys = (0..60_000_u128).map(|client| Key::named(client.to_le_bytes()));
+        let lost =
+            keys.map(|key| Revocation { key, host, state: KeyState::Revoked, since, session, disk: None });
         let owners = Owners { revocations: OrdMap::unit("web".into(), lost.collect()), ..Owners::default() };
 
         let sizes = RevokedKeys::under(&owners, "web").map(|part| postcard::to_stdvec(&part).unwrap().len());

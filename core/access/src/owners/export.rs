@@ -2,12 +2,12 @@
 //!
 //! A gateway asks this before it reports a connection, and every process asks again when it applies the report.
 
-use paddock_catalogue::{Attachment, Disk, Hold, Key, KeyState, Process, Role};
+use paddock_catalogue::{Attachment, Disk, Hold, Key, KeyState, Role};
 use paddock_state_base::{Feature, Format, SnapshotId, Token, Unfinished};
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId, Position};
 
-use crate::{AccessControl, Revocation};
+use crate::{AccessControl, ONE_WRITER, Revocation};
 
 /// An import needs no trust for the private disk that it makes, which may be in no project that could give any.
 const UNTRUSTED_IMPORTS: Feature = Feature::since(Format::FOURTH);
@@ -15,9 +15,9 @@ const UNTRUSTED_IMPORTS: Feature = Feature::since(Format::FOURTH);
 /// How one export stands for one host.
 #[derive(Clone, Copy, Debug)]
 pub struct ExportStatus<'a> {
-    state: &'a AccessControl,
+    pub(super) state: &'a AccessControl,
     pub name: &'a str,
-    host: GatewayId,
+    pub(super) host: GatewayId,
     pub disk: &'a Disk,
     pub snapshot: Option<SnapshotId>,
     /// What the host's next [`KeyReport`](crate::KeyReport) must name as the version that it replaces.
@@ -62,6 +62,10 @@ impl<'a> ExportStatus<'a> {
     const MAX_OTHER_KEYS: usize = 256;
     const MAX_SNAPSHOTS_OPEN: usize = 4096;
 
+    pub fn host(&self) -> GatewayId {
+        self.host
+    }
+
     /// This host's attached and lapsed keys.
     pub fn own_records(&self) -> impl Iterator<Item = &'a Attachment> + use<'a> {
         let host = self.host;
@@ -72,17 +76,36 @@ impl<'a> ExportStatus<'a> {
         self.own_records().find(|it| it.key.stands_for(key))
     }
 
+    /// The key as the export's records have it. Only a writer's token names its process, since readers may share one.
+    pub fn key_on_record(&self, shown: Key) -> Key {
+        let is_reader = || self.record(shown).is_some_and(|it| it.role == Role::Reader);
+        if self.state.has(ONE_WRITER) && self.snapshot.is_none() && !is_reader() {
+            shown
+        } else {
+            shown.used_by(None)
+        }
+    }
+
+    /// The record that the key gets by connecting: its own, or that of its token while no process uses that.
+    pub fn claimable_record(&self, key: Key) -> Option<&'a Attachment> {
+        self.record(key)
+            .or_else(|| self.own_records().find(|it| it.state == KeyState::Idle && it.key.is_alike(key)))
+    }
+
     /// The role in which the key may connect now.
     pub fn admission(&self, key: Key) -> Result<Role, Obstacle<'a>> {
-        let record = self.record(key);
-        if key.is_token() && record.is_none() {
+        let (record, is_moving_here) = (self.claimable_record(key), self.is_moving_here(key));
+        if key.is_token() && !is_moving_here && self.own_records().all(|it| !it.key.is_alike(key)) {
             return Err(Obstacle::UnknownToken);
         }
         if !self.is_open() {
             return Err(Obstacle::NotAttached);
         }
-        if record.is_none() {
+        if record.is_none() && !key.is_token() {
             self.check_new(key)?;
+        }
+        if matches!(key, Key::Token(_, Some(_))) && record.is_none_or(|it| it.key != key) {
+            self.check_process(key)?;
         }
         if self.snapshot.is_some() {
             return Ok(Role::Reader);
@@ -96,22 +119,11 @@ impl<'a> ExportStatus<'a> {
                 self.rival_of_reader().map_or(Ok(Role::Reader), |it| Err(Obstacle::InUse(it)))
             }
             Some(role) => Ok(role),
+            None if key.is_token() && !is_moving_here => Err(Obstacle::InUse(
+                self.own_records().find(|it| it.key.is_alike(key)).expect("the token is known"),
+            )),
             None => self.free_role(key),
         }
-    }
-
-    /// The obstacle of a [readmitted](KeyState::Readmitted) program, which [`Self::admission`] lets in. It may be a
-    /// replaced guest, so a gateway must ask this too.
-    pub fn obstacle_of_readmitted(&self, key: Key) -> Option<Obstacle<'a>> {
-        let mut readmitted = self.revocations().iter().filter(|it| it.state == KeyState::Readmitted);
-        let own = readmitted.find(|it| it.key.is_same_client(key) && self.record(key).is_none());
-        own.map(|it| Obstacle::Revoked(it.host))
-    }
-
-    /// The host at which a guest has lost the export, if that may be the guest which this hypervisor is to receive.
-    pub fn replaced_guest_for(&self, hypervisor: Option<Process>) -> Option<GatewayId> {
-        let disk = Some(self.disk.id).filter(|_| self.snapshot.is_none());
-        self.state.guest_that_has_lost(self.name, disk, self.host, hypervisor)
     }
 
     /// Whether the host's reports count, which they do if any of its keys could connect. Any other host could keep
@@ -132,7 +144,9 @@ impl<'a> ExportStatus<'a> {
         let revoked =
             self.revocations().iter().filter(|it| it.host == self.host && it.state != KeyState::Stopped);
         let keys = self.own_records().map(|it| it.key).chain(revoked.map(|it| it.key));
-        let alike = keys.filter(|it| !it.is_token() && it.is_name() == key.is_name()).count();
+        let alike = keys
+            .filter(|it| (!it.is_token() || it.process().is_some()) && it.is_name() == key.is_name())
+            .count();
         alike >= if key.is_name() { Self::MAX_NAMES } else { Self::MAX_OTHER_KEYS }
     }
 
@@ -158,14 +172,31 @@ impl<'a> ExportStatus<'a> {
         self.state.owners.revocations(self.name)
     }
 
+    /// Whether the key is the writer's name or token, and moves to this host with its guest.
+    fn is_moving_here(&self, key: Key) -> bool {
+        let ownership = &self.disk.ownership;
+        let migration = ownership.migration().filter(|it| self.snapshot.is_none() && it.to == self.host);
+        migration.is_some_and(|it| it.token == key.token() || !key.is_token())
+            && ownership.writer().is_some_and(|writer| writer.key.is_alike(key))
+    }
+
+    /// What keeps a process from a token that another has used.
+    fn check_process(&self, key: Key) -> Result<(), Obstacle<'a>> {
+        if let Some(it) = self.revocations().iter().find(|it| it.key == key) {
+            Err(Obstacle::Revoked(it.host))
+        } else if key.is_token() && self.is_full_of(key) {
+            Err(Obstacle::TooManyKeys)
+        } else {
+            Ok(())
+        }
+    }
+
     /// What keeps a key out that the host has not attached, whoever has the export.
     fn check_new(&self, key: Key) -> Result<(), Obstacle<'a>> {
-        let ownership = &self.disk.ownership;
         // A VM may keep its name when it migrates, which leaves the name revoked at its source.
-        let is_moving_here = self.snapshot.is_none()
-            && ownership.is_destination(self.host)
-            && ownership.writer().is_some_and(|writer| writer.key == key);
-        let revoked = self.revocations().iter().find(|it| it.keeps_out(key));
+        let is_moving_here = self.is_moving_here(key);
+        let revoked =
+            self.revocations().iter().find(|it| it.key.is_same_client(key) && !it.was_readmitted_for(key));
         let is_first_reader = self.snapshot.is_some() && self.records.is_empty();
         if !self.is_trusted() && self.importer() != Some(key) {
             Err(Obstacle::NotTrusted)
@@ -253,18 +284,18 @@ impl AccessControl {
         host: GatewayId,
         label: &str,
     ) -> Option<(Token, &'a Attachment)> {
-        self.export_status(name, host)?.own_records().find_map(|record| match record.key {
-            Key::Token(token) if self.owners.token(token)?.label == label => Some((token, record)),
-            _ => None,
+        self.export_status(name, host)?.own_records().find_map(|record| {
+            let token = record.key.token()?;
+            (self.owners.token(token)?.label == label).then_some((token, record))
         })
     }
 
-    /// The host's tokens, each with its export's name.
+    /// The tokens that work at the host, each with its export's name. One that is moving there may come twice.
     pub fn tokens_at(&self, host: GatewayId) -> impl Iterator<Item = (&str, Token)> {
-        self.records_at(host).filter_map(|(export, record)| match record.key {
-            Key::Token(token) => Some((export, token)),
-            _ => None,
-        })
+        let moving = self.disks_with_keys_of(host).filter_map(move |disk| {
+            Some((disk.name.as_str(), disk.ownership.migration().filter(|it| it.to == host)?.token?))
+        });
+        self.records_at(host).filter_map(|(export, record)| Some((export, record.key.token()?))).chain(moving)
     }
 
     fn records_at(&self, host: GatewayId) -> impl Iterator<Item = (&str, &Attachment)> {
@@ -280,16 +311,17 @@ impl AccessControl {
     /// clients that never reconnect and that an earlier process has left behind.
     pub fn watched_keys(&self, process: GatewayProcess) -> Vec<WatchedKey> {
         let (host, mut watched) = (process.gateway, Vec::new());
-        for (export, record @ &Attachment { key, state, .. }) in
-            self.records_at(host).filter(|(_, it)| !it.has_vanished())
-        {
+        for (export, record @ &Attachment { key, state, .. }) in self.records_at(host) {
             if key.process().is_some() || (!key.may_reconnect() && record.process() != Some(process)) {
-                watched.push(WatchedKey { export: export.into(), key, is_attached: state.is_attached() });
+                watched.push(WatchedKey {
+                    export: export.into(),
+                    key,
+                    is_attached: state.is_attached() && state != KeyState::Idle,
+                });
             }
         }
         for (export, revocations) in &self.owners.revocations {
-            let own = revocations.iter().filter(|it| it.host == host && it.key.has_visible_end());
-            for it in own.filter(|it| !self.is_only_trace_of_loss(export, it)) {
+            for it in revocations.iter().filter(|it| it.host == host && it.is_watched()) {
                 watched.push(WatchedKey { export: export.clone(), key: it.key, is_attached: false });
             }
         }

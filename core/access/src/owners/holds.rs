@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_catalogue::{Attachment, Disk, Hold, Key, KeyState, Snapshot};
+use paddock_catalogue::{Attachment, Disk, Hold, KeyState, Snapshot};
 use paddock_state_base::{Refusal, SnapshotId};
 use paddock_types::Position;
 
@@ -51,8 +51,8 @@ impl AccessControl {
 
     pub(crate) fn refusal_of_export(&self, name: String, attachment: &Attachment) -> Refusal {
         let host = self.host_name(attachment.host);
-        match (attachment.key, self.hold_left(attachment)) {
-            (Key::Token(token), _) => Refusal::HasToken { name, host, token },
+        match (attachment.key.token(), self.hold_left(attachment)) {
+            (Some(token), _) => Refusal::HasToken { name, host, token },
             (_, Some(left)) => Refusal::Held { name, host, left },
             (_, None) => Refusal::InUse { name, owner: host },
         }

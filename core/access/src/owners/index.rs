@@ -24,14 +24,14 @@ impl Index {
         } else {
             self.with_standby.remove(&disk);
         }
-        for record in before.records() {
-            self.by_host.remove(&(record.host, disk));
+        for host in hosts_of(before) {
+            self.by_host.remove(&(host, disk));
         }
         for since in running_holds(before) {
             self.by_hold.remove(&(since, disk));
         }
-        for record in after.records() {
-            self.by_host.insert((record.host, disk));
+        for host in hosts_of(after) {
+            self.by_host.insert((host, disk));
         }
         for since in running_holds(after) {
             self.by_hold.insert((since, disk));
@@ -80,6 +80,12 @@ impl Index {
     pub(crate) fn hold_elapsed_mut(&mut self, since: Position) -> Option<&mut Duration> {
         self.hold_elapsed.get_mut(&since)
     }
+}
+
+/// The hosts at which a key of the disk works.
+fn hosts_of(ownership: &Ownership) -> impl Iterator<Item = GatewayId> {
+    let destination = ownership.migration().filter(|it| it.token.is_some()).map(|it| it.to);
+    ownership.records().iter().map(|it| it.host).chain(destination)
 }
 
 fn running_holds(ownership: &Ownership) -> impl Iterator<Item = Position> {

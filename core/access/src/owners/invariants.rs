@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use paddock_catalogue::{Attachment, Disk, Key, KeyState, Ownership, Role};
+use paddock_catalogue::{Attachment, Disk, KeyState, Ownership, Role};
 
 use super::index::Index;
 use crate::AccessControl;
@@ -16,14 +16,19 @@ impl AccessControl {
         }
         assert!(self.owners.index.indexes_the_same_as(&index), "the index of attachments is wrong");
 
-        let of_disks = self.disks().flat_map(|disk| disk.ownership.records());
+        let is_copy_of_token = |ownership: &Ownership, it: &Attachment| {
+            it.role == Role::Standby && ownership.writer().is_some_and(|writer| writer.key.is_alike(it.key))
+        };
+        let of_disks = self.disks().map(|disk| &disk.ownership);
+        let of_disks =
+            of_disks.flat_map(|all| all.records().iter().filter(move |it| !is_copy_of_token(all, it)));
         let hosts = self.owners.readers.keys();
         for record in
             of_disks.chain(hosts.flat_map(|&it| self.owners.readers_at(it)).flat_map(|(.., all)| all))
         {
             let &Attachment { key, state, host, .. } = record;
             assert!(state.is_attached() || state == KeyState::Lapsed, "{record:?} has ended");
-            if let Key::Token(token) = key {
+            if let Some(token) = key.token() {
                 assert!(tokens.insert(token), "{token} is attached twice");
                 assert_eq!(self.owners.token(token).map(|it| it.host), Some(host), "{token} was not issued");
             }
@@ -72,8 +77,12 @@ impl AccessControl {
             assert!(ownership.writer().is_some(), "{name} has a standby and no writer");
         }
         if let Some((writer, migration)) = ownership.writer().zip(ownership.migration()) {
-            assert_ne!(writer.host, migration.to, "{name} migrates to its own source");
-            assert_eq!(Some(writer.key), migration.of, "the migration of {name} has outlasted its writer");
+            assert_eq!(writer.host == migration.to, migration.is_local, "{name} migrates to the wrong host");
+            assert_eq!(
+                Some(writer.key.used_by(None)),
+                migration.of,
+                "the migration of {name} has outlasted its writer"
+            );
         }
     }
 }

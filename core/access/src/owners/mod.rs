@@ -4,45 +4,55 @@
 //! again and goes on trusting its page cache. If anybody else has changed the disk in between, the guest corrupts its
 //! file system without seeing an error. One rule prevents that:
 //!
-//! **Every connection shows a [`Key`]. A disk admits only the keys of its [`Attachment`]s, and one of those writes.**
+//! **Every connection shows a [`Key`](paddock_catalogue::Key). A disk admits only the keys of its [`Attachment`]s, and one of those writes.**
 //!
 //! An admin attaches a token, and any other key attaches itself by opening a free disk. The state forgets such a key
-//! only on proof that its client will never reconnect. In doubt the key *lapses*, and the next change of the disk
-//! *revokes* it. No write may wait for that, so a new writer revokes it at once, and that is undone if it only reads.
-//! Time alone ends nothing: when a hold expires, the disk merely may be taken.
+//! only on proof that its client will never reconnect. In doubt the key *lapses*, and the disk's next client *revokes*
+//! it. Time alone ends nothing: when a hold expires, the disk merely may be taken. `docs/ownership.md` has the five rules.
 //!
 //! | Module | What it says |
 //! | --- | --- |
 //! | `export` | Whether a key may open a disk or a snapshot now. |
-//! | `replaced` | Whether a guest that has run before may get a disk with a new key. |
+//! | `losses` | The one record of who has lost an export. |
+//! | `arrivals` | Whether a client may have had other contents under this name, although nothing records that. |
+//! | `holds` | How long an absent client keeps its disk. |
 //! | `event` | What a gateway may say about its clients. |
+//! | `format_3` | The rules from before [`ONE_WRITER`]. |
 //!
-//! [`Access`](paddock_catalogue::Access) is the operator's setting of which hosts may use a disk at all. The one process that
-//! assigns a disk's stamps is a third matter, because nodes also attach disks for background jobs.
+//! `paddock-catalogue` has the keys, their transitions, and the operator's setting of which hosts may use a disk at all.
+//! The one process that assigns a disk's stamps is a third matter, because nodes also attach disks for background jobs.
 
+mod arrivals;
 mod event;
 mod excerpt;
 mod export;
+mod format_3;
 mod holds;
 mod index;
 mod invariants;
-mod replaced;
+mod losses;
 
 use std::time::Duration;
 
 use imbl::OrdMap;
-use paddock_catalogue::{Attachment, Key, KeyState, Step};
-use paddock_state_base::{SnapshotId, Token};
-use paddock_topology::Session;
+use paddock_catalogue::Attachment;
+use paddock_state_base::{Feature, Format, SnapshotId, Token};
 use paddock_types::{DiskId, GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
 use self::index::Index;
 
+use self::arrivals::Watch;
+pub use self::arrivals::{Doubt, Uptime};
 pub use self::event::{HoldElapsed, KeyReport, KeyStep, NewToken, OwnerEvent};
 pub use self::excerpt::{HostKeys, NameKeys, RevokedKeys};
 pub use self::export::{ExportStatus, Obstacle, WatchedKey};
-pub use self::replaced::{LossesByDisk, LossesByName};
+pub use self::format_3::{LossesByDisk, LossesByName};
+pub use self::losses::Revocation;
+
+/// A token's record names its process, a token moves with a migration, a guest can migrate on its own host, and there
+/// is one record of who has lost an export.
+pub const ONE_WRITER: Feature = Feature::since(Format::FOURTH);
 
 /// What the state knows of clients, apart from each disk's own [`Ownership`](paddock_catalogue::Ownership).
 ///
@@ -56,6 +66,11 @@ pub struct Owners {
     /// The hosts that may attach no new key, and since when.
     bars: OrdMap<String, OrdMap<GatewayId, Position>>,
     readers: OrdMap<GatewayId, HostReaders>,
+    #[serde(default, with = "paddock_types::added")]
+    watches: OrdMap<GatewayId, Watch>,
+    /// Where the log last said that changes were lost.
+    #[serde(default, with = "paddock_types::added")]
+    changes_lost: Position,
 }
 
 /// What a token is for. The export's attachment with that key says the rest.
@@ -65,26 +80,6 @@ pub struct IssuedToken {
     pub snapshot: Option<SnapshotId>,
     pub host: GatewayId,
     pub label: String,
-}
-
-/// A key whose client has lost an export, and may still run.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revocation {
-    pub key: Key,
-    pub host: GatewayId,
-    /// `Revoked`, `Readmitted`, `Stopped` or `Closed`.
-    pub state: KeyState,
-    pub since: Position,
-    /// The gateway process that last had the client connected.
-    pub session: Option<Session>,
-}
-
-impl Revocation {
-    /// A readmitted key that was [shortened](Key::shortened) still keeps its process out if that is a hypervisor.
-    fn keeps_out(&self, shown: Key) -> bool {
-        let is_hypervisor = matches!((self.key, shown), (Key::Vm(_), Key::Vm(_)));
-        self.key.is_same_client(shown) && (self.state != KeyState::Readmitted || is_hypervisor)
-    }
 }
 
 /// One host's readers of snapshots. They keep nobody out, and are recorded only so that a snapshot's removal can
@@ -202,65 +197,18 @@ impl Owners {
         self.tokens.insert(token, issued);
     }
 
-    /// Keeps what must outlast an attachment that has left its export with this state.
-    pub(crate) fn note_end(&mut self, name: &str, ended: &Attachment, now: Position) {
-        if let Key::Token(token) = ended.key {
-            self.tokens.remove(&token);
-        } else if ended.state == KeyState::Revoked {
-            self.revoke(name, ended, now);
-        }
-    }
-
-    pub(crate) fn revoke(
-        &mut self,
-        name: &str,
-        &Attachment { key, host, session, .. }: &Attachment,
-        now: Position,
-    ) {
-        let all = self.revocations.entry(name.to_owned()).or_default();
-        all.retain(|it| (it.host, it.key) != (host, key));
-        all.push(Revocation { key, host, state: KeyState::Revoked, since: now, session });
-    }
-
-    /// Takes the chosen keys that the host has lost this name with through a step.
-    pub(crate) fn step_revoked(&mut self, name: &str, host: GatewayId, step: Step, which: Option<Key>) {
-        let Some(mut all) = self.revocations.remove(name) else { return };
-        for it in all.iter_mut().filter(|it| it.host == host && which.is_none_or(|key| key == it.key)) {
-            it.state = it.state.after(step, it.key);
-        }
-        all.retain(|it| it.state != KeyState::Unknown);
-        if !all.is_empty() {
-            self.revocations.insert(name.to_owned(), all);
-        }
-    }
-
-    /// Notes that the chosen revoked keys of this name have had nothing taken from them.
-    pub(crate) fn call_closed(&mut self, name: &str, which: impl Fn(&Revocation) -> bool) {
-        for it in self.revocations.get_mut(name).into_iter().flatten().filter(|it| which(it)) {
-            it.state = KeyState::Closed;
-        }
-    }
-
-    /// Before format 3, a readmission leaves no trace on a revoked name but the lifted bar. This gives it today's.
-    pub(crate) fn stop_readmitted_names(&mut self) {
-        for (name, all) in self.revocations.clone() {
-            for it in all {
-                if it.key.is_name() && !self.is_barred(&name, it.host) {
-                    self.step_revoked(&name, it.host, Step::CallStopped, Some(it.key));
-                }
-            }
-        }
-    }
-
-    /// Returns whether the key was still revoked.
-    pub(crate) fn lift_revocation(&mut self, name: &str, &Attachment { host, key, .. }: &Attachment) -> bool {
-        let was_revoked = self.revocations(name).iter().any(|it| (it.host, it.key) == (host, key));
-        self.step_revoked(name, host, Step::Forget, Some(key));
-        was_revoked
-    }
-
     pub fn bar(&mut self, name: &str, host: GatewayId, now: Position) {
         self.bars.entry(name.to_owned()).or_default().insert(host, now);
+    }
+
+    pub(crate) fn end_token(&mut self, token: Token) {
+        self.tokens.remove(&token);
+    }
+
+    pub(crate) fn move_token(&mut self, token: Token, to: GatewayId) {
+        if let Some(issued) = self.tokens.get_mut(&token) {
+            issued.host = to;
+        }
     }
 
     pub(crate) fn lift_bar(&mut self, name: &str, host: GatewayId) {

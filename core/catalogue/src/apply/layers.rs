@@ -233,6 +233,7 @@ impl Change<'_> {
                 requested,
                 has_lost_data: false,
                 checksum: None,
+                is_vouched_for: false,
             });
             // The only snapshot that an unfinished disk can have pending is the one that ends its diff.
             self.set_unfinished(id, None);

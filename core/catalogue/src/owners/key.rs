@@ -1,25 +1,42 @@
 //! What a connection shows in order to use a disk.
 
-use paddock_state_base::{CopyId, Format, Token};
+use paddock_state_base::{CopyId, Token};
 use serde::{Deserialize, Serialize};
+
+use super::encoded_key::EncodedKey;
 
 /// Stands for one client, and is the same whenever that client reconnects. Its front end supplies it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "EncodedKey", into = "EncodedKey")]
 pub enum Key {
-    Token(Token),
-    /// A hash of the name that a client has given itself.
-    Name([u8; 16]),
-    /// A process that is one virtual machine, whichever socket it comes to.
-    Vm(Process),
-    /// Any other process, at the socket with this hash of its path. Such a program may serve one guest after
-    /// another. A reconnection goes to the same path, so at another path the process is another client.
-    Program(Process, u32),
-    /// Stands for all [`Key::Jobs`] of one host, before [`Format::THIRD`].
-    Shared,
+    /// With the process that uses it, if the gateway can see one. A second process is then a second client.
+    Token(TokenId, Option<Process>),
+    /// A listed program that asks for a plain name.
+    Process(Process, Program),
     /// An import, an export or an apply.
     Copy(CopyId),
-    /// The jobs that this process has started, of a program such as fio whose jobs write a disk together.
-    Jobs(Process),
+    /// Only in the records of format 2, where it stands for all jobs of one host.
+    Shared,
+}
+
+/// A token, by who has issued it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TokenId {
+    Issued(Token),
+    /// A hash of the name that a client has given itself.
+    Name([u8; 16]),
+}
+
+/// What one client of a listed program is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Program {
+    /// The process is one virtual machine, whichever socket it comes to.
+    Vm,
+    /// The process at the socket with this hash of its path. Such a program may serve one guest after another. A
+    /// reconnection goes to the same path, so at another path the process is another client.
+    AtSocket(u32),
+    /// The jobs that the process has started, of a program such as fio whose jobs write a disk together.
+    Jobs,
 }
 
 /// A process on a gateway's host. No other process of any machine is ever described alike.
@@ -33,78 +50,91 @@ pub struct Process {
 }
 
 impl Key {
+    pub const fn issued(token: Token) -> Self {
+        Self::Token(TokenId::Issued(token), None)
+    }
+
+    pub const fn named(hash: [u8; 16]) -> Self {
+        Self::Token(TokenId::Name(hash), None)
+    }
+
+    pub const fn vm(process: Process) -> Self {
+        Self::Process(process, Program::Vm)
+    }
+
+    /// The token that an admin has issued.
+    pub fn token(self) -> Option<Token> {
+        if let Self::Token(TokenId::Issued(token), _) = self { Some(token) } else { None }
+    }
+
     pub fn is_token(self) -> bool {
-        matches!(self, Self::Token(_))
+        self.token().is_some()
     }
 
     pub fn is_name(self) -> bool {
-        matches!(self, Self::Name(_))
+        matches!(self, Self::Token(TokenId::Name(_), _))
     }
 
     pub fn is_copy(self) -> bool {
         matches!(self, Self::Copy(_))
     }
 
-    /// The key as a cluster of this format can record it.
-    #[must_use]
-    pub fn in_format(self, format: Format) -> Self {
-        if matches!(self, Self::Jobs(_)) && format < Format::THIRD { Self::Shared } else { self }
-    }
-
     /// The process whose end proves that the client will never come back.
     pub fn process(self) -> Option<Process> {
         match self {
-            Self::Vm(process) | Self::Program(process, _) => Some(process),
-            Self::Token(_) | Self::Name(_) | Self::Shared | Self::Copy(_) | Self::Jobs(_) => None,
+            Self::Token(_, process) => process,
+            Self::Process(process, Program::Vm | Program::AtSocket(_)) => Some(process),
+            Self::Process(_, Program::Jobs) | Self::Copy(_) | Self::Shared => None,
         }
     }
 
-    /// Whether its gateway says when a revoked client with this key is done.
-    pub fn has_visible_end(self) -> bool {
-        self.process().is_some() || self.is_token()
+    /// A token in the hands of this process. Any other key stays as it is.
+    #[must_use]
+    pub fn used_by(self, process: Option<Process>) -> Self {
+        if let Self::Token(id, _) = self { Self::Token(id, process) } else { self }
+    }
+
+    /// Whether the keys are equal, but for the processes that use a token.
+    pub fn is_alike(self, other: Self) -> bool {
+        self.used_by(None) == other.used_by(None)
     }
 
     /// Whether the client may open the disk again after losing a connection, and repeat its writes.
     pub fn may_reconnect(self) -> bool {
-        !matches!(self, Self::Shared | Self::Copy(_) | Self::Jobs(_))
+        !matches!(self, Self::Process(_, Program::Jobs) | Self::Copy(_) | Self::Shared)
     }
 
     /// Whether the client may be behind a network or a relay, and so can give a connection up unseen.
     pub fn may_be_remote(self) -> bool {
-        self.is_token() || self.is_name()
+        matches!(self, Self::Token(..))
     }
 
-    /// The part of this key that an upgraded cluster has on record for the clients that it had before. It gets the rest
-    /// when such a client reconnects.
+    /// The part of this key that a cluster of format 1 had on record. It gets the rest when the client reconnects.
     #[must_use]
     pub fn shortened(self) -> Self {
         match self {
-            Self::Vm(process) | Self::Program(process, _) => Self::Vm(process.shortened()),
-            Self::Name(mut hash) => {
+            Self::Process(process, Program::Vm | Program::AtSocket(_)) => Self::vm(process.shortened()),
+            Self::Token(TokenId::Name(mut hash), _) => {
                 hash[4..].fill(0);
-                Self::Name(hash)
+                Self::named(hash)
             }
-            Self::Token(_) | Self::Shared | Self::Copy(_) | Self::Jobs(_) => self,
+            _ => self,
         }
     }
 
-    /// A shortened key does not say whether its process is a hypervisor.
-    pub(crate) fn may_be_program(self) -> bool {
-        matches!(self, Self::Program(..)) || matches!(self, Self::Vm(_)) && self == self.shortened()
-    }
-
-    /// Whether a record with this key is that of the client that shows the other.
+    /// Whether a record with this key may be that of the client that shows the other.
     pub fn stands_for(self, shown: Self) -> bool {
-        self == shown || self == shown.shortened()
+        [shown, shown.used_by(None), shown.shortened()].contains(&self)
     }
 
     /// Whether revoking one key must keep the other out too. A process stays out although a gateway's list of
-    /// hypervisors has changed.
+    /// hypervisors has changed, and a name stays out in any process.
     pub fn is_same_client(self, other: Self) -> bool {
         match (self, other) {
             _ if self.stands_for(other) => true,
-            (Self::Vm(process), other) | (other, Self::Vm(process)) => other.process() == Some(process),
-            _ => false,
+            (Self::Process(one, Program::Vm), key @ Self::Process(..))
+            | (key @ Self::Process(..), Self::Process(one, Program::Vm)) => key.process() == Some(one),
+            _ => self.is_name() && self.is_alike(other),
         }
     }
 }
@@ -124,12 +154,12 @@ mod tests {
     #[test]
     fn a_shortened_key_stands_for_its_own_process_alone() {
         let process = Process { boot: 0xaaaa_1234, pid: 7, started: 99 };
-        let recorded = Key::Vm(process).shortened();
-        for shown in [Key::Vm(process), Key::Program(process, 5)] {
+        let recorded = Key::vm(process).shortened();
+        for shown in [Key::vm(process), Key::Process(process, Program::AtSocket(5))] {
             assert!(recorded.stands_for(shown) && recorded.is_same_client(shown));
         }
         for other in [Process { pid: 8, ..process }, Process { boot: 0xaaaa_1235, ..process }] {
-            assert!(!recorded.is_same_client(Key::Vm(other)));
+            assert!(!recorded.is_same_client(Key::vm(other)));
         }
     }
 }

@@ -8,11 +8,12 @@
 //! | `ownership` | One disk's attachments, and its migration. |
 
 mod access;
+mod encoded_key;
 mod key;
 mod ownership;
 mod transitions;
 
 pub use self::access::Access;
-pub use self::key::{Key, Process};
+pub use self::key::{Key, Process, Program, TokenId};
 pub use self::ownership::{Attachment, BitmapBase, Hold, Migration, OwnerChange, Ownership, Role};
 pub use self::transitions::{KeyState, Step};

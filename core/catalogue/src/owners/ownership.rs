@@ -1,9 +1,10 @@
 //! One disk's attachments, the holds on them, and the disk's migration.
 //!
-//! A disk has at most one *writer*. During a migration it may also have a *standby* on another host, which reads, and
+//! A disk has at most one *writer*. During a migration it may also have a *standby*, which reads, and
 //! which is promoted by its first write or by the writer's end. *Readers* are read-only tokens, and work only at the
 //! host that serves the disk, since no other knows which writes were acknowledged.
 
+use paddock_state_base::Token;
 use paddock_topology::{GatewayProcess, Session};
 use paddock_types::{GatewayId, Generation, Position};
 use serde::{Deserialize, Serialize};
@@ -73,6 +74,12 @@ pub struct Migration {
     pub switch_over: Option<Session>,
     /// How often the destination has withdrawn that request, because the write's connection had ended.
     pub withdrawals: u64,
+    /// The writer's token, if that moves with its guest.
+    #[serde(default, with = "paddock_types::added")]
+    pub token: Option<Token>,
+    /// The guest moves to a new process on its own host. One gateway then serves both sides, under one attachment.
+    #[serde(default, with = "paddock_types::added")]
+    pub is_local: bool,
 }
 
 /// How the disk last changed hands, as far as a later command depends on that.
@@ -91,9 +98,12 @@ pub enum OwnerChange {
 pub struct Ownership {
     /// The attached keys, and those that have lapsed.
     records: Vec<Attachment>,
-    /// The lapsed keys that were revoked for the present writer. They lapse again if it ends without having written.
+    /// Before format 4, the lapsed keys that were revoked for the present writer. They lapse again if it ends without having written.
     displaced: Vec<Attachment>,
     migration: Option<Box<Migration>>,
+    /// An operator vouches for the next writer.
+    #[serde(default, with = "paddock_types::added")]
+    pub is_vouched_for: bool,
 }
 
 impl BitmapBase {
@@ -133,11 +143,6 @@ impl Attachment {
     /// Whether it keeps other keys from the disk, and operators from rolling that back or removing it.
     pub fn protects(&self) -> bool {
         self.hold != Hold::Expired
-    }
-
-    /// Whether its process has ended without a word, and may have been a relay whose guest runs on.
-    pub fn has_vanished(&self) -> bool {
-        self.state == KeyState::Unreachable && matches!(self.key, Key::Program(..))
     }
 
     /// Whether a running gateway will end it once it notices that the client has closed or ended.
@@ -208,13 +213,23 @@ impl Ownership {
         self.migration().is_some_and(|migration| migration.to == host)
     }
 
-    /// Whether the process serves the writer or a reader.
+    /// Whether the disk is to move to this host from another.
+    pub fn is_moving_to(&self, host: GatewayId) -> bool {
+        self.migration().is_some_and(|migration| migration.to == host && !migration.is_local)
+    }
+
+    /// Whether the attachment is a standby on another host than its writer, and so reads without having the disk.
+    pub fn is_remote(&self, attachment: &Attachment) -> bool {
+        attachment.role == Role::Standby && !self.migration().is_some_and(|it| it.is_local)
+    }
+
+    /// Whether the process serves the writer, or another client on the writer's host.
     pub fn is_owned_by(&self, process: GatewayProcess) -> bool {
-        self.records.iter().any(|it| it.role != Role::Standby && it.process() == Some(process))
+        self.records.iter().any(|it| !self.is_remote(it) && it.process() == Some(process))
     }
 
     pub fn is_standby(&self, process: GatewayProcess) -> bool {
-        self.standby().is_some_and(|standby| standby.process() == Some(process))
+        self.standby().is_some_and(|it| self.is_remote(it) && it.process() == Some(process))
     }
 
     /// Whether the process serves any of the attachments.
@@ -233,8 +248,9 @@ impl Ownership {
     /// Whether a client has come or reconnected, or has become the writer.
     pub fn has_new_user_since(&self, before: &Self) -> bool {
         self.attachments().any(|is| {
-            let was =
-                before.attachments().find(|was| (was.host, was.key, was.role) == (is.host, is.key, is.role));
+            let was = before
+                .attachments()
+                .find(|was| (was.host, was.role) == (is.host, is.role) && was.key.is_alike(is.key));
             was.is_none_or(|was| {
                 is.since != was.since || (is.hold == Hold::Unneeded && was.hold != Hold::Unneeded)
             })
@@ -244,7 +260,7 @@ impl Ownership {
     /// Whether an attachment that protected the disk no longer does.
     pub fn has_lost_user_since(&self, before: &Self) -> bool {
         let remains = |was: &Attachment| {
-            self.attachments().any(|is| (was.host, was.key) == (is.host, is.key) && is.protects())
+            self.attachments().any(|is| was.host == is.host && was.key.is_alike(is.key) && is.protects())
         };
         before.attachments().any(|was| was.protects() && !remains(was))
     }

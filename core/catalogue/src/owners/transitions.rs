@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Key;
+use crate::{Key, Program};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeyState {
@@ -46,12 +46,14 @@ pub enum Step {
     Revoke,
     /// What [`Step::CallStopped`] was before [`Format::THIRD`](paddock_state_base::Format::THIRD).
     Readmit,
-    /// An operator insists that the client is done, or a VM that has kept its name migrates back.
+    /// A VM that has kept its name migrates back.
     Forget,
     /// An operator says that the host's old guests have stopped.
     CallStopped,
-    /// The same, and the host's programs that are no hypervisors have done with their old guests.
+    /// Before format 4: the same, and the host's programs that are no hypervisors have done with their old guests.
     ForgetProgram,
+    /// A standby on its writer's own host has a write waiting.
+    Write,
 }
 
 impl KeyState {
@@ -73,7 +75,9 @@ impl KeyState {
             (Connected | Awaited | Unreachable, Lapse) => Lapsed,
             (Connected | Awaited | Unreachable | Lapsed, Revoke) => Revoked,
             (Revoked, Readmit) if key.may_be_program() => Readmitted,
-            (Revoked | Readmitted | Stopped | Closed, ForgetProgram) if matches!(key, Key::Program(..)) => {
+            (Revoked | Readmitted | Stopped | Closed, ForgetProgram)
+                if matches!(key, Key::Process(_, Program::AtSocket(_))) =>
+            {
                 Unknown
             }
             (Revoked | Readmitted | Closed, CallStopped | ForgetProgram) => Stopped,
@@ -91,10 +95,18 @@ impl KeyState {
     }
 }
 
+impl Key {
+    /// A shortened key does not say whether its process is a hypervisor.
+    fn may_be_program(self) -> bool {
+        matches!(self, Self::Process(_, Program::AtSocket(_)))
+            || self.process().is_some() && self == self.shortened()
+    }
+}
+
 impl Step {
     /// Whether a gateway can see this happen. The other steps are the cluster's and the operator's.
     pub fn is_seen_by_gateway(self) -> bool {
-        matches!(self, Self::Connect | Self::Await | Self::Break | Self::Lapse | Self::End)
+        matches!(self, Self::Connect | Self::Await | Self::Break | Self::Lapse | Self::End | Self::Write)
     }
 }
 
@@ -109,10 +121,11 @@ mod tests {
 
     use crate::Process;
 
-    const STEPS: [Step; 10] =
-        [Connect, Await, Break, Lapse, End, Revoke, Readmit, Forget, CallStopped, ForgetProgram];
+    const STEPS: [Step; 11] =
+        [Connect, Await, Break, Lapse, End, Revoke, Readmit, Forget, CallStopped, ForgetProgram, Write];
     const PROCESS: Process = Process { boot: 1, pid: 1, started: 1 };
-    const SELF_ATTACHED: [Key; 3] = [Key::Name([1; 16]), Key::Vm(PROCESS), Key::Program(PROCESS, 1)];
+    const SELF_ATTACHED: [Key; 3] =
+        [Key::named([1; 16]), Key::vm(PROCESS), Key::Process(PROCESS, Program::AtSocket(1))];
 
     #[test]
     fn a_client_that_may_reconnect_is_forgotten_only_on_proof_or_by_force() {
@@ -120,7 +133,10 @@ mod tests {
             for from in [Connected, Awaited, Unreachable, Lapsed, Revoked, Readmitted, Stopped, Closed] {
                 for step in STEPS.into_iter().filter(|&step| from.after(step, key) == Unknown) {
                     assert!(
-                        matches!((step, key), (End | Forget, _) | (ForgetProgram, Key::Program(..))),
+                        matches!(
+                            (step, key),
+                            (End | Forget, _) | (ForgetProgram, Key::Process(_, Program::AtSocket(_)))
+                        ),
                         "{key:?} is forgotten by {step:?} when {from:?}"
                     );
                 }
@@ -134,13 +150,16 @@ mod tests {
             assert!(STEPS.iter().all(|&step| !Revoked.after(step, key).is_attached()));
             assert!(STEPS.iter().all(|&step| !Stopped.after(step, key).is_attached()));
             assert!(STEPS.iter().all(|&step| !Closed.after(step, key).is_attached()));
-            assert_eq!(Revoked.after(Readmit, key) == Readmitted, matches!(key, Key::Program(..)));
+            assert_eq!(
+                Revoked.after(Readmit, key) == Readmitted,
+                matches!(key, Key::Process(_, Program::AtSocket(_)))
+            );
         }
     }
 
     #[test]
     fn only_an_admin_attaches_or_ends_a_token() {
-        let key = Key::Token(Token { issued: Position(1), random: [1; 12] });
+        let key = Key::issued(Token { issued: Position(1), random: [1; 12] });
         for step in STEPS {
             assert_eq!(Unknown.after(step, key), Unknown);
             for from in [Connected, Awaited, Unreachable, Idle] {

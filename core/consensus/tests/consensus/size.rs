@@ -84,7 +84,7 @@ fn attach_every_disk(cluster: &mut Cluster, host: usize) {
         GatewayProcess { gateway, session: cluster.newest.gateway(gateway).expect("a node is one").session };
     let view = cluster.newest.clone();
     for disk in view.disks() {
-        let key = Key::Vm(Process { boot: u64::MAX, pid: 1 << 20, started: 1 << 32 });
+        let key = Key::vm(Process { boot: u64::MAX, pid: 1 << 20, started: 1 << 32 });
         let report = KeyReport::of_one(disk, to, key, Step::Connect).into();
         cluster.tell(host, |process, now| process.control.propose(now, report));
     }

@@ -179,7 +179,7 @@ impl DiskAttachment {
 
     /// Why [`Self::admits`] holds back the first of the deferred pieces, and with it the others.
     pub(crate) fn wait_reason(&self, cx: &Context, disk: &Disk) -> WaitReason {
-        if disk.ownership.is_destination(cx.me.gateway) && !self.has_deferred_write() {
+        if disk.ownership.is_moving_to(cx.me.gateway) && !self.has_deferred_write() {
             WaitReason::Source
         } else if cx.view.is_switching_over(disk) || matches!(self.stage.role(), Some(Role::Destination(_))) {
             WaitReason::SwitchOver
@@ -204,7 +204,7 @@ impl DiskAttachment {
         let seal = match self.stage {
             Stage::Sealing(_) if disk.attachment == Some(cx.me) => Seal::Ordinary,
             Stage::Detaching(_) => Seal::Ordinary,
-            _ if disk.ownership.is_destination(cx.me.gateway) => Seal::Ordinary,
+            _ if disk.ownership.is_moving_to(cx.me.gateway) => Seal::Ordinary,
             _ => Seal::Missed,
         };
         (cx.view.oldest_writable_generation(disk) > known).then_some(seal)
@@ -308,7 +308,7 @@ impl DiskAttachment {
             // a round trip to the voters.
             Role::Outsider => {
                 self.demand == Demand::Opening
-                    && !disk.ownership.is_destination(to.gateway)
+                    && !disk.ownership.is_moving_to(to.gateway)
                     && !cx.view.may_only_read(to.gateway, disk)
             }
             // Attaching would complete the migration, for a write that has been given up.
@@ -345,7 +345,7 @@ impl DiskAttachment {
 
     /// The event by which a migration's target asks whether it may start the reads that wait.
     fn request_drain(&mut self, cx: &Context, disk: &Disk) -> Option<Event> {
-        disk.ownership.standby().filter(|it| it.process() == Some(cx.me))?;
+        disk.ownership.is_standby(cx.me).then_some(())?;
         let reads = self.deferred.iter().take_while(|(piece, _)| !piece.purpose.writes());
         let latest = reads.filter_map(|(_, requester)| requester.guest_request()).max()?;
         self.drain.request(cx.now, cx.me, disk, latest)

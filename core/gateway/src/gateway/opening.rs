@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use paddock_admission::{Admission, Admissions, Admitted, Demand, ExportId, Past, objection_to_arrival};
-use paddock_gateway_types::{ClientId, Context, Ending, Export, Fate, OpenError, Output};
+use paddock_admission::{Admission, Admissions, Arrival, Demand, ExportId};
+use paddock_gateway_types::{ClientId, Context, Ending, Export, Fate, Io, OpenError, Output};
 use paddock_membership::{Key, Role, Subject};
 use paddock_types::{Generation, Time};
 
@@ -18,8 +18,8 @@ pub(super) struct Client {
     pub(super) target: Option<ExportId>,
     pub(super) key: Key,
     pub(super) may_write: bool,
-    /// It was admitted as a migration's destination.
-    was_standby: bool,
+    /// `Some` while it is a standby on its writer's host. It has the requests from its first write on.
+    pub(super) held: Option<Vec<(u64, Io)>>,
     pub(super) has_written: bool,
     /// One side has hung up on the connection, which still has requests.
     pub(super) has_left: bool,
@@ -43,7 +43,7 @@ impl Gateway {
         export: &str,
         key: Key,
         base: Option<&str>,
-        past: Past,
+        arrival: Arrival,
     ) {
         self.cx.now = now;
         self.probes.start(&self.cx);
@@ -55,7 +55,7 @@ impl Gateway {
                 target: None,
                 key,
                 may_write: false,
-                was_standby: false,
+                held: None,
                 has_written: false,
                 has_left: false,
                 admitted_in: Generation::default(),
@@ -64,7 +64,7 @@ impl Gateway {
                 guard: None,
             },
         );
-        admissions_of(&mut self.admissions, &mut self.cx, export).connect(client, key, base, past);
+        admissions_of(&mut self.admissions, &mut self.cx, export).connect(client, key, base, arrival);
         self.review_admissions(export);
     }
 
@@ -73,22 +73,10 @@ impl Gateway {
         self.admissions.get(&self.clients.get(&client)?.export)?.changes_since(client)
     }
 
-    /// What the host must [note](crate::AdmissionNotes) of a client that has just been admitted.
-    pub fn admitted(&self, client: ClientId) -> Option<(&str, Key, Admitted)> {
-        let client = self.clients.get(&client).filter(|it| it.key.may_reconnect())?;
-        Some((
-            &client.export,
-            client.key,
-            Admitted { target: client.target?, at: self.cx.view.latest_generation() },
-        ))
-    }
-
-    /// Why an admitted client must not be served, now that its hypervisor has loaded a guest that has run before. A
-    /// migration's destination may load one, as its `is_first`.
-    pub fn objection_to_loaded_guest(&self, client: ClientId, is_first: bool) -> Option<OpenError> {
-        let client = self.clients.get(&client).filter(|it| it.may_write && !(it.was_standby && is_first))?;
-        let status = self.cx.view.export_status(&client.export, self.cx.me.gateway)?;
-        objection_to_arrival(&self.cx.view, status, client.key.process())
+    /// Why an admitted client must not be served, now that its hypervisor has loaded a guest that has run before.
+    pub fn objection_to_loaded_guest(&self, id: ClientId, is_first: bool) -> Option<OpenError> {
+        let client = self.clients.get(&id).filter(|it| it.may_write)?;
+        self.admissions.get(&client.export)?.objection_to_loaded_guest(&self.cx, id, is_first)
     }
 
     /// Whether a migration of the client's disk has been prepared.
@@ -107,12 +95,14 @@ impl Gateway {
             }
             self.watch_for_stalls();
         }
+        self.drop_held(client);
     }
 
     /// Says that a client has closed its connection, ahead of the [`close`](Self::close) that follows its last
     /// request. Another client of this host may open the disk from now on.
     pub fn begin_closing(&mut self, now: Time, client: ClientId) {
         self.cx.now = now;
+        self.drop_held(client);
         if let Some(export) = self.clients.get(&client).map(|it| it.export.clone())
             && let Some(admissions) = self.admissions.get_mut(&export)
         {
@@ -123,6 +113,7 @@ impl Gateway {
 
     /// Also withdraws an open that has not been answered.
     pub fn close(&mut self, now: Time, client: ClientId, ending: Ending) {
+        self.drop_held(client);
         self.end_guarding(client);
         self.start_waiting_before_close(now, client);
         self.scheduler.leave(client);
@@ -185,6 +176,7 @@ impl Gateway {
         if let Some(disk) = disk {
             self.step_disk(disk);
         }
+        self.release_held(name);
     }
 
     /// Makes sure that no request of these connections starts, or starts again. The same goes for those that closed
@@ -233,7 +225,7 @@ impl Gateway {
         let result = admission.map(|Admission { target, role, .. }| {
             let may_write = role != Role::Reader;
             (record.target, record.may_write) = (Some(target), may_write);
-            record.was_standby = role == Role::Standby;
+            record.held = self.admissions[&record.export].is_local_standby(&self.cx, client).then(Vec::new);
             record.admitted_in =
                 self.cx.view.disk(target.0).expect("it was just found in this view").generation;
             let export = Export::of(&self.cx.view, &record.export).expect("it was just found in this view");

@@ -19,13 +19,13 @@
 
 use std::collections::BTreeSet;
 
-use paddock_gateway_types::{ClientId, Io};
-use paddock_membership::{Disk, Key};
+use paddock_gateway_types::{ClientId, Io, IoError};
+use paddock_membership::{Disk, Key, Program};
 use paddock_types::Time;
 
-use super::Gateway;
 use super::byte_ranges::ByteRanges;
 use super::opening::Client;
+use super::{Gateway, Output};
 use crate::attachment::Seal;
 
 /// What is known of one connection that may write, for the rule above.
@@ -46,6 +46,11 @@ impl Gateway {
     /// Like the writes of a connection that has ended, they then do not outlast a snapshot or a destination's read.
     pub fn give_up(&mut self, now: Time, client: ClientId, has_given_up: impl Fn(u64) -> bool) {
         self.cx.now = now;
+        self.withdraw_held(
+            client,
+            |client, tag| Output::Done { client, tag, result: Err(IoError::Fenced) },
+            &has_given_up,
+        );
         let given_up = (self.requests.iter())
             .filter(|(_, request)| request.client == client && has_given_up(request.tag))
             .map(|(number, _)| number);
@@ -65,7 +70,10 @@ impl Gateway {
     pub(super) fn begin_guarding(&mut self, client: ClientId) {
         let admissions = &self.admissions[&self.clients[&client].export];
         let mut older = Vec::new();
-        for other in Vec::from_iter(admissions.open_connections()) {
+        // The two sides of a migration on this host never write at the same time.
+        let is_same_side =
+            |other: &ClientId| self.clients[other].held.is_some() == self.clients[&client].held.is_some();
+        for other in Vec::from_iter(admissions.open_connections().filter(is_same_side)) {
             if let Some(guard) = self.guard(other) {
                 guard.newer.push(client);
                 guard.has_had_newer = true;
@@ -96,7 +104,8 @@ impl Gateway {
         };
         record.is_overtaken |= record.was_drained && record.may_be_given_up(Seal::Ordinary);
         // Jobs have no guard. One that has gone with writes unread was killed, and another may have taken its bytes on.
-        record.is_overtaken |= record.has_left && matches!(record.key, Key::Jobs(_) | Key::Shared);
+        record.is_overtaken |=
+            record.has_left && matches!(record.key, Key::Process(_, Program::Jobs) | Key::Shared);
         let is_overtaken = io.writes() && record.is_overtaken;
         let Some(guard) = &mut record.guard else { return !is_overtaken };
         let bytes = io.offset()..io.offset().saturating_add(io.length().into());

@@ -19,7 +19,7 @@ pub struct Assembly {
 
 impl Default for Assembly {
     fn default() -> Self {
-        let state = State { coverage: Some(Coverage::default()), ..State::empty(Settings::default()) };
+        let state = State { coverage: Some(Coverage::default()), ..State::genesis(Settings::default()) };
         Self { state, parts: Parts::new() }
     }
 }

@@ -40,7 +40,8 @@ impl State {
         ))));
         same!(both, |it| (it.last_rejoin(), it.last_revocation(), it.revocations_at(it.position)));
         same!(both, |it| (it.gateway(host), it.poses_as_node(Peer::Gateway(host)), it.watched_keys(me)));
-        same!(both, |it| Vec::from_iter(it.tokens_at(host).map(|(name, key)| (name, it.owners.token(key)))));
+        same!(both, |it| Vec::from_iter(it.tokens_at(host)));
+        same!(both, |it| (it.unseen_era(host), it.owners.changes_lost()));
         same!(both, |it| Vec::from_iter(it.owners.tokens().filter(|(_, issued)| issued.host == host)));
         same!(both, |it| Vec::from_iter(it.disks_with_keys_of(host).chain(it.disks_attached_to(host))));
         same!(both, |it| Vec::from_iter(it.owners.readers_at(host)));

@@ -107,6 +107,10 @@ impl Cutter {
         self.gather_common();
         hosts.extend(changed_keys(&earlier.trust, &state.trust));
 
+        hosts.extend(state.owners.hosts_with_new_watches(&earlier.owners));
+        if state.owners.changes_lost() != earlier.owners.changes_lost() {
+            hosts.extend(self.hosts.keys());
+        }
         let mut lost = state.owners.exports_with_new_losses(&earlier.owners);
         let [before, after] = [&earlier, state].map(|it| it.lost_names.clone().unwrap_or_default());
         lost.extend(changed_keys(&before, &after));

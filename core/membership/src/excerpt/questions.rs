@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use paddock_access::{ExportStatus, Owners, Revocation, WatchedKey};
+use paddock_access::{ExportStatus, Owners, WatchedKey};
 use paddock_catalogue::{Bound, Disk, Floor, Layer, Snapshot, Transfer};
 use paddock_state_base::{Feature, Format, SnapshotId, Token};
 use paddock_topology::{Drive, Era, GatewayMember, GatewayProcess, Member, Settings, Slot};
@@ -105,7 +105,6 @@ questions! {
     fn attached_without_clients(process: GatewayProcess) -> impl Iterator<Item = &str>;
     fn export_name(disk: DiskId, snapshot: Option<SnapshotId>) -> Option<String>;
     fn export_status<'a>(name: &'a str, host: GatewayId) -> Option<ExportStatus<'a>>;
-    fn is_only_trace_of_loss(name: &str, revocation: &Revocation) -> bool;
     fn is_switching_over(disk: &Disk) -> bool;
     fn is_withheld(gateway: GatewayId, layer: LayerId) -> bool;
     fn may_attach(disk: &Disk, to: GatewayProcess) -> bool;
@@ -113,6 +112,7 @@ questions! {
     fn may_read_a_snapshot(gateway: GatewayId, disk: &Disk) -> bool;
     fn owners() -> &Owners;
     fn tokens_at(host: GatewayId) -> impl Iterator<Item = (&str, Token)>;
+    fn unseen_era(host: GatewayId) -> Option<Position>;
     fn watched_keys(process: GatewayProcess) -> Vec<WatchedKey>;
 
     // What it covers.

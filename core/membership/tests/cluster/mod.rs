@@ -348,11 +348,11 @@ impl Cluster {
 
 /// The key of the one VM on this gateway's host.
 pub fn vm_on(process: GatewayProcess) -> Key {
-    Key::Vm(Process { boot: process.gateway.0, pid: 1, started: 1 })
+    Key::vm(Process { boot: process.gateway.0, pid: 1, started: 1 })
 }
 
 pub fn name(number: u8) -> Key {
-    Key::Name([number; 16])
+    Key::named([number; 16])
 }
 
 pub fn admin_of(project: &str) -> Caller {

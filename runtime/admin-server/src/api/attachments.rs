@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use paddock_admin_types::DEFAULT_SOCKET;
 use paddock_admin_types::{Attachment, Connection, Disk};
-use paddock_membership::{Access, Command, View};
+use paddock_membership::{Access, Command, KeyState, View};
 use paddock_types::GatewayId;
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -78,6 +78,31 @@ pub(super) async fn take_over(
         cluster.command(key, |view| Ok(Command::TakeOver { disk: find_disk(view, &name)?.id })).await?;
     cluster.await_fence(key).await?;
     changed_disk(&committed)
+}
+
+/// Let the disk's next writer in, although it is a saved VM without its token, or older than a forced quorum
+///
+/// The caller vouches that the disk is as that client left it. For DISK@SNAPSHOT, this goes for all its readers.
+#[utoipa::path(
+    post, path = "/disks/{name}/admit", operation_id = "admit_client",
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
+)]
+pub(super) async fn admit(
+    State(cluster): State<Cluster>,
+    Path(name): Path<String>,
+    key: IdempotencyKey,
+) -> JsonResult<Disk> {
+    let (disk, snapshot) =
+        name.split_once('@').map_or((&*name, None), |(disk, it)| (disk, Some(it.to_owned())));
+    // The end of the last writer would use the admission up.
+    await_gateway(&cluster, |view| {
+        let writer = find_disk(view, disk)?.ownership.writer().filter(|_| snapshot.is_none());
+        Ok(writer.is_some_and(|it| it.key.process().is_some() && it.state != KeyState::Idle))
+    })
+    .await;
+    let committed =
+        cluster.command(key, |view| Ok(Command::Admit { disk: find_disk(view, disk)?.id, snapshot }));
+    changed_disk(&committed.await?)
 }
 
 async fn set_access(cluster: &Cluster, key: IdempotencyKey, name: &str, access: Access) -> JsonResult<Disk> {

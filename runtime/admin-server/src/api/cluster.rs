@@ -117,9 +117,12 @@ impl Cluster {
     /// entry and applying the log up to it, so a node that is cut off can never return one. Nor does a caller
     /// get one after its revocation.
     pub(super) async fn view(&self) -> Result<Arc<View>, ApiError> {
-        self.commit(ProposalId(rand::random()), self.handle.view().barrier())
-            .await
-            .ok_or_else(no_quorum)??;
+        self.commit(
+            ProposalId(rand::random()),
+            self.handle.view().missing_rules_of_format_3().unwrap_or(Event::Barrier),
+        )
+        .await
+        .ok_or_else(no_quorum)??;
         let view = self.handle.view();
         view.check_caller(self.caller.as_ref())?;
         if self.caller.as_ref().is_some_and(|caller| view.serial_of(&caller.subject) < Some(caller.serial)) {

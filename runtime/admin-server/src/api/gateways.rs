@@ -27,7 +27,7 @@ pub(super) struct Eviction {
 pub(super) struct Readmission {
     /// Lift only the bar on the disk of this name.
     disk: Option<String>,
-    /// Also let in the programs that lost those disks. Hypervisors and names still stay out.
+    /// Before format 4, also let in restored VMs, and the programs that lost those disks. It has no effect since.
     #[serde(default)]
     force: bool,
 }

@@ -1,4 +1,4 @@
-//! Refuses a migration whose guest may not be the one that has the disk, and a renaming that would hide such a guest.
+//! Refuses a migration whose guest may not be the one that has the disk.
 
 use paddock_admin_types::{Kind, Problem, REPLACED_VM_MAY_RUN};
 use paddock_membership::{Disk, View};
@@ -24,7 +24,7 @@ impl Source<'_> {
         await_gateway(cluster, |view| {
             let disk = find_disk(view, disk)?;
             let host = destination(disk).and_then(|to| self.replaced_guest(view, disk, to));
-            Ok(host.and_then(|host| view.gateway(host)).is_some_and(|gateway| gateway.live))
+            Ok(host.and_then(|(_, host)| view.gateway(host)).is_some_and(|gateway| gateway.live))
         })
         .await;
     }
@@ -47,10 +47,10 @@ impl Source<'_> {
                 .next(format!("stop any VM of it there, and see paddock attachment list {name}"))
                 .into());
         }
-        let Some(host) = self.replaced_guest(view, disk, to) else { return Ok(()) };
-        let (lost_as, host) = (view.name_of_loss(disk, host), view.host_name(host));
+        let Some((lost_as, host)) = self.replaced_guest(view, disk, to) else { return Ok(()) };
+        let host = view.host_name(host);
         let message = format!(
-            "cannot migrate {name}, because a VM that has lost it may still run on {host} or have been saved, and migrating that one would ruin it"
+            "cannot migrate {name}, because a VM that has lost it may still run on {host}, and migrating that one would ruin it"
         );
         let next = match self.0 {
             Some(_) => format!("stop that VM, then paddock gateway readmit {host} --disk {lost_as}"),
@@ -60,8 +60,17 @@ impl Source<'_> {
     }
 
     /// A repeat begins no migration.
-    fn replaced_guest(self, view: &View, disk: &Disk, to: GatewayId) -> Option<GatewayId> {
-        let is_new = !disk.ownership.is_destination(to) && disk.attached_to() != Some(to);
-        view.replaced_guest(disk, self.0.map(GatewayId::of), to).filter(|_| is_new)
+    fn replaced_guest<'a>(
+        self,
+        view: &'a View,
+        disk: &'a Disk,
+        to: GatewayId,
+    ) -> Option<(&'a str, GatewayId)> {
+        let from = self.0.map(GatewayId::of);
+        // A guest that stays on its host leaves that host.
+        let from = if disk.attached_to() == Some(to) { Some(to) } else { from };
+        let (name, loser) =
+            view.replaced_guest(disk, from, to).filter(|_| !disk.ownership.is_destination(to))?;
+        Some((name, loser.host))
     }
 }

@@ -157,6 +157,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(attachments::attach))
         .routes(routes!(attachments::detach))
         .routes(routes!(attachments::take_over))
+        .routes(routes!(attachments::admit))
         .routes(routes!(tokens::list, tokens::create))
         .routes(routes!(tokens::remove))
         .routes(routes!(disks::locate))

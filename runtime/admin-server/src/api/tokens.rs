@@ -8,7 +8,9 @@ use paddock_admin_types::{
     AttachmentRole, DEFAULT_SOCKET, DiskAttachment, IssuedAttachment, KeyKind, Kind, NIL_TOKEN,
     NewAttachment, Problem, RemovedAttachment,
 };
-use paddock_membership::{Attachment, Command, Disk, Key, KeyState, NewToken, Role, Token, View};
+use paddock_membership::{
+    Attachment, Command, Disk, Key, KeyState, NewToken, Program, Role, Token, TokenId, View,
+};
 use paddock_types::GatewayId;
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -154,7 +156,7 @@ async fn await_detachment(cluster: &Cluster, token: Token) -> Result<(), ApiErro
     let is_attached = |view: &View| {
         let disk = view.owners().token(token).and_then(|it| view.disk(it.disk));
         disk.and_then(|disk| disk.ownership.writer().zip(disk.attachment)).is_some_and(|(writer, process)| {
-            (writer.key, writer.host) == (Key::Token(token), process.gateway)
+            (writer.key.token(), writer.host) == (Some(token), process.gateway)
                 && view.gateway(writer.host).is_some_and(|it| it.live && it.session == process.session)
         })
     };
@@ -178,12 +180,13 @@ fn attachments_of(view: &View, disk: &Disk) -> Vec<DiskAttachment> {
 }
 
 fn describe(view: &View, export: &str, attachment: &Attachment) -> DiskAttachment {
-    let (key, token) = match attachment.key {
-        Key::Token(token) => (KeyKind::Token, Some(token)),
-        Key::Name(_) => (KeyKind::Name, None),
-        Key::Vm(_) | Key::Program(..) => (KeyKind::Process, None),
-        Key::Shared | Key::Jobs(_) => (KeyKind::SharedWriters, None),
-        Key::Copy(_) => (KeyKind::Copy, None),
+    let token = attachment.key.token();
+    let key = match attachment.key {
+        Key::Token(TokenId::Issued(_), _) => KeyKind::Token,
+        Key::Token(TokenId::Name(_), _) => KeyKind::Name,
+        Key::Process(_, Program::Jobs) | Key::Shared => KeyKind::SharedWriters,
+        Key::Process(..) => KeyKind::Process,
+        Key::Copy(_) => KeyKind::Copy,
     };
     let is_running = |gateway: &paddock_membership::GatewayMember| {
         gateway.live && Some(gateway.session) == attachment.session

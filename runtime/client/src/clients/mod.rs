@@ -10,15 +10,14 @@ use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::{Registry, Token};
-use paddock_gateway::{ClientId, Fate, Gateway, Past};
+use paddock_gateway::{Arrival, ClientId, Fate, Gateway};
+use paddock_membership::Uptime;
 use paddock_types::{Generation, Position};
 use slab::Slab;
-use tokio::sync::watch;
 
 use crate::budget::DiskBudget;
 use crate::context::{ClientUsage, WorkerResources};
 use crate::frontend::primary_token;
-use crate::notes::{AwaitedNote, Notes};
 use crate::open_disks::OpenDisks;
 use crate::run_queue::RunQueue;
 use crate::stats::WorkerStats;
@@ -65,14 +64,12 @@ pub(crate) struct Clients {
     must_poll: bool,
     stopping: bool,
     reconnect_on_growth: bool,
-    notes: watch::Sender<Notes>,
 }
 
 struct Client {
     stage: Stage,
     shown: Key,
-    past: Past,
-    note: Option<AwaitedNote>,
+    arrival: Arrival,
     usage: ClientUsage,
     /// The disk's size, as the client was last told it.
     size: u64,
@@ -92,12 +89,7 @@ enum Stage {
 }
 
 impl Clients {
-    pub(crate) fn new(
-        registry: Registry,
-        reconnect_on_growth: bool,
-        stats: Arc<WorkerStats>,
-        notes: watch::Sender<Notes>,
-    ) -> Self {
+    pub(crate) fn new(registry: Registry, reconnect_on_growth: bool, stats: Arc<WorkerStats>) -> Self {
         Self {
             clients: Slab::new(),
             disks: OpenDisks::default(),
@@ -110,7 +102,6 @@ impl Clients {
             must_poll: false,
             stopping: false,
             reconnect_on_growth,
-            notes,
         }
     }
 
@@ -154,19 +145,18 @@ impl Clients {
             return;
         }
         let Ok(guest) = pending.peer().map(Guest::of) else { return };
-        guest.recall(&self.notes.borrow());
         if self.stopping || pending.register(&self.resources.registry, Token(key)).is_err() {
             return;
         }
         self.arrivals += 1;
         let id = ClientId((self.arrivals << u32::BITS) | key as u64);
-        let past = self.notes.borrow().past_of(&name, shown, guest.incoming());
-        core.open(now, id, &name, shown, pending.base(), past);
+        let started = shown.process().map(|it| Uptime { boot: it.boot, ticks: it.started });
+        let arrival = Arrival { is_loading: guest.incoming().is_some(), started };
+        core.open(now, id, &name, shown, pending.base(), arrival);
         let usage = ClientUsage::new(id, self.disks.add_client(name, key), guest);
         self.clients.insert(Client {
             shown,
-            past,
-            note: None,
+            arrival,
             stage: Stage::Opening(pending),
             usage,
             size: u64::MAX,
@@ -198,11 +188,15 @@ impl Clients {
         }
     }
 
-    /// Ends the attachments of the export's clients that have ended, and hangs up on any socket that they have left.
+    /// Ends the attachments of the export's clients that have ended, and hangs up on any socket that they have left
+    /// without a token or a name.
     pub(crate) fn review_fates(&mut self, now: Time, core: &mut Gateway, name: &str) {
         for key in self.disks.clients_of(name).to_vec() {
             let client = &self.clients[key];
-            if matches!(&client.stage, Stage::Open(it) if !it.has_hung_up()) && client.has_ended() {
+            if matches!(&client.stage, Stage::Open(it) if !it.has_hung_up())
+                && !client.shown.may_be_remote()
+                && client.has_ended()
+            {
                 self.disconnect(now, core, key, &Disconnect::Orphaned);
             }
         }
@@ -232,7 +226,7 @@ impl Clients {
         let is_doubtful = !barrier.has_passed(*refused_at) && refused_at.elapsed() < RECHECK_TIMEOUT;
         if is_doubtful {
             core.close(now, id, Ending::Closed);
-            core.open(now, id, name, client.shown, pending.base(), client.past);
+            core.open(now, id, name, client.shown, pending.base(), client.arrival);
         }
         is_doubtful
     }
@@ -255,10 +249,6 @@ impl Clients {
         let name = &self.disks.by_key[client.usage.disk].name;
         if let Some(generation) = core.changes_since(id) {
             pending.show_changes_since(generation);
-        }
-        if let Some((export, shown, admitted)) = core.admitted(id) {
-            let receiver = client.usage.guest.receiver();
-            self.notes.send_modify(|it| client.note = it.insert(now, export, shown, receiver, admitted));
         }
         match result {
             Ok(export) => match pending.accept(name, export) {
@@ -314,13 +304,7 @@ impl Clients {
         self.to_receive.rotate();
         for _ in 0..self.to_receive.len() {
             let key = self.to_receive.pop().expect("serving a client takes no other out of the queue");
-            let Client { note, is_dismissed, .. } = self.clients[key];
-            if !is_dismissed && note.is_some_and(|it| it.is_pending(now, &self.notes.borrow())) {
-                self.must_poll = true;
-                self.to_receive.push(key);
-                continue;
-            }
-            self.clients[key].note = None;
+            let is_dismissed = self.clients[key].is_dismissed;
             let (Stage::Open(frontend), mut context) = self.context(now, core, key) else { continue };
             let status = if is_dismissed { Ok(ReceiveStatus::Idle) } else { frontend.receive(&mut context) };
             match status {
@@ -390,7 +374,6 @@ impl Clients {
         for _ in 0..self.to_send.len() {
             let key = self.to_send.pop().expect("serving a client takes no other out of the queue");
             let is_dismissed = self.clients[key].is_dismissed;
-            self.clients[key].usage.guest.update(&self.notes);
             let (Stage::Open(frontend), mut context) = self.context(now, core, key) else { continue };
             match frontend.send(&mut context) {
                 Ok(false) if is_dismissed && context.usage.is_idle() => {

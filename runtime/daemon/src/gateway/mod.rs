@@ -2,25 +2,21 @@
 //!
 //! The libraries leave it to this module to decide what a panic leads to.
 
-mod admission_file;
 mod config;
 mod environment;
 mod front_end;
 
 use std::io;
 use std::panic::{self, AssertUnwindSafe};
-use std::path::Path;
 use std::process;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use paddock_client::{Notes, WorkerPool};
+use paddock_client::WorkerPool;
 pub use paddock_frontend_nbd::Tls as NbdTls;
 use paddock_types::NodeId;
-use tokio::sync::watch;
 
-use self::admission_file::AdmissionFile;
 pub use self::config::GatewayConfig;
 use self::environment::DaemonEnvironment;
 use self::front_end::FrontEnd;
@@ -30,9 +26,6 @@ use crate::Handle;
 pub(crate) struct Gateways {
     pool: Arc<WorkerPool>,
     front_ends: Vec<FrontEnd>,
-    admission_file: AdmissionFile,
-    /// Has seen only the notes that were loaded.
-    admission_notes: watch::Receiver<Notes>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -48,18 +41,11 @@ pub enum GatewayError {
 }
 
 impl Gateways {
-    pub(crate) fn start(
-        config: &GatewayConfig,
-        state_folder: &Path,
-        handle: &Handle,
-    ) -> Result<Self, GatewayError> {
+    pub(crate) fn start(config: &GatewayConfig, handle: &Handle) -> Result<Self, GatewayError> {
         let pool = Arc::new(WorkerPool::new(Arc::new(DaemonEnvironment(handle.clone())), config.pool()));
         handle.metrics().register_collector(pool.metrics());
-        let admission_file = AdmissionFile(state_folder.join(format!("admissions-{}", handle.name())));
-        pool.admission_notes().send_replace(admission_file.load());
-        let admission_notes = pool.admission_notes().subscribe();
         let front_ends = front_end::start_all(config, &pool, &handle.0)?;
-        Ok(Self { pool, front_ends, admission_file, admission_notes })
+        Ok(Self { pool, front_ends })
     }
 
     /// Runs the background jobs that fall to this process, if it is a node. Never returns.
@@ -70,11 +56,6 @@ impl Gateways {
     /// Releases the disks of clients that exit without a connection. Never returns.
     pub(crate) async fn watch_exits(&self) {
         self.pool.watch_client_exits().await;
-    }
-
-    /// Never returns.
-    pub(crate) async fn save_admissions(&self) {
-        self.admission_file.follow(self.pool.admission_notes(), &self.admission_notes).await;
     }
 
     /// Finishes the I/O in flight, hangs up and detaches every disk. A disk that is still attached at the deadline

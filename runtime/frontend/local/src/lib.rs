@@ -52,7 +52,7 @@ impl Disk {
         // Two gateways in one process are two hosts, as if it had come to two sockets.
         let gateway = pool.environment().attachment().gateway.0.to_string();
         let key = match key {
-            Some(key) => key,
+            Some(key) => key.used_by(keys::this_process().map_err(Error::Socket)?),
             None => keys::of_program(
                 keys::this_process().map_err(Error::Socket)?.ok_or(Error::Unseen)?,
                 gateway.as_ref(),

@@ -7,7 +7,7 @@
 use std::io;
 use std::path::Path;
 
-use paddock_client::{Key, Process, keys};
+use paddock_client::{Key, Process, Program, keys};
 
 const HYPERVISORS: [&str; 14] = [
     "kvm",
@@ -66,13 +66,20 @@ impl Programs {
         let names = keys::names_of(peer)?;
         let is_in = |list: &[String]| names.iter().any(|name| list.contains(name));
         Ok(if is_in(&self.hypervisors) {
-            Some(Key::Vm(peer))
+            Some(Key::vm(peer))
         } else if is_in(&self.shared_writers) {
-            Some(Key::Jobs(starter_of(peer, &names)?))
+            Some(Key::Process(starter_of(peer, &names)?, Program::Jobs))
         } else {
             is_in(&self.direct_clients).then(|| keys::of_program(peer, socket))
         })
     }
+}
+
+/// The process that counts as the user of a token, for a program with this key. `nbd-client` ends at once, and leaves
+/// its socket to the kernel.
+pub(crate) fn user_of(listed: Key) -> io::Result<Option<Process>> {
+    let Key::Process(process, _) = listed else { return Ok(None) };
+    Ok(keys::names_of(process)?.iter().all(|name| name != "nbd-client").then_some(process))
 }
 
 /// The job's furthest ancestor in an unbroken line of processes with its names. A server starts one child for each run.

@@ -195,7 +195,7 @@ impl Server {
             Ok((Subsystem { token, export: Some((name, _)) }, Some(association))) => {
                 peer.socket.deregister(self.poll.registry())?;
                 let opening = Opening { socket: peer.socket, handshake, connect, association };
-                self.pool.open(name, Key::Token(token), Box::new(opening));
+                self.pool.open(name, Key::issued(token), Box::new(opening));
                 return Ok(());
             }
             Err(Refusal::Busy) if arrived.elapsed() < VIEW_TIMEOUT => {

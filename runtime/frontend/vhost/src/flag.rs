@@ -34,6 +34,7 @@ pub(crate) struct Flag {
 
 impl Flag {
     pub(crate) fn new(guest: Arc<Guest>) -> Self {
+        guest.recall();
         Self { place: None, set_at: None, is_hypervisor_new: false, guest, denial: None }
     }
 

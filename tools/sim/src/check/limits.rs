@@ -30,7 +30,7 @@ struct Meter {
 impl Meters {
     pub(crate) fn watch(&mut self, now: Time, state: &State, input: &ToGateway) {
         match *input {
-            ToGateway::Open(client, ref export, _) => {
+            ToGateway::Open(client, ref export, ..) => {
                 self.0.insert(client, Meter::new(export.clone(), limits_of(state, export)));
             }
             ToGateway::Close(client, _) => self.close(client),

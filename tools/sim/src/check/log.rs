@@ -75,14 +75,6 @@ impl LogCheck {
         self.commands = CommandCheck::default();
     }
 
-    pub(crate) fn watch(&mut self, host: &str, input: &crate::host::ToGateway) {
-        self.ownership.watch(&self.head, paddock_types::GatewayId::of(host), input);
-    }
-
-    pub(crate) fn acknowledge(&mut self, tag: u64) {
-        self.ownership.acknowledge(tag);
-    }
-
     /// When this epoch, or the first later one that anybody installed, was first installed.
     pub(crate) fn began(&self, epoch: Epoch) -> Time {
         self.began.range(epoch..).next().map_or(Time::NEVER, |(_, &at)| at)

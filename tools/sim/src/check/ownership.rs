@@ -4,17 +4,14 @@
 //! expired. Unless its gateway has said that its client is done, the key must then stay on record, so that the client
 //! cannot reconnect and write over a successor's data. No host may be barred unless it has lost a disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_gateway::{ClientId, Io};
 use paddock_membership::{
-    Access, Attachment, Command, Disk, Event, Hold, Key, KeyState, OwnerEvent, Removal, Role, State,
-    Step as KeyStep, View,
+    Access, Attachment, Command, Disk, Event, Hold, Key, KeyState, ONE_WRITER, OwnerEvent, Removal, Role,
+    State, Step as KeyStep, View,
 };
 use paddock_types::{DiskId, GatewayId, Position, Time};
-
-use crate::host::ToGateway;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OwnershipError {
@@ -37,14 +34,7 @@ pub(super) type Finding = (String, GatewayId, OwnershipError);
 pub(super) struct OwnershipCheck {
     /// When each hold that has run was first seen, in true time, by the position at which it began.
     holds: BTreeMap<Position, Time>,
-    /// The keys that have lapsed, and whose disks nobody has written since. Only these may resume.
-    undisturbed: BTreeSet<HeldKey>,
-    clients: BTreeMap<ClientId, HeldKey>,
-    /// For each unanswered write, the keys that it will disturb.
-    writes: BTreeMap<u64, Vec<HeldKey>>,
 }
-
-type HeldKey = (DiskId, GatewayId, Key);
 
 /// Two consecutive states, and the events between them. Some of those events may have been refused.
 struct Step<'a> {
@@ -54,27 +44,6 @@ struct Step<'a> {
 }
 
 impl OwnershipCheck {
-    /// Takes note of what a client sends to a gateway.
-    pub(super) fn watch(&mut self, head: &State, host: GatewayId, input: &ToGateway) {
-        match *input {
-            ToGateway::Open(client, ref export, key) => {
-                self.clients.extend(head.disk_named(export).map(|disk| (client, (disk.id, host, key))));
-            }
-            ToGateway::Submit(client, tag, Io::Write { .. } | Io::Zero { .. }) => {
-                let Some(writer) = self.clients.get(&client) else { return };
-                let others = self.undisturbed.iter().filter(|&it| it.0 == writer.0 && it != writer);
-                self.writes.insert(tag, others.copied().collect());
-            }
-            _ => {}
-        }
-    }
-
-    pub(super) fn acknowledge(&mut self, tag: u64) {
-        for key in self.writes.remove(&tag).unwrap_or_default() {
-            self.undisturbed.remove(&key);
-        }
-    }
-
     /// Checks the change from `earlier` to `later`. The length of a hold is checked only if `clocks_are_true`.
     pub(super) fn check(
         &mut self,
@@ -97,8 +66,6 @@ impl OwnershipCheck {
             entries.iter().flat_map(|entry| &entry.proposals).map(|it| super::plain(&it.event)).collect();
         let step = Step { earlier, later, events };
         for disk in earlier.disks() {
-            let lapsed = disk.ownership.records().iter().filter(|it| step.may_have_lapsed(it));
-            self.undisturbed.extend(lapsed.map(|it| (disk.id, it.host, it.key)));
             // A copy never reconnects, so no disk is held for it.
             for attachment in disk.ownership.attachments().filter(|it| !it.key.is_copy()) {
                 let held = step.held_for(disk.id, attachment, |since| now - self.holds[&since]);
@@ -109,10 +76,14 @@ impl OwnershipCheck {
                 verdict.map_err(|error| (disk.name.clone(), attachment.host, error))?;
             }
         }
-        step.check_former_keys(&self.undisturbed)?;
+        step.check_former_keys()?;
         step.check_bars()?;
         Ok(())
     }
+}
+
+fn is_moving(disk: &Disk, attachment: &Attachment) -> bool {
+    disk.ownership.migration().is_some_and(|it| it.token.is_some() && it.token == attachment.key.token())
 }
 
 impl Step<'_> {
@@ -120,7 +91,8 @@ impl Step<'_> {
     fn successor(&self, disk: DiskId, attachment: &Attachment) -> Option<&Attachment> {
         let mut later = self.later.disk(disk)?.ownership.attachments();
         later.find(|it| {
-            (it.host, it.key) == (attachment.host, attachment.key)
+            it.host == attachment.host
+                && attachment.key.stands_for(it.key)
                 && (it.since == attachment.since || it.key.is_token())
         })
     }
@@ -138,7 +110,10 @@ impl Step<'_> {
 
     /// Checks that an attachment which has disappeared was released, or was taken for a valid reason.
     fn check_attachment(&self, disk: &Disk, attachment: &Attachment) -> Result<(), OwnershipError> {
-        let is_released = !attachment.key.is_token()
+        // A token's record ends with its process, and moves on with its guest.
+        let may_end =
+            !attachment.key.is_token() || attachment.key.process().is_some() || is_moving(disk, attachment);
+        let is_released = may_end
             && [KeyStep::Lapse, KeyStep::End]
                 .into_iter()
                 .any(|step| self.reports(attachment.host, attachment.key, step));
@@ -148,30 +123,34 @@ impl Step<'_> {
     }
 
     /// Checks that a key leaves the state only on proof or by force, and that a revoked one stays so unless it is
-    /// `undisturbed`, or migrates back.
-    fn check_former_keys(&self, undisturbed: &BTreeSet<HeldKey>) -> Result<(), Finding> {
+    /// a name that migrates back. A token counts while it names a process.
+    fn check_former_keys(&self) -> Result<(), Finding> {
         for disk @ Disk { name, .. } in self.earlier.disks() {
             let recorded = disk.ownership.records().iter().map(|it| (it.host, it.key, it.state));
             let revoked =
                 self.earlier.owners().revocations(name).iter().map(|it| (it.host, it.key, it.state));
-            for (host, key, state) in
-                recorded.chain(revoked).filter(|&(_, key, _)| !key.is_token() && !key.is_copy())
+            for (host, key, state) in recorded
+                .chain(revoked)
+                .filter(|&(_, key, _)| (!key.is_token() || key.process().is_some()) && !key.is_copy())
             {
                 let mut later =
                     self.later.disk(disk.id).into_iter().flat_map(|disk| disk.ownership.records());
                 let may_become = |it: &Attachment| {
                     !matches!(state, KeyState::Revoked | KeyState::Stopped | KeyState::Closed)
                         || (key.is_name() && it.state.is_attached())
-                        || (self.is_unwritten(disk.id) && undisturbed.contains(&(disk.id, host, key)))
                 };
                 let stays =
                     self.later.owners().revocations(name).iter().any(|it| (it.host, it.key) == (host, key))
-                        || later.any(|it| (it.host, it.key) == (host, key) && may_become(it));
-                let has_ended = self.reports(host, key, KeyStep::End)
+                        || later.any(|it| it.host == host && key.stands_for(it.key) && may_become(it));
+                let has_left = key.is_token()
+                    && self.reports(host, key, KeyStep::Lapse)
+                    && disk.ownership.is_destination(host);
+                let has_ended = has_left
+                    || self.reports(host, key, KeyStep::End)
                     || self
                         .owner_events()
                         .any(|it| matches!(*it, OwnerEvent::RevokedEnded { key: it, .. } if it == key));
-                if !stays && !has_ended && !self.readmits(name, host) {
+                if !stays && !has_ended && (self.earlier.has(ONE_WRITER) || !self.readmits(name, host)) {
                     return Err((name.clone(), host, OwnershipError::Forgotten));
                 }
             }
@@ -182,7 +161,13 @@ impl Step<'_> {
     /// Whether the attachment no longer protected the disk, or some event of this step is entitled to end it.
     fn may_take(&self, disk: &Disk, attachment: &Attachment) -> bool {
         let is_destination = attachment.role == Role::Standby;
+        let is_left = attachment.state == KeyState::Idle
+            && (attachment.key.process().is_some() || is_moving(disk, attachment));
+        let has_written =
+            |it: &Attachment| it.host == attachment.host && self.reports(it.host, it.key, KeyStep::Write);
         !attachment.protects()
+            || is_left
+            || disk.ownership.standby().is_some_and(has_written)
             || self.any(|event| match *event {
                 Event::Command(
                     Command::TakeOver { disk: id }
@@ -190,7 +175,7 @@ impl Step<'_> {
                     _,
                 ) => id == disk.id,
                 Event::Command(Command::Evict { host, .. }, _) => host == attachment.host,
-                Event::Command(Command::RemoveToken(token), _) => attachment.key == Key::Token(token),
+                Event::Command(Command::RemoveToken(token), _) => attachment.key.token() == Some(token),
                 Event::Command(Command::AcceptLoss { .. }, _) => {
                     let mut slots = self.later.losses_accepted_since(self.earlier);
                     // No client is cut off where nothing is known to be lost.
@@ -228,7 +213,10 @@ impl Step<'_> {
             let Some(disk) = self.earlier.disk_named(name) else { continue };
             let mut at_host = disk.ownership.attachments().filter(|it| it.host == host);
             let has_lost = at_host.any(|it| self.successor(disk.id, it).is_none());
-            let has_cause = has_lost
+            let is_taken = self.any(
+                |event| matches!(*event, Event::Command(Command::TakeOver { disk: id }, _) if id == disk.id),
+            );
+            let has_cause = (has_lost && (is_taken || !self.earlier.has(ONE_WRITER)))
                 || self.earlier.owners().is_barred(name, host)
                 || (self.has_reported(disk.id, host) && self.any(|event| matches!(event, Event::Command(..))))
                 || self.any(
@@ -252,17 +240,6 @@ impl Step<'_> {
     fn has_reported(&self, disk: DiskId, host: GatewayId) -> bool {
         self.owner_events().any(|it| matches!(it, OwnerEvent::Report(it) if (it.disk, it.by.gateway) == (disk, host)))
             || self.any(|it| matches!(it, Event::Command(Command::CreateToken { token, .. }, _) if token.host == host))
-    }
-
-    /// Whether the key had lapsed, or may have done so during this step.
-    fn may_have_lapsed(&self, record: &Attachment) -> bool {
-        !record.protects() || self.reports(record.host, record.key, KeyStep::Lapse)
-    }
-
-    /// Whether a gateway says that a writer has ended which changed nothing.
-    fn is_unwritten(&self, disk: DiskId) -> bool {
-        self.owner_events()
-            .any(|it| matches!(it, OwnerEvent::Report(it) if it.disk == disk && it.is_unwritten))
     }
 
     fn reports(&self, host: GatewayId, key: Key, step: KeyStep) -> bool {

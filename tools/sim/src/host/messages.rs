@@ -58,7 +58,7 @@ pub(crate) enum ToData {
 #[derive(Clone, Debug)]
 pub(crate) enum ToGateway {
     Install(Arc<View>),
-    Open(ClientId, String, Key),
+    Open(ClientId, String, Key, paddock_gateway::Arrival),
     Submit(ClientId, u64, Io),
     /// The client has hung up. The connection stays until it is closed, and may still have requests.
     HangUp(ClientId),

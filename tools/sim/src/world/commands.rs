@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Caller, Command, Event, Proposal, ProposalId, Provenance};
+use paddock_membership::{Caller, Command, Proposal, ProposalId, Provenance};
 use paddock_process::ToControl;
 
 use super::{Scheduled, World};
@@ -29,7 +29,7 @@ impl World {
 
     /// Proposes what the admin API does before its first command in a format.
     pub(crate) fn watch_losses(&mut self) {
-        if let event @ Event::WatchLosses = self.head().barrier()
+        if let Some(event) = self.head().missing_rules_of_format_3()
             && let Some(through) = self.any_serving_node()
         {
             self.enqueue(through, Input::propose(event));

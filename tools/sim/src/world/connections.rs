@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_gateway::{ClientId, Ending, Fate};
-use paddock_membership::{Key, Process, View};
+use paddock_gateway::{Arrival, ClientId, Ending, Fate};
+use paddock_membership::{Key, OwnerEvent, Process, Program, Uptime, View};
+
+use paddock_types::Time;
 
 use super::{Observation, World};
 use crate::host::{HostId, Input, ToGateway};
@@ -12,12 +14,15 @@ use crate::host::{HostId, Input, ToGateway};
 pub(crate) struct Connections {
     by_id: BTreeMap<ClientId, Connection>,
     processes: Processes,
+    /// The hypervisors that were started to receive or to restore a guest.
+    loaders: BTreeSet<Process>,
 }
 
 /// What the hosts can tell of their clients' processes at one moment.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Processes {
-    running: BTreeSet<Key>,
+    /// Each counts as started at its first connection.
+    running: BTreeMap<Process, Uptime>,
     /// The clients whose host's name has gone to another boot.
     of_other_boots: BTreeSet<(HostId, Key)>,
 }
@@ -39,23 +44,24 @@ enum State {
 }
 
 /// A local program that is no hypervisor.
-pub(crate) const PLAIN_PROGRAM: Key = Key::Program(Process { boot: 0, pid: u32::MAX, started: 0 }, 0);
+pub(crate) const PLAIN_PROGRAM: Key =
+    Key::Process(Process { boot: 0, pid: u32::MAX, started: 0 }, Program::AtSocket(0));
 
 /// The key of a hypervisor, made from the simulator's number for that client.
 pub(crate) fn process_key(number: u64) -> Key {
-    Key::Vm(Process { boot: 0, pid: 1, started: number })
+    Key::vm(Process { boot: 0, pid: 1, started: number })
 }
 
 /// The key of a client that names itself with this number.
 pub(crate) fn name_key(number: u64) -> Key {
-    Key::Name(u128::from(number).to_le_bytes())
+    Key::named(u128::from(number).to_le_bytes())
 }
 
 impl Processes {
     pub(crate) fn fate_of(&self, host: HostId, key: Key) -> Fate {
         if self.of_other_boots.contains(&(host, key)) {
             Fate::OfAnotherBoot
-        } else if key.process().is_some() && !self.running.contains(&key) {
+        } else if key.process().is_some_and(|it| !self.running.contains_key(&it)) {
             Fate::Ended
         } else {
             Fate::Unknown
@@ -68,9 +74,26 @@ impl World {
         self.connections
             .by_id
             .insert(id, Connection { host, export: export.into(), key, state: State::Opening });
-        self.connections.processes.running.insert(key);
+        let now = self.uptime();
+        let started = key.process().map(|it| *self.connections.processes.running.entry(it).or_insert(now));
+        let is_loading = key.process().is_some_and(|it| self.connections.loaders.contains(&it));
         self.tell_fates(host, export.into());
-        self.enqueue(host, Input::Gateway(ToGateway::Open(id, export.into(), key)));
+        self.enqueue(
+            host,
+            Input::Gateway(ToGateway::Open(id, export.into(), key, Arrival { is_loading, started })),
+        );
+    }
+
+    /// Says that the key's process is started to load a guest that has run before.
+    pub(crate) fn start_loader(&mut self, key: Key) {
+        self.connections.loaders.extend(key.process());
+    }
+
+    fn uptime(&self) -> Uptime {
+        Uptime {
+            boot: 0,
+            ticks: (self.now() - Time::ZERO).as_nanos().try_into().expect("no run lasts for centuries"),
+        }
     }
 
     /// The client closes its connection, and its process ends.
@@ -121,7 +144,9 @@ impl World {
     }
 
     pub(crate) fn end_client(&mut self, key: Key) {
-        self.connections.processes.running.remove(&key);
+        if let Some(process) = key.process() {
+            self.connections.processes.running.remove(&process);
+        }
         for host in Vec::from_iter(self.running()) {
             self.report_fates(host, &self.head().clone());
         }
@@ -139,6 +164,17 @@ impl World {
             if self.connections.processes.fate_of(host, watched.key) != Fate::Unknown {
                 self.tell_fates(host, watched.export);
             }
+        }
+    }
+
+    /// A gateway logs when it first sees an era.
+    pub(super) fn report_era(&mut self, host: HostId, view: &View) {
+        let gateway = self.host(host).gateway();
+        if let Some(era) = view.unseen_era(gateway) {
+            self.enqueue(
+                host,
+                Input::propose(OwnerEvent::EraSeen { host: gateway, era, at: self.uptime() }.into()),
+            );
         }
     }
 

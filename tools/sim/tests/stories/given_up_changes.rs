@@ -3,7 +3,6 @@
 
 use paddock_gateway::IoError;
 use paddock_health::Code;
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event, Intent, Removal, Role, SnapshotsFate};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Interception, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, OBJECT_BYTES};
@@ -486,6 +485,9 @@ fn give_up_a_swap_of_names() -> (Cluster, HostId) {
 fn a_guest_does_not_reconnect_to_another_disk_if_a_swap_of_their_names_was_given_up() {
     let (mut cluster, gateway) = give_up_a_swap_of_names();
     assert!(cluster.open_as(1, gateway, "web-1").is_err(), "the guest has reached another disk");
+
+    let host = cluster.gateway_id(gateway);
+    crate::ownership::order(&mut cluster, Command::LiftBars { host, disk: None });
     cluster.open_as(2, gateway, "web-1").unwrap();
 }
 
@@ -493,7 +495,7 @@ fn a_guest_does_not_reconnect_to_another_disk_if_a_swap_of_their_names_was_given
 fn a_guest_reaches_no_other_disk_through_another_gateway_if_a_swap_of_their_names_was_given_up() {
     let (mut cluster, _) = give_up_a_swap_of_names();
     let is_refused = cluster.open_as(1, cluster.gateway(2), "web-1").is_err();
-    expect_failure("another disk", || assert!(is_refused, "the guest has reached another disk"));
+    assert!(is_refused, "the guest has reached another disk");
 }
 
 /// A block is written beyond the disk's old end, in the slot of its first.

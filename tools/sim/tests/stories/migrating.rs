@@ -651,14 +651,14 @@ fn a_guest_that_waits_at_the_source_does_not_become_the_writer_when_the_first_mo
 }
 
 #[test]
-fn a_guest_that_starts_beside_a_reader_after_the_destination_s_hold_bars_the_destination() {
+fn a_guest_that_starts_beside_a_reader_after_the_destination_s_hold_keeps_the_moved_guest_out() {
     let (mut cluster, reader, moved, block) = moved_away_from_a_reader();
     cluster.stop(moved.gateway, Ending::Kill);
     cluster.run_for(minutes(2));
     let next = cluster.open(reader.gateway, block);
     cluster.write(next, block, "tuesday");
     cluster.launch(moved.gateway);
-    assert!(matches!(cluster.reconnect(moved, "web-1"), Err(OpenError::HostBarred { .. })));
+    assert!(matches!(cluster.reconnect(moved, "web-1"), Err(OpenError::Revoked { .. })));
 }
 
 /// The guest has closed its newer connection itself, so only the hang-up on the older one shows that it will be back.

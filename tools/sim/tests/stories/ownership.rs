@@ -94,6 +94,11 @@ fn restart_and_reconnect(cluster: &mut Cluster, guest: Guest) -> Result<Guest, O
 }
 
 #[track_caller]
+fn assert_has_lost_its_disk(opened: Result<Guest, OpenError>) {
+    assert!(matches!(opened, Err(OpenError::Revoked { .. })), "{opened:?}");
+}
+
+#[track_caller]
 fn assert_host_is_barred(opened: Result<Guest, OpenError>) {
     assert!(matches!(opened, Err(OpenError::HostBarred { .. })), "{opened:?}");
 }
@@ -134,7 +139,7 @@ fn a_replaced_guest_stays_out_when_its_host_is_readmitted_or_has_the_disk_attach
 }
 
 #[test]
-fn a_replaced_guest_s_name_stays_out_after_an_attach_and_until_it_is_readmitted_by_force() {
+fn a_replaced_guest_s_name_stays_out_after_an_attach_and_after_a_forced_readmission() {
     let (mut cluster, old, block) = monday_over_tcp();
     let (disk, host) = (block.disk, cluster.gateway_id(old.gateway));
     order(&mut cluster, Command::TakeOver { disk });
@@ -142,7 +147,8 @@ fn a_replaced_guest_s_name_stays_out_after_an_attach_and_until_it_is_readmitted_
     assert!(matches!(restart_and_reconnect(&mut cluster, old), Err(OpenError::Revoked { .. })));
 
     order(&mut cluster, Command::Readmit { host, disk: None, force: true });
-    cluster.open_as(1, old.gateway, "web-1").unwrap();
+    assert_has_lost_its_disk(cluster.open_as(1, old.gateway, "web-1"));
+    cluster.open_as(2, old.gateway, "web-1").unwrap();
 }
 
 #[test]
@@ -178,7 +184,7 @@ fn a_guest_gets_its_disk_back_long_after_the_hold_if_nobody_has_taken_it() {
 }
 
 #[test]
-fn a_dead_host_s_disk_opens_elsewhere_after_the_hold_and_that_bars_the_host() {
+fn a_dead_host_s_disk_opens_elsewhere_after_the_hold_and_then_only_for_new_guests_of_that_host() {
     let (mut cluster, old, block) = gateway_down();
     cluster.run_for(minutes(2) - cluster.lease());
     assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::Held { .. })));
@@ -186,7 +192,9 @@ fn a_dead_host_s_disk_opens_elsewhere_after_the_hold_and_that_bars_the_host() {
     let new = cluster.open(cluster.gateway(2), block);
     cluster.write(new, block, "tuesday");
     cluster.close(new);
-    assert_host_is_barred(restart_and_reconnect(&mut cluster, old));
+    assert_has_lost_its_disk(restart_and_reconnect(&mut cluster, old));
+    let next = cluster.try_open(old.gateway, block).unwrap();
+    assert_eq!(cluster.read(next, block), "tuesday");
 }
 
 #[test]
@@ -194,7 +202,7 @@ fn a_guest_does_not_reconnect_to_a_disk_that_was_rolled_back_after_the_hold() {
     let (mut cluster, guest, block) = gateway_down();
     cluster.run_for(minutes(3));
     order(&mut cluster, Command::RollBack { disk: block.disk, snapshot: "empty".into() });
-    assert_host_is_barred(restart_and_reconnect(&mut cluster, guest));
+    assert_has_lost_its_disk(restart_and_reconnect(&mut cluster, guest));
 }
 
 #[test]
@@ -475,7 +483,7 @@ fn a_new_guest_does_not_take_the_place_of_a_source_that_ended_while_its_gateway_
     cluster.run_for(minutes(3));
     let new = cluster.open(source.gateway, block);
     cluster.write(new, block, "tuesday");
-    assert_host_is_barred(restart_and_reconnect(&mut cluster, destination));
+    assert_has_lost_its_disk(restart_and_reconnect(&mut cluster, destination));
 }
 
 #[test]
@@ -705,7 +713,7 @@ fn named_guest() -> (Cluster, Guest, Block) {
 }
 
 #[test]
-fn a_replaced_guest_that_has_named_itself_stays_out_at_every_gateway_until_it_is_readmitted_by_force() {
+fn a_replaced_guest_that_has_named_itself_stays_out_at_every_gateway_for_good() {
     let (mut cluster, old, block) = named_guest();
     let (host, other) = (cluster.gateway_id(old.gateway), cluster.gateway(2));
     cluster.stop(old.gateway, Ending::Kill);
@@ -722,7 +730,7 @@ fn a_replaced_guest_that_has_named_itself_stays_out_at_every_gateway_until_it_is
     cluster.readmit(old.gateway, block);
     assert_eq!(cluster.open_as(1, other, "web-1").err(), refusal);
     order(&mut cluster, Command::Readmit { host, disk: None, force: true });
-    cluster.open_as(1, other, "web-1").unwrap();
+    assert_eq!(cluster.open_as(1, other, "web-1").err(), refusal);
 }
 
 /// Another machine starts a gateway under the name of the guest's host, which is just what a reboot looks like. Returns
@@ -900,9 +908,7 @@ fn a_client_that_closes_after_a_loss_finds_its_disk_unchanged_or_is_refused() {
         for (mut cluster, guest, block) in [monday(Sim::new()), monday_in_a_program(), monday_over_tcp()] {
             let (other, elsewhere) = (lose(&mut cluster, guest, block), cluster.gateway(2));
             cluster.disconnect(other);
-            let look = cluster.open(elsewhere, block);
-            assert_eq!(cluster.read(look, block), "monday");
-            cluster.close(look);
+            cluster.run_for(MOMENT);
             let lost = cluster.reconnect(guest, "web-1").unwrap();
             cluster.write(lost, block, "monday");
 

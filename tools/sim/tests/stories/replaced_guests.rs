@@ -1,15 +1,14 @@
 //! A guest that has lost its disk finds no way back to it, and none of its writes lands any more.
 
 use paddock_gateway::{IoError, OpenError};
-use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, CopyId, Format, Key, Process, Role};
+use paddock_membership::{Command, CopyId, Format, Key, Process, Program, Role};
 use paddock_sim::story::{Ending, Sim, Traffic};
 
 use crate::ownership::{monday_in_a_program, order};
 use crate::{MOMENT, minutes, monday};
 
 #[test]
-fn a_guest_resumes_after_a_copy_or_shared_writers_only_if_they_have_written_nothing() {
+fn a_guest_does_not_resume_after_a_copy_or_shared_writers_although_they_have_written_nothing() {
     for (key, writes) in
         [Key::Copy(CopyId(1)), Key::Shared].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
@@ -26,8 +25,8 @@ fn a_guest_resumes_after_a_copy_or_shared_writers_only_if_they_have_written_noth
         cluster.launch(old.gateway);
 
         let refusal = cluster.reconnect(old, "web-1").err();
-        let barred = OpenError::HostBarred { name: "web-1".into(), host: "g1".into() };
-        assert_eq!(refusal, writes.then_some(barred), "after {key:?}");
+        let lost = OpenError::Revoked { name: "web-1".into(), host: "g1".into() };
+        assert_eq!(refusal, Some(lost), "after {key:?}");
     }
 }
 
@@ -85,42 +84,22 @@ fn a_replaced_program_stays_out_after_a_readmission_of_either_format() {
 }
 
 #[test]
-fn a_program_that_was_readmitted_by_force_opens_a_migration_s_destination_again_after_closing_it() {
-    let (mut cluster, program, block) = monday_in_a_program();
-    cluster.stop(program.gateway, Ending::Kill);
-    let source = cluster.take_over(cluster.gateway(2), block);
-    cluster.write(source, block, "tuesday");
-    cluster.launch(program.gateway);
-    let host = cluster.gateway_id(program.gateway);
-    assert!(cluster.reconnect(program, "web-1").is_err());
-    order(&mut cluster, Command::Readmit { host, disk: None, force: true });
-    order(&mut cluster, Command::Migrate { disk: block.disk, to: Some(host) });
-
-    for _ in 0..2 {
-        let destination = cluster.reconnect(program, "web-1").unwrap();
-        assert_eq!(cluster.read(destination, block), "tuesday");
-        cluster.disconnect(destination);
-        cluster.run_for(MOMENT);
-    }
-}
-
-/// The new process receives the old guest's memory, which the cluster cannot see.
-#[test]
 fn a_replaced_guest_does_not_migrate_to_its_disk_while_that_is_free() {
     let (mut cluster, _old, block) = monday(Sim::new());
     let successor = cluster.take_over(cluster.gateway(2), block);
     cluster.write(successor, block, "tuesday");
     cluster.close(successor);
 
-    let destination = cluster.try_open(cluster.gateway(2), block);
+    let destination = cluster.load_guest(crate::one_writer::vm(1), cluster.gateway(2), "web-1");
 
-    expect_failure("was let in", || assert!(destination.is_err(), "its destination was let in"));
+    assert!(matches!(destination, Err(OpenError::LoadedGuest { .. })), "its destination was let in");
 }
 
 #[test]
 fn a_write_that_a_dead_job_has_left_does_not_land_on_that_of_another_job_of_its_run() {
     let mut cluster = Sim::new().start();
-    let (block, run) = (cluster.create_disk("web-1"), Key::Jobs(Process { boot: 0, pid: 1, started: 1 }));
+    let (block, run) =
+        (cluster.create_disk("web-1"), Key::Process(Process { boot: 0, pid: 1, started: 1 }, Program::Jobs));
     let [dead, other] = [(); 2].map(|()| cluster.open_showing(run, cluster.gateway(1), "web-1").unwrap());
     cluster.hang_up_on_gateway(dead);
     cluster.write(other, block, "wednesday");

@@ -8,7 +8,7 @@ use paddock_state_base::{Format, Lifetime, Target, Token, Topic};
 use paddock_types::{DiskId, GatewayId};
 
 use super::{Rules, host_of, was_opened};
-use crate::{AccessControl, NewToken};
+use crate::{AccessControl, NewToken, ONE_WRITER};
 
 pub fn take_over(disk: DiskId) -> Rules<'static> {
     Rules::new(
@@ -69,6 +69,18 @@ pub fn finish_migration(disk: DiskId) -> Rules<'static> {
     .on(Target::Disk(disk))
     .sets(host_of(disk))
     .overtaken_if(move |state, seen| was_opened(state, disk, seen))
+}
+
+pub fn admit(disk: DiskId, snapshot: Option<&str>) -> Rules<'_> {
+    let suffix = snapshot.map(|it| format!("@{it}")).unwrap_or_default();
+    Rules::new(
+        ONE_WRITER.format(),
+        move |state| format!("disk admit {}{suffix}", state.disk_name(disk)),
+        move |change| change.vouch(disk, snapshot),
+    )
+    .on(snapshot.map_or(Target::Disk(disk), |name| Target::Snapshot(disk, name)))
+    .depends_on([host_of(disk)])
+    .overtaken_if(move |state, seen| snapshot.is_none() && was_opened(state, disk, seen))
 }
 
 pub fn create_token(disk: DiskId, token: &NewToken) -> Rules<'_> {

@@ -99,13 +99,9 @@ pub(super) struct Request {
 impl Client {
     /// Where the present use of its attachment began.
     pub(super) fn use_of(&self, world: &World, disk: &Disk) -> Option<Position> {
-        let own = (world.host(self.host).gateway(), self.key, false);
-        Some(
-            disk.ownership
-                .attachments()
-                .find(|it| (it.host, Some(it.key), it.state == KeyState::Idle) == own)?
-                .since,
-        )
+        let (host, key) = (world.host(self.host).gateway(), self.key?);
+        let mut all = disk.ownership.attachments();
+        Some(all.find(|it| it.host == host && it.key.stands_for(key) && it.state != KeyState::Idle)?.since)
     }
 }
 
@@ -131,9 +127,28 @@ impl Connection {
 
 impl Vms {
     pub(super) fn start(&mut self, world: &mut World, disk: usize, host: HostId, role: Role) {
+        self.start_with(world, disk, host, role, None);
+    }
+
+    /// Starts a process that its gateway can see, with the name or token of another's key, if that has one.
+    pub(super) fn start_with(
+        &mut self,
+        world: &mut World,
+        disk: usize,
+        host: HostId,
+        role: Role,
+        copied: Option<Key>,
+    ) {
         let (id, connection) = (self.draw_tag(), Connection::Lost { retry_at: Time::ZERO });
         trace!(world, Events, "vm {id} starts on {}: {role:?}", world.host(host).name);
-        let key = self.draw_key(world, id, disk, host, role);
+        let key = match copied {
+            Some(key @ Key::Token(..)) => Some(key.used_by(process_key(id).process())),
+            Some(_) => Some(process_key(id)),
+            None => self.draw_key(world, id, disk, host, role).map(|key| seen_as(key, id)),
+        };
+        if role.guest().is_some() {
+            world.start_loader(process_key(id));
+        }
         self.clients.insert(
             id,
             Client {
@@ -164,6 +179,7 @@ impl Vms {
         match kind {
             KeyKind::Process => Some(process_key(id)),
             KeyKind::Name => source.filter(|key| key.is_name() && self.rng.one_in(2)).or(Some(name_key(id))),
+            KeyKind::Token if source.is_some_and(Key::is_token) && self.rng.one_in(2) => source,
             KeyKind::Token => {
                 let role = match role {
                     Role::Inspector => membership::Role::Reader,
@@ -258,7 +274,7 @@ impl Vms {
         if key.is_none() {
             let issued =
                 world.head().token_for(&self.disks[disk].name, world.host(host).gateway(), &id.to_string());
-            match issued.map(|(token, _)| Key::Token(token)) {
+            match issued.map(|(token, _)| seen_as(Key::issued(token), id)) {
                 // The command may have been refused.
                 None if self.rng.one_in(20) => self.stop(world, id),
                 key => self.client(id).key = key,
@@ -357,6 +373,7 @@ impl Vms {
                     result,
                     Err(OpenError::HostBarred { .. }
                         | OpenError::Revoked { .. }
+                        | OpenError::LoadedGuest { .. }
                         | OpenError::UnknownToken { .. })
                 );
             world.totals.add_work(Work::GuestsKeptOut, is_barred.into());
@@ -523,6 +540,11 @@ impl Vms {
     pub(super) fn client(&mut self, id: u64) -> &mut Client {
         self.clients.get_mut(&id).expect("the client runs")
     }
+}
+
+/// A gateway sees the processes of two in three clients that show a name or a token.
+fn seen_as(key: Key, client: u64) -> Key {
+    key.used_by(process_key(client).process().filter(|_| !client.is_multiple_of(3)))
 }
 
 /// The value that a read returned. `None` for the answer to a write.

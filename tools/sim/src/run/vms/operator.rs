@@ -1,12 +1,14 @@
 //! The operator of the virtual machines: starts clients, stops gateways and gives commands, whatever is running.
 //!
-//! The operator makes every mistake that the cluster must catch. It ends a host's old guests only before it readmits
-//! that host by force, and starts no new guest where a migration's destination is expected.
+//! The operator makes every mistake that the cluster must catch. It starts no new guest where a migration's
+//! destination is expected, and gives no saved guest's token to another.
 
-use paddock_membership::{Access, Attachment, Command, Disk, Hold, Key, Removal, SnapshotsFate};
+use paddock_membership::{
+    Access, Attachment, Command, Disk, Hold, KeyState, ONE_WRITER, Removal, SnapshotsFate,
+};
 use paddock_types::{GatewayId, OBJECT_BYTES};
 
-use super::client::{Client, Connection, KeyKind, Role};
+use super::client::{Client, Connection, KeyKind, Migrating, Role};
 use super::{Action, Vms};
 use crate::host::{HostId, Thread};
 use crate::rng::Rng;
@@ -38,6 +40,10 @@ pub(super) enum Intervention {
     Migrate,
     CancelMigration,
     FinishMigration,
+    /// Starts a second VM with the name or token of a running one, on its host.
+    StartTwin,
+    /// Saves a guest, whether or not it still has its disk, and restores it in a new process.
+    Restore,
 }
 
 impl Intervention {
@@ -58,6 +64,7 @@ impl Intervention {
             (Self::Migrate, 6),
             (Self::CancelMigration, 2),
             (Self::FinishMigration, 1),
+            (rng.pick(&[Self::StartTwin, Self::Restore]), 3),
         ];
         let always = [(Self::StartGuest, 4), (Self::Outage, rng.pick(&[1, 3]))];
         let catalogue = uses_catalogue.then_some((Self::FreeName, 2));
@@ -150,10 +157,19 @@ impl Vms {
                     self.rng.pick(&[only, owner, owner, Access::Anyone, Access::Anyone, Access::Nobody]);
                 Some(Command::SetAccess { disk: disk.id, access })
             }
-            Intervention::RemoveToken => match self.rng.any(disk.ownership.attachments())?.key {
-                Key::Token(token) => Some(Command::RemoveToken(token)),
-                _ => None,
-            },
+            Intervention::RemoveToken => {
+                self.rng.any(disk.ownership.attachments())?.key.token().map(Command::RemoveToken)
+            }
+            Intervention::StartTwin => {
+                let writer = disk
+                    .ownership
+                    .writer()
+                    .filter(|it| it.key.process().is_some() && disk.ownership.migration().is_none())?;
+                let host = self.clients.values().find(|it| it.key == Some(writer.key))?.host;
+                self.start_with(world, at, host, Role::Starting, Some(writer.key));
+                None
+            }
+            Intervention::Restore => self.restore(world, disk, at),
             Intervention::FinishMigration => Some(Command::FinishMigration { disk: disk.id }),
             Intervention::TakeOver => Some(Command::TakeOver { disk: disk.id }),
             Intervention::RollBack => {
@@ -181,6 +197,23 @@ impl Vms {
             }
             Intervention::CancelMigration => Some(Command::Migrate { disk: disk.id, to: None }),
         }
+    }
+
+    fn restore(&mut self, world: &mut World, disk: &Disk, at: usize) -> Option<Command> {
+        let can_be_saved = |it: &Client| {
+            let is_seen = it.key.is_some_and(|key| key.process().is_some());
+            it.disk == at
+                && is_seen
+                && it.requests.is_empty()
+                && matches!(it.role, Role::Guest { migration: Migrating::No, .. })
+        };
+        let has_guard = world.head().has(ONE_WRITER) && disk.ownership.migration().is_none();
+        let id = self.rng.any(self.clients_where(can_be_saved)).filter(|_| has_guard)?;
+        let Client { host, role, key, .. } = self.clients[&id];
+        trace!(world, Events, "vm {id} is saved");
+        self.stop(world, id);
+        self.start_with(world, at, host, role, key);
+        None
     }
 
     fn free_name(&mut self, disk: &Disk) -> Command {
@@ -242,7 +275,9 @@ impl Vms {
     /// Removes the tokens whose clients have stopped, as a control plane does sooner or later.
     pub(super) fn remove_unused_tokens(&mut self, world: &mut World) {
         for (token, issued) in world.head().clone().owners().tokens() {
-            if issued.label.parse().is_ok_and(|id| !self.clients.contains_key(&id)) {
+            let is_shown =
+                self.clients.values().any(|client| client.key.is_some_and(|key| key.token() == Some(token)));
+            if !is_shown && issued.label.parse().is_ok_and(|id| !self.clients.contains_key(&id)) {
                 world.command_anywhere(Command::RemoveToken(token));
             }
         }
@@ -256,8 +291,9 @@ impl Vms {
     }
 }
 
-/// Whether the host has a bar or a revoked key.
+/// Whether the host has a bar, or a revoked key that no operator has called stopped.
 fn has_lost(world: &World, disk: &Disk, host: GatewayId) -> bool {
     let owners = world.head().owners();
-    owners.is_barred(&disk.name, host) || owners.revocations(&disk.name).iter().any(|it| it.host == host)
+    owners.is_barred(&disk.name, host)
+        || owners.revocations(&disk.name).iter().any(|it| it.host == host && it.state != KeyState::Stopped)
 }

@@ -1,6 +1,6 @@
 //! Follows the log, and tells the checks and the clients what the cluster has made of the operator's commands.
 
-use paddock_membership::{Command, Disk, Event, Key, OwnerEvent, State, Step, SwitchOverRequest};
+use paddock_membership::{Command, Disk, Event, Key, ONE_WRITER, OwnerEvent, State, Step, SwitchOverRequest};
 use paddock_types::{GatewayId, SlotId};
 
 use super::client::{Client, Migrating, Role};
@@ -32,7 +32,9 @@ impl Vms {
             let later = self.log_reader.state().clone();
             self.forgive(&world.costly_accepted_losses(&earlier, &later));
             for at in 0..self.disks.len() {
-                self.follow_readmissions(world, at, &events);
+                if !earlier.has(ONE_WRITER) {
+                    self.follow_readmissions(world, at, &events);
+                }
                 if let Some(was) = earlier.disk_named(&self.disks[at].name) {
                     self.follow_disk(world, Change { at, was, later: &later, events: &events })?;
                 }
@@ -48,7 +50,7 @@ impl Vms {
         }
     }
 
-    /// Stops a host's old guests when the host is readmitted by force. An admin must
+    /// Stops a host's old guests when the host is readmitted by force. Before format 4, an admin must
     /// do that first. It is done here because the command may be committed late.
     fn follow_readmissions(&mut self, world: &mut World, at: usize, events: &[Event]) {
         for event in events {
@@ -110,7 +112,9 @@ impl Vms {
             let runs = |client: &Client| {
                 (client.disk, client.host) == (at, host)
                     && client.admitted.is_some_and(|since| since <= self.log_reader.state().position())
-                    && client.key.is_some_and(|key| !key.is_token() && ended.contains(&key))
+                    && client.key.is_some_and(|key| {
+                        (!key.is_token() || key.process().is_some()) && ended.contains(&key)
+                    })
             };
             if self.clients.values().any(runs) {
                 let (disk, host) = (was.name.clone(), world.host(host).name.clone());
@@ -182,16 +186,18 @@ impl Vms {
         // Neither an earlier migration's source nor its destination must be taken for this one's.
         self.stop_where(world, |client| {
             let is_left_over = matches!(client.role, Role::Source { .. } | Role::Destination { .. });
-            client.disk == at && (client.host == host || is_left_over)
+            let is_source =
+                disk.ownership.writer().is_some_and(|it| it.host == to && client.key == Some(it.key));
+            client.disk == at && ((client.host == host && !is_source) || is_left_over)
         });
-        let source =
-            disk.ownership.writer().map(|it| (host_of(world, it.host), Some(it.key), Some(it.since)));
+        let is_writer = |client: &Client| {
+            disk.ownership.writer().is_some_and(|it| {
+                let has_key = client.key.is_some_and(|key| it.key.stands_for(key));
+                has_key && (host_of(world, it.host), Some(it.since)) == (client.host, client.admitted)
+            })
+        };
         let guest = self.clients.values().find_map(|client| match client.role {
-            Role::Guest { guest, .. }
-                if client.disk == at && Some((client.host, client.key, client.admitted)) == source =>
-            {
-                Some(guest)
-            }
+            Role::Guest { guest, .. } if client.disk == at && is_writer(client) => Some(guest),
             _ => None,
         });
         if let Some(guest) = guest.filter(|_| self.phase == Phase::Faults) {

@@ -1,0 +1,59 @@
+//! Refuses a client that the state would admit, but that may have had other contents under the export's name.
+
+use paddock_gateway_types::OpenError;
+use paddock_membership::{Doubt, Excerpt, ExportStatus, Key, KeyState, ONE_WRITER, Role, Uptime};
+
+/// What a host can see of a client's process when that opens an export.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Arrival {
+    /// It is a hypervisor that was started to receive or to restore a guest, and has yet to write.
+    pub is_loading: bool,
+    /// When it began, if it is the client itself and no proxy.
+    pub started: Option<Uptime>,
+}
+
+pub(crate) enum Objection {
+    Refuse(OpenError),
+    /// Until the view changes.
+    Wait,
+}
+
+impl Arrival {
+    pub(crate) fn objection(self, view: &Excerpt, status: ExportStatus, key: Key) -> Option<Objection> {
+        let name = || status.name.to_owned();
+        let error = match status.doubt_about(key, self.started) {
+            Some(Doubt::Undated) => return Some(Objection::Wait),
+            Some(Doubt::OlderProcess) => OpenError::OlderThanForcedQuorum { name: name() },
+            Some(Doubt::UnknownName) => {
+                OpenError::UnknownName { name: name(), host: view.host_name(status.host()) }
+            }
+            None if reconnects(status, key) => return None,
+            None if self.is_loading => objection_to_loaded_guest(view, status, key)?,
+            // A command that was repeated after a migration must not let a second VM in beside the first.
+            None if status.admission(key) == Ok(Role::Standby)
+                && !status.disk.ownership.is_moving_to(status.host()) =>
+            {
+                OpenError::InUseHere { name: name(), owner: view.host_name(status.host()) }
+            }
+            None => return None,
+        };
+        Some(Objection::Refuse(error))
+    }
+}
+
+/// A hypervisor keeps its arguments when its guest has arrived, so only the record shows that it has had the export.
+pub(crate) fn reconnects(status: ExportStatus, key: Key) -> bool {
+    status.record(key).is_some_and(|it| it.state != KeyState::Idle || it.key.process().is_some())
+}
+
+/// Why a guest that has run in another process must not get the export with this key.
+pub(crate) fn objection_to_loaded_guest(view: &Excerpt, status: ExportStatus, key: Key) -> Option<OpenError> {
+    let name = status.name.to_owned();
+    if view.has(ONE_WRITER) {
+        return (!status.expects_loaded_guest(key)).then_some(OpenError::LoadedGuest { name });
+    }
+    let role = status.admission(key).ok();
+    let is_expected = role == Some(Role::Standby) || (role == Some(Role::Reader) && key.is_token());
+    let host = status.replaced_guest_for(key.process()).filter(|_| !is_expected)?;
+    Some(OpenError::MayBeReplaced { name, host: view.host_name(host) })
+}

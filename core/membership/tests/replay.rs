@@ -1,0 +1,30 @@
+//! A log of format 3 must mean what it meant to the release that wrote it.
+
+use paddock_membership::*;
+use paddock_types::encoding::{decode, encode};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// An encoded state, and then entries, each with a short hash of the state after it.
+type History = (Vec<u8>, Vec<(Entry, u16)>);
+
+#[test]
+fn histories_of_owners_lead_to_the_states_that_0_3_0_derived_and_each_of_those_converts() {
+    let histories: Vec<History> = decode(include_bytes!("data/owners-of-0.3.0.log")).unwrap();
+    for (number, (first, steps)) in histories.into_iter().enumerate() {
+        let StateWith(mut state, ()): StateWith<State, ()> = decode(&first).unwrap();
+        for (entry, hash) in steps {
+            state.apply(&entry);
+            let bytes = encode(&StateWith(&state, ()));
+            assert_eq!(xxh3_64(&bytes) & 0xffff, u64::from(hash), "history {number}, after {entry:?}");
+            let StateWith(stored, ()): StateWith<State, ()> = decode(&bytes).unwrap();
+            assert_eq!(stored, state, "format 3 cannot store this");
+
+            let (mut risen, mut rise) = (state.clone(), entry.clone());
+            rise.position = entry.position.next();
+            rise.proposals[0].event = Event::RaiseFormat(Format::FOURTH);
+            risen.apply(&rise);
+            assert_eq!(risen.format(), Format::FOURTH);
+            risen.check_invariants();
+        }
+    }
+}
