@@ -45,6 +45,9 @@ pub struct History {
     pub grown_at: Position,
     /// The latest recovery that an operator has asked for.
     pub recovery: Option<DiskRecovery>,
+    /// The entry that last accepted a loss of the disk's data. A later flattening would hide that in `rewritten_at`.
+    #[serde(default, with = "paddock_types::added")]
+    pub loss_accepted_at: Position,
 }
 
 /// See `Command::Recover`.

@@ -6,7 +6,8 @@ use paddock_types::{LayerId, Position};
 /// The latest commands by which an operator may have given up writes to a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Overrides {
-    /// An accepted loss changes this. So does the end of a flattening, which gives nothing up.
+    loss_accepted_at: Position,
+    /// In format 3, only this shows an accepted loss. It also changes at the end of a flattening, which gives nothing up.
     rewritten_at: Position,
     is_clone: bool,
     recovery: Option<Position>,
@@ -16,6 +17,7 @@ impl Overrides {
     pub(super) fn of(view: &Excerpt, layer: LayerId) -> Option<Self> {
         let history = &view.disk_of_layer(layer)?.history;
         Some(Self {
+            loss_accepted_at: history.loss_accepted_at,
             rewritten_at: history.rewritten_at,
             is_clone: view.base(layer).is_some(),
             recovery: history.recovery.map(|it| it.asked_at),
@@ -38,7 +40,8 @@ impl Overrides {
             let is_earlier = |it: &Snapshot| it.layer == layer && it.requested.position <= recovery.asked_at;
             recovery.outcome.is_none() || disk.history.snapshots.iter().any(is_earlier)
         };
-        (now.rewritten_at == self.rewritten_at || (self.is_clone && !now.is_clone))
+        now.loss_accepted_at == self.loss_accepted_at
+            && (now.rewritten_at == self.rewritten_at || (self.is_clone && !now.is_clone))
             && (now.recovery == self.recovery || disk.history.recovery.is_none_or(spares_layer))
     }
 }

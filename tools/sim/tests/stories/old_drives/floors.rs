@@ -343,6 +343,29 @@ fn the_floor_of_a_clone_s_write_outlasts_its_flattening() {
     }
 }
 
+/// The case of seed 474. The gateway does not have the disk meanwhile, and so sees both changes at once.
+#[test]
+fn a_flattening_does_not_bring_back_a_floor_that_an_accepted_loss_has_ended() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    take_snapshot(&mut cluster, block, "daily");
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    let guest = cluster.open(guest.gateway, clone);
+    let losers = two_losers(&mut cluster, clone);
+    cluster.write_to(&losers.each_ref().map(|it| it.0), guest, clone, "tuesday");
+    close(&mut cluster, guest, clone);
+    for (node, _) in losers {
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    cluster.accept_loss();
+    cluster.command(Command::Flatten { disk: clone.disk });
+    cluster.wait_until(|cluster| cluster.state().base(cluster.disk(clone).top).is_none());
+
+    let guest = cluster.open(guest.gateway, clone);
+    let read = cluster.begin_read(guest, clone);
+    assert_ne!(cluster.finish(read), Err(IoError::Damaged));
+}
+
 /// A node runs that recovery, and has no floors.
 #[test]
 fn a_recovery_of_the_closed_disk_ends_the_error() {

@@ -1,0 +1,21 @@
+# A flattening brought back a floor that an accepted loss had ended
+
+## How it showed
+
+Seed 474 failed with an `EIO` that no fault explained. A gateway had written to a clone and lost the disk. The write was lost, an operator accepted that, and the clone was flattened. When the gateway got the disk again, the block failed for its old floor.
+
+## Cause
+
+One field of the disk's record showed both an accepted loss and the end of a flattening. A gateway that found it changed, and the base gone, took that for the flattening alone.
+
+## Fix
+
+From format 4 on, the record also has the entry that last accepted a loss. Any change of that voids the floors that gateways remember.
+
+## Cost
+
+One more number in the record of each disk that has a history.
+
+## Test
+
+`a_flattening_does_not_bring_back_a_floor_that_an_accepted_loss_has_ended` got `EIO` without the fix.
