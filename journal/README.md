@@ -60,6 +60,9 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Backups through pipes](backup-streams.md) | How does a diff know its base without reading it, and who undoes a killed restore? |
 | [Object maps](object-maps.md) | How do discards, block status and clones of clones skip what is unwritten? |
 | [Sealed layers](sealed-layers.md) | How is a snapshot kept from the hypervisor that wrote it? |
+| [A node is whoever answers at its recorded address](address-rule.md) | How does a node tell another from a copy of it? |
+| [Drives that were given up, and disks that may have lost data](given-up-drives.md) | What happens to a drive that was given up, and how does a disk say that it may have lost data? |
+| [Signed watermarks](signed-watermarks.md) | How is it noticed that two drives went back after their gateway has gone? |
 | **Serving guests** | |
 | [The transport](transport.md) | How do processes talk, and on which threads? |
 | [Data threads](data-threads.md) | How does a node use more than one core? |
@@ -87,6 +90,8 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Scale](scale.md) | What broke at 600 nodes and 40,000 disks? |
 | [Six hundred nodes](six-hundred-nodes.md) | What broke at that size after the rebuild of replication, the store and drives? |
 | [Stalls at scale](stalls-at-scale.md) | Why did a wave stall for half a second at 600 nodes, and a catch-up take 41 s? |
+| [A window for the links](link-window.md) | How is a light guest kept from waiting behind its neighbours' streams? |
+| [One writer](one-writer.md) | Who may use a disk, in five rules? |
 | **Operating** | |
 | [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |
 | [Credentials](security.md) | How does a process prove who it is? |
@@ -114,6 +119,8 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The cost of the fixes](cost-of-the-fixes.md) | What did sealing each commit, and the new checks of reads, cost? |
 | [The web page](web-page.md) | How does any node show the whole cluster? |
 | [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |
+| [Format 4](format-4.md) | How does the state grow without tricks, and how do old rules end? |
+| [Scheduled backups](scheduled-backups.md) | How do backups run by themselves, with nothing shared, locked or overwritten? |
 | **Checking** | |
 | [The checks of format 3](checks-of-format-3.md) | What did the audit, the outside check and fresh seeds show after its first fixes? |
 | [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |
@@ -144,6 +151,9 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Measuring](measuring.md) | How is a figure made that can be trusted? |
 | [The baseline](baseline.md) | How fast was the first whole version, and what has changed since? |
 | [Runs of the new features](runs-of-new-features.md) | Which goals do stand-ins, many drives, NVMe/TCP, nights and backups meet on an idle machine? |
+| [CI's stages, side by side](ci-in-parallel.md) | Where did CI's time go, and how was it cut with no test lost? |
+| [The gateway's crates](gateway-crates.md) | How is the gateway divided, so that the hot path knows no keys? |
+| [How is the replicated state divided?](parts-of-the-state.md) | Which part owns which table, and what does a new command touch? |
 | **Moved out of the manual** | |
 | [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? |
 | [Behaviour in detail](behaviour-in-detail.md) | Which rare cases do the guides leave out? |

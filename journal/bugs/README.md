@@ -108,6 +108,27 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [The simulator would not have noticed a revoked caller's creation](check-of-callers-misses-a-creation.md)
+- [A clone whose bound an earlier release had lost showed its origin's later data](clone-without-a-bound-shows-later-data.md)
+- [The configuration took values that make no sense](configuration-took-senseless-values.md)
+- [A flattening brought back a floor that an accepted loss had ended](flattening-brings-back-an-ended-floor.md)
+- [A flattening turned a lost block into zeroes](flattening-turns-a-lost-block-into-zeroes.md)
+- [`disk import` took damaged raw images, and said nothing](import-takes-a-damaged-image.md)
+- [After a forced quorum, a late write in a base failed a block that its clone had itself](late-stamp-fails-a-clone-s-own-block.md)
+- [After a forced quorum, a range that a disk had gained gave `EIO`](late-write-fails-a-gained-range.md)
+- [A taken port kept a whole process down, and a deleted socket went unnoticed](optional-listener-kept-a-process-down.md)
+- [Under QEMU 7.2, a guest with wrong memory had a request started](qemu-7-2-outruns-the-gateway.md)
+- [Queued replies were hashed again at every write](queued-replies-were-hashed-at-every-write.md)
+- [A write got ENOSPC although its returning home drive had space](reservation-did-not-wait-for-a-first-pass.md)
+- [A restored disk lost its project, and was open to every gateway](restored-disk-is-open.md)
+- [The format rises past an old gateway that is cut off](rise-passes-a-gateway-that-is-cut-off.md)
+- [Status did not name a block that failed for a floor or a bound](status-misses-a-block-below-its-floor.md)
+- [An NBD connection over TLS 1.2 ended after 16 million records](tls-1-2-connection-ended.md)
+- [`top` omitted the heaviest disk, and status called waiting disks served](top-and-status-miss-what-guests-feel.md)
+- [UEFI could not load a boot file of over 32 MiB over vhost-user-blk](uefi-could-not-load-a-large-file.md)
+- [`disk unmap` waited for another project's device](unmap-waits-for-another-device.md)
+- [A log that nobody read stopped guests](unread-log-stopped-guests.md)
+- [Maintenance was approved beside a slow port](wave-relied-on-a-slow-port.md)
 - [In a full cluster, writes waited for a zone that was just as full](write-waits-for-a-full-absent-replica.md)
 - [A disk's used bytes were too low during a catch-up](used-bytes-are-too-low.md)
 - [Four commands said something untrue](four-commands-say-something-untrue.md)

@@ -92,3 +92,20 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [A removal beside a program that fills the file system](removal-beside-a-filling-program.md)
 - [Tests in which a replaced guest's end allowed a migration](saved-guests.md)
 - [The audit's clients disconnect, and its migrations name their source](audit-says-goodbye.md)
+- [Tests that changed with the address rule](address-rule.md)
+- [Tests that changed when drives began to be set aside](drives-set-aside.md)
+- [Tests that changed with format 4](format-4.md)
+- [Tests that changed when given-up drives began to stay out](given-up-drives.md)
+- [Late repeats](late-repeats.md)
+- [Tests that changed with the five rules](one-writer.md)
+- [Tests of keys that now expect a failure](open-bugs-of-keys.md)
+- [Quotas](quotas.md)
+- [Tests that changed with the readmission of programs](readmission.md)
+- [The scripts' tests now run against `paddock backup`](scripts-become-paddock-backup.md)
+- [Tests that changed with a second node's word, and with signed requests](second-node-s-word.md)
+- [Tests that changed with signed watermarks](signed-watermarks.md)
+- [A test of the NBD listener has moved](socket-file.md)
+- [vhost-user-blk under QEMU 7.2, and saved VMs](vhost-under-two-qemus.md)
+- [Zones of virtual machines](virtual-machines.md)
+- [Tests that changed with the rules for voters and other histories](voters-and-histories.md)
+- [The watchdog's test hangs its worker in another way](watchdog-without-a-full-log.md)
