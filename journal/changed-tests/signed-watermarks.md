@@ -12,3 +12,6 @@
 
 Four stories need a drive to go back unnoticed after a snapshot, a close or a take-over. Format 4 notices that, so they now run in format 3, and are otherwise unchanged:
 `a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken`, `a_drive_that_has_gone_back_does_not_make_a_hole_of_what_it_has_lost`, `a_discard_is_not_undone_by_the_last_copy_of_a_write_that_a_drive_lost_unnoticed` and `a_recovery_still_ends_the_error_once_its_disk_has_been_removed_and_restored`.
+
+`a_flattened_clone_s_lost_write_gives_an_error_on_its_host_until_it_is_overwritten` pinned a cost that [format 4 no longer has](../bugs/flattening-brings-back-an-ended-floor.md). It now runs in format 3.
+In format 4, `an_accepted_loss_ends_the_floors_of_a_flattened_clone_as_of_any_disk` stages the same, and demands what other hosts and the simulator's check expect: the data that is left.

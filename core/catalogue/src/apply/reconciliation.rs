@@ -51,6 +51,9 @@ impl Change<'_> {
         }
         self.disk_mut(id).history.rolled_back = Some(now);
         self.record_rewrite(id);
+        if self.state.has(paddock_topology::RECORDED_LOSSES) {
+            self.disk_mut(id).history.loss_accepted_at = self.state.position;
+        }
         let guesses = self.state.guessed_bounds(self.state.disk(id).expect("it was just changed"));
         if !guesses.is_empty() {
             self.state.bounds.entry(id).or_default().extend(guesses);

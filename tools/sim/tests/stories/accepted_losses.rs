@@ -481,10 +481,9 @@ fn a_drive_that_has_lost_a_write_still_waits_for_the_other_copy_in_a_slot_that_a
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
-/// The gateway keeps the write's floor, since it cannot tell that a loss was accepted after the flattening.
-#[test]
-fn a_flattened_clone_s_lost_write_gives_an_error_on_its_host_until_it_is_overwritten() {
-    let (mut cluster, _, origin) = monday(seven_nodes());
+/// Returns what the writer's host reads, once the loss of a flattened clone's write has been accepted.
+fn read_a_flattened_clone_s_lost_write(sim: Sim) -> Result<&'static str, IoError> {
+    let (mut cluster, _, origin) = monday(sim);
     take_snapshot(&mut cluster, origin, "clean");
     let block = cluster.clone_disk(origin, "clean", "copy");
     let guest = cluster.open(cluster.gateway(1), block);
@@ -501,7 +500,19 @@ fn a_flattened_clone_s_lost_write_gives_an_error_on_its_host_until_it_is_overwri
     cluster.allow_errors(block);
     let guest = cluster.take_over(cluster.gateway(1), block);
     let read = cluster.begin_read(guest, block);
-    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+    let found = cluster.finish(read);
     cluster.write(guest, block, "wednesday");
     assert_eq!(cluster.read(guest, block), "wednesday");
+    found
+}
+
+/// In format 3 the gateway keeps the write's floor, since it cannot tell that a loss was accepted after the flattening.
+#[test]
+fn a_flattened_clone_s_lost_write_gives_an_error_on_its_host_until_it_is_overwritten() {
+    assert_eq!(read_a_flattened_clone_s_lost_write(seven_nodes().in_format_3()), Err(IoError::Damaged));
+}
+
+#[test]
+fn an_accepted_loss_ends_the_floors_of_a_flattened_clone_as_of_any_disk() {
+    assert!(read_a_flattened_clone_s_lost_write(seven_nodes()).is_ok());
 }
