@@ -9,3 +9,4 @@ A drive that was given up now [waits for its release](../given-up-drives.md). Th
 - The three stories that share `read_after_a_given_up_holder_returns`. Of those, `a_holder_that_was_given_up_keeps_the_last_data_of_a_block_when_it_returns` is no longer expected to fail.
 
 The simulated operator releases such drives too.
+So does the healing at the end of `no_history_breaks_a_rule_and_every_one_heals`, which also copies its state with format 4's encoding now.

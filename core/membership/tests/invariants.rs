@@ -69,7 +69,7 @@ impl History {
         let applied = self.cluster.commit(batch);
         let (entry, _) = self.cluster.log.last().unwrap();
         if self.rng.u8(..20) == 0 {
-            self.learner = postcard::from_bytes(&postcard::to_stdvec(&self.learner).unwrap()).unwrap();
+            self.learner = encoding::decode(&encoding::encode(&self.learner)).unwrap();
             assert_eq!(self.learner, before);
         }
         assert_eq!(self.learner.apply(entry), applied);
@@ -149,6 +149,12 @@ impl History {
         cluster.command(Command::PauseRecovery(false)).unwrap();
         for name in NAMES {
             _ = cluster.command(Command::SetIntent { node: id(name), intent: Intent::Serve });
+            // A store that was given up has to be released first.
+            let (drive, found) = (id(name).drive(1), cluster.arrival(name, "z4").drives[0].watermark);
+            _ = cluster.order(Event::GivenUpStoreReturns { drive, found });
+            if cluster.state.awaits_release(drive) {
+                cluster.command(Command::ReleaseDrive { drive }).unwrap();
+            }
             cluster.join(name, "z4");
             _ = cluster
                 .order(Event::CaughtUp { drive: id(name).drive(1), rejoin_epoch: cluster.state.epoch() });

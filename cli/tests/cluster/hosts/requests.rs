@@ -169,11 +169,14 @@ fn the_api_s_description_has_the_body_of_every_request_that_takes_one() {
         "post /v1/disks/{name}/admit",
         "post /v1/disks/{name}/detach",
         "post /v1/disks/{name}/imports/{copy}/finish",
+        "post /v1/disks/{name}/loss-acknowledgement",
         "post /v1/disks/{name}/migration-target/finish",
         "post /v1/disks/{name}/recovery",
         "post /v1/disks/{name}/snapshots/{snapshot}/rollback",
         "post /v1/gateways/{name}/evict",
         "post /v1/gateways/{name}/readmit",
+        "post /v1/loss/acknowledgement",
+        "post /v1/nodes/{name}/drives/{number}/release",
         "post /v1/self/scrub",
     ];
     assert_eq!(without_body, take_none);

@@ -55,7 +55,7 @@ impl Owners {
 }
 
 impl AccessControl {
-    /// The log does not say whether a forced quorum has lost changes, so each counts.
+    /// Even a forced quorum that looked safe may have lost changes, if old drives passed for whole ones. So each counts.
     pub(crate) fn changes_lost(&self) -> Position {
         self.owners.changes_lost.max(self.eras.last().map_or(Position(0), |it| it.position))
     }

@@ -25,6 +25,7 @@ impl Change<'_> {
 
     fn give_up_changes(&mut self) {
         self.state.topology_mut().losses_known_before = self.state.era();
+        self.access().end_every_attachment();
         for disk in Vec::from_iter(self.state.disks().map(|disk| disk.id)) {
             self.access().catalogue().suspect_loss(disk);
         }

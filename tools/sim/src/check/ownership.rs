@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use paddock_membership::{
-    Access, Attachment, Command, Disk, Event, Hold, Key, KeyState, ONE_WRITER, OwnerEvent, Removal, Role,
-    State, Step as KeyStep, View,
+    Access, Attachment, Command, Disk, EraCause, Event, Hold, Key, KeyState, ONE_WRITER, OwnerEvent, Removal,
+    Role, State, Step as KeyStep, View,
 };
 use paddock_types::{DiskId, GatewayId, Position, Time};
 
@@ -167,6 +167,7 @@ impl Step<'_> {
             |it: &Attachment| it.host == attachment.host && self.reports(it.host, it.key, KeyStep::Write);
         !attachment.protects()
             || is_left
+            || self.gives_changes_up()
             || disk.ownership.standby().is_some_and(has_written)
             || self.any(|event| match *event {
                 Event::Command(
@@ -192,6 +193,15 @@ impl Step<'_> {
                 }
                 _ => false,
             })
+    }
+
+    /// Whether the operator has forced a quorum that was not safe, or has accepted the changes of a drive that was set aside.
+    fn gives_changes_up(&self) -> bool {
+        let Self { earlier, later, .. } = *self;
+        let begins = later.era() > earlier.era() || later.format() > earlier.format();
+        let accepts = self.any(|event| matches!(event, Event::Command(Command::AcceptLostEntries { .. }, _)));
+        (begins && EraCause::of_term(later.era_term()) == EraCause::ForcedWithLoss)
+            || (accepts && earlier.drives_set_aside().next().is_some())
     }
 
     fn has_write_waiting(&self, disk: &Disk) -> bool {

@@ -474,8 +474,8 @@ fn a_recovery_still_ends_the_error_once_its_disk_has_been_removed_and_restored()
     cluster.write(guest, block, "wednesday");
 }
 
-#[test]
-fn the_floor_of_such_a_write_outlasts_a_forced_quorum() {
+/// Every node is down, and the two drives that had the guest's last write have gone back. Returns the third replica too.
+fn lose_a_write_in_a_blackout() -> (Cluster, Guest, Block, HostId) {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [first, second, third] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
@@ -485,6 +485,32 @@ fn the_floor_of_such_a_write_outlasts_a_forced_quorum() {
     for (node, backup) in backups {
         cluster.restore(node, backup);
     }
+    (cluster, guest, block, third)
+}
+
+#[test]
+fn the_floor_of_such_a_write_outlasts_a_forced_quorum() {
+    let (mut cluster, guest, block, third) = lose_a_write_in_a_blackout();
+    let voters = cluster.voters();
+    let mut down = cluster.nodes_but(&cluster.replicas(block));
+    down.retain(|node| voters.contains(node));
+    // Three whole logs of six are too few for a survey, and enough for a force that loses nothing.
+    assert_eq!(voters.len(), 6);
+    down.truncate(3);
+    cluster.lose_log(down.pop().unwrap());
+    for node in cluster.nodes_but(&down) {
+        cluster.launch(node);
+    }
+    cluster.run_for(minutes(1));
+    cluster.force_quorum(third);
+    cluster.wait_until(|cluster| cluster.state().era_term() > 0);
+
+    assert_fails(&mut cluster, guest, block);
+}
+
+#[test]
+fn such_a_write_gives_no_older_data_after_a_forced_quorum_that_has_ended_its_attachment() {
+    let (mut cluster, guest, block, third) = lose_a_write_in_a_blackout();
     for node in cluster.nodes_but(&[third]) {
         cluster.lose_log(node);
     }
@@ -495,7 +521,13 @@ fn the_floor_of_such_a_write_outlasts_a_forced_quorum() {
     cluster.force_quorum_back_to(third);
     cluster.accept_lost_entries(&cluster.nodes());
 
-    assert_fails(&mut cluster, guest, block);
+    let read = cluster.begin_read(guest, block);
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+    let token = cluster.issue(guest.gateway, block, paddock_membership::Role::Writer);
+    let restarted = cluster.open_with(token, guest.gateway, "web-1").unwrap();
+    let read = cluster.begin_read(restarted, block);
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
+    assert!(cluster.disk(block).suspect_since.is_some());
 }
 
 #[test]
