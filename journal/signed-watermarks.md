@@ -60,3 +60,6 @@ That report misses a slot that has left one of the two drives meanwhile, and a d
 ## Test
 
 The stories are in `old_drives/signed_watermarks.rs`, and each rule has a mutant.
+
+We also staged it once on seven real nodes with a lease of 20 s. Two drives acknowledged a write and lost power, the disk was taken over, its gateway was killed, and both stores came back from before the write.
+Status then showed `DATA_LOST`. With release 0.3.0 it showed no loss.

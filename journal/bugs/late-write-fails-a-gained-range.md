@@ -25,3 +25,5 @@ A late write within the old size fails its block even if that was unwritten, sin
 ## Test
 
 `the_range_that_a_clone_gains_reads_as_zeroes_although_its_origin_has_written_there_later` and `a_roll_back_leaves_zeroes_beyond_the_end_of_such_a_snapshot` got `EIO` without the fix.
+
+The three histories themselves were not replayed. We ran 12 new ones, in which no block could begin to fail after the loss was accepted. Ten held, one was refused a disk that another gateway still held, and one gave no result in its time.
