@@ -67,6 +67,8 @@ These expected the old guest to be refused for its host's bar. It is now refused
 - `whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted` is `whatever_takes_a_disk_from_an_absent_host_keeps_its_guest_out_and_only_a_take_over_or_an_eviction_bars_it`.
 - `a_guest_does_not_reconnect_to_a_disk_that_was_rolled_back_after_the_hold` and `a_new_guest_does_not_take_the_place_of_a_source_that_ended_while_its_gateway_was_down` keep their names.
 
+The audit's `keep_out` still demands that every former guest stays out. Its refusal may now say `start a new client` instead of `gateway readmit`.
+
 ## A loaded guest needs a migration, its token or an operator
 
 Every test of `returning_guests.rs` that expected a refusal still does. Those that restored a guest by a plain name now use its token, or the command that the refusal names.

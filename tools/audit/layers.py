@@ -211,7 +211,7 @@ def new_guest_at_a_gateway_that_is_behind(t):
                 with closing(retry("the hold ends", take) if first == "g1" else old) as successor:
                     require(successor.ask("write", 0, 1) == 0, "g2 could not write the disk")
                 if first == "g1":
-                    t.run("gateway", "readmit", "g1", "--disk", "hot-2", "--force")
+                    t.run("gateway", "readmit", "g1", "--disk", "hot-2")
                 t.run("disk", "grow", "hot-2", size := size + 4096)
                 opening = pool.submit(retry, "g1 opens the disk", lambda: Client(t.record, t["g1"]["socket"], "hot-2"))
                 time.sleep(1)

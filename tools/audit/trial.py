@@ -81,7 +81,8 @@ class Trial(Cluster):
             pass
         self.await_failure_of(guests)
         for guest in guests:
-            require("gateway readmit" in guest.refusal, f"a barred host is not told the way back: {guest.refusal}")
+            is_told = "gateway readmit" in guest.refusal or "start a new client" in guest.refusal
+            require(is_told, f"a former guest is not told the way on: {guest.refusal}")
         self.stop(guests)
         self.run("gateway", "readmit", gateway)
         self.load(current)

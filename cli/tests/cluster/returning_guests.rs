@@ -233,6 +233,19 @@ fn a_hypervisor_over_tcp_that_receives_a_guest_gets_no_disk_that_one_has_lost() 
     expect_failure("was let in", || assert!(arrival.is_err(), "the destination was let in"));
 }
 
+/// The gateway gets the same bytes from another connection of the first client.
+#[test]
+fn a_second_client_over_tcp_with_a_guest_s_token_is_refused() {
+    let rig = cluster();
+    let uri = format!("nbd://{}/{}", listen(&rig), rig.issue("vm --host g1").export);
+    let mut first = paddock_load::Client::open(&uri.parse().unwrap(), crate::rig::WAIT_TIMEOUT).unwrap();
+    first.write(0, &[1]).unwrap();
+
+    let second = run_qemu(&uri, "");
+
+    expect_failure("was let in", || assert!(second.is_err(), "the second client was let in"));
+}
+
 /// The gateway gets the same bytes from a hypervisor that starts a new guest.
 #[test]
 fn a_hypervisor_behind_a_proxy_that_receives_a_guest_gets_no_disk_that_one_has_lost() {
