@@ -142,6 +142,11 @@ impl Policy {
 }
 
 impl Shard {
+    /// After the last comes the first. `None` if there is only one.
+    pub(crate) fn next(self) -> Option<Self> {
+        (self.count > 1).then_some(Self { number: self.number % self.count + 1, ..self })
+    }
+
     pub(crate) fn includes(self, group: &str) -> bool {
         let hash = u64::from_str_radix(&digest(group), 16).expect("a digest has 64 bits");
         hash % self.count + 1 == self.number

@@ -48,12 +48,12 @@ impl Backups<'_> {
 }
 
 impl History {
-    fn new(source: Source) -> Self {
+    pub(crate) fn new(source: Source) -> Self {
         Self { source, all: BTreeMap::new(), marks: Vec::new() }
     }
 
     /// An object that is neither a point nor a mark is left alone.
-    fn add(&mut self, name: &str) {
+    pub(crate) fn add(&mut self, name: &str) {
         self.all.extend(Point::parse(name).map(|point| (point.id, point)));
         self.marks.extend(
             Mark::parse(name).map(|(mark, id)| (mark, id, format!("{}/{name}", self.source.points()))),
@@ -96,7 +96,15 @@ impl History {
 
     /// Whether nothing in this listing speaks against restoring the point.
     pub(crate) fn is_sound(&self, point: &Point) -> bool {
-        self.lineage(point).is_ok_and(|lineage| lineage.iter().all(|it| !self.has(Mark::Damaged, it.id)))
+        self.doubt_of(point).is_none()
+            && self
+                .lineage(point)
+                .is_ok_and(|lineage| lineage.iter().all(|it| !self.has(Mark::Damaged, it.id)))
+    }
+
+    /// The mark that says that this diff may lack a change.
+    pub(crate) fn doubt_of(&self, point: &Point) -> Option<String> {
+        point.parent.and_then(|_| self.objects_of_marks(Mark::Differs, point.chain).next())
     }
 
     pub(crate) fn newest_sound(&self, policy: &str) -> Option<&Point> {

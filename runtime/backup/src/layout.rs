@@ -63,6 +63,8 @@ pub(crate) enum Mark {
     Closed,
     /// The chain is being deleted. Whoever finds this may finish that.
     Pruned,
+    /// The chain did not add up to the next full backup. Its diffs lack a change, which no reading of them can show.
+    Differs,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -183,12 +185,13 @@ impl Mark {
             Self::Damaged => "damaged",
             Self::Closed => "closed",
             Self::Pruned => "pruned",
+            Self::Differs => "differs",
         }
     }
 
     pub(crate) fn parse(name: &str) -> Option<(Self, PointId)> {
         let [word, id, _] = Vec::from_iter(name.split('.'))[..] else { return None };
-        [Self::Damaged, Self::Closed, Self::Pruned]
+        [Self::Damaged, Self::Closed, Self::Pruned, Self::Differs]
             .into_iter()
             .find(|it| it.word() == word)
             .zip(id.parse().ok())

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_admin_types::{Disk, Kind, Snapshot};
+use paddock_admin_types::{Disk, Kind, Problem, Snapshot};
 use serde::Serialize;
 
 use crate::history::History;
 use crate::layout::{DATA, Mark, PointId, SIGNS, Source};
-use crate::{Backups, Cluster, Result, Selection};
+use crate::{Backups, Cluster, Result, Selection, digest};
 
 /// No upload that may still get its manifest is silent for this many seconds.
 const LEFTOVER_AGE: i64 = 7 * 86_400;
@@ -66,6 +66,7 @@ impl Backups<'_> {
         self.store.delete_folder(&source.data_of_chain(chain))?;
         let history = self.history(source)?;
         let mut objects = Vec::from_iter(history.objects_of_marks(Mark::Closed, chain));
+        objects.extend(history.objects_of_marks(Mark::Differs, chain));
         for point in history.points_of(chain) {
             objects.push(source.manifest_of(point));
             objects.extend(history.objects_of_marks(Mark::Damaged, point.id));
@@ -77,6 +78,17 @@ impl Backups<'_> {
     /// The chains of one disk, or those whose points are all older than `before`.
     pub fn chains_to_forget(&self, selection: &Selection, before: Option<u64>) -> Result<Doomed> {
         let (history, mut doomed) = (self.one_disk(selection, None)?, Doomed::default());
+        if let (Some((name, None)), Some(newest)) = (selection.name_and_id(), history.points().next_back())
+            && newest.name_digest != digest(name)
+        {
+            let later =
+                self.manifest(&history.source, newest).map_or("another name".to_owned(), |it| it.disk);
+            let message = format!("the disk that was named {name} has since been stored as {later}");
+            return Err(Problem::new(Kind::Conflict, "renamed", message).next(format!(
+                "to delete its backups under both names, give {name}:{}",
+                history.source.disk
+            )));
+        }
         for chain in BTreeSet::from_iter(history.points().map(|point| point.chain)) {
             if history.points_of(chain).all(|point| before.is_none_or(|before| point.time < before)) {
                 doomed.points += history.points_of(chain).count();

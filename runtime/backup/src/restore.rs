@@ -1,7 +1,9 @@
 //! Restores a point by merging its lineage into one import. So it needs no scratch space, and the cluster undoes it if it
 //! fails or is killed.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, UNIX_EPOCH};
 
 use paddock_admin_types::{Kind, Problem};
 use paddock_diff::{DiffError, Merge, Reader};
@@ -15,6 +17,9 @@ use crate::{Backups, Cluster, DAMAGED, Listed, Result, Selection, during};
 
 /// What the points of a lineage fetch ahead together, each in proportion to its size.
 const BYTES_AHEAD: u64 = 64 << 20;
+const INCOMPLETE: &str = "group_incomplete";
+/// The end of the year 9999, after which no date can be written.
+const LAST_DATE: u64 = 253_402_300_799;
 
 #[derive(Serialize)]
 pub struct Restored {
@@ -98,7 +103,8 @@ impl Backups<'_> {
                 by_time.entry(point.time).or_default().push((history, point));
             }
         }
-        for points in by_time.into_values().rev() {
+        let mut passed_over = BTreeMap::new();
+        for points in newest_first(by_time.into_values().collect()) {
             // Several snapshots can be taken within a second.
             let mut moments = BTreeMap::<String, BTreeMap<u64, (&History, &Point, Manifest)>>::new();
             for (history, point) in points {
@@ -111,14 +117,32 @@ impl Backups<'_> {
             for (snapshot, moment) in moments.into_iter().rev() {
                 let mut members = moment.values().flat_map(|(.., it)| &it.group).flat_map(|it| &it.members);
                 match members.find(|(id, _)| !moment.contains_key(id)) {
-                    Some((_, name)) => self
-                        .watcher
-                        .remark(&format!("passing over {snapshot}, since {name} has no point of it")),
-                    None => return Ok(moment.into_values().collect()),
+                    Some((_, name)) => self.watcher.remark(&format!(
+                        "passing over {snapshot}, since {name} has no point of that moment"
+                    )),
+                    None => {
+                        let time = moment.values().map(|it| it.1.time).max().unwrap_or_default();
+                        passed_over.retain(|id, (_, later)| !moment.contains_key(id) && *later > time);
+                        if !passed_over.is_empty() {
+                            return Err(joined_later(passed_over.into_values().map(|it| it.0), time));
+                        }
+                        return Ok(moment.into_values().collect());
+                    }
                 }
+                passed_over
+                    .extend(moment.into_iter().map(|(id, (_, point, it))| (id, (it.disk, point.time))));
             }
         }
-        Err(selection.nothing_found())
+        if passed_over.is_empty() {
+            return Err(selection.nothing_found());
+        }
+        let names = Vec::from_iter(passed_over.into_values().map(|it| it.0)).join(", ");
+        Err(Problem::new(
+            Kind::NotFound,
+            INCOMPLETE,
+            "the group has no moment of which all its disks have a point",
+        )
+        .next(format!("restore each disk by itself; these have points: {names}")))
     }
 
     fn restore_point(
@@ -148,6 +172,13 @@ impl Backups<'_> {
         history: &'h History,
         point: &'h Point,
     ) -> Result<Vec<(&'h Point, Manifest)>> {
+        if let Some(mark) = history.doubt_of(point) {
+            return Err(Problem::new(Kind::Failed, "chain_differs", "its chain has missed a change")
+                .because("the chain did not add up to the next full backup")
+                .next(format!(
+                    "choose another point; to restore this one all the same, delete the object {mark}"
+                )));
+        }
         history.lineage(point)?.into_iter().map(|it| Ok((it, self.manifest(&history.source, it)?))).collect()
     }
 
@@ -170,6 +201,27 @@ impl Backups<'_> {
     }
 }
 
+/// Orders a group's points, which are gathered by their times. A time at which a disk has a point from before one of an
+/// earlier time comes from a wrong clock, and must not pass for the newest.
+fn newest_first<'h>(mut times: Vec<Vec<(&'h History, &'h Point)>>) -> Vec<Vec<(&'h History, &'h Point)>> {
+    times.sort_by_cached_key(|points| {
+        let later = points.iter().flat_map(|(history, point)| history.points().filter(|it| it.id > point.id));
+        let time = points[0].1.time;
+        let bound = later.map(|it| it.time).fold(time, u64::min);
+        Reverse((bound, bound == time, time))
+    });
+    times
+}
+
+/// Without those disks, the VM would look whole.
+fn joined_later(disks: impl Iterator<Item = String>, time: u64) -> Problem {
+    let disks = Vec::from_iter(disks).join(", ");
+    let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time.min(LAST_DATE)));
+    Problem::new(Kind::Conflict, INCOMPLETE, format!("the group's newest whole moment lacks {disks}"))
+        .because("the group has not been stored at one moment since it got more disks")
+        .next(format!("add --at {time} for the other disks, and restore by itself what you need of {disks}"))
+}
+
 /// Two runners may each have stored the newest snapshot.
 fn best<'h>(history: &History, points: Vec<&'h Point>) -> Option<&'h Point> {
     points.into_iter().max_by_key(|point| (point.id.snapshot, history.is_sound(point)))
@@ -181,5 +233,30 @@ pub fn unreadable(error: DiffError) -> Problem {
     match error {
         DiffError::File(error) => error.downcast().unwrap_or_else(|error| damaged(error.to_string())),
         error => damaged(Problem::from_error(Kind::Failed, DAMAGED, &error).message),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_moment_from_a_wrong_clock_keeps_its_place_among_the_others() {
+        for times in
+            [[10, 20, 30, 40], [10, 999, 30, 40], [998, 999, 30, 40], [10, 20, 1, 40], [10, 20, 30, 1]]
+        {
+            let mut history = History::new(Source { cluster: "c".into(), disk: 1 });
+            for (time, id) in times.iter().zip(1..) {
+                history.add(&format!("{id}-0.{id}-0.full.{time}.nightly.name.group"));
+            }
+
+            let ordered = newest_first(history.points().map(|point| vec![(&history, point)]).collect());
+
+            assert_eq!(
+                Vec::from_iter(ordered.iter().map(|it| it[0].1.id.snapshot)),
+                [4, 3, 2, 1],
+                "{times:?}"
+            );
+        }
     }
 }

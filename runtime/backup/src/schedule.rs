@@ -16,6 +16,8 @@ const DISKS_PER_REQUEST: usize = 16;
 pub(crate) struct Unit {
     pub(crate) group: Option<String>,
     pub(crate) disks: Vec<Disk>,
+    /// The ids and names of the group's disks that only other policies store.
+    elsewhere: BTreeMap<u64, String>,
 }
 
 /// The name of the snapshot that a policy takes for a time, as in `auto.nightly.20270314T020000Z`.
@@ -44,15 +46,15 @@ impl Unit {
             .map_or_else(|| format!("disk {}", self.disks[0].id), |name| format!("group {name}"))
     }
 
-    /// The group, if this snapshot is of the group's moment. A disk that has joined it since was taken later, by itself.
+    /// The group, with the disks that a restore of this snapshot's moment needs. A disk that has joined it since the
+    /// group's moment was taken later, by itself, so its own moment is never whole.
     pub(crate) fn group_of(&self, snapshot: &Snapshot) -> Option<Group> {
         let taken =
             |disk: &Disk| disk.snapshots.iter().find(|it| it.name == snapshot.name).map(|it| it.created);
-        let first = self.disks.iter().filter_map(taken).min().filter(|&first| first == snapshot.created)?;
-        let members = self.disks.iter().filter(|disk| taken(disk) == Some(first));
+        let members = self.disks.iter().filter(|disk| taken(disk).is_some_and(|it| it <= snapshot.created));
         Some(Group {
             name: self.group.clone()?,
-            members: members.map(|it| (it.id, it.name.clone())).collect(),
+            members: members.map(|it| (it.id, it.name.clone())).chain(self.elsewhere.clone()).collect(),
         })
     }
 }
@@ -62,6 +64,7 @@ impl Backups<'_> {
     pub(crate) fn units(&self, cluster: &dyn Cluster, policy: &Policy) -> Result<Vec<Unit>> {
         let filter = DiskFilter { label: Some(policy.label.clone()), ..DiskFilter::default() };
         let (mut units, mut groups) = (Vec::new(), BTreeMap::<String, Vec<Disk>>::new());
+        let unit = |group, disks| Unit { group, disks, elsewhere: BTreeMap::new() };
         for disk in cluster.admin().find_disks(&filter)?.into_iter().filter(|it| it.unfinished.is_none()) {
             let value = policy.group_by.as_ref().and_then(|key| disk.labels.get(key));
             // Projects choose their own labels, so two may each have a VM of one name.
@@ -73,10 +76,10 @@ impl Backups<'_> {
                     groups.entry(format!("{project}/{value}")).or_default().push(disk)
                 }
                 (Some(value), None) => groups.entry(value.clone()).or_default().push(disk),
-                (None, _) => units.push(Unit { group: None, disks: vec![disk] }),
+                (None, _) => units.push(unit(None, vec![disk])),
             }
         }
-        units.extend(groups.into_iter().map(|(name, disks)| Unit { group: Some(name), disks }));
+        units.extend(groups.into_iter().map(|(name, disks)| unit(Some(name), disks)));
         units.retain(|unit| self.config.shard.includes(&unit.key()));
         Ok(units)
     }
@@ -89,7 +92,7 @@ impl Backups<'_> {
         patience: Duration,
         failures: &mut Vec<Problem>,
     ) -> Result<Vec<Unit>> {
-        let (units, due) = (self.units(cluster, policy)?, policy.last_due(crate::now()));
+        let (mut units, due) = (self.units(cluster, policy)?, policy.last_due(crate::now()));
         let snapshot = snapshot_name(name, due);
         // Another runner, whose clock is ahead, may have taken the next one and removed this one.
         let recent = due.saturating_sub(MAX_CLOCK_SKEW)..due + policy.every + MAX_CLOCK_SKEW;
@@ -100,11 +103,31 @@ impl Backups<'_> {
             Some(Vec::from_iter(disks.map(Disk::exact_name))).filter(|disks| !disks.is_empty())
         };
         let groups = Vec::from_iter(units.iter().filter_map(lacking));
-        if groups.is_empty() {
-            return Ok(units);
+        if !groups.is_empty() {
+            failures.extend(self.take(cluster, &snapshot, groups, patience)?);
+            units = self.units(cluster, policy)?;
         }
-        failures.extend(self.take(cluster, &snapshot, groups, patience)?);
-        self.units(cluster, policy)
+        self.add_disks_of_other_policies(cluster, name, &mut units).map(|()| units)
+    }
+
+    /// Otherwise a policy that has only a part of a VM's disks would pass for the whole VM.
+    fn add_disks_of_other_policies(
+        &self,
+        cluster: &dyn Cluster,
+        name: &str,
+        units: &mut [Unit],
+    ) -> Result<()> {
+        let mut groups = BTreeMap::from_iter(units.iter_mut().filter_map(|it| Some((it.group.clone()?, it))));
+        let others = self.config.policies.iter().filter(|it| it.0 != name && it.1.backups.is_some());
+        for (_, policy) in others {
+            for Unit { group, disks, .. } in self.units(cluster, policy)? {
+                if let Some(Unit { disks: own, elsewhere, .. }) = group.and_then(|it| groups.get_mut(&it)) {
+                    let lacking = disks.into_iter().filter(|disk| own.iter().all(|it| it.id != disk.id));
+                    elsewhere.extend(lacking.map(|it| (it.id, it.name)));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns why groups were left without the snapshot. It waits for slow ones only once all have been asked for.

@@ -45,7 +45,7 @@ pub struct Listed {
 }
 
 impl Selection {
-    fn name_and_id(&self) -> Option<(&str, Option<&str>)> {
+    pub(crate) fn name_and_id(&self) -> Option<(&str, Option<&str>)> {
         let disk = self.disk.as_deref()?;
         Some(disk.split_once(':').map_or((disk, None), |(name, id)| (name, Some(id))))
     }

@@ -81,7 +81,7 @@ impl Backups<'_> {
         });
         let (point, manifest) = self.send_point(cluster, &history.source, order, None)?;
         if let Some((chain, _)) = derived.filter(|&(_, checksum)| checksum != manifest.checksum) {
-            self.mark(&history.source, Mark::Damaged, chain)?;
+            self.mark(&history.source, Mark::Differs, chain)?;
             return Err(Problem::new(Kind::Failed, "chain_differs", "its last chain has missed a change")
                 .because(format!("the chain {chain} does not add up to the new full backup, which is whole"))
                 .next("do not rely on that chain's diffs, and report this as a bug"));

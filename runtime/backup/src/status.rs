@@ -9,7 +9,7 @@ use std::time::Duration;
 use paddock_admin_types::{BackupReport, Disk};
 use serde::Serialize;
 
-use crate::config::{MAX_CLOCK_SKEW, Policy};
+use crate::config::{MAX_CLOCK_SKEW, Policy, Shard};
 use crate::schedule::snapshots_of;
 use crate::select::PARALLEL_REQUESTS;
 use crate::send::source_of;
@@ -83,7 +83,7 @@ impl Backups<'_> {
         });
         Ok(PolicyStatus {
             name: name.to_owned(),
-            runner: self.runner_name(name),
+            runner: self.runner_name(name, self.config.shard),
             label: policy.label.clone(),
             next_due: policy.next_due(now()),
             disks: judged.into_iter().collect::<Result<_>>()?,
@@ -91,8 +91,8 @@ impl Backups<'_> {
     }
 
     /// Runners with the same policy, store and shard stand in for each other.
-    fn runner_name(&self, policy: &str) -> String {
-        format!("{policy}.{}.{}", self.config.shard, &digest(&self.config.store)[..6])
+    fn runner_name(&self, policy: &str, shard: Shard) -> String {
+        format!("{policy}.{shard}.{}", &digest(&self.config.store)[..6])
     }
 
     pub(crate) fn report_once(&self, cluster: &dyn Cluster) {
@@ -138,7 +138,18 @@ impl Backups<'_> {
         let outcome = if admin.project().is_some() {
             Ok(())
         } else {
-            admin.report_backups(&self.runner_name(policy), &report)
+            // A shard whose runner never starts would be missed by nobody, so each announces the next.
+            let guess = BackupReport {
+                valid_for_seconds: Promise::of(&self.config.policies[policy], None)
+                    .until
+                    .saturating_sub(now()),
+                overdue: 0,
+                examples: Vec::new(),
+                only_if_new: true,
+            };
+            let send = |shard, report| admin.report_backups(&self.runner_name(policy, shard), report);
+            let own = self.config.shard;
+            send(own, &report).and_then(|()| own.next().map_or(Ok(()), |next| send(next, &guess)))
         };
         outcome
             .inspect_err(|problem| {

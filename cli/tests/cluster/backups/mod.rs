@@ -4,6 +4,7 @@ mod points;
 mod policies;
 mod s3;
 mod settings;
+mod surprises;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};

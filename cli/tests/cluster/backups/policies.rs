@@ -15,14 +15,14 @@ pub(super) struct Nights<'a> {
     images: Vec<Vec<u8>>,
 }
 
-fn set_policy(rig: &Rig, rest: &str) {
+pub(super) fn set_policy(rig: &Rig, rest: &str) {
     let path = rig.dir().join("backup.toml");
     let old = fs::read_to_string(&path).unwrap();
     let head = old.split("[policy").next().unwrap();
     fs::write(path, format!("{head}[policy.nightly]\nlabel = 'backup'\ngroup_by = 'vm'\n{rest}")).unwrap();
 }
 
-fn await_next_second() {
+pub(super) fn await_next_second() {
     let second = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let began = second();
     until("the next second", || second() > began);

@@ -1,0 +1,162 @@
+//! `paddock backup` where the obvious points are not those that the operator means, or are not sound.
+
+use std::fs;
+use std::io::Write;
+
+use paddock_admin_client::Client;
+use paddock_admin_types::{Disk, Problem, Snapshot};
+use paddock_backup::{Backups, Cluster, Exported, Watcher};
+use paddock_diff::{Changes, Check, Checksum, Diff, Full, Header, Writer};
+
+use super::points::{init, objects, points, refused};
+use super::policies::{Nights, await_next_second, set_policy};
+use super::{MIB, bash};
+use crate::nbd::small_cluster;
+use crate::rig::{Rig, succeed, until};
+
+/// The disks `os` and `data` of the VM `web`, with one point each. The policy is not due again during a test.
+fn stored_vm(rig: &Rig) {
+    init(rig);
+    set_policy(rig, "every = '365days'\nsnapshots = 9\nbackups = 9");
+    for disk in ["os", "data"] {
+        rig.run(&format!("disk create {disk} 1M --label backup=yes --label vm=web"));
+    }
+    rig.run("backup run --once");
+}
+
+fn restored_disks(rig: &Rig, options: &str) -> Vec<String> {
+    let restored: Vec<serde_json::Value> = rig.json(&format!("backup restore --group web {options}"));
+    restored.iter().map(|it| it["name"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn a_group_whose_disks_came_back_one_by_one_is_not_restored_in_part() {
+    let rig = small_cluster(1);
+    stored_vm(&rig);
+    for disk in ["os", "data"] {
+        rig.run(&format!("disk remove {disk} --with-snapshots --purge --force --yes"));
+    }
+    for disk in ["os", "data"] {
+        await_next_second();
+        rig.run(&format!("backup restore {disk}"));
+        rig.run("backup run --once");
+    }
+
+    let said = refused(&rig, "backup restore --group web --suffix 2", "group_incomplete");
+
+    assert!(said.contains("lacks data") && rig.admin().disk("os2").is_err(), "{said}");
+    let time = said.split("--at ").nth(1).unwrap().split(' ').next().unwrap();
+    assert_eq!(restored_disks(&rig, &format!("--suffix 2 --at {time}")), ["os2"]);
+}
+
+#[test]
+fn a_policy_that_has_only_a_part_of_a_group_does_not_pass_for_all_of_it() {
+    let rig = small_cluster(1);
+    stored_vm(&rig);
+    let often = "[policy.often]\nlabel = 'often'\ngroup_by = 'vm'\nevery = '1s'\nsnapshots = 9\nbackups = 9";
+    set_policy(&rig, &format!("every = '365days'\nsnapshots = 9\nbackups = 9\n{often}"));
+    rig.run("disk label data often=yes");
+    await_next_second();
+    rig.run("backup run --once");
+
+    assert_eq!(restored_disks(&rig, "--suffix 2"), ["os2", "data2"]);
+}
+
+#[test]
+fn a_former_name_alone_forgets_no_backup_of_a_renamed_disk() {
+    let rig = small_cluster(1);
+    init(&rig);
+    rig.run("disk create draft 1M");
+    rig.run("backup now draft");
+    rig.run("disk rename draft ledger");
+    rig.run("backup now ledger");
+
+    refused(&rig, "backup forget draft --yes", "renamed");
+
+    assert_eq!(points(&rig, "ledger").len(), 2);
+    rig.run(&format!("backup forget draft:{} --yes", rig.admin().disk("ledger").unwrap().id));
+    assert!(points(&rig, "ledger").is_empty());
+}
+
+#[test]
+fn status_misses_a_shard_whose_runner_has_never_started() {
+    let rig = small_cluster(1);
+    init(&rig);
+    set_policy(&rig, "every = '1s'\nsnapshots = 9\nbackups = 9");
+    succeed(&mut bash(&rig, r#"sed -i '1i shard = "2/2"' backup.toml; paddock backup run --once"#));
+
+    until("the other shard is named", || {
+        rig.status().exceptions.iter().any(|it| it.names.iter().any(|name| name.contains(".1-of-2.")))
+    });
+}
+
+/// Exports every snapshot as empty, but says of a full backup what it is told to.
+struct Forgetful(Client, Checksum);
+
+impl Cluster for Forgetful {
+    fn admin(&self) -> &Client {
+        &self.0
+    }
+
+    fn export(
+        &self,
+        disk: &Disk,
+        snapshot: &Snapshot,
+        base: Option<(&Snapshot, Checksum)>,
+        output: &mut dyn Write,
+    ) -> Result<Exported, Problem> {
+        let (source, to, size) = (disk.name.clone(), snapshot.name.clone(), snapshot.size);
+        let header = match base {
+            Some((from, checksum)) => Header::Diff(Diff {
+                source,
+                from: from.name.clone(),
+                to,
+                size,
+                check: Check::Whole,
+                checksum,
+            }),
+            None => Header::Full(Full { source, snapshot: Some(to), size, settings: None }),
+        };
+        Writer::new(output, header).unwrap().finish().unwrap();
+        Ok(Exported { checksum: base.map_or(self.1, |it| it.1), data_bytes: 0 })
+    }
+
+    fn import(&self, _: &str, _: &mut dyn Changes) -> Result<u64, Problem> {
+        unreachable!("it only stores")
+    }
+}
+
+impl Watcher for Forgetful {
+    fn remark(&self, _: &str) {}
+
+    fn progress(&self, _: String, _: u64) -> Box<dyn Fn(u64) + '_> {
+        Box::new(|_| ())
+    }
+}
+
+#[test]
+fn a_chain_that_has_missed_a_change_stays_damaged_and_its_diffs_are_not_restored() {
+    let rig = small_cluster(1);
+    init(&rig);
+    let mut nights = Nights::new(&rig, "snapshots = 9\nbackups = 2");
+    let mut night = |checksum| {
+        nights.day();
+        let cluster = Forgetful(rig.admin(), checksum);
+        Backups::open(&rig.dir().join("backup.toml"), &cluster).unwrap().run_once(&cluster).map(drop)
+    };
+    let mut written = Checksum::default();
+    written.include(0, &[1; MIB]);
+    night(Checksum::default()).unwrap();
+    night(Checksum::default()).unwrap();
+
+    assert_eq!(night(written).unwrap_err().code, "chain_differs");
+
+    let [full, diff, _] = &points(&rig, "vm")[..] else { panic!("three nights") };
+    refused(&rig, &format!("backup verify --point {}", diff.point), "chain_differs");
+    assert_eq!(points(&rig, "vm")[1].condition, "damaged");
+    let restore = format!("backup restore vm --point {} --as copy", diff.point);
+    refused(&rig, &restore, "chain_differs");
+    rig.run(&format!("backup restore vm --point {} --as first", full.point));
+    fs::remove_file(objects(&rig, "/differs.").pop().unwrap()).unwrap();
+    rig.run(&restore);
+}
