@@ -247,7 +247,7 @@ impl Copier<'_> {
                 .next(format!("if {name}@{from} is certainly a copy of {source}@{from}, add --force")));
         }
         self.await_unused(name, "stop its VM first")?;
-        let mut held = self.open(name)?;
+        let mut held = self.open(name).map_err(|problem| self.explain_privacy(name, problem))?;
         let base = self.check_base(name, &mut held, &diff)?;
         if input.length.is_none() && diff.size > held.export().size {
             backup = spool(backup, name)?;

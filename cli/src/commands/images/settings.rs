@@ -26,6 +26,18 @@ impl Copier<'_> {
         labels.append(&mut self.labels.clone().into());
         restored
     }
+
+    /// Adds the way out for a disk from a backup without settings, which no project's trust can open.
+    pub(super) fn explain_privacy(&self, name: &str, problem: Problem) -> Problem {
+        let is_bare = |disk: Disk| disk.private && !disk.restricted && !disk.labels.contains_key("project");
+        if problem.code != "refused" || !self.admin.disk(name).is_ok_and(is_bare) {
+            return problem;
+        }
+        problem.next(format!(
+            "use a node's gateway, or paddock disk label {name} project=PROJECT, \
+             or open it to every gateway with paddock disk detach {name} --to-anyone"
+        ))
+    }
 }
 
 impl Restored {

@@ -76,6 +76,8 @@ fn a_backup_of_an_earlier_release_comes_back_private() {
     feed(&rig, "import - vm", BARE_BACKUP).unwrap();
 
     assert!(rig.admin().disk("vm").unwrap().private && !opens_at(&rig, "g1", "vm"));
+    let refusal = feed(&rig, "apply - vm", include_bytes!("d397aac3.diff")).unwrap_err();
+    assert!(format!("{refusal:?}").contains("paddock disk detach vm --to-anyone"), "{refusal:?}");
     rig.run("disk detach vm --to-anyone");
     assert_eq!(contents(&rig, "vm")[..12 << 10], [1; 12 << 10]);
 }
