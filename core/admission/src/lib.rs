@@ -290,7 +290,9 @@ impl Admissions {
             // The format may have risen, or the view may only now have the token.
             let key = status.map_or(connection.key, |it| it.key_on_record(connection.shown));
             if key != connection.key && (connection.is_open() || connection.is_opening()) {
-                let client = self.clients[&connection.key].clone();
+                let mut client = self.clients[&connection.key].clone();
+                let mut revocations = cx.view.owners().revocations(&self.name).iter();
+                client.has_lost |= revocations.any(|it| (it.host, it.key) == (cx.me.gateway, key));
                 self.clients.entry(key).or_insert(client);
                 connection.key = key;
             }

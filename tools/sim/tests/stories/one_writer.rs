@@ -2,7 +2,7 @@
 //! what the cluster can vouch for.
 
 use paddock_gateway::{IoError, OpenError};
-use paddock_membership::{Command, Event, Format, Key, Process, Role, Token};
+use paddock_membership::{Command, Event, Format, Key, Process, Removal, Role, Token};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
 use crate::given_up_changes::{force_back_to, leave_a_voter_behind, six_nodes};
@@ -298,4 +298,29 @@ fn a_process_from_before_a_forced_quorum_gets_no_disk_that_it_does_not_have_on_r
     }
     order(&mut cluster, Command::Admit { disk: first.disk, snapshot: None });
     cluster.reconnect(unrecorded, "db").unwrap();
+}
+
+/// The guest asks for the name before its gateway has heard of the new disk.
+#[test]
+fn a_running_guest_that_has_lost_a_disk_is_not_reported_as_ended_when_the_disk_s_name_is_used_again() {
+    let mut cluster = Sim::new().start();
+    let block = cluster.create_disk("web-1");
+    let host = cluster.nodes().into_iter().find(|&it| cluster.leader() != Some(it)).unwrap();
+    let guest = cluster.open_showing(name_in(1), host, "web-1").unwrap();
+    cluster.write(guest, block, "monday");
+    cluster.break_connection(guest);
+    order(&mut cluster, Command::TakeOver { disk: block.disk });
+    let how = Removal { force: true, purge: true, ..Removal::default() };
+    order(&mut cluster, Command::RemoveDisk { disk: block.disk, how });
+    cluster.run_for(cluster.lease());
+
+    let held = cluster.intercept(Traffic::Events, &cluster.nodes(), &[host]);
+    cluster.create_disk("web-1");
+    let again = cluster.begin_reconnect(guest, "web-1");
+    cluster.run_for(MOMENT);
+    cluster.release_in_order(held);
+
+    assert!(cluster.finish_open(again).is_err());
+    cluster.run_for(cluster.lease());
+    assert!(cluster.state().owners().revocations("web-1").iter().any(|it| it.key == name_in(1)));
 }
