@@ -1,4 +1,4 @@
-# A copy at an address that the cluster had left took its original's place
+# A copy at an address that the cluster had left takes its original's place
 
 ## How it showed
 
@@ -9,20 +9,19 @@ Within a second the log had `n2` at the copy's address, and the true `n2` had st
 
 [The address rule](../address-rule.md) takes a node's `contacts` for the operator's word that nodes have moved there, under any name. But `join` writes them too, and nothing updates them. A retired host is a likely place for a rehearsal.
 
+Release 0.3.0 believed such a copy at any address, so this is what the rule has left over. It is still open.
+
 ## Options
 
-| Option | Why not |
+| Option | Verdict |
 | --- | --- |
-| Record former addresses in the state, and never believe those | A cluster could not move back to its first site, and would have no quorum to say so. |
-| Believe contacts only without a quorum | When all nodes move, each that starts after the first voters would need a command. |
-| Call the recorded address back | It misses a true node that reboots, and every move would wait for a time-out. |
-| **With a quorum, no contact moves a node that has dialed from its recorded address since this process read its contacts** | Chosen, and the only one built. It cannot keep a cluster down: with a quorum, `paddock node address` works. |
+| With a quorum, let no contact move a node that has dialed from its recorded address since this process started | Tried, in "Try letting no contact move a node that is heard at its recorded address". Its test passed, but the run above still failed. We guess that the true node had only answered on links that the other had dialed. Counting those would not be enough: each node is without a quorum when it starts, so a copy that stays would get in at the next reboot. |
+| Record freed addresses in the state, and believe no contact at those | Not built. It covers reboots. But most voters could then not move back to their first site, and would have no quorum to say so. |
+| Believe a contact only if the receiver has moved itself, or one of the dialer's contacts is a recorded address | Not built, and the most promising. It needs no state and no clock, and a rehearsal lists only copies. Nodes that move would have to list one that stays, which the manual has never asked for. |
+| A setting of its own for moves | Not built. It is exact, and changes the steps of every move of most voters. |
 
-## What remains
-
-A node without a quorum, or one that has just started while the true node is down, is in the same state as one whose operator has listed a new address and restarted it.
-Only a separate setting for moves would tell the two apart. We did not add that, since it would change the steps that a move of most voters has today.
+The manual now says to take a freed address out of `contacts`.
 
 ## Test
 
-`a_copy_at_an_address_that_is_still_a_contact_does_not_take_its_original_s_place`.
+`a_copy_at_an_address_that_is_still_a_contact_does_not_take_its_original_s_place` is an expected failure.

@@ -23,7 +23,6 @@ use crate::{ControlPlane, NodeDriver};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Without a quorum nothing commits, and admins' requests must not pile up without end.
 const MAX_SUBMITTED: usize = 4096;
-const LONGEST_ELECTION: Duration = Duration::from_secs(5);
 
 pub(crate) enum ControlInput<M> {
     Link(Box<Accepted>),
@@ -53,8 +52,6 @@ pub struct ControlThread<M: ControlMachine> {
     quorum_status: Vec<oneshot::Sender<Arc<QuorumStatus>>>,
     /// Who asked after that began. Its answer could be older than their question, so they wait for the next one.
     next_quorum_status: Vec<oneshot::Sender<Arc<QuorumStatus>>>,
-    /// Until then this process counts as having a quorum.
-    quorum_until: Time,
 }
 
 impl<M: ControlMachine> ControlThread<M> {
@@ -74,7 +71,6 @@ impl<M: ControlMachine> ControlThread<M> {
             submitted: BTreeMap::new(),
             quorum_status: Vec::new(),
             next_quorum_status: Vec::new(),
-            quorum_until: Time::ZERO,
         })
     }
 
@@ -85,7 +81,6 @@ impl<M: ControlMachine> ControlThread<M> {
                 node.halt_if_reverted();
             }
             let stop = self.carry_out_effects();
-            self.follow_quorum();
             self.links.flush();
             if let Some(stop) = stop {
                 return Ok(stop);
@@ -97,17 +92,6 @@ impl<M: ControlMachine> ControlThread<M> {
             while let Some(event) = self.links.poll() {
                 self.handle_link_event(now, event);
             }
-        }
-    }
-
-    /// Without a quorum, a node's contacts count for more (address rule). An election is too short for that.
-    fn follow_quorum(&mut self) {
-        let now = self.plane.clock.now();
-        if self.task.machine().has_quorum() {
-            self.quorum_until = now + LONGEST_ELECTION;
-        }
-        if self.plane.views.set_has_quorum(now < self.quorum_until) {
-            self.plane.endpoint.directory_changed();
         }
     }
 

@@ -1,6 +1,6 @@
 //! The latest view of the cluster. The control thread publishes each new one here, and every other thread reads it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
@@ -22,9 +22,6 @@ pub struct Views {
     revoked_nodes: Arc<RevokedNodes>,
     /// The addresses at which the operator says that there are nodes.
     contacts: Vec<String>,
-    /// The nodes that have dialed this process from their recorded addresses.
-    heard_in_place: Mutex<BTreeSet<NodeId>>,
-    has_quorum: AtomicBool,
     subscribers: Mutex<Vec<Weak<Subscriber>>>,
     /// When this process saw each recent epoch begin. It is only shown to operators: events carry no time.
     epoch_starts: Mutex<BTreeMap<Epoch, SystemTime>>,
@@ -64,11 +61,6 @@ impl Views {
         }
         // Freeing a view can take long, so no reader should wait for it.
         drop(previous);
-    }
-
-    /// Returns whether that is news, and so links may now be judged otherwise.
-    pub fn set_has_quorum(&self, has_quorum: bool) -> bool {
-        self.has_quorum.swap(has_quorum, Ordering::AcqRel) != has_quorum
     }
 
     pub fn record_epoch_start(&self, epoch: Epoch) {
@@ -127,22 +119,8 @@ impl Directory for Views {
     }
 
     fn whereabouts(&self, identity: &Identity, origin: &Origin) -> Whereabouts {
-        let (view, node) = (self.latest(), NodeId::of(&identity.name));
-        let state = view.as_deref().map(|view| &**view);
-        let judge =
-            |contacts| paddock_learner::whereabouts(state, contacts, (node, identity.serial.0), origin);
-        let by_the_log = judge(&[]);
-        let mut heard = self.heard_in_place.lock().expect("a panic stops the process");
-        if by_the_log == Whereabouts::InPlace {
-            heard.insert(node);
-        }
-        // A contact may be an address that the cluster has left, and that a copy has got since. So it does not move a
-        // node that was in place after the contacts were read, as long as `paddock node address` could.
-        if heard.contains(&node) && self.has_quorum.load(Ordering::Acquire) {
-            by_the_log
-        } else {
-            judge(&self.contacts)
-        }
+        let (view, dialer) = (self.latest(), (NodeId::of(&identity.name), identity.serial.0));
+        paddock_learner::whereabouts(view.as_deref().map(|view| &**view), &self.contacts, dialer, origin)
     }
 
     fn position(&self) -> Option<Generation> {

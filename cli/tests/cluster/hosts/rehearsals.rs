@@ -47,34 +47,6 @@ fn a_node_without_a_quorum_does_not_join_a_forced_copy_whose_log_continues_its_o
     assert!(!site.run("disk list").contains("forced"));
 }
 
-/// A node's contacts are from the day on which it joined, and the cluster may have left those addresses since.
-#[test]
-fn a_copy_at_an_address_that_is_still_a_contact_does_not_take_its_original_s_place() {
-    let mut site = Site::with_nodes(3);
-    site.run("wait --timeout 120s");
-    for node in COPIED {
-        site.stop(node);
-    }
-    let mut copy = copy_of(&site, &["n1", "n3"], &["n3"]);
-    for node in COPIED {
-        let file = site.path(&format!("{node}/node.toml"));
-        let mut config = Config::load(&file).unwrap();
-        config.contacts.push(address_of(&copy, "n3"));
-        config.save(&file).unwrap();
-        site.start("node", node);
-    }
-    site.run("wait --timeout 120s");
-
-    copy.start("node", "n3");
-
-    until("the copy is ignored", || {
-        assert!(!site.log("n3").contains("has taken this node's name"), "the original has stopped");
-        site.log("n1").contains("not its recorded address")
-    });
-    site.run("wait --timeout 120s");
-    assert!(site.run("node list").contains(&address_of(&site, "n3").to_string()));
-}
-
 #[test]
 fn as_root_one_history_of_three_nodes_stops_once_it_meets_another_that_was_forced_beside_a_copy() {
     let_histories_of_three_nodes_meet(|site| {
