@@ -16,3 +16,8 @@ These keep their names:
 - `a_history_that_was_given_up_stops_although_it_shares_only_one_node_with_the_forced_one` and `a_node_without_a_quorum_does_not_join_a_forced_copy_whose_log_continues_its_own` are no longer expected to fail.
 - `a_node_that_is_moved_as_the_guide_says_takes_its_metrics_along` has the guide's new step.
 - The rogue processes of `rogue.rs` dial from the host of the node whose name they have. `a_gateway_s_credential_under_a_node_s_name_has_none_of_that_node_s_rights` failed without that, since its control, a node's credential on another host, is now ignored too.
+
+## Review
+
+Somebody who did not write these changes has read those of `forced_copies.rs` and `rogue.rs`. They are as strict, and most are stricter, since each rehearsal now ends with a check that the whole original works.
+No scene had a copy at an address that the original still lists as a contact, and [that run fails](../bugs/copy-at-a-former-contact.md).

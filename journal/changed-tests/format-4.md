@@ -13,3 +13,7 @@ No disk is served before format 3 any more, and no process runs beside release 0
 | `a_program_of_format_2_finds_the_term_of_a_later_format_s_snapshot_where_it_expects_that` | It is `release_0_3_0_finds_the_term_of_a_snapshot_before_its_tables`. |
 | `a_loaded_cluster_rolls_to_the_next_format_with_no_error_and_uses_it_only_when_all_have`, `a_forced_copy_does_not_disturb_an_original_that_holds_its_format_back`, and the simulator's feature `Upgrade` | They begin in format 3, and not in format 2. Their faults and limits are the same. |
 | `a_late_removal_in_a_stored_log_replays_as_it_was_first_applied` | Its cluster is in format 3, since in format 4 a plain command has every check. |
+
+## Review
+
+Somebody who did not write these changes has read this table, but not each test. The removed tests need a cluster that serves in format 2, which none does. The one reversed rule is a decision, and weakens no check of data.

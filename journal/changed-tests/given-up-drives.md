@@ -10,3 +10,7 @@ A drive that was given up now [waits for its release](../given-up-drives.md). Th
 
 The simulated operator releases such drives too.
 So does the healing at the end of `no_history_breaks_a_rule_and_every_one_heals`, which also copies its state with format 4's encoding now.
+
+## Review
+
+Somebody who did not write these changes has read those of the stories. Each keeps its assertions, and the shared one also checks that the block stays as it is while the drive is set aside.

@@ -15,3 +15,13 @@ Four stories need a drive to go back unnoticed after a snapshot, a close or a ta
 
 `a_flattened_clone_s_lost_write_gives_an_error_on_its_host_until_it_is_overwritten` pinned a cost that [format 4 no longer has](../bugs/flattening-brings-back-an-ended-floor.md). It now runs in format 3.
 In format 4, `an_accepted_loss_ends_the_floors_of_a_flattened_clone_as_of_any_disk` stages the same, and demands what other hosts and the simulator's check expect: the data that is left.
+
+## Review
+
+Somebody who did not write these changes has read each against the test that it replaces.
+
+- The three cured tests are stricter, since they were expected to fail. A stalled slot costs more than `EIO`, and gives no wrong answer.
+- The blackout after a close is narrower. The moment between the close and the detachment now has no test of its own, only the expected failure named above.
+- The four stories in format 3 assert what they did. Their rules still matter in format 4, when a gateway dies with the drives, and no story stages them there.
+- `an_accepted_loss_ends_the_floors_of_a_flattened_clone_as_of_any_disk` took any data. It now demands zeroes: the flattening had ended, and the remaining drive had missed it.
+- `three_drives_do_not_lose_a_write_unnoticed_before_the_heartbeats_that_a_plain_close_asks_for` is missing above. It was an expected failure, and now passes with the same assertion.

@@ -514,5 +514,5 @@ fn a_flattened_clone_s_lost_write_gives_an_error_on_its_host_until_it_is_overwri
 
 #[test]
 fn an_accepted_loss_ends_the_floors_of_a_flattened_clone_as_of_any_disk() {
-    assert_eq!(read_a_flattened_clone_s_lost_write(seven_nodes()), Ok("monday"));
+    assert_eq!(read_a_flattened_clone_s_lost_write(seven_nodes()), Ok(""));
 }
