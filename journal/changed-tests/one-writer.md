@@ -100,3 +100,20 @@ Three assertions went, and each is a duty of the orchestrator now:
 A test's own process is older than any quorum that it forces, so `Site::client` runs that command where it stands for a new client. So does `a_cold_start_with_a_voter_missing_waits_until_the_operator_forces_a_quorum`.
 
 `a_report_needs_the_format_of_its_keys` tested a conversion of keys for format 2, in which no disk is served any more.
+
+## An independent review
+
+Every removed test is named above. The reviewer read the changes to the ownership tests of the cluster, the state and the simulator, and to the simulator's check. The faults and the checks of data stay, or are named as duties, except as follows.
+
+- **A guard went with the assertions about `--from`.** It had also covered a migration *to* a host with a loser that the gateway cannot see. It is [back in part](../bugs/cancelled-standby-returns.md).
+- **A replaced guest with its successor's token is restored,** which 0.3.0 refused. That is a weaker guard, and not only a duty: one `qemu-img info` makes a new token count as used, and a stale guest then wrote on NBD and on vhost-user-blk. The known issue now says so.
+- **An absent guest loses its disk to a reader** once the hold is over. Three tests had demanded that it resumes. This costs a restart and no data, and has its upgrade step.
+
+No promise in `docs/promises.md` is weaker than at 5d420f22. In the full list, V37 bars a host less often, and still keeps its guests out. V36 has lost its exceptions, but holds only with one token for each VM.
+
+On real QEMUs, with plain names, names and tokens, over the Unix socket, vhost-user-blk, TCP and socat, these behaved as the manual says, though not every kind of client met every case:
+
+- The upgrade from 0.3.0, in both orders and with a gateway's restart on each side of the rise, under running, replaced, migrating and saved VMs.
+- A take-over, an eviction, and a name that was used again. A restore after each kind of change.
+- Migrations there and back, cancelled, on one host, and with a gateway away for longer than the hold.
+- A forced quorum, with and without lost changes.

@@ -246,6 +246,25 @@ fn a_second_client_over_tcp_with_a_guest_s_token_is_refused() {
     expect_failure("was let in", || assert!(second.is_err(), "the second client was let in"));
 }
 
+#[test]
+fn a_disk_is_not_migrated_to_a_host_where_a_cancelled_standby_could_pass_for_its_guest() {
+    let rig = cluster();
+    rig.run("disk create named 4M");
+    for (disk, export) in [("vm", rig.issue("vm --host g2").export), ("named", "named/guest".into())] {
+        let (mut source, mut standby) = (Script::start("proxy", &[]), Script::start("proxy", &[]));
+        let migration = format!("disk migrate {disk} --to g1");
+        assert!(source.opens(&rig, "g2", &export));
+        rig.run(&migration);
+        assert!(standby.opens(&rig, "g1", &export));
+        rig.run(&format!("disk migrate {disk} --cancel"));
+        restart(&rig, "g1");
+
+        assert_awaits_replaced_guest(&rig.attempt(&migration));
+
+        assert!(!standby.opens(&rig, "g1", &export), "the cancelled standby was let in");
+    }
+}
+
 /// The gateway gets the same bytes from a hypervisor that starts a new guest.
 #[test]
 fn a_hypervisor_behind_a_proxy_that_receives_a_guest_gets_no_disk_that_one_has_lost() {

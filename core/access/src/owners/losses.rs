@@ -86,10 +86,20 @@ impl AccessControl {
             }
             _ => it.state == KeyState::Revoked,
         };
-        self.losers_of(disk).into_iter().filter(|(_, it)| Some(it.key) != writer).find(|(_, it)| match from {
-            Some(from) => it.host == from && runs_beside_writer(it),
+        // The writer's token or name will work at the destination. An unseen client that has lost the disk there with
+        // it passes for the guest, once no fenced connection holds it.
+        let may_pass_for_guest = |it: &Revocation| {
+            writer.is_some_and(|key| key.used_by(None) == it.key)
+                && it.key.process().is_none()
+                && it.state != KeyState::Closed
+                && self.gateway(to).map(|gateway| gateway.session) != it.session
+        };
+        self.losers_of(disk).into_iter().find(|(_, it)| match from {
             // A guest that comes back to a host has left its last source there.
-            None => it.host != to && (it.state != KeyState::Closed || it.key.process().is_some()),
+            None if it.host == to => may_pass_for_guest(it),
+            _ if Some(it.key) == writer => false,
+            Some(from) => it.host == from && runs_beside_writer(it),
+            None => it.state != KeyState::Closed || it.key.process().is_some(),
         })
     }
 

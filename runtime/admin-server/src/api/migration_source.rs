@@ -54,7 +54,7 @@ impl Source<'_> {
         );
         let next = match self.0 {
             Some(_) => format!("stop that VM, then paddock gateway readmit {host} --disk {lost_as}"),
-            None => "name the host that your VM leaves, with --from".to_owned(),
+            None => "stop that VM if it runs, and name the host that your VM leaves, with --from".to_owned(),
         };
         Err(Problem::new(Kind::Conflict, REPLACED_VM_MAY_RUN, message).next(next).into())
     }
