@@ -78,7 +78,7 @@ codes! {
     LinksSlow = "LINKS_SLOW", Warning, "look at the speed and the error counters of those hosts' ports; stop no other zone until then";
     DrivesSlow = "DRIVES_SLOW", Warning, "paddock top, and look at those drives and their hosts; if it lasts, paddock drive replace";
     DrivesFailed = "DRIVES_FAILED", Warning, "paddock drive replace, or paddock drive remove; their copies are made anew meanwhile";
-    ServicesDown = "SERVICES_DOWN", Warning, "those hosts' logs say why; each tries again every second, and needs no restart";
+    ServicesDown = "SERVICES_DOWN", Warning, "those hosts' logs say why; each tries again every second, unless another process has its path";
     RecoveryHeld = "RECOVERY_HELD", Warning, "add nodes, or remove disks and purge the trash";
     NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks and purge the trash";
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";

@@ -14,6 +14,7 @@
 //!
 //! Limits that an operator has set are enforced by the [`rate_limiter`].
 
+mod detours;
 mod link_window;
 mod rate_limiter;
 #[cfg(test)]
@@ -29,6 +30,7 @@ use paddock_types::{AdaptiveWindow, DriveId, Sample, Time};
 use paddock_wire::Class;
 use slab::Slab;
 
+use self::detours::Detours;
 use self::link_window::LinkWindow;
 use self::rate_limiter::RateLimiter;
 use self::usage::Usage;
@@ -54,6 +56,7 @@ pub struct Scheduler<T> {
     throttle_until: Time,
     window: AdaptiveWindow<DriveId>,
     link_window: LinkWindow,
+    detours: Detours,
     /// Until when one of the flows here counts as quiet.
     has_quiet_flow_until: Time,
     /// The weight of all pieces that are under way.
@@ -101,6 +104,7 @@ impl<T> Scheduler<T> {
             throttle_until: Time::ZERO,
             window: AdaptiveWindow::default(),
             link_window: LinkWindow::default(),
+            detours: Detours::default(),
             has_quiet_flow_until: Time::ZERO,
             under_way: 0,
             timers: BTreeSet::new(),
@@ -236,6 +240,7 @@ impl<T> Scheduler<T> {
 
     pub fn end(&mut self, now: Time, id: FlowId, weight: u64) {
         self.leave_window(id, weight);
+        self.link_window.note_end(now);
         if self.flows[id.0].load == 0 {
             self.flows[id.0].usage.note_last_answer(now);
         }
@@ -307,8 +312,10 @@ impl<T> Scheduler<T> {
     }
 
     /// Takes the work of any data that a guest has waited for, and its time on the links.
-    pub fn observe_link(&mut self, sample: (u64, Duration)) {
-        self.link_window.observe(sample, self.under_way, self.fairness.link_slack);
+    pub fn observe_link(&mut self, now: Time, from: DriveId, (work, took): (u64, Duration)) {
+        let on_time = self.link_window.on_time(self.fairness.link_slack);
+        let took = self.detours.take_off(now, from.host(), took, on_time);
+        self.link_window.observe(now, (work, took), self.under_way, self.fairness.link_slack);
     }
 
     fn is_throttled(&self, now: Time, id: FlowId) -> bool {

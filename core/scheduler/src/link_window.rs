@@ -9,8 +9,13 @@
 
 use std::time::Duration;
 
+use paddock_types::Time;
+
 /// One write of 1 MiB. A link of 10 Mbit/s takes 2.5 s for its three copies.
 const FIRST_WIDTH: f64 = 172.0;
+/// Discards and reads of holes carry no data, so they cannot widen a window that a hiccup has narrowed. So a piece that ends
+/// this long after the last answer that counts makes it as wide as at first.
+const FORGET_AFTER: Duration = Duration::from_millis(500);
 /// A window that is no wider cannot take its own queue for a slower way.
 const NARROW: f64 = 4.0;
 /// The width gains this much in each round trip, so that workers which share a link end up with equal parts.
@@ -33,6 +38,7 @@ const FAR_TOO_LATE: u32 = 8;
 #[derive(Debug)]
 pub(crate) struct LinkWindow {
     width: f64,
+    observed_at: Time,
     /// How long the answers take even with a narrow window, as on a long way or behind others' traffic.
     foreign_delay: Duration,
     late_share: f64,
@@ -45,6 +51,7 @@ impl Default for LinkWindow {
     fn default() -> Self {
         Self {
             width: FIRST_WIDTH,
+            observed_at: Time::ZERO,
             foreign_delay: Duration::ZERO,
             late_share: 0.0,
             late_while_narrow: 0,
@@ -59,10 +66,27 @@ impl LinkWindow {
         self.width as u64
     }
 
+    pub(crate) fn note_end(&mut self, now: Time) {
+        if now > self.observed_at + FORGET_AFTER {
+            self.width = self.width.max(FIRST_WIDTH);
+        }
+    }
+
     /// An answer is on time if it has taken a third longer than is unavoidable, and `slack` on top.
-    pub(crate) fn observe(&mut self, (work, took): (u64, Duration), under_way: u64, slack: Duration) {
+    pub(crate) fn on_time(&self, slack: Duration) -> Duration {
+        self.foreign_delay * 4 / 3 + slack
+    }
+
+    pub(crate) fn observe(
+        &mut self,
+        now: Time,
+        (work, took): (u64, Duration),
+        under_way: u64,
+        slack: Duration,
+    ) {
+        self.observed_at = now;
         let (work, took) = (work as f64, took.max(Duration::from_micros(1)));
-        let on_time = self.foreign_delay * 4 / 3 + slack;
+        let on_time = self.on_time(slack);
         let is_late = took > on_time;
         self.late_share += (f64::from(is_late) - self.late_share) / f64::from(MEMORY);
         if !is_late {
@@ -103,7 +127,12 @@ mod tests {
         for millis in [1, 11, 15, 19, 30, 45, 200] {
             let mut window = LinkWindow::default();
             for _ in 0..10_000 {
-                window.observe((4, Duration::from_millis(millis)), window.width(), Duration::from_millis(10));
+                window.observe(
+                    Time::ZERO,
+                    (4, Duration::from_millis(millis)),
+                    window.width(),
+                    Duration::from_millis(10),
+                );
             }
             assert!(window.width() > 1024, "{window:?} on a way of {millis} ms");
         }

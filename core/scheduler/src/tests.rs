@@ -34,7 +34,7 @@ fn run_at(travel_micros: u64, seconds: u64, guests: &[Guest]) -> Vec<Seen> {
             answers.pop_front_if(|&mut (at, ..): &mut (_, usize, _, (Class, Time))| at <= micros)
         {
             let work = guests[guest].1;
-            scheduler.observe_link((work, now - sent.1));
+            scheduler.observe_link(now, SERVER, (work, now - sent.1));
             match sent {
                 (Class::Quiet, _) => scheduler.throttle(now),
                 (Class::Bulk, at) => scheduler.observe(now, Sample { kind: SERVER, work, took: now - at }),

@@ -17,6 +17,8 @@ pub(crate) struct Network {
     pub(crate) slow_links: BTreeMap<(HostId, Lane), SlowLink>,
     /// The nodes that can handle only so much data in a second, whether they take it in or give it out.
     pub(crate) slow_nodes: BTreeMap<HostId, Bottleneck>,
+    /// How much longer each message of the guests' lane takes to reach these nodes.
+    pub(crate) distances: BTreeMap<HostId, Duration>,
 }
 
 /// The two directions of a link of limited rate.
@@ -109,6 +111,7 @@ impl Network {
             let Some(longest) = link_fault.delay else { return Delivery::Blocked };
             delay += rng.up_to(longest);
         }
+        delay += self.distances.get(&to).filter(|_| lane == Lane::Guest).copied().unwrap_or_default();
         if rng.one_in(conditions.loss) {
             Delivery::Lost
         } else if rng.one_in(conditions.long_delay) {

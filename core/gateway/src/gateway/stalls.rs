@@ -39,7 +39,11 @@ impl Gateway {
         let (mut flows, mut disks) = (BTreeSet::new(), BTreeSet::new());
         // On a slow link, every piece that followed would seem to stall too, until all that waits had been sent at once.
         let may_leave_window = !self.io.tracker.are_links_backed_up();
-        for (_, io_target, requester) in self.operations.stalled(&self.cx, &self.io) {
+        let stalled = self.operations.stalled(&self.cx, &self.io);
+        if !may_leave_window && !stalled.is_empty() && self.scheduler.has_waiting() {
+            self.io.tracker.test_links(&mut self.cx);
+        }
+        for (_, io_target, requester) in stalled {
             if let IoTarget::Disk(token) = io_target {
                 disks.insert(token.disk);
             }

@@ -107,6 +107,11 @@ impl Cluster {
         });
     }
 
+    /// Adds exactly `delay` to each request that a gateway sends the node, unless that gateway's link is limited.
+    pub fn move_away(&mut self, node: HostId, delay: Duration) {
+        self.world.network.distances.insert(node, delay);
+    }
+
     pub fn pause(&mut self, host: HostId, threads: &[Thread]) {
         self.world.suspend(host, threads, Time::NEVER);
     }

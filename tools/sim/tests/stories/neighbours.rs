@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use paddock_sim::story::{Block, Cluster, Guest, Pending, Sim};
+use paddock_sim::story::{Block, Cluster, Guest, Pending, Sim, Thread};
 use paddock_types::{BLOCK_BYTES, OBJECT_BYTES};
 
 const MEGABIT: u64 = 125_000;
@@ -186,4 +186,72 @@ fn a_stream_is_not_slowed_by_one_replica_that_limps() {
 
     // The link carries three copies of 8 MiB in a second.
     assert!(scene.run_for(Duration::from_secs(8)).moved[0] >= 8 * 7);
+}
+
+#[test]
+fn a_stream_is_not_slowed_by_a_far_zone_that_it_needs_while_a_near_one_hangs() {
+    let mut scene = Scene::new(Sim::new().nodes(3), 1, true);
+    let nodes = scene.cluster.nodes();
+    for (&node, millis) in nodes.iter().zip([8, 8, 30]) {
+        scene.cluster.move_away(node, Duration::from_millis(millis));
+    }
+    scene.run_for(Duration::from_millis(100));
+
+    scene.cluster.pause(nodes[0], &[Thread::Data]);
+    scene.run_for(Duration::from_millis(600));
+
+    // The shared window carries 6 MiB in each 30 ms.
+    assert!(scene.run_for(Duration::from_millis(300)).moved[0] >= 50);
+}
+
+/// A disk at a gateway whose window has just been narrowed as far as it goes, by one late answer.
+fn after_a_hiccup(sim: Sim) -> (Cluster, Guest, Block) {
+    let mut cluster = sim.auditing_one_write_in(1000).start();
+    let first = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), first);
+    let move_all = |cluster: &mut Cluster, millis| {
+        cluster.nodes().into_iter().for_each(|node| cluster.move_away(node, Duration::from_millis(millis)));
+    };
+    cluster.write(guest, first, "monday");
+    move_all(&mut cluster, 200);
+    let write = cluster.begin_long_write(guest, first, BLOCKS, "monday");
+    cluster.finish(write).unwrap();
+    move_all(&mut cluster, 1);
+    cluster.run_for(Duration::from_secs(1));
+    (cluster, guest, first)
+}
+
+#[test]
+fn a_hiccup_does_not_slow_later_reads_of_holes() {
+    let (mut cluster, guest, first) = after_a_hiccup(Sim::new());
+
+    let reads =
+        Vec::from_iter((1..=32).map(|nth| cluster.begin_long_read(guest, first.plus(nth * BLOCKS), BLOCKS)));
+
+    assert!(cluster.comes_within(STEP * 100, |cluster| reads.iter().all(|&it| cluster.has_ended(it))));
+}
+
+#[test]
+fn a_window_full_of_pieces_for_three_hung_replicas_holds_up_no_other_slot() {
+    for writes in [true, false] {
+        let (mut cluster, guest, first) = after_a_hiccup(Sim::new().nodes(12));
+        let hung = cluster.replicas(first);
+        let mut objects = (0..64).map(|nth| first.plus(nth * OBJECT_BYTES / BLOCK_BYTES as u64));
+        let sound = objects
+            .find(|&block| cluster.replicas(block).iter().filter(|it| hung.contains(it)).count() < 2)
+            .unwrap();
+        for node in hung {
+            cluster.pause(node, &[Thread::Data]);
+        }
+        for at in (0..4).map(|nth| first.plus(nth * BLOCKS)) {
+            match writes {
+                true => cluster.begin_long_write(guest, at, BLOCKS, "tuesday"),
+                false => cluster.begin_long_read(guest, at, BLOCKS),
+            };
+        }
+
+        let read = cluster.begin_read(guest, sound);
+
+        assert!(!cluster.stalls(read), "writes: {writes}");
+    }
 }

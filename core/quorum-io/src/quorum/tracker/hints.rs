@@ -1,5 +1,6 @@
 //! What the tracker sends of its own accord: hints of the writes that a replica has missed, and pings.
 
+use std::collections::BTreeSet;
 use std::slice;
 use std::time::Duration;
 
@@ -116,6 +117,22 @@ impl ReplicaTracker {
     pub(crate) fn dial_in_turn(&mut self, cx: &mut Context, drive: DriveId) {
         if self.next_dial_at <= cx.now && self.unanswered_bytes(drive) == 0 {
             self.next_dial_at = cx.now + DIAL_GAP;
+            self.dispatch(cx, drive, RequestBody::Ping, RequestPurpose::Ping);
+        }
+    }
+
+    /// Pings a host that owes no answer, now and then. If all the data went to replicas that hang, nothing else would show
+    /// that the links are not [backed up](Self::are_links_backed_up).
+    pub fn test_links(&mut self, cx: &mut Context) {
+        if cx.now < self.next_link_test_at {
+            return;
+        }
+        self.next_link_test_at = cx.now + cx.tuning.silence;
+        let asked = BTreeSet::from_iter(self.sent.iter().map(|(_, sent)| sent.drive.host()));
+        let idle = cx.view.drives().map(|(drive, _)| drive).find(|&drive| {
+            cx.view.is_present(drive) && !asked.contains(&drive.host()) && !self.has_failed(cx, drive)
+        });
+        if let Some(drive) = idle {
             self.dispatch(cx, drive, RequestBody::Ping, RequestPurpose::Ping);
         }
     }

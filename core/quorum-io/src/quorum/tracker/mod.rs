@@ -70,6 +70,7 @@ pub struct ReplicaTracker {
     prompt_from: RequestId,
     /// A quick answer has shown that the data which was sent before this time is in no long queue of the links.
     links_clear_before: Time,
+    next_link_test_at: Time,
     latency: Latency,
     overtaken: Overtaken,
     /// The replicas that need a ping or have hints to be sent, and when to see to them.
