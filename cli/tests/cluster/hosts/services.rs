@@ -69,6 +69,29 @@ fn a_gateway_serves_its_socket_while_its_ports_and_its_folder_are_taken_and_then
 }
 
 #[test]
+fn a_gateway_does_not_take_the_socket_or_the_folder_of_another_that_restarts() {
+    let mut site = Site::with_gateway(|site, config| config.nbd.vhost_folder = Some(site.path("vhost")));
+    site.client("g1", "vm").write(0, &[7; 4096]).unwrap();
+    until("the folder is made", || site.path("vhost").exists());
+    let first = Config::load(&site.path("g1/gateway.toml")).unwrap().nbd;
+    site.run_with(&site.run("token create --role gateway"), &join_gateway("g2"));
+    site.reconfigure("g2/gateway.toml", |config| {
+        (config.nbd.socket, config.nbd.vhost_folder) = (first.socket, first.vhost_folder);
+        config.nbd.listen = Some(free_address());
+    });
+    site.start("gateway", "g2");
+    until("it has given both up", || site.log("g2").matches("trying no more").count() == 2);
+
+    assert!(site.stop("g1").success());
+    // Long enough for two more tries.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    site.start("gateway", "g1");
+
+    site.client("g1", "vm").write(0, &[8; 4096]).unwrap();
+    site.await_services_down("g2 (socket, vhost_folder)");
+}
+
+#[test]
 fn a_port_whose_files_for_tls_are_missing_stays_closed_and_a_gateway_that_can_listen_nowhere_says_why() {
     let address = free_address();
     let mut site = Site::with_gateway(|site, config| {

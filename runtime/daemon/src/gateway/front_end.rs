@@ -1,5 +1,6 @@
 //! Gives each listener a thread. One that cannot listen keeps trying, while the others serve.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
@@ -13,6 +14,10 @@ use paddock_membership::Service;
 use super::{GatewayConfig, GatewayError};
 use crate::services::RETRY_INTERVAL;
 use crate::shared::Shared;
+
+/// A path that is another process's at so many tries is left to it. Otherwise this gateway would take it, and with it that
+/// process's guests, whenever that one restarts. The first tries are for a predecessor that is still ending.
+const MAX_RIVALRIES: u32 = 5;
 
 /// Makes a server that listens, and has yet to run.
 type Bind = Box<dyn Fn() -> Result<Server, GatewayError> + Send>;
@@ -59,6 +64,16 @@ fn exposes_disks(error: &GatewayError) -> bool {
     )
 }
 
+/// Whether another live process has the path.
+fn has_rival(service: Service, error: &GatewayError) -> bool {
+    match error {
+        GatewayError::Nbd(nbd::StartError::Listen { source, .. }) => {
+            service == Service::NbdSocket && source.kind() == ErrorKind::AddrInUse
+        }
+        _ => matches!(error, GatewayError::Vhost(vhost::StartError::FolderInUse(_))),
+    }
+}
+
 /// The NBD socket comes after the ports, because scripts take it for the sign that a gateway serves.
 fn configured(config: &GatewayConfig, pool: &Arc<WorkerPool>) -> impl Iterator<Item = (Service, Bind)> {
     let for_nbd = |listen: Box<dyn Fn() -> Result<nbd::Listener, nbd::StartError> + Send>| -> Bind {
@@ -96,15 +111,24 @@ impl FrontEnd {
         shared: Arc<Shared>,
     ) -> Result<Self, GatewayError> {
         let ((keeps_trying, tries), (stopper, stop)) = (mpsc::channel(), mpsc::channel());
-        let mut server = shared.report(service, first);
         let name = match service {
             Service::Nvme => "nvme-server",
             Service::Vhost => "vhost-server",
             _ => "nbd-server",
         };
+        let mut server = shared.report(service, first);
         let thread = super::spawn(name.into(), move || {
+            let mut rivalries = 0;
             while server.is_none() && tries.recv_timeout(RETRY_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                server = shared.report(service, bind());
+                let attempt = bind();
+                rivalries += u32::from(attempt.as_ref().is_err_and(|it| has_rival(service, it)));
+                server = shared.report(service, attempt);
+                if rivalries == MAX_RIVALRIES {
+                    return tracing::error!(
+                        "leaving `{service}` to the process that has it, and trying no more; give each a path of its \
+                         own, and restart this one"
+                    );
+                }
             }
             if let Some(server) = server {
                 _ = stopper.send(server.stopper());
