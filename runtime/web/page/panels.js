@@ -112,7 +112,7 @@ function busiest(disks) {
   const moved = (disk) => disk.read_bytes_per_second + disk.written_bytes_per_second;
   const load = (disk) => disk.operations_per_second + moved(disk) / 32768;
   return disks.map((disk) => {
-    const rate = `${number(disk.operations_per_second)}${moved(disk) ? ` and ${size(moved(disk))}` : ""} a second`;
+    const rate = `${number(disk.operations_per_second)} ops${moved(disk) ? ` and ${size(moved(disk))}` : ""} a second`;
     return bar("ok", load(disk) / (load(disks[0]) || 1), withGateway({ name: disk.name, gateway: disk.host }), rate);
   });
 }
