@@ -313,9 +313,10 @@ impl<T> Scheduler<T> {
 
     /// Takes the work of any data that a guest has waited for, and its time on the links.
     pub fn observe_link(&mut self, now: Time, from: DriveId, (work, took): (u64, Duration)) {
-        let on_time = self.link_window.on_time(self.fairness.link_slack);
-        let took = self.detours.take_off(now, from.host(), took, on_time);
-        self.link_window.observe(now, (work, took), self.under_way, self.fairness.link_slack);
+        let slack = self.fairness.link_slack;
+        if !self.detours.explain(now, from.host(), took, slack) {
+            self.link_window.observe(now, (work, took), self.under_way, slack);
+        }
     }
 
     fn is_throttled(&self, now: Time, id: FlowId) -> bool {

@@ -73,10 +73,6 @@ impl LinkWindow {
     }
 
     /// An answer is on time if it has taken a third longer than is unavoidable, and `slack` on top.
-    pub(crate) fn on_time(&self, slack: Duration) -> Duration {
-        self.foreign_delay * 4 / 3 + slack
-    }
-
     pub(crate) fn observe(
         &mut self,
         now: Time,
@@ -86,7 +82,7 @@ impl LinkWindow {
     ) {
         self.observed_at = now;
         let (work, took) = (work as f64, took.max(Duration::from_micros(1)));
-        let on_time = self.on_time(slack);
+        let on_time = self.foreign_delay * 4 / 3 + slack;
         let is_late = took > on_time;
         self.late_share += (f64::from(is_late) - self.late_share) / f64::from(MEMORY);
         if !is_late {
