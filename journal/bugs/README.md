@@ -108,6 +108,15 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [A shard without a runner, and a chain that had missed a change, went unnoticed](backups-fail-in-silence.md)
+- [A cancelled standby takes the disk in the next migration](cancelled-standby-returns.md)
+- [A copy at an address that the cluster had left takes its original's place](copy-at-a-former-contact.md)
+- [`backup forget` deleted the backups of a disk that had another name by then](forget-deletes-a-renamed-disk-s-backups.md)
+- [A process took another's socket when that one restarted](gateway-took-another-s-socket.md)
+- [A group was restored without some of its disks, or from an old moment](group-is-restored-in-part.md)
+- [The window for the links slowed guests whose links were not full](link-window-slowed-guests-on-empty-links.md)
+- [A running guest that had lost its disk was reported as ended](running-loser-is-reported-as-ended.md)
+- [Two VMs with one token on one host both wrote](two-vms-with-one-token.md)
 - [The simulator would not have noticed a revoked caller's creation](check-of-callers-misses-a-creation.md)
 - [A clone whose bound an earlier release had lost showed its origin's later data](clone-without-a-bound-shows-later-data.md)
 - [The configuration took values that make no sense](configuration-took-senseless-values.md)

@@ -109,3 +109,6 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Zones of virtual machines](virtual-machines.md)
 - [Tests that changed with the rules for voters and other histories](voters-and-histories.md)
 - [The watchdog's test hangs its worker in another way](watchdog-without-a-full-log.md)
+- [The check of ownership and lost changes](lost-changes.md)
+- [The tests of old data restore their backups at a node's gateway](old-backups-come-back-private.md)
+- [A review of the tests that changed with vhost-user-blk's saves, Cinder's instances, `top` and the links' window](review-of-hosts-tests.md)
