@@ -203,6 +203,7 @@ def test_an_instance_migrates_although_an_earlier_one_has_lost_the_volume_and_ru
 
         backend.attachment(volume, "n1", instance=SECOND)
         assert backend.cluster.uri(volume.name, "n1")
+        assert backend.driver.initialize_connection(volume, {"host": "n1"})["data"]["target_nqn"]
 
 
 def test_a_host_keeps_the_volume_until_the_last_of_its_attachments_ends(backend):
