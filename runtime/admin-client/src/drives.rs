@@ -10,8 +10,14 @@ use crate::{Client, REQUEST_TIMEOUT, Result, escaped};
 impl Client {
     /// The busiest disks and the slowest drives, up to `limit` of each.
     pub fn top(&self, order: TopOrder, limit: usize) -> Result<Top> {
-        let order = serde_json::to_value(order).expect("the API's types are all JSON");
-        self.send(&Request::get(format!("/top?limit={limit}&sort={}", order.as_str().unwrap_or_default())))
+        // During an upgrade the node may be of a release that refuses `sort`.
+        let sort = match order {
+            TopOrder::Load => "",
+            TopOrder::Operations => "&sort=operations",
+            TopOrder::Bytes => "&sort=bytes",
+            TopOrder::Latency => "&sort=latency",
+        };
+        self.send(&Request::get(format!("/top?limit={limit}{sort}")))
     }
 
     pub fn drives(&self) -> Result<Vec<Drive>> {
