@@ -94,6 +94,11 @@ macro_rules! numbers {
 type Name = &'static str;
 type Names = &'static [Name];
 
+/// Whether a variant only keeps its place in its enum, as `Event::Reserved1` does. It has no value that could be made.
+fn is_placeholder(variant: &str) -> bool {
+    variant.strip_prefix("Reserved").is_some_and(|number| number.parse::<u8>().is_ok())
+}
+
 impl<'de> Deserializer<'de> for &mut Generator<'_, '_> {
     type Error = Error;
 
@@ -182,7 +187,8 @@ impl<'de> Deserializer<'de> for &mut Generator<'_, '_> {
     }
 
     fn deserialize_enum<V: Visitor<'de>>(self, _: Name, names: Names, visitor: V) -> Result<V::Value, Error> {
-        self.key = self.input.choose(names);
+        let names = Vec::from_iter(names.iter().copied().filter(|name| !is_placeholder(name)));
+        self.key = self.input.choose(&names);
         visitor.visit_enum(self)
     }
 }
