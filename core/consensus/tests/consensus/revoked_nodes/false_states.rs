@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use paddock_consensus::Exit;
-use paddock_membership::{Proposal, ProposalId, Subject};
+use paddock_membership::{Format, Proposal, ProposalId, Subject};
 use paddock_types::Position;
 
 use super::scene::{Scene, entries, forged_entry};
-use crate::cluster::creation;
+use crate::cluster::{Cluster, creation};
 use crate::{LEASE, seconds};
 
 #[derive(Clone, Copy, Debug)]
@@ -54,8 +54,17 @@ fn a_gateway_that_starts_gets_no_false_state_from_a_voter_that_was_misled_before
 
 #[test]
 fn a_gateway_that_runs_gets_no_false_state_from_a_voter_that_was_misled_before_the_revocation() {
+    tempt_a_gateway_that_runs(Format::NEWEST);
+}
+
+#[test]
+fn a_gateway_that_runs_gets_no_false_state_from_such_a_voter_in_format_3() {
+    tempt_a_gateway_that_runs(Format::THIRD);
+}
+
+fn tempt_a_gateway_that_runs(format: Format) {
     for lie in LIES {
-        let mut scene = Scene::before_revocation();
+        let mut scene = Scene::in_cluster(Cluster::founded_in(format, 1, 4, 3, Default::default()));
         let gateway = scene.cluster.add_gateway();
         scene.cluster.cuts.extend([(gateway, scene.behind), (scene.behind, gateway)]);
         scene.cluster.start([gateway]);
