@@ -10,3 +10,9 @@ Two other cures would have reached less:
 - Leaving out every name that begins with `Reserved` also drops `WriteKind::Reserved`, which is a real kind of write.
 
 A count over the seeds of `membership` showed that the state accepts `WatermarksSeen`, `DepositWatermarks`, `WithdrawWatermarks` and `BlockFails` there.
+
+## A failure beyond the test's seeds
+
+With that change, 8,000 seeds of `consensus` and of `membership` passed. `replica` failed at seed 7879, and this is not mended. There a request in a node's name offers damaged blocks for a snapshot's layer, with a generation that the disk has not reached. The guest's gateway then proposes a floor with that stamp, the state refuses it, and the gateway proposes it again, so the read is not answered within 30 s.
+
+The offer is a trusted node's lie, but the target counts only forged answers as lies. To count every request in a node's name too would skip the checks of the data in most runs, so the target stays as strict as it was.
