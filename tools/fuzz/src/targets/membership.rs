@@ -27,14 +27,15 @@ pub const MILESTONES: &[&str] = &[
     "a node's event makes an epoch",
     "a slot is handed over",
     "a layer is coalesced",
+    "a store that was given up returns",
 ];
 
 /// More slots than this make a run slow, and show nothing new.
 const MAX_SLOTS: usize = 2000;
 
 /// The states from which a run starts, which random events would hardly reach: steady, with moves, before and after a
-/// coalesce, and with lost slots.
-static STARTS: LazyLock<[State; 5]> = LazyLock::new(|| {
+/// coalesce, with lost slots, and after their loss is accepted.
+static STARTS: LazyLock<[State; 6]> = LazyLock::new(|| {
     let mut cluster = Cluster::new().0;
     // Any host may open this disk, but the bystander owns it.
     cluster.open_new_disk("guest");
@@ -72,8 +73,22 @@ static STARTS: LazyLock<[State; 5]> = LazyLock::new(|| {
     for wiped in ["n1", "n2"] {
         join(&mut lost, wiped, 1);
     }
-    [steady, moving, state, coalesced, lost]
+    let (mut given_up, plan) = (lost.clone(), lost.plan_loss(&[]).expect("slots are lost"));
+    assert!(apply(&mut given_up, [Event::command(plan.command(), lost.position())]));
+    [steady, moving, state, coalesced, lost, given_up]
 });
+
+/// Also has the fixture's first stores while they are given up, since no drive's record names them.
+fn dictionary_of(state: &State) -> Dictionary {
+    let mut dictionary = Dictionary::of(state);
+    for (drive, _) in state.drives() {
+        let found = Watermark { store: StoreId(drive.host().0.into()), ..Watermark::default() };
+        if state.misses_return_of(drive, found) {
+            dictionary.add(&(drive, found));
+        }
+    }
+    dictionary
+}
 
 fn first_transfer(state: &State, disk: DiskId) -> Option<Transfer> {
     state.ready_transfers(state.disk(disk)?).next()
@@ -90,7 +105,7 @@ pub fn run(bytes: &[u8]) -> Reached {
     let (input, mut reached) = (&mut Input(bytes), Reached::new());
     let mut state = input.choose(&*STARTS);
     let (mut reports, mut now) = (honest_reports(&state), Time::ZERO);
-    let (mut dictionary, mut balancer) = (Dictionary::of(&state), Balancer::new(Tuning::default()));
+    let (mut dictionary, mut balancer) = (dictionary_of(&state), Balancer::new(Tuning::default()));
     let mut delayed = None;
     while !input.is_empty() && state.slots().nth(MAX_SLOTS).is_none() {
         let before = state.clone();
@@ -142,10 +157,13 @@ pub fn run(bytes: &[u8]) -> Reached {
             }
         };
         if is_accepted {
-            dictionary = Dictionary::of(&state);
+            dictionary = dictionary_of(&state);
             let cause = &state.epoch_record().cause;
             if cause.contains("handed over") {
                 reached.insert("a slot is handed over");
+            }
+            if state.unreleased_drives().next().is_some() {
+                reached.insert("a store that was given up returns");
             }
             let coalesced = |state: &State| state.disks().filter(|disk| has_aliases(state, disk)).count();
             if coalesced(&state) > coalesced(&before) {
