@@ -31,7 +31,9 @@ pub(crate) fn paddock() -> PathBuf {
 /// This many nodes, and the gateways `g1` and `g2`.
 pub(crate) fn cluster(nodes: usize) -> (TempDir, Cluster) {
     let folder = TempDir::with_prefix("paddock-test-").unwrap();
-    let options = Options { nodes, gateways: 2, ..Options::default() };
+    // The test writes in a pod's place. It is no proxy, on which a gateway would hang up after a snapshot.
+    let test = std::env::current_exe().unwrap().file_name().unwrap().to_string_lossy().into_owned();
+    let options = Options { nodes, gateways: 2, direct_clients: vec![test], ..Options::default() };
     let cluster = Cluster::up(folder.path(), paddock(), &options, Lifetime::Handle).unwrap();
     (folder, cluster)
 }
