@@ -167,6 +167,10 @@ impl Args {
 impl Interface {
     fn address(self, paddock: &Paddock, disk: &str) -> Result<Address, Error> {
         let admin = paddock.admin()?;
+        // A token stays with a process that has had it over vhost-user-blk, and this one goes on running.
+        for token in admin.attachments(Some(disk), None)?.into_iter().filter_map(|it| it.token) {
+            admin.remove_attachment(&token)?;
+        }
         let IssuedAttachment { export, portal, nqn, .. } =
             admin.create_attachment(&NewAttachment::writer(disk, GATEWAY, ""))?;
         Ok(match self {
