@@ -154,6 +154,8 @@ The code, these entries and the reviews that they mention are the work of langua
 | [CI's stages, side by side](ci-in-parallel.md) | Where did CI's time go, and how was it cut with no test lost? |
 | [The gateway's crates](gateway-crates.md) | How is the gateway divided, so that the hot path knows no keys? |
 | [How is the replicated state divided?](parts-of-the-state.md) | Which part owns which table, and what does a new command touch? |
+| [The outside checks of format 4](checks-of-format-4.md) | What did outside checks find on format 4? |
+| [What format 4's cures cost the data path](cost-of-format-4.md) | What did the cures of format 4 cost the data path and the stalls? |
 | **Moved out of the manual** | |
 | [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? |
 | [Behaviour in detail](behaviour-in-detail.md) | Which rare cases do the guides leave out? |

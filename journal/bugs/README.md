@@ -108,6 +108,10 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [A quorum that is forced beside a voter of 0.3.0 has two outcomes](force-beside-an-old-voter.md)
+- [Four mutants survived format 4, signed watermarks and the links' window](mutants-survive-three-changes.md)
+- [Three mutants survived the new rules of ownership](ownership-mutants-survive.md)
+- [`paddock top` failed during an upgrade](top-failed-during-an-upgrade.md)
 - [A shard without a runner, and a chain that had missed a change, went unnoticed](backups-fail-in-silence.md)
 - [A cancelled standby takes the disk in the next migration](cancelled-standby-returns.md)
 - [A copy at an address that the cluster had left takes its original's place](copy-at-a-former-contact.md)

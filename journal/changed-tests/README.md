@@ -112,3 +112,5 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [The check of ownership and lost changes](lost-changes.md)
 - [The tests of old data restore their backups at a node's gateway](old-backups-come-back-private.md)
 - [A review of the tests that changed with vhost-user-blk's saves, Cinder's instances, `top` and the links' window](review-of-hosts-tests.md)
+- [The CSI tests list their own program](csi-tests-are-listed.md)
+- [The fuzzer draws no reserved event](fuzzing-reserved-events.md)
