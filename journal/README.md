@@ -63,6 +63,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [A node is whoever answers at its recorded address](address-rule.md) | How does a node tell another from a copy of it? |
 | [Drives that were given up, and disks that may have lost data](given-up-drives.md) | What happens to a drive that was given up, and how does a disk say that it may have lost data? |
 | [Signed watermarks](signed-watermarks.md) | How is it noticed that two drives went back after their gateway has gone? |
+| [Lost changes](lost-changes.md) | When does a forced quorum end every attachment? |
 | **Serving guests** | |
 | [The transport](transport.md) | How do processes talk, and on which threads? |
 | [Data threads](data-threads.md) | How does a node use more than one core? |

@@ -44,3 +44,8 @@ One filter selects the simulated tests, and its negation the others, so no test 
 
 - We expected the real clusters to be the longest stage. Beside other builds they took 628 s, and the seeds 1,244 s.
 - In that run, at a load of 90, `hostile_clients_neither_exhaust_memory_nor_hold_up_another_disk` saw a stall of 2.2 s against its limit of 2 s. The limit stays. CI needs the machine to itself.
+
+## The result
+
+At 80e4c874, on the idle machine, CI took 552 s: 70 s for the build, and then side by side 458 s for real processes, 481 s for the simulated tests, 328 s for 531 mutants and 96 s for the lints.
+That run had its tools and dependencies already, and built without line tables or incremental state, so a fresh clone takes some minutes more.

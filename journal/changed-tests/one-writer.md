@@ -117,3 +117,7 @@ On real QEMUs, with plain names, names and tokens, over the Unix socket, vhost-u
 - A take-over, an eviction, and a name that was used again. A restore after each kind of change.
 - Migrations there and back, cancelled, on one host, and with a gateway away for longer than the hold.
 - A forced quorum, with and without lost changes.
+
+## Two later changes
+
+The benchmark of transports makes a new token for each run, since a token stays with a process that has had it over vhost-user-blk. The package's test of a migration runs `disk admit` for its loaded guest. No assertion has changed, and nobody else has reviewed these two.
