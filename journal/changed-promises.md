@@ -57,3 +57,12 @@ The verdicts are from an independent review, and are model-labelled.
 | --- | --- | --- | --- |
 | V60 | Its exception grew. A disk that was never attached was open to all gateways if "an operator made" it, and now is if it "is not private". | [A project's disks from before format 3](bugs/project-s-disk-is-open-to-every-gateway.md) are open too, which the list had left out. The program's rule has not changed. | **Weaker** than at `f308db97`. Stronger than in 0.2.0, which excepted every such disk. |
 | V60 | A node that is behind no longer misses a detachment, but one "can miss a take-over". | [A detachment now waits for every node](bugs/node-that-is-behind-serves-a-detached-disk.md), and a take-over does not. | Stronger. The known issue is wider than this clause: it also names an eviction, a token's removal and a distrust. |
+
+## Since `5d420f22`
+
+The verdicts are the author's, and are model-labelled.
+
+| Id | Change | Why | Verdict |
+| --- | --- | --- | --- |
+| V37 | A host whose hold has run out is no longer barred. Its old guests still write nothing. | [One record](one-writer.md) names the clients that have lost a disk, so new guests there need no operator. | **Weaker** in words: a new guest on that host can open a free disk. |
+| V47 | A repeat must carry `Paddock-Seen` beside its `Idempotency-Key`. | The key alone could not show that a command had been forgotten, so a late repeat ran twice. | **Weaker** for a client that sends only the key, which is now refused. Stronger otherwise. |

@@ -61,6 +61,13 @@ pub struct Policy {
     pub snapshots: usize,
     /// At least this many points stay in the store. `None` if none is made.
     pub backups: Option<usize>,
+    /// In seconds: how often each object of the chain that takes the next diff is read.
+    #[serde(default = "read_back_every", deserialize_with = "period")]
+    pub read_back_every: u64,
+}
+
+pub(crate) fn read_back_every() -> u64 {
+    7 * DAY
 }
 
 /// The part of the groups that one runner looks after, as in `2/8`.

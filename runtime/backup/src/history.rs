@@ -23,7 +23,7 @@ pub enum Condition {
     Stored,
     /// It, or a point that it builds on, has lost its manifest or could not be read back.
     Damaged,
-    /// Its manifest is damaged, or has another key.
+    /// Its manifest is damaged or missing, or has another key.
     Unreadable,
 }
 
@@ -133,6 +133,17 @@ impl History {
         successors.truncate(keep);
         (successors.len() == keep).then_some(successors)
     }
+}
+
+/// The time of the newest moment of which each of a group's disks has a sound point. One that has never been stored in a
+/// group is left out.
+pub(crate) fn newest_common_time(group: &[History]) -> Option<u64> {
+    let times_of = |history: &History| {
+        let mut points = history.points().filter(|it| it.group_digest.is_some()).peekable();
+        points.peek()?;
+        Some(BTreeSet::from_iter(points.filter(|it| history.is_sound(it)).map(|it| it.time)))
+    };
+    group.iter().filter_map(times_of).reduce(|common, times| &common & &times)?.pop_last()
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `_store/NONCE` | nothing, encrypted. It shows that this is the store, and that the key fits. |
 //! | `_points/CLUSTER/DISK/POINT.CHAIN.PARENT.TIME.POLICY.NAME.GROUP` | a point's [`Manifest`] |
+//! | the same, and `.receipt` | nothing. It is written next, so that a lost manifest does not hide its point. |
 //! | `_points/CLUSTER/DISK/MARK.POINT.NONCE` | nothing. It is a [`Mark`]. |
 //! | `_data/CLUSTER/DISK/CHAIN/POINT/NUMBER` | a part of the point's full backup or diff |
 //!
@@ -25,6 +26,7 @@ pub(crate) const SIGNS: &str = "_store";
 pub(crate) const POINTS: &str = "_points";
 pub(crate) const DATA: &str = "_data";
 pub(crate) const VERSION: u32 = 1;
+const RECEIPT: &str = ".receipt";
 const MAX_MANIFEST_BYTES: usize = 256 << 10;
 
 /// One disk of one cluster.
@@ -135,6 +137,10 @@ impl Source {
         format!("{}/{id}.{chain}.{parent}.{time}.{policy}.{name_digest}.{group}", self.points())
     }
 
+    pub(crate) fn receipt_of(&self, point: &Point) -> String {
+        self.manifest_of(point) + RECEIPT
+    }
+
     pub(crate) fn stream_of(&self, point: &Point, manifest: &Manifest) -> Stream {
         let Manifest { objects, object_bytes, .. } = *manifest;
         Stream { folder: self.data_of(point.chain, point.id), object_bytes, objects }
@@ -160,7 +166,9 @@ impl FromStr for PointId {
 }
 
 impl Point {
+    /// From the name of a manifest or of its receipt.
     pub(crate) fn parse(name: &str) -> Option<Self> {
+        let name = name.strip_suffix(RECEIPT).unwrap_or(name);
         let [id, chain, parent, time, policy, name_digest, group] = Vec::from_iter(name.split('.'))[..]
         else {
             return None;

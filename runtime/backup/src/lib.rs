@@ -5,7 +5,7 @@
 //! make that safe:
 //!
 //! - Every object has a name of its own, with a random part, so none is ever overwritten.
-//! - A point exists only through its manifest, which is written last.
+//! - A point exists only once its manifest is written, which follows all its data.
 //! - Chains share nothing, and only whole chains are deleted.
 //! - A chain is deleted because newer ones have been read back, and never because something is missing.
 //!
@@ -21,6 +21,7 @@ mod restore;
 mod runner;
 mod schedule;
 mod scripts;
+mod scrub;
 mod select;
 mod send;
 mod setup;

@@ -59,7 +59,7 @@ pub(crate) struct Download<'a> {
 }
 
 impl Stream {
-    fn name_of(&self, object: u64) -> String {
+    pub(crate) fn name_of(&self, object: u64) -> String {
         format!("{}/{object:010}", self.folder)
     }
 

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use paddock_admin_types::{Disk, Kind, Problem, Snapshot};
 use serde::Serialize;
 
-use crate::history::History;
+use crate::history::{History, newest_common_time};
 use crate::layout::{DATA, Mark, PointId, SIGNS, Source};
-use crate::{Backups, Cluster, Result, Selection, digest};
+use crate::{Backups, Cluster, DAMAGED, Result, Selection, digest};
 
 /// No upload that may still get its manifest is silent for this many seconds.
 const LEFTOVER_AGE: i64 = 7 * 86_400;
@@ -25,8 +25,14 @@ pub struct Doomed {
 }
 
 impl Backups<'_> {
-    /// Deletes the disk's chains that the policy no longer needs.
-    pub(crate) fn prune_chains(&self, history: &History, policy: &str, keep: usize) -> Result<()> {
+    /// Deletes the disk's chains that neither the policy nor its group needs. `group` has this disk too.
+    pub(crate) fn prune_chains(
+        &self,
+        history: &History,
+        group: &[Source],
+        policy: &str,
+        keep: usize,
+    ) -> Result<()> {
         let source = &history.source;
         for chain in history.pruned_chains() {
             self.sweep(source, chain)?;
@@ -36,7 +42,10 @@ impl Backups<'_> {
         let mut read_back = BTreeSet::new();
         for chain in chains.into_iter().filter(|&chain| history.successors(chain, keep).is_some()) {
             // A chain that this key does not open is not this runner's to judge.
-            if history.points_of(chain).any(|point| self.manifest(source, point).is_err()) {
+            let is_foreign = |point| self.manifest(source, point).is_err_and(|it| it.code != DAMAGED);
+            if history.points_of(chain).any(is_foreign)
+                || self.has_last_whole_moment(history, chain, group)?
+            {
                 continue;
             }
             if !history.has(Mark::Closed, chain) {
@@ -56,6 +65,16 @@ impl Backups<'_> {
         Ok(())
     }
 
+    /// That is so while another disk's uploads fail.
+    fn has_last_whole_moment(&self, history: &History, chain: PointId, group: &[Source]) -> Result<bool> {
+        if group.len() < 2 {
+            return Ok(false);
+        }
+        let histories = group.iter().map(|it| self.history(it)).collect::<Result<Vec<_>>>()?;
+        let time = newest_common_time(&histories);
+        Ok(history.points_of(chain).any(|point| Some(point.time) == time))
+    }
+
     fn delete_chain(&self, source: &Source, chain: PointId) -> Result<()> {
         self.mark(source, Mark::Pruned, chain)?;
         self.sweep(source, chain)
@@ -68,7 +87,7 @@ impl Backups<'_> {
         let mut objects = Vec::from_iter(history.objects_of_marks(Mark::Closed, chain));
         objects.extend(history.objects_of_marks(Mark::Differs, chain));
         for point in history.points_of(chain) {
-            objects.push(source.manifest_of(point));
+            objects.extend([source.manifest_of(point), source.receipt_of(point)]);
             objects.extend(history.objects_of_marks(Mark::Damaged, point.id));
         }
         self.store.delete(objects)?;

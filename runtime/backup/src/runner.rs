@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use paddock_admin_types::{Disk, Problem};
 
-use crate::config::{MANUAL, Policy};
+use crate::config::{MANUAL, Policy, read_back_every};
 use crate::layout::{Group, Point};
 use crate::prune::remove_snapshots;
 use crate::schedule::{Unit, snapshot_name, snapshots_of};
@@ -95,7 +95,8 @@ impl Backups<'_> {
         };
         let snapshot = *snapshots.iter().find(|it| it.name == name).ok_or_else(gone)?;
         let history = self.history(&source_of(cluster, disk))?;
-        let order = Order { policy: MANUAL, keep: if full { 1 } else { usize::MAX }, disk, snapshot, group };
+        let keep = if full { 1 } else { usize::MAX };
+        let order = Order { policy: MANUAL, keep, read_back_every: read_back_every(), disk, snapshot, group };
         let (point, manifest) = self.send(cluster, &history, &order)?;
         let earlier = snapshots.into_iter().filter(|it| {
             it.id < snapshot.id
@@ -257,7 +258,14 @@ impl Backups<'_> {
                 && policy.period_of(point.time) != policy.period_of(snapshot.created)
         };
         if history.newest_sound(name).is_none_or(is_earlier) {
-            let order = Order { policy: name, keep, disk, snapshot, group: group.as_ref() };
+            let order = Order {
+                policy: name,
+                keep,
+                read_back_every: policy.read_back_every,
+                disk,
+                snapshot,
+                group: group.as_ref(),
+            };
             made = self
                 .send(cluster, &history, &order)
                 .map(|(point, manifest)| Some(Listed::new(&source, &point, Some(manifest), true)));
@@ -268,7 +276,8 @@ impl Backups<'_> {
         let spared = history.newest_sound(name).map_or(snapshots[0].id, |point| point.id.snapshot);
         let removed = remove_snapshots(cluster, disk, surplus.filter(|it| it.id != spared));
         let made = made?;
-        self.prune_chains(&history, name, keep).and(removed).map(|()| made)
+        let group = Vec::from_iter(unit.disks.iter().map(|it| source_of(cluster, it)));
+        self.prune_chains(&history, &group, name, keep).and(removed).map(|()| made)
     }
 }
 

@@ -11,6 +11,7 @@ use crate::config::MANUAL;
 use crate::history::History;
 use crate::layout::{Group, Manifest, Mark, Point, PointId, Source, VERSION};
 use crate::objects::{DIFF_OBJECT_BYTES, FULL_OBJECT_BYTES, Upload};
+use crate::scrub::Turn;
 use crate::{Backups, Cluster, Result, damaged, digest};
 
 /// A restore reads all the points of a chain at once.
@@ -23,6 +24,8 @@ pub(crate) struct Order<'a> {
     pub(crate) policy: &'a str,
     /// How many points the policy keeps. No chain is longer, or the store would hold far more.
     pub(crate) keep: usize,
+    /// In seconds.
+    pub(crate) read_back_every: u64,
     pub(crate) disk: &'a Disk,
     pub(crate) snapshot: &'a Snapshot,
     pub(crate) group: Option<&'a Group>,
@@ -98,7 +101,15 @@ impl Backups<'_> {
         else {
             return Ok(None);
         };
-        let mut manifests = match self.check_present(&history.source, &history.lineage(point)?) {
+        let lineage = history.lineage(point)?;
+        let turn = Turn { period: order.read_back_every, after: point.time, until: order.snapshot.created };
+        let checked = self.check_present(&history.source, &lineage).and_then(|manifests| {
+            for (point, manifest) in lineage.iter().zip(&manifests) {
+                self.scrub(&history.source, point, manifest, turn)?;
+            }
+            Ok(manifests)
+        });
+        let mut manifests = match checked {
             Err(problem) if problem.code != "store" => {
                 self.watcher.remark(&format!("{} needs a full backup: {problem}", order.disk.name));
                 return Ok(None);
@@ -187,10 +198,12 @@ impl Backups<'_> {
             &source.manifest_of(&point),
             &serde_json::to_vec(&manifest).expect("it is plain data"),
         )?;
+        self.store.put(&source.receipt_of(&point), Vec::new())?;
         // Whoever prunes a chain closes it first, and then looks for new points. So one of the two sees the other.
         if let Some(base) = base
             && !self.history(source)?.is_open(base.point)
         {
+            self.store.delete(vec![source.receipt_of(&point)])?;
             self.store.delete(vec![source.manifest_of(&point)])?;
             self.store.delete_folder(&folder)?;
             return Err(Problem::new(

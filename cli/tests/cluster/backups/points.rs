@@ -128,18 +128,17 @@ fn damage_to_any_object_is_named_and_gives_neither_a_disk_nor_an_earlier_point()
     guest.write(0, 5 * MIB);
     now(&guest);
     guest.write(MIB, 100);
-    let last = now(&guest);
-    let all = [objects(&rig, "_data"), objects(&rig, "_points")].concat();
+    now(&guest);
+    let mut all = [objects(&rig, "_data"), objects(&rig, "_points")].concat();
+    all.retain(|object| object.extension().is_none_or(|it| it != "receipt"));
     assert_eq!(all.len(), 5);
 
     for (index, object) in all.iter().enumerate() {
         let (whole, other) = (fs::read(object).unwrap(), fs::read(&all[(index + 1) % all.len()]).unwrap());
         let mut flipped = whole.clone();
         flipped[whole.len() - 20] ^= 1;
-        // Without its own manifest, a point does not exist.
-        let is_own_manifest = object.file_name().unwrap().to_str().unwrap().starts_with(&last.point);
         let harms = [Some(flipped), Some(whole[..whole.len() - 17].to_vec()), Some(other), None];
-        for harm in &harms[..harms.len() - usize::from(is_own_manifest)] {
+        for harm in &harms {
             harm.as_ref().map_or_else(|| fs::remove_file(object), |bytes| fs::write(object, bytes)).unwrap();
             let said = refused(&rig, "backup restore vm --as copy", "backup_damaged");
             assert!(said.contains("the object _"), "{said}");
@@ -246,7 +245,7 @@ fn a_name_that_several_disks_have_had_means_the_one_that_has_it_now_or_else_is_r
     assert_eq!(points(&rig, "vm").len(), 2);
     rig.run(&format!("backup forget {} --yes", first.0));
     assert!(restored(&rig, "vm") == second.1);
-    assert_eq!(objects(&rig, "").len(), 3, "a sign, a manifest and its data");
+    assert_eq!(objects(&rig, "").len(), 4, "a sign, a manifest, its receipt and its data");
 }
 
 #[test]

@@ -45,7 +45,7 @@ impl<'a> Nights<'a> {
         Self { guest, images: Vec::new() }
     }
 
-    fn in_a_folder(rig: &'a Rig, retention: &str) -> Self {
+    pub(super) fn in_a_folder(rig: &'a Rig, retention: &str) -> Self {
         init(rig);
         Self::new(rig, retention)
     }
@@ -121,7 +121,7 @@ fn retention_deletes_only_whole_chains_and_only_the_policy_s_own_snapshots_and_p
 
     assert_eq!(nights.snapshots(), [7, 8]);
     assert_eq!(rig.admin().disk("vm").unwrap().snapshots.len(), 4);
-    assert_eq!(objects(&rig, "").len(), 1 + 2 * 4, "a sign, and four points");
+    assert_eq!(objects(&rig, "").len(), 1 + 3 * 4, "a sign, and four points");
     assert!(restored(&rig, "vm") == nights.guest.image);
 }
 
@@ -216,7 +216,7 @@ fn no_diff_builds_on_a_snapshot_that_was_taken_again_under_its_name_or_on_a_dele
     assert_eq!(nights.assert_every_point_restores(), [1, 2, 3]);
 
     let full = nights.points().swap_remove(1).1.point;
-    fs::remove_file(objects(&rig, &format!("/{full}.{full}.")).pop().unwrap()).unwrap();
+    objects(&rig, &format!("/{full}.{full}.")).into_iter().for_each(|it| fs::remove_file(it).unwrap());
     nights.day_and_night();
 
     assert!(restored(&rig, "vm") == nights.guest.image);

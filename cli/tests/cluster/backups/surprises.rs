@@ -8,9 +8,9 @@ use paddock_admin_types::{Disk, Problem, Snapshot};
 use paddock_backup::{Backups, Cluster, Exported, Watcher};
 use paddock_diff::{Changes, Check, Checksum, Diff, Full, Header, Writer};
 
-use super::points::{init, objects, points, refused};
+use super::points::{init, objects, points, refused, restored};
 use super::policies::{Nights, await_next_second, set_policy};
-use super::{MIB, bash};
+use super::{MIB, bash, contents};
 use crate::nbd::small_cluster;
 use crate::rig::{Rig, succeed, until};
 
@@ -159,4 +159,49 @@ fn a_chain_that_has_missed_a_change_stays_damaged_and_its_diffs_are_not_restored
     rig.run(&format!("backup restore vm --point {} --as first", full.point));
     fs::remove_file(objects(&rig, "/differs.").pop().unwrap()).unwrap();
     rig.run(&restore);
+}
+
+#[test]
+fn a_runner_finds_rot_by_itself_and_builds_no_diff_on_it() {
+    let rig = small_cluster(1);
+    let mut nights = Nights::in_a_folder(&rig, "snapshots = 9\nbackups = 20\nread_back_every = '1s'");
+    nights.day_and_night();
+    nights.day_and_night();
+    let full = points(&rig, "vm").swap_remove(0).point;
+    let object = objects(&rig, &format!("{full}/{full}/")).pop().unwrap();
+    let mut bytes = fs::read(&object).unwrap();
+    bytes[5000] ^= 1;
+    fs::write(object, bytes).unwrap();
+
+    nights.day_and_night();
+
+    let conditions = Vec::from_iter(points(&rig, "vm").into_iter().map(|it| it.condition));
+    assert_eq!(conditions, ["damaged", "damaged", "stored"]);
+    assert!(restored(&rig, "vm") == nights.guest.image);
+}
+
+#[test]
+fn a_group_keeps_its_last_whole_moment_while_one_disk_s_uploads_fail() {
+    let rig = small_cluster(1);
+    let mut nights = Nights::in_a_folder(&rig, "snapshots = 1\nbackups = 1");
+    rig.run("disk create log 1M --label backup=yes --label vm=web");
+    rig.run("disk label vm vm=web");
+    nights.day_and_night();
+    let (first, log) = (nights.guest.image.clone(), rig.admin().disk("log").unwrap().id);
+    succeed(&mut bash(&rig, &format!("f=$(echo store/_data/*/{log}); mv $f kept; touch $f")));
+    for _ in 2..=4 {
+        nights.day();
+        assert!(!rig.attempt("backup run --once").status.success());
+    }
+    succeed(&mut bash(&rig, &format!("f=$(echo store/_data/*/{log}); rm $f; mv kept $f")));
+
+    assert_eq!(nights.listed(), [1, 4]);
+    assert_eq!(restored_disks(&rig, "--suffix 2"), ["vm2", "log2"]);
+    assert!(contents(&rig, "vm2") == first);
+    for disk in ["vm2", "log2"] {
+        rig.run(&format!("disk remove {disk} --with-snapshots --purge --force --yes"));
+    }
+    nights.day_and_night();
+    nights.day_and_night();
+    assert!(!nights.listed().contains(&1));
 }
