@@ -16,6 +16,7 @@ mod gateway;
 mod layers;
 pub mod one_writer;
 mod resync;
+pub mod silence;
 mod switch;
 mod world;
 
