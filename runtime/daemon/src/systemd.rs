@@ -61,6 +61,23 @@ pub(crate) async fn feed_watchdog(longest_turn: impl Fn() -> Duration) {
     }
 }
 
+pub(crate) fn reset_watchdog() {
+    if has_watchdog() {
+        notify(&[NotifyState::Watchdog]);
+    }
+}
+
+/// Returns whether systemd will end the process.
+pub(crate) fn trigger_watchdog() -> bool {
+    notify(&[NotifyState::WatchdogTrigger]);
+    has_watchdog()
+}
+
+/// `WATCHDOG_PID` does not count, since it names a service's first process for good.
+fn has_watchdog() -> bool {
+    NOTIFICATIONS.get().is_some() && env::var_os("WATCHDOG_USEC").is_some()
+}
+
 fn notify(states: &[NotifyState<'_>]) {
     if let Some(spool) = NOTIFICATIONS.get() {
         spool.push(Vec::from_iter(states.iter().map(ToString::to_string)).join("\n").into());

@@ -1,4 +1,5 @@
-//! The keeper: a small process that holds a migrating VM's vhost-user socket open when its gateway ends.
+//! The keeper: a small process that holds sockets open when their gateway ends. Those are its [listeners](Deposit), and
+//! the vhost-user sockets of migrating VMs.
 //!
 //! During a live migration the gateway marks each page that it writes in QEMU's log, and QEMU collects the marks once
 //! in each pass. When the socket closes, QEMU throws the log away uncollected, and the guest arrives without the data
@@ -10,12 +11,14 @@
 
 mod flag;
 mod link;
+mod listeners;
 mod orphan;
 mod service;
 mod systemd;
 
 pub use flag::FlagPlace;
 pub use link::{Link, LogId};
+pub use listeners::{Deposit, claim};
 pub use service::{StartError, run};
 pub use systemd::inherited;
 

@@ -1,4 +1,5 @@
-//! Both ends of the link between a gateway and the keeper. Each link is about one hypervisor's socket and log.
+//! Both ends of the link between a gateway and the keeper. A link is about one hypervisor's socket and log, unless
+//! it is about [a listener](crate::listeners).
 //!
 //! The gateway sends one byte with the files, and the keeper confirms with a byte. The gateway sends a second before
 //! it marks the log, and two more if the keeper is to forget the files. When the link closes, the keeper counts them.
@@ -8,7 +9,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -21,6 +22,7 @@ use rustix::net::{
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::FlagPlace;
+use crate::listeners::{CLAIM, DEPOSIT, Kept};
 
 /// The value of every byte on a link.
 const VERSION: u8 = 1;
@@ -36,6 +38,12 @@ pub struct Link {
 /// The same for all descriptors of one log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LogId(u64, u64);
+
+pub(crate) enum Purpose {
+    Migration(Files),
+    Deposit(Kept),
+    Claim(Vec<u8>),
+}
 
 /// What a gateway has handed over.
 pub(crate) struct Files {
@@ -65,14 +73,10 @@ impl Link {
         log: &File,
         flag: Option<&FlagPlace>,
     ) -> io::Result<Self> {
-        let stream = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
-        stream.connect(&SockAddr::unix(keeper)?)?;
+        let stream = connect(keeper)?;
         let mut files = vec![socket.as_fd(), log.as_fd()];
         files.extend(flag.iter().flat_map(|flag| [flag.memory.as_fd(), flag.offset.as_fd()]));
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
-        let mut control = SendAncillaryBuffer::new(&mut space);
-        control.push(SendAncillaryMessage::ScmRights(&files));
-        sendmsg(&stream, &[IoSlice::new(&[VERSION])], &mut control, AT_ONCE)?;
+        send_files(&stream, &[VERSION], &files)?;
         Ok(Self { stream, is_confirmed: false, is_in_use: false })
     }
 
@@ -103,30 +107,53 @@ impl Link {
     }
 }
 
-/// Copies of the files in the keeper's end of a link. `None` if they have yet to arrive.
-pub(crate) fn peek_files(link: &OwnedFd) -> io::Result<Option<Files>> {
-    let (mut version, mut space) = ([0], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))]);
+pub(crate) fn connect(keeper: &Path) -> io::Result<Socket> {
+    let stream = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
+    stream.connect(&SockAddr::unix(keeper)?)?;
+    Ok(stream)
+}
+
+pub(crate) fn send_files(link: &impl AsFd, bytes: &[u8], files: &[BorrowedFd<'_>]) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(files));
+    sendmsg(link, &[IoSlice::new(bytes)], &mut control, AT_ONCE)?;
+    Ok(())
+}
+
+pub(crate) fn receive_files(link: &impl AsFd, flags: RecvFlags) -> io::Result<(Vec<u8>, Vec<OwnedFd>)> {
+    let (mut bytes, mut space) = ([0; 256], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))]);
     let mut control = RecvAncillaryBuffer::new(&mut space);
-    let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
-    match recvmsg(link, &mut [IoSliceMut::new(&mut version)], &mut control, flags) {
-        Err(Errno::AGAIN) => return Ok(None),
-        Ok(peeked) if peeked.bytes == 0 => return Err(ErrorKind::UnexpectedEof.into()),
+    let flags = flags | RecvFlags::CMSG_CLOEXEC;
+    let received = recvmsg(link, &mut [IoSliceMut::new(&mut bytes)], &mut control, flags)?;
+    let files = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(files) => Some(files.collect()),
+        _ => None,
+    });
+    Ok((bytes[..received.bytes].to_vec(), files.unwrap_or_default()))
+}
+
+/// What the keeper's end of a link begins with, with copies of its files. `None` if that has yet to arrive.
+pub(crate) fn peek(link: &OwnedFd) -> io::Result<Option<Purpose>> {
+    let (bytes, files) = match receive_files(link, RecvFlags::PEEK | RecvFlags::DONTWAIT) {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
         outcome => outcome?,
     };
-    let files = control.drain().find_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(mut files) => {
-            let (socket, log) = (files.next()?.into(), files.next()?.into());
+    let mut files = files.into_iter();
+    Ok(Some(match (&bytes[..], files.next(), files.next()) {
+        ([], ..) => return Err(ErrorKind::UnexpectedEof.into()),
+        ([VERSION, ..], Some(socket), Some(log)) => {
             let flag = files.next().zip(files.next());
             let flag =
                 flag.map(|(memory, offset)| FlagPlace { memory: memory.into(), offset: offset.into() });
-            Some(Files { socket, log, flag })
+            Purpose::Migration(Files { socket: socket.into(), log: log.into(), flag })
         }
-        _ => None,
-    });
-    match (version, files) {
-        ([VERSION], Some(files)) => Ok(Some(files)),
-        _ => Err(io::Error::other("it does not begin with this version, a socket and a log")),
-    }
+        ([DEPOSIT, name @ ..], Some(listener), None) => {
+            Purpose::Deposit(Kept { name: name.to_vec(), listener, left_at: None })
+        }
+        ([CLAIM, name @ ..], None, None) => Purpose::Claim(name.to_vec()),
+        _ => return Err(io::Error::other("it does not begin as any link of this release does")),
+    }))
 }
 
 pub(crate) fn confirm(link: &OwnedFd) {

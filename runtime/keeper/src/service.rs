@@ -14,10 +14,11 @@ use paddock_socket_file::SocketFile;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::socket_acceptconn;
-use rustix::net::{SocketFlags, accept_with};
+use rustix::net::{Shutdown, SocketFlags, accept_with, shutdown};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::link::{self, Closed, Files, LogId};
+use crate::link::{self, Closed, Files, LogId, Purpose};
+use crate::listeners::{Kept, is_closed};
 use crate::systemd;
 
 /// How often the logs of orphans are read. A disk waits for this long at most, once its marks have been collected.
@@ -50,10 +51,12 @@ enum Stage {
     /// The gateway serves the socket.
     Served(Files),
     Orphaned(Files),
+    Listener(Kept),
+    Claim(Vec<u8>),
     Finished,
 }
 
-/// Listens at `path`, unless systemd has passed a socket. After SIGTERM or SIGINT it returns once it holds nothing.
+/// Listens at `path`, unless systemd has passed a socket. After SIGTERM or SIGINT it returns once no VM is migrating.
 ///
 /// Without systemd, a kill of both keeper and gateway would close a socket. So the keeper then confirms no link, and
 /// migrating disks pause, unless it `may_be_alone`.
@@ -86,7 +89,8 @@ pub fn run(path: &Path, may_be_alone: bool) -> Result<(), StartError> {
             held.advance(confirms);
         }
         close_orphans_with_empty_logs(&mut held);
-        for finished in held.extract_if(.., |it| matches!(it.stage, Stage::Finished)) {
+        answer_claims(&mut held);
+        for finished in held.extract_if(.., |it| it.is_finished()) {
             if let Err(error) = systemd::remove(&finished.link) {
                 tracing::warn!("cannot reach the service manager: {error}");
             }
@@ -97,10 +101,13 @@ pub fn run(path: &Path, may_be_alone: bool) -> Result<(), StartError> {
         {
             tracing::warn!("cannot listen on {}: {error}", path.display());
         }
-        let has_idled = is_started_on_demand && last_busy.elapsed() >= IDLE_EXIT;
         if !held.is_empty() {
             last_busy = Instant::now();
-        } else if has_idled || is_stopping.load(Ordering::Relaxed) {
+        }
+        let has_idled = is_started_on_demand && last_busy.elapsed() >= IDLE_EXIT;
+        // A gateway deposits its listeners again with the next keeper.
+        let may_stop = held.iter().all(|it| matches!(it.stage, Stage::Listener(_)));
+        if has_idled || (may_stop && is_stopping.load(Ordering::Relaxed)) {
             return Ok(());
         }
     }
@@ -118,8 +125,10 @@ impl AsFd for Listener {
 /// Returns whether each of `held` has an event.
 fn wait(listener: &Listener, held: &[Held]) -> io::Result<Vec<bool>> {
     let mut sources = Vec::from_iter(held.iter().map(|held| match &held.stage {
-        Stage::AwaitingFiles | Stage::Finished => PollFd::new(&held.link, PollFlags::IN),
-        Stage::Served(_) => PollFd::new(&held.link, PollFlags::RDHUP),
+        Stage::AwaitingFiles | Stage::Claim(_) | Stage::Finished => PollFd::new(&held.link, PollFlags::IN),
+        // Its closed link would end every wait at once.
+        Stage::Listener(Kept { left_at: Some(_), listener, .. }) => PollFd::new(listener, PollFlags::empty()),
+        Stage::Served(_) | Stage::Listener(_) => PollFd::new(&held.link, PollFlags::RDHUP),
         Stage::Orphaned(files) => PollFd::new(&files.socket, PollFlags::IN),
     }));
     sources.push(PollFd::new(listener, PollFlags::IN));
@@ -165,9 +174,33 @@ fn close_orphans_with_empty_logs(held: &mut [Held]) {
     }
 }
 
+/// A listener goes only to a gateway whose predecessor has ended. Two that ran would each get some of its clients.
+fn answer_claims(held: &mut [Held]) {
+    for index in 0..held.len() {
+        let Stage::Claim(name) = &held[index].stage else { continue };
+        let deposits = Vec::from_iter(held.iter().filter_map(|it| match &it.stage {
+            Stage::Listener(kept) if kept.name == *name => Some((&it.link, &kept.listener)),
+            _ => None,
+        }));
+        if let Some((_, listener)) = deposits.first()
+            && deposits.iter().all(|(link, _)| is_closed(link))
+        {
+            // This fails only if the gateway is gone. The deposit stays until it expires, for the next one.
+            _ = link::send_files(&held[index].link, &[0], &[listener.as_fd()]);
+        }
+        _ = shutdown(&held[index].link, Shutdown::Both);
+        held[index].stage = Stage::Finished;
+    }
+}
+
 impl Held {
     fn new(link: OwnedFd) -> Self {
         Self { link, stage: Stage::AwaitingFiles }
+    }
+
+    fn is_finished(&self) -> bool {
+        matches!(&self.stage, Stage::Listener(kept) if kept.has_expired())
+            || matches!(self.stage, Stage::Finished)
     }
 
     fn orphan(&self) -> Option<&Files> {
@@ -181,8 +214,10 @@ impl Held {
             Stage::Finished
         };
         self.stage = match std::mem::replace(&mut self.stage, Stage::Finished) {
-            Stage::AwaitingFiles => match link::peek_files(&self.link) {
-                Ok(Some(files)) => {
+            Stage::AwaitingFiles => match link::peek(&self.link) {
+                Ok(Some(Purpose::Deposit(kept))) => Stage::Listener(kept),
+                Ok(Some(Purpose::Claim(name))) => Stage::Claim(name),
+                Ok(Some(Purpose::Migration(files))) => {
                     if confirms {
                         link::confirm(&self.link);
                     }
@@ -208,7 +243,10 @@ impl Held {
             },
             Stage::Orphaned(files) if files.serve() => Stage::Orphaned(files),
             Stage::Orphaned(files) => hang_up(&files),
-            Stage::Finished => Stage::Finished,
+            Stage::Listener(kept) => {
+                Stage::Listener(Kept { left_at: kept.left_at.or(Some(Instant::now())), ..kept })
+            }
+            stage @ (Stage::Claim(_) | Stage::Finished) => stage,
         };
     }
 

@@ -11,6 +11,11 @@ use std::os::unix::net::{UnixDatagram, UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::io::Errno;
+use rustix::net::sockopt::socket_peercred;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
+use rustix::process::test_kill_process;
+
 /// How often a socket's owner looks for its file.
 pub const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -21,6 +26,8 @@ pub struct SocketFile {
     path: PathBuf,
     mode: u32,
     file: Metadata,
+    /// Another process has the socket too, so its file must outlast this one.
+    pub is_shared: bool,
 }
 
 impl SocketFile {
@@ -41,9 +48,20 @@ impl SocketFile {
             Err(_) => {}
         }
         let listener = UnixListener::bind(path)?;
-        listener.set_nonblocking(true)?;
         fs::set_permissions(path, Permissions::from_mode(mode))?;
-        Ok(Self { listener, path: path.to_owned(), mode, file: path.symlink_metadata()? })
+        Self::adopt(listener, path, mode)
+    }
+
+    /// Takes a socket whose file is at `path` already.
+    pub fn adopt(listener: UnixListener, path: &Path, mode: u32) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        // That makes this process the one which `remove_if_abandoned` finds.
+        rustix::net::listen(&listener, -1)?;
+        Ok(Self { listener, path: path.to_owned(), mode, file: path.symlink_metadata()?, is_shared: false })
+    }
+
+    pub fn file(&self) -> &Metadata {
+        &self.file
     }
 
     pub fn path(&self) -> &Path {
@@ -77,7 +95,7 @@ impl AsFd for SocketFile {
 
 impl Drop for SocketFile {
     fn drop(&mut self) {
-        if self.is_in_place() {
+        if !self.is_shared && self.is_in_place() {
             _ = fs::remove_file(&self.path);
         }
     }
@@ -90,6 +108,17 @@ pub fn is_live(path: &Path) -> io::Result<bool> {
     Ok(!asker
         .connect(path)
         .is_err_and(|it| matches!(it.kind(), ErrorKind::ConnectionRefused | ErrorKind::NotFound)))
+}
+
+/// Removes a socket's file if the process that has listened on it has ended, although another still holds it open.
+pub fn remove_if_abandoned(path: &Path) -> io::Result<()> {
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let asker = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+    connect(&asker, &SocketAddrUnix::new(path)?)?;
+    if test_kill_process(socket_peercred(&asker)?.pid) == Err(Errno::SRCH) {
+        fs::remove_file(path)?;
+    }
+    Ok(())
 }
 
 pub fn is_same_file(one: &Metadata, other: &Metadata) -> bool {

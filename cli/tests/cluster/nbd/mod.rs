@@ -2,6 +2,7 @@
 
 mod flipped_bits;
 mod hostile;
+mod kept_listeners;
 mod late_writes;
 mod limits;
 mod plain_names;

@@ -156,7 +156,6 @@ fn as_root_a_migrating_guest_has_all_that_it_has_read_although_its_gateway_and_t
             Reader::connect(&folder, name)
         });
     source.keeps_reading();
-    host.run("! systemctl is-active paddock-keeper");
     source.begin_migration();
     source.keeps_reading();
     let restarts = || host.run("systemctl show --value --property NRestarts paddock-keeper");
@@ -170,7 +169,8 @@ fn as_root_a_migrating_guest_has_all_that_it_has_read_although_its_gateway_and_t
     source.tell("stop");
 
     source.arrives_intact_at(&mut destination);
-    host.run("systemctl stop source");
+    // The keeper has the node's listener for as long as that runs.
+    host.run("systemctl stop source paddock-node");
     until("the keeper has ended", || {
         !host.attempt("systemctl is-active paddock-keeper", "").status.success()
     });

@@ -1,6 +1,7 @@
 //! Gives each listener a thread. One that cannot listen keeps trying, while the others serve.
 
 use std::io::ErrorKind;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
@@ -21,6 +22,8 @@ const MAX_RIVALRIES: u32 = 5;
 
 /// Makes a server that listens, and has yet to run.
 type Bind = Box<dyn Fn() -> Result<Server, GatewayError> + Send>;
+/// Takes the keeper's path.
+type Listen = Box<dyn Fn(&Path) -> Result<nbd::Listener, nbd::StartError> + Send>;
 type Stop = Box<dyn FnOnce() + Send>;
 
 enum Server {
@@ -76,9 +79,9 @@ fn has_rival(service: Service, error: &GatewayError) -> bool {
 
 /// The NBD socket comes after the ports, because scripts take it for the sign that a gateway serves.
 fn configured(config: &GatewayConfig, pool: &Arc<WorkerPool>) -> impl Iterator<Item = (Service, Bind)> {
-    let for_nbd = |listen: Box<dyn Fn() -> Result<nbd::Listener, nbd::StartError> + Send>| -> Bind {
-        let (config, pool) = (config.nbd(), pool.clone());
-        Box::new(move || Ok(Server::Nbd(nbd::Server::new(listen()?, &config, pool.clone())?.into())))
+    let for_nbd = |listen: Listen| -> Bind {
+        let (keeper, config, pool) = (config.keeper_socket().to_owned(), config.nbd(), pool.clone());
+        Box::new(move || Ok(Server::Nbd(nbd::Server::new(listen(&keeper)?, &config, pool.clone())?.into())))
     };
     let nvme = config.nvme.map(|address| -> Bind {
         let pool = pool.clone();
@@ -87,9 +90,11 @@ fn configured(config: &GatewayConfig, pool: &Arc<WorkerPool>) -> impl Iterator<I
         })
     });
     let tls = config.tls.clone();
-    let port =
-        config.listen.map(|address| for_nbd(Box::new(move || nbd::Listener::tcp(address, tls.as_ref()))));
-    let socket = config.socket.clone().map(|path| for_nbd(Box::new(move || nbd::Listener::unix(&path))));
+    let port = config
+        .listen
+        .map(|address| for_nbd(Box::new(move |keeper| nbd::Listener::tcp(address, tls.as_ref(), keeper))));
+    let socket =
+        config.socket.clone().map(|path| for_nbd(Box::new(move |keeper| nbd::Listener::unix(&path, keeper))));
     let vhost = config.vhost_folder.clone().map(|folder| -> Bind {
         let (keeper, pool) = (config.keeper_socket().to_owned(), pool.clone());
         Box::new(move || Ok(Server::Vhost(vhost::Server::bind(&folder, &keeper, pool.clone())?.into())))
