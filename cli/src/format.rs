@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
-use comfy_table::{Table, presets};
 pub(crate) use paddock_membership::words::{count, list};
 pub(crate) use paddock_units::{parse_capacity, parse_size, size};
 
@@ -59,18 +58,34 @@ pub(crate) fn table<const COLUMNS: usize>(
     header: [&str; COLUMNS],
     rows: impl IntoIterator<Item = [String; COLUMNS]>,
 ) -> String {
-    let mut table = Table::new();
-    table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
-    for column in table.column_iter_mut() {
-        column.set_padding((0, 2));
+    let rows = Vec::from_iter(std::iter::once(header.map(String::from)).chain(rows));
+    let width_of =
+        |cell: &String| if cell.is_ascii() { cell.len() } else { console::measure_text_width(cell) };
+    let widths: [usize; COLUMNS] =
+        std::array::from_fn(|column| rows.iter().map(|row| width_of(&row[column])).max().unwrap_or_default());
+    let mut table = String::new();
+    for row in &rows {
+        for (cell, width) in row.iter().zip(widths) {
+            table.push_str(cell);
+            table.extend(std::iter::repeat_n(' ', width - width_of(cell) + 2));
+        }
+        table.truncate(table.trim_end_matches(' ').len());
+        table.push('\n');
     }
-    table.trim_fmt()
+    table.pop();
+    table
 }
 
 #[cfg(test)]
 mod tests {
     fn parse(line: &str) -> Result<clap::ArgMatches, clap::Error> {
         crate::definition().try_get_matches_from(format!("paddock {line}").split(' '))
+    }
+
+    #[test]
+    fn a_table_s_columns_line_up_whatever_the_script() {
+        let rows = [["数据", "é", ""], ["a", "", "x"]].map(|row| row.map(String::from));
+        assert_eq!(super::table(["A", "BB", "C"], rows), "A     BB  C\n数据  é\na         x");
     }
 
     #[test]

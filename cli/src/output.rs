@@ -15,7 +15,10 @@ macro_rules! remark {
 }
 
 pub(crate) fn print_json(value: &impl Serialize) {
-    print(serde_json::to_string_pretty(value).expect("results are plain data"));
+    // A reader such as `head` may leave early, and that is no failure.
+    let mut output = io::BufWriter::with_capacity(1 << 16, io::stdout().lock());
+    _ = serde_json::to_writer_pretty(&mut output, value);
+    _ = writeln!(output);
 }
 
 pub(crate) fn print(text: impl Display) {

@@ -15,6 +15,7 @@ mod contacts;
 mod copies;
 mod cut_off;
 mod drives;
+mod hedging;
 mod page;
 mod projects;
 mod snapshots;

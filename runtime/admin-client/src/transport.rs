@@ -1,8 +1,4 @@
 //! Gets a response from whichever node can give one.
-//!
-//! A node may be dead, frozen or cut off, and only a dead one refuses the connection. So requests are hedged: when
-//! one node is late, the next is asked as well, and the first answer wins. That is safe because all the copies of a
-//! request carry the same idempotency key.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -11,11 +7,12 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use http::header::CONTENT_TYPE;
 use http::{Method, Response, StatusCode};
 use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
@@ -25,14 +22,12 @@ use paddock_credentials::{
     Credential, Identity, MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNode, RevokedNodes, SignedRequest, Testimony,
 };
 use serde::Serialize;
-use tokio::time::{self, Instant, sleep_until};
+use tokio::sync::Notify;
+use tokio::time::{self, Instant};
 
 use crate::contacts::{Contacts, locked};
+use crate::hedging::{self, NodeFailure, RETRY_DELAY};
 
-/// How long a node has to answer before the next is asked too.
-const HEDGE_DELAY: Duration = Duration::from_millis(150);
-/// The delay before the next round, once every node has failed.
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The most nodes that [`Transport::ask_all`] asks.
 const MAX_BROADCAST_NODES: usize = 24;
@@ -80,13 +75,6 @@ pub(crate) struct Answers {
     pub(crate) is_unconfirmed: bool,
     /// Why a node that runs gave no answer.
     pub(crate) refusal: Option<Problem>,
-}
-
-/// Why one node could not answer for the cluster, so that another has to be asked.
-enum NodeFailure {
-    NoResponse(String),
-    /// The node responded, but lacks what the request needs, which is usually a quorum.
-    CannotServe(Problem),
 }
 
 impl Request {
@@ -194,6 +182,7 @@ impl Transport {
             .client_config_without(move |node| revoked.is_confirmed(shown.get_or_init(|| node.clone())));
         let response =
             self.exchange(&http_client(tls), address, &Request::get(CREDENTIALS_PATH)).await.ok()?;
+        let response = with_whole_body(response).await.ok()?;
         let KnownCredentials { revocations, min_bases, .. } = serde_json::from_slice(response.body()).ok()?;
         self.witnesses.add(voters_named(&response));
         Some((witness.get()?.clone(), nodes_among(&revocations, &min_bases)))
@@ -237,47 +226,19 @@ impl Transport {
         request: &Request,
         deadline: Instant,
     ) -> Result<Bytes, Problem> {
-        let addresses = contacts.in_order();
-        let count = addresses.len();
-        let mut turns = (0..count).cycle();
-        let mut is_being_asked = vec![false; count];
-        let mut attempts = FuturesUnordered::new();
-        let (mut next_at, mut failures, mut best_failure) = (Instant::now(), 0, None);
-        loop {
-            tokio::select! {
-                biased;
-                Some((index, outcome)) = attempts.next() => match outcome {
-                    Ok(answer) => return answer,
-                    Err(failure) => {
-                        is_being_asked[index] = false;
-                        failures += 1;
-                        next_at = Instant::now() + if failures % count == 0 { RETRY_DELAY } else { Duration::ZERO };
-                        // A node's own explanation is more useful to report than a connection error.
-                        if matches!(failure, NodeFailure::CannotServe(_)) || !matches!(best_failure, Some(NodeFailure::CannotServe(_))) {
-                            best_failure = Some(failure);
-                        }
-                    }
-                },
-                () = sleep_until(deadline) => return Err(unanswered(best_failure)),
-                () = sleep_until(next_at) => {
-                    if let Some(index) = turns.by_ref().take(count).find(|&index| !is_being_asked[index]) {
-                        is_being_asked[index] = true;
-                        attempts.push(self.attempt(contacts, &addresses[index], request).map(move |outcome| (index, outcome)));
-                    }
-                    next_at = Instant::now() + HEDGE_DELAY;
-                }
-            }
-        }
+        let (addresses, begun) = (contacts.in_order(), Notify::new());
+        let attempt = |index: usize| self.attempt(contacts, &addresses[index], request, &begun);
+        hedging::in_turn(addresses.len(), deadline, &begun, attempt).await.map_err(unanswered)?
     }
 
     /// Asks many nodes at once, and returns the answers that come in time.
     pub(crate) async fn ask_all(&self, contacts: &Contacts, request: &Request, timeout: Duration) -> Answers {
         let is_unconfirmed = !self.inquire_if_due().await && self.needs_two_witnesses();
-        let addresses = contacts.in_order();
+        let (addresses, begun) = (contacts.in_order(), Notify::new());
         let attempts = addresses
             .iter()
             .take(MAX_BROADCAST_NODES)
-            .map(|address| time::timeout(timeout, self.attempt(contacts, address, request)));
+            .map(|address| time::timeout(timeout, self.attempt(contacts, address, request, &begun)));
         let mut answers = Answers { bodies: Vec::new(), is_unconfirmed, refusal: None };
         for outcome in futures_util::future::join_all(attempts).await.into_iter().flatten() {
             match outcome {
@@ -295,8 +256,16 @@ impl Transport {
         contacts: &Contacts,
         address: &str,
         request: &Request,
+        begun: &Notify,
     ) -> Result<Result<Bytes, Problem>, NodeFailure> {
-        let response = match time::timeout(ATTEMPT_TIMEOUT, self.deliver(address, request)).await {
+        let exchange = async {
+            let response = self.deliver(address, request).await?;
+            if response.status().is_success() {
+                begun.notify_one();
+            }
+            with_whole_body(response).await
+        };
+        let response = match time::timeout(ATTEMPT_TIMEOUT, exchange).await {
             Ok(Ok(response)) => response,
             Ok(Err(error)) if is_revoked(&*error) => {
                 let problem = Problem::new(Kind::Failed, "revoked", "this admin's credential was revoked");
@@ -327,7 +296,7 @@ impl Transport {
         &self,
         address: &str,
         request: &Request,
-    ) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
+    ) -> Result<Response<Incoming>, Box<dyn Error + Send + Sync>> {
         let Some(addressee) = request.addressee.clone() else {
             return self.exchange(&self.http, address, request).await;
         };
@@ -348,7 +317,7 @@ impl Transport {
         http: &Http,
         address: &str,
         request: &Request,
-    ) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
+    ) -> Result<Response<Incoming>, Box<dyn Error + Send + Sync>> {
         let path = format!("/v1{}", request.path);
         let mut builder = http::Request::builder()
             .method(&request.method)
@@ -365,9 +334,15 @@ impl Transport {
         {
             builder = builder.header(NODE_SIGNATURE_HEADER, signature);
         }
-        let (head, body) = http.request(builder.body(Full::new(request.body.clone()))?).await?.into_parts();
-        Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
+        Ok(http.request(builder.body(Full::new(request.body.clone()))?).await?)
     }
+}
+
+async fn with_whole_body(
+    response: Response<Incoming>,
+) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
+    let (head, body) = response.into_parts();
+    Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
 }
 
 fn voters_named(response: &Response<Bytes>) -> &str {

@@ -23,7 +23,8 @@ use crate::shared::Shared;
 const STEPS_PER_TURN: usize = 20_000;
 /// What finding a slot costs, against going to the next object.
 const STEPS_PER_SLOT: usize = 20;
-const NODES_AT_ONCE: usize = 16;
+/// Each takes a thread, which only waits.
+const NODES_AT_ONCE: usize = 128;
 /// How long each round waits for a silent node.
 const PATIENCE: [Duration; 3] = [Duration::from_millis(500), Duration::from_secs(1), Duration::from_secs(3)];
 const PATIENCE_PER_SLOT: Duration = Duration::from_micros(50);

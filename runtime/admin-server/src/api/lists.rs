@@ -1,15 +1,17 @@
 //! Lists of disks and of snapshots, with filters and pages.
 
-use axum::Json;
+use std::sync::Arc;
+
 use axum::extract::{Query, State};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use paddock_admin_types::{Disk, DiskFilter, Kind, ListedSnapshot, Problem, SnapshotFilter};
 use paddock_membership::{self as membership, Label, View};
+use paddock_types::DiskId;
 
-use super::ApiError;
 use super::cluster::{Cluster, run_blocking};
 use super::disks::{describe, describe_snapshot, find_disk_of_snapshots};
 use super::usage::WithUsage;
+use super::{ApiError, long_list};
 
 /// List disks, in order of name
 #[utoipa::path(
@@ -22,14 +24,17 @@ pub(super) async fn disks(
     Query(WithUsage { usage }): Query<WithUsage>,
 ) -> Result<Response, ApiError> {
     let view = cluster.view().await?;
-    let is_listed = |disk: &membership::Disk| !disk.is_removed();
-    let counted = usage.then(|| page_of_disks(&view, &filter, is_listed).map(Vec::from_iter)).transpose()?;
-    let used = cluster.used_by(counted.unwrap_or_default()).await;
-    run_blocking(move || {
-        let page = page_of_disks(&view, &filter, is_listed)?;
-        Ok(Json(Vec::from_iter(page.map(|disk| describe(&view, disk, &used)))).into_response())
-    })
-    .await
+    let listed = Arc::clone(&view);
+    let page = run_blocking(move || {
+        page_of_disks(&listed, &filter, |disk| !disk.is_removed())
+            .map(|page| Vec::from_iter(page.map(|it| it.id)))
+    });
+    let page = page.await?;
+    let counted = if usage { page.clone() } else { Vec::new() };
+    Ok(long_list::respond(page, async move {
+        let used = cluster.used_by(counted.iter().map(|&id| listed_disk(&view, id))).await;
+        move |&id: &DiskId| describe(&view, listed_disk(&view, id), &used)
+    }))
 }
 
 /// List snapshots, also those that were kept when their disks were removed
@@ -43,18 +48,24 @@ pub(super) async fn snapshots(
     Query(WithUsage { usage }): Query<WithUsage>,
 ) -> Result<Response, ApiError> {
     let view = cluster.view().await?;
-    let page = if usage { page_of_snapshots(&view, &filter)? } else { Vec::new() };
-    let used =
-        cluster.used_by(Vec::from_iter(page.chunk_by(|a, b| a.0.id == b.0.id).map(|it| it[0].0))).await;
-    run_blocking(move || {
-        let describe = |(disk, snapshot): (&membership::Disk, _)| ListedSnapshot {
-            disk: disk.name.clone(),
-            exact_disk: format!("{}:{}", disk.plain_name(), disk.id.0),
-            snapshot: describe_snapshot(&view, disk, snapshot, &used),
-        };
-        Ok(Json(Vec::from_iter(page_of_snapshots(&view, &filter)?.into_iter().map(describe))).into_response())
-    })
-    .await
+    let listed = Arc::clone(&view);
+    let page = run_blocking(move || page_of_snapshots(&listed, &filter)).await?;
+    let counted = Vec::from_iter(page.chunk_by(|a, b| a.0 == b.0).filter(|_| usage).map(|it| it[0].0));
+    Ok(long_list::respond(page, async move {
+        let used = cluster.used_by(counted.iter().map(|&id| listed_disk(&view, id))).await;
+        move |&(id, place): &(DiskId, usize)| {
+            let disk = listed_disk(&view, id);
+            ListedSnapshot {
+                disk: disk.name.clone(),
+                exact_disk: format!("{}:{}", disk.plain_name(), disk.id.0),
+                snapshot: describe_snapshot(&view, disk, &disk.history.snapshots[place], &used),
+            }
+        }
+    }))
+}
+
+fn listed_disk(view: &View, id: DiskId) -> &membership::Disk {
+    view.disk(id).expect("the page was made from this view")
 }
 
 pub(super) fn page_of_disks<'a>(
@@ -68,22 +79,20 @@ pub(super) fn page_of_disks<'a>(
     Ok(disks.filter(move |disk| disk.name != after && counts(disk)).take(filter.limit.unwrap_or(usize::MAX)))
 }
 
-fn page_of_snapshots<'a>(
-    view: &'a View,
-    filter: &'a SnapshotFilter,
-) -> Result<Vec<(&'a membership::Disk, &'a membership::Snapshot)>, Problem> {
+/// Each snapshot is given by its disk, and its place in that disk's history.
+fn page_of_snapshots(view: &View, filter: &SnapshotFilter) -> Result<Vec<(DiskId, usize)>, Problem> {
     let after = filter.after.as_deref().unwrap_or("@").split_once('@');
     let after = after.ok_or_else(|| bad_filter("`after` must be DISK@SNAPSHOT"))?;
     let only = filter.disk.as_deref().map(|name| find_disk_of_snapshots(view, name)).transpose()?;
     let disks = labelled(view, filter.label.as_deref(), only.map_or(after.0, |disk| &disk.name))?;
     let disks = disks.take_while(|disk| only.is_none_or(|only| only.id == disk.id));
     let snapshots = disks.filter(|disk| disk.shows_snapshots()).flat_map(|disk| {
-        let is_wanted = |it: &&membership::Snapshot| {
+        let is_wanted = |(_, it): &(usize, &membership::Snapshot)| {
             filter.name.as_ref().is_none_or(|name| *name == it.name) && (&*disk.name, &*it.name) > after
         };
-        let mut wanted = Vec::from_iter(disk.history.snapshots.iter().filter(is_wanted));
-        wanted.sort_by_key(|snapshot| &snapshot.name);
-        wanted.into_iter().map(move |snapshot| (disk, snapshot))
+        let mut wanted = Vec::from_iter(disk.history.snapshots.iter().enumerate().filter(is_wanted));
+        wanted.sort_by_key(|&(_, snapshot)| &snapshot.name);
+        wanted.into_iter().map(move |(place, _)| (disk.id, place))
     });
     Ok(snapshots.take(filter.limit.unwrap_or(usize::MAX)).collect())
 }

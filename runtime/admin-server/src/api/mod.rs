@@ -15,6 +15,7 @@ mod error;
 mod gateways;
 mod lists;
 mod local;
+mod long_list;
 mod loss;
 mod maintenance;
 mod migration_source;
