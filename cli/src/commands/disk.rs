@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Attachment, Connection, Disk, Kind, Limits, NewDisk, Removal, SnapshotsFate};
+use paddock_admin_types::{Attachment, Connection, Disk, Kind, Limits, Removal, SnapshotsFate};
 use serde_json::json;
 
-use super::labels::{self, Filter, NewLabels};
+use super::labels::{self, Filter};
 use super::{images, map, snapshots};
 use crate::context::{Confirmation, Context, Outcome};
 use crate::format::{date, list, parse_size, parse_time, size, used};
@@ -20,14 +20,7 @@ Examples:
   paddock disk locate web-1 12M    Which nodes hold that byte")]
 pub(crate) enum Command {
     /// Create a thin disk, which takes space only as it is written
-    Create {
-        name: String,
-        /// Such as 512M or 50G
-        #[arg(value_parser = parse_size)]
-        size: u64,
-        #[command(flatten)]
-        labels: NewLabels,
-    },
+    Create(super::disk_creation::Create),
     /// List disks, in order of name
     List(Filter),
     /// Show, set and remove a disk's labels
@@ -167,11 +160,7 @@ impl Command {
         let socket_or_default =
             |socket: Option<PathBuf>| socket.as_deref().unwrap_or(client.socket()).display().to_string();
         match self {
-            Self::Create { name, size: bytes, labels } => {
-                let new = NewDisk { name: name.clone(), size: bytes, labels: labels.into() };
-                let info = Connection::new(client.create_labelled_disk(&new)?, &socket_or_default(None));
-                context.show(&info, format!("created {name}, {}, at {}", size(bytes), info.uri));
-            }
+            Self::Create(create) => create.run(context, &client)?,
             Self::List(filter) => {
                 let row = |disk: &Disk| {
                     let labels = labels::describe(&disk.labels);

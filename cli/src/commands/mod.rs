@@ -6,6 +6,7 @@ mod backup;
 mod credential;
 mod dev;
 mod disk;
+mod disk_creation;
 mod drive;
 mod gateway;
 mod generate;
@@ -23,6 +24,7 @@ mod scrub;
 mod snapshot_batches;
 mod snapshots;
 mod status;
+mod support_bundle;
 mod top;
 mod trash;
 mod upgrade;
@@ -73,6 +75,8 @@ pub(crate) enum Command {
     Epochs(status::Epochs),
     /// List the commands that the cluster was given: when, by whom, and how each ended
     Audit(audit::Args),
+    /// Write status, settings and every node's log into one archive
+    SupportBundle(support_bundle::Args),
     /// Read stopped nodes' stores, and count the copies of a block
     Inspect(inspect::Args),
     /// Load any NBD export and check every answer
@@ -130,6 +134,7 @@ impl Command {
             Self::Scrub(command) => command.run(context),
             Self::Inspect(command) => command.run(context),
             Self::Audit(command) => command.run(context),
+            Self::SupportBundle(command) => command.run(context),
             Self::Epochs(command) => command.run(context),
             Self::Verify(arguments) => verify::run(&arguments, context),
             Self::Init(command) => command.run(context),

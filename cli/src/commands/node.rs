@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use paddock_admin_client::Client;
 use paddock_admin_types::{
-    Intent, NewNode, NewToken, Node, NodeAddress, NodeChange, NodeState, Role, VoterState,
+    Intent, JoinPreview, NewNode, NewToken, Node, NodeAddress, NodeChange, NodeState, Role, VoterState,
 };
 use paddock_daemon::NodeConfig;
 use serde_json::json;
@@ -13,7 +13,7 @@ use serde_json::json;
 use super::host;
 use super::recovery::{self, Goal};
 use crate::context::{Confirmation, Context, Outcome};
-use crate::format::{list, parse_address, seconds, size, table};
+use crate::format::{list, parse_address, parse_capacity, seconds, size, table};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -85,7 +85,8 @@ pub(crate) struct Change {
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
-  paddock node add n7 --zone rack-1 --wait")]
+  paddock node add n7 --zone rack-1 --wait
+  paddock node add n7 --zone rack-1 --capacity 20T --preview")]
 pub(crate) struct Add {
     #[command(flatten)]
     change: Change,
@@ -95,6 +96,9 @@ pub(crate) struct Add {
     /// Its share of the data, in percent of what its drives' size would give it
     #[arg(long, default_value_t = NodeConfig::DEFAULT_WEIGHT)]
     weight: u32,
+    /// The size of all its drives together, such as 20T, for the preview [default: the mean of the other nodes']
+    #[arg(long, value_name = "SIZE", value_parser = parse_capacity)]
+    capacity: Option<u64>,
 }
 
 impl Command {
@@ -128,16 +132,23 @@ impl Command {
 
 impl Add {
     fn run(self, context: &Context) -> Outcome {
-        let Self { change: Change { name, preview: only_preview, wait }, zone, weight } = self;
+        let Self { change: Change { name, preview: only_preview, wait }, zone, weight, capacity } = self;
         let client = context.client()?;
-        let preview = client.preview_join(&NewNode { name: name.clone(), zone: zone.clone(), weight })?;
+        let node = NewNode { name: name.clone(), zone: zone.clone(), weight, capacity_bytes: capacity };
+        let JoinPreview { moves: preview, room_bytes, earlier_room_bytes } = client.preview_join(&node)?;
         if let Some(zone) = &zone {
             remark_on_new_zone(&client, zone)?;
         }
         let amount = recovery::amount(&preview);
-        let mut result = json!({ "name": name, "copies": preview.copies, "bytes": preview.bytes });
+        let mut result = json!({ "name": name, "copies": preview.copies, "bytes": preview.bytes, "room_bytes": room_bytes, "earlier_room_bytes": earlier_room_bytes });
         if only_preview {
-            context.show(&result, format!("that would move {amount}; nothing was changed"));
+            let room = match room_bytes.saturating_sub(earlier_room_bytes) {
+                // A node of an earlier release gives no such figure.
+                _ if room_bytes == 0 => String::new(),
+                0 => "\nit would give no more room for data, since the other zones could not hold the other copies".into(),
+                gain => format!("\nit would give room for {} more data, and for {} in all", size(gain), size(room_bytes)),
+            };
+            context.show(&result, format!("that would move {amount}; nothing was changed{room}"));
             return Ok(());
         }
         let token = client.create_token(&NewToken {

@@ -4,7 +4,8 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use console::style;
-use paddock_admin_types::{EpochRecord, Health, Status};
+use paddock_admin_types::{EpochRecord, Health, Status, ZoneSpace};
+use paddock_membership::words::list;
 
 use crate::context::{Context, Outcome, spinner};
 use crate::format::{parse_time, seconds, size, table};
@@ -16,7 +17,11 @@ Example:
 
 It answers even without a quorum, and exits 0 whatever the health. Before it says \"three copies\", it
 waits for the next heartbeat of each host that has a disk.")]
-pub(crate) struct Show {}
+pub(crate) struct Show {
+    /// Also list each zone's space
+    #[arg(long)]
+    zones: bool,
+}
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -47,7 +52,12 @@ pub(crate) struct Epochs {
 impl Show {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let status = context.client()?.confirmed_status()?;
-        context.show(&status, describe(&status));
+        let mut text = describe(&status);
+        if self.zones {
+            let header = ["ZONE", "CAPACITY", "USABLE", "USED", "FULLEST DRIVE", "LIMITS WRITES"];
+            text = format!("{}\n\n{}", text.trim_end(), table(header, status.zones.iter().map(zone_row)));
+        }
+        context.show(&status, text);
         Ok(())
     }
 }
@@ -97,7 +107,7 @@ nodes   {} up{other_nodes}
 drives  {} up{}
 voters  {voting} of {} voting
 disks   {disks}, in {} slots{other_slots}
-space   {} can still be written; {} is provisioned
+space   {} can still be written; {} is provisioned{}
         {} of {} used on running drives, counting every copy
 load    {} operations a second; copying {} a second, {} of it to catch up
 ",
@@ -109,6 +119,7 @@ load    {} operations a second; copying {} a second, {} of it to catch up
         slots.in_use,
         size(status.writable_bytes),
         size(status.provisioned_bytes),
+        limit(&status.zones),
         size(status.used_bytes),
         size(status.capacity_bytes),
         status.operations_per_second,
@@ -130,6 +141,23 @@ load    {} operations a second; copying {} a second, {} of it to catch up
         );
     }
     text
+}
+
+fn zone_row(zone: &ZoneSpace) -> [String; 6] {
+    let [capacity, usable, used] = [zone.capacity_bytes, zone.usable_bytes, zone.used_bytes].map(size);
+    let limits = if zone.limits_writes { "yes" } else { "" };
+    [zone.name.clone(), capacity, usable, used, format!("{}%", zone.fullest_percent), limits.to_owned()]
+}
+
+/// A further line, if some zones fill before the others.
+fn limit(zones: &[ZoneSpace]) -> String {
+    let limiting = Vec::from_iter(zones.iter().filter(|it| it.limits_writes).map(|it| it.name.clone()));
+    let verb = match limiting.len() {
+        0 => return String::new(),
+        1 => "limits",
+        _ => "limit",
+    };
+    format!("\n        {} {verb} that, so add space there; see paddock status --zones", list(&limiting))
 }
 
 /// The counts that are not zero, each after a comma.

@@ -41,6 +41,7 @@ mod snapshot_batches;
 mod snapshots_and_clones;
 mod space;
 mod stand_ins;
+mod support_bundle;
 mod tokens;
 mod top;
 mod transcripts;

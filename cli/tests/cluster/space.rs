@@ -64,3 +64,25 @@ fn a_full_cluster_with_a_zone_down_serves_a_disk_that_needs_no_new_space() {
     disks.fill().unwrap().assert_clean();
     disks.read_back().unwrap().assert_clean();
 }
+
+#[test]
+fn a_preview_and_status_say_that_a_larger_zone_adds_no_room() {
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 64 * MIB, ..options() });
+    let gain = |zone| {
+        let preview: serde_json::Value =
+            rig.json(&format!("node add n4 --zone {zone} --capacity 96M --preview"));
+        (preview["room_bytes"].as_u64().unwrap() - preview["earlier_room_bytes"].as_u64().unwrap()) / MIB
+    };
+    assert_eq!([gain("z1"), gain("z4")], [0, 32]);
+    assert!(rig.run("node add n4 --zone z1 --capacity 96M --preview").contains("no more room"));
+    assert!(!rig.run("status").contains("limit"));
+
+    rig.add(1).unwrap();
+
+    until("status names the small zones", || rig.run("status").contains("z2 and z3 limit that"));
+    let zones = rig.status().zones;
+    let figures =
+        Vec::from_iter(zones.iter().map(|it| (&*it.name, it.capacity_bytes / MIB, it.usable_bytes / MIB)));
+    assert_eq!(figures, [("z1", 128, 64), ("z2", 64, 64), ("z3", 64, 64)]);
+    assert!(rig.run("status --zones").lines().any(|it| it.starts_with("z1") && it.contains("128 MiB")));
+}

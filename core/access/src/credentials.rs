@@ -11,13 +11,16 @@
 //! that serial, and leaves only those whose basis shows that they were made afterwards.
 
 use imbl::OrdMap;
-use paddock_state_base::{Outcome, Refusal, TokenRefusal};
+use paddock_state_base::{Feature, Format, Outcome, Refusal, TokenRefusal};
 use paddock_topology::{GatewayMember, NodeCredentials};
 use paddock_types::{GatewayId, NodeId, Position, Scope};
 use serde::{Deserialize, Serialize};
 
 use crate::node_revocations::NodeRevocations;
 use crate::{AccessControl, ImportedCredentials, NODE_PREFIX};
+
+/// An admin's credential gives no right to a host's disks, so a gateway's host may have one under its own name.
+const ADMINS_SHARE_HOSTS_NAMES: Feature = Feature::since(Format::FOURTH);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Credentials {
@@ -244,8 +247,8 @@ impl AccessControl {
     /// inside that node has.
     pub fn check_enrolment(&self, enrolment: &Enrolment) -> Result<(), TokenRefusal> {
         let &Enrolment { role, ref name, ref subject, serial, is_invited_by_name, .. } = enrolment;
-        let is_known = self.member(NodeId::of(name)).is_some()
-            || self.gateway(GatewayId::of(name)).is_some()
+        let is_host = self.member(NodeId::of(name)).is_some() || self.gateway(GatewayId::of(name)).is_some();
+        let is_known = (is_host && !(role == EnrolledAs::Admin && self.has(ADMINS_SHARE_HOSTS_NAMES)))
             || (role == EnrolledAs::Admin && self.serial_of(subject) > Some(0));
         if self.is_join_token_withdrawn(serial) {
             Err(TokenRefusal::Withdrawn)

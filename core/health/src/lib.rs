@@ -26,7 +26,7 @@ use paddock_types::{DriveId, Epoch, GatewayId, NodeId, Peer};
 pub use preview::Preview;
 use serde::{Deserialize, Serialize};
 use service::Unserved;
-pub use space::Space;
+pub use space::{Space, Zone};
 pub use stopping::{reason_not_to_stop, relied_on_without};
 
 /// Placing a slot takes a draw for each node. Beyond this many, the targets are kept until the placement changes.

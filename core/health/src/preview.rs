@@ -8,6 +8,8 @@ use paddock_membership::{
 use paddock_types::{DriveId, NodeId, StoreId, Watermark};
 use serde::{Deserialize, Serialize};
 
+use crate::Space;
+
 /// What a command would set moving, beyond what is to move anyway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preview {
@@ -17,6 +19,8 @@ pub struct Preview {
     pub bytes: u64,
     /// Whether the nodes in service afterwards could hold all the data.
     pub fits: bool,
+    /// How much data the cluster could hold before, and afterwards, counting one copy.
+    pub room_bytes: [u64; 2],
 }
 
 impl Preview {
@@ -25,14 +29,15 @@ impl Preview {
         Ok(Self::between(state, &state.dry_run_command(command)?, reports))
     }
 
-    /// The same for the join of a node that the cluster does not know yet, or has removed. Its size is
-    /// taken to be the mean of the others'.
+    /// The same for the join of a node that the cluster does not know yet, or has removed. Unless its size is
+    /// given, that is taken to be the mean of the others'.
     pub fn of_join(
         state: &State,
         reports: &Reports,
         name: &str,
         zone: &str,
         weight: u32,
+        size_bytes: Option<u64>,
     ) -> Result<Self, Refusal> {
         let targets = Vec::from_iter(
             state.members().filter(|(_, it)| it.is_target()).map(|(_, it)| it.stock.capacity_bytes),
@@ -46,7 +51,7 @@ impl Preview {
             session: Session(0),
             serial: 0,
             previous_rejoin: None,
-            drives: vec![blank_drive(state, NodeId::of(name).drive(1), mean_bytes)],
+            drives: vec![blank_drive(state, NodeId::of(name).drive(1), size_bytes.unwrap_or(mean_bytes))],
         };
         if let Some((_, removed)) = state.member_named(name) {
             // It comes back with a new credential and a new store.
@@ -96,7 +101,12 @@ impl Preview {
             *copies = owed(&space).saturating_sub(owed(&earlier)).max(*copies);
         }
         let copies = arriving.into_values().sum::<usize>() as u64;
-        Self { copies, bytes: copies.saturating_mul(space.slot_bytes), fits: !space.overcommitted }
+        Self {
+            copies,
+            bytes: copies.saturating_mul(space.slot_bytes),
+            fits: !space.overcommitted,
+            room_bytes: [state, after].map(|it| Space::room(it, reports)),
+        }
     }
 }
 

@@ -232,7 +232,7 @@ fn a_preview_names_what_will_move() {
     assert_eq!(cluster.health().bytes_to_move, preview.bytes);
     cluster.settle();
     let copies = cluster.moves_opened() as u64;
-    assert!(copies > 0 && preview == Preview { copies, bytes: copies * GIB, fits: true });
+    assert!(copies > 0 && preview == Preview { copies, bytes: copies * GIB, fits: true, ..preview });
 }
 
 #[test]

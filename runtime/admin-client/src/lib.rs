@@ -40,10 +40,10 @@ use tokio::runtime::Runtime;
 use transport::{Answers, Request, Transport};
 
 use paddock_admin_types::{
-    Boot, Disk, DiskSize, EpochRecord, ForceQuorum, Health, Kind, KnownCredentials, Limits, ListedCredential,
-    ListedToken, Location, Loss, MaintenancePlan, MaintenanceReservation, NewDisk, NewNode, NewToken, Node,
-    NodeAddress, NodeChange, Preview, Problem, Removal, Revocation, Revoked, Scrub, Settings, SettingsChange,
-    StandIns, Status, Token, Wave,
+    Boot, Diagnostics, Disk, DiskSize, EpochRecord, ForceQuorum, Health, JoinPreview, Kind, KnownCredentials,
+    Limits, ListedCredential, ListedToken, Location, Loss, MaintenancePlan, MaintenanceReservation, NewDisk,
+    NewNode, NewToken, Node, NodeAddress, NodeChange, Preview, Problem, Removal, Revocation, Revoked, Scrub,
+    Settings, SettingsChange, StandIns, Status, Token, Wave,
 };
 use paddock_admin_types::{FENCE_TIMEOUT_LEASES, MAX_DISKS_PER_BATCH};
 
@@ -291,7 +291,7 @@ impl Client {
         self.send(&Request::preview(format!("/nodes/{}/previews", escaped(node))).with(change))
     }
 
-    pub fn preview_join(&self, node: &NewNode) -> Result<Preview> {
+    pub fn preview_join(&self, node: &NewNode) -> Result<JoinPreview> {
         self.send(&Request::preview("/join-previews").with(node))
     }
 
@@ -318,6 +318,21 @@ impl Client {
     /// Which boot of its host the node runs in. It needs no quorum.
     pub fn boot_of(&self, node: &Node) -> Result<Boot> {
         self.ask_node(node, &Request::get("/self/boot"))
+    }
+
+    /// It needs no quorum.
+    pub fn diagnostics_of(&self, node: &Node) -> Result<Diagnostics> {
+        self.ask_node(node, &Request::get("/self/diagnostics"))
+    }
+
+    /// It needs no quorum.
+    pub fn nodes_as_last_known(&self) -> Result<Vec<Node>> {
+        Ok(self.current_or_last_known("/nodes", Vec::len)?.0)
+    }
+
+    /// It needs no quorum.
+    pub fn drives_as_last_known(&self) -> Result<Vec<paddock_admin_types::Drive>> {
+        Ok(self.current_or_last_known("/drives", Vec::len)?.0)
     }
 
     pub fn start_scrub(&self, node: &Node) -> Result<Scrub> {
@@ -434,7 +449,7 @@ impl Client {
     }
 
     fn node_as_last_known(&self, name: &str) -> Result<Node> {
-        let (nodes, _) = self.current_or_last_known("/nodes", Vec::<Node>::len)?;
+        let nodes = self.nodes_as_last_known()?;
         nodes.into_iter().find(|node| node.name == name).ok_or_else(|| Problem::no_such_node(name))
     }
 

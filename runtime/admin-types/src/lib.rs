@@ -42,14 +42,14 @@ pub use drive::{Drive, DriveCounts, Growth, NewDrive};
 pub use loss::{Loss, LossAcceptance};
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, StandIns, Wave};
 pub use node::{
-    Boot, EpochRecord, Intent, NewNode, Node, NodeAddress, NodeChange, NodeState, Preview, Scrub, VoterState,
-    WebPageAddress,
+    Boot, Diagnostics, EpochRecord, Intent, JoinPreview, NewNode, Node, NodeAddress, NodeChange, NodeState,
+    Preview, Scrub, VoterState, WebPageAddress,
 };
 pub use problem::{Kind, Problem};
 pub use project::{Project, Quota, Trust};
 pub use status::{
     Exception, ForceQuorum, Health, NodeCounts, Settings, SettingsChange, SlotCounts, Status, VoterProcess,
-    VoterStatus,
+    VoterStatus, ZoneSpace,
 };
 pub use top::{BusyDisk, DrivePace, Top, TopOrder};
 

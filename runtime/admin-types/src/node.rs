@@ -87,6 +87,32 @@ super::json! {
         /// If it is absent, the node joins the zone of its host's other nodes, or else is a zone of its own.
         pub zone: Option<String>,
         pub weight: u32,
+        /// Of all its drives together. If it is absent, the mean of the other nodes' is taken.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub capacity_bytes: Option<u64>,
+    }
+
+    /// What a new node would change.
+    pub struct JoinPreview {
+        #[serde(flatten)]
+        pub moves: Preview,
+        /// How much data the cluster could then hold, counting one copy.
+        #[serde(default)]
+        pub room_bytes: u64,
+        /// The same without the node.
+        #[serde(default)]
+        pub earlier_room_bytes: u64,
+    }
+
+    /// What a node tells of itself, for a support bundle. It has no key and no guest's data.
+    pub struct Diagnostics {
+        pub version: String,
+        /// As it was when the process started, in TOML.
+        pub config: String,
+        /// In Prometheus's format.
+        pub metrics: String,
+        /// The latest lines of this process.
+        pub log: String,
     }
 
     /// What a change will move, on top of what is moving already.

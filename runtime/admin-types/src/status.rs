@@ -5,6 +5,19 @@ use std::time::Duration;
 use super::{DriveCounts, Kind, Problem, VoterState};
 
 super::json! {
+    /// The drives of one zone that are meant to hold data. Absent ones count as they were last heard.
+    pub struct ZoneSpace {
+        pub name: String,
+        pub capacity_bytes: u64,
+        /// What of that can be filled. A zone holds only one copy, so the other zones must have room for two.
+        pub usable_bytes: u64,
+        pub used_bytes: u64,
+        /// How full its fullest drive is.
+        pub fullest_percent: u8,
+        /// More space in this zone would let guests write more, while more in some other would not.
+        pub limits_writes: bool,
+    }
+
     pub struct Status {
         pub epoch: u64,
         /// No node can serve under this epoch or an earlier one, since each has left it or lost its lease.
@@ -27,6 +40,9 @@ super::json! {
         pub capacity_bytes: u64,
         /// About how much guests can write before the fullest drive is full. Absent drives count as they were last heard.
         pub writable_bytes: u64,
+        /// In order of name. A node without a zone is a zone of its own.
+        #[serde(default)]
+        pub zones: Vec<ZoneSpace>,
         /// The sum of the disks' sizes.
         pub provisioned_bytes: u64,
         /// An estimate of what recovery and rebalancing have yet to copy.
@@ -224,6 +240,7 @@ mod tests {
             used_bytes: 0,
             capacity_bytes: 0,
             writable_bytes: 0,
+            zones: Vec::new(),
             provisioned_bytes: 0,
             bytes_to_move: 0,
             seconds_to_move: None,

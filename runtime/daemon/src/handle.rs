@@ -182,6 +182,16 @@ impl Handle {
         self.0.metrics.lock().expect("a panic ends the process")
     }
 
+    /// What a scrape would give.
+    pub fn metrics_text(&self) -> String {
+        crate::metrics::as_text(&self.0)
+    }
+
+    /// The configuration that the process was started with, as TOML.
+    pub fn config_text(&self) -> String {
+        toml::to_string(&self.0.config).unwrap_or_else(|error| error.to_string())
+    }
+
     pub fn metrics_address(&self) -> Option<SocketAddr> {
         self.0.metrics_address
     }

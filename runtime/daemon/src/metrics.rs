@@ -93,11 +93,15 @@ async fn answer(
     Ok(response.map(Full::new))
 }
 
-fn scrape(shared: &Shared) -> Response<Bytes> {
-    let mut body = String::new();
-    prometheus_text::encode(&mut body, &shared.metrics.lock().expect("a panic ends the process"))
+pub(crate) fn as_text(shared: &Shared) -> String {
+    let mut text = String::new();
+    prometheus_text::encode(&mut text, &shared.metrics.lock().expect("a panic ends the process"))
         .expect("a string takes any text");
-    let mut response = Response::new(body.into());
+    text
+}
+
+fn scrape(shared: &Shared) -> Response<Bytes> {
+    let mut response = Response::new(as_text(shared).into());
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(Exposition::CONTENT_TYPE));
     response
 }

@@ -32,6 +32,8 @@ pub(crate) struct Shared {
     /// As it was at the start.
     pub(crate) credential: Arc<Credential>,
     pub(crate) web_token_verifier: WebTokenVerifier,
+    /// As it was at the start. It names files, and has no secret.
+    pub(crate) config: crate::Config,
 }
 
 impl Shared {

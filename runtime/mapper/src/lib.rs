@@ -20,7 +20,7 @@ pub use users::loop_devices_on;
 
 const FABRICS: &str = "/dev/nvme-fabrics";
 const SUBSYSTEMS: &str = "/sys/class/nvme-subsystem";
-const MULTIPATH: &str = "/sys/module/nvme_core/parameters/multipath";
+const CORE_PARAMETERS: &str = "/sys/module/nvme_core/parameters";
 /// The kernel looks for the namespace after the connection is made.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
 /// udev opens a device for a moment after every writer's close.
@@ -100,6 +100,12 @@ fn inquire(token: &str, export: &str, portal: SocketAddrV4, timeout: Duration) -
     Ok(inquiry::answer(&reply))
 }
 
+/// A kernel that cannot turn multipath off, as RHEL 10's, has no such parameter. Only a kernel with multipath has `iopolicy`.
+fn has_multipath(parameters: &Path) -> bool {
+    let setting = fs::read_to_string(parameters.join("multipath"));
+    setting.map_or_else(|_| parameters.join("iopolicy").exists(), |setting| setting.starts_with('Y'))
+}
+
 /// Returns false if the kernel has this connection already.
 fn connect(token: &str, portal: SocketAddrV4) -> Result<bool, Error> {
     // A comma would start another option.
@@ -110,7 +116,7 @@ fn connect(token: &str, portal: SocketAddrV4) -> Result<bool, Error> {
         Command::new("modprobe").arg("nvme-tcp").output().map_err(Error::NoDriver)?;
     }
     let mut fabrics = File::options().write(true).open(FABRICS).map_err(Error::NoDriver)?;
-    if !fs::read_to_string(MULTIPATH).is_ok_and(|setting| setting.starts_with('Y')) {
+    if !has_multipath(CORE_PARAMETERS.as_ref()) {
         return Err(Error::NoMultipath);
     }
     let (nqn, ip, port) = (identity::nqn_of(token), portal.ip(), portal.port());
@@ -235,5 +241,19 @@ mod tests {
             stream.write_all(&reply).unwrap();
         });
         Mapping { token: "a".into(), folder: subsystem.path().into() }.is_dead()
+    }
+
+    #[test]
+    fn multipath_is_on_if_the_kernel_says_so_or_cannot_turn_it_off() {
+        for (files, is_on) in [
+            (&[("multipath", "Y\n"), ("iopolicy", "numa\n")][..], true),
+            (&[("multipath", "N\n"), ("iopolicy", "numa\n")], false),
+            (&[("iopolicy", "numa\n")], true),
+            (&[("io_timeout", "30\n")], false),
+        ] {
+            let folder = tempfile::tempdir().unwrap();
+            files.iter().for_each(|(name, text)| fs::write(folder.path().join(name), text).unwrap());
+            assert_eq!(has_multipath(folder.path()), is_on, "{files:?}");
+        }
     }
 }

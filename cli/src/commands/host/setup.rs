@@ -89,6 +89,9 @@ pub(crate) struct NameAndFolder {
     /// Where to write the configuration and credentials
     #[arg(long, default_value = DEFAULT_FOLDER, value_name = "FOLDER")]
     dir: PathBuf,
+    /// Succeed, and read no token, if the host is set up already with this name and address
+    #[arg(long)]
+    if_absent: bool,
 }
 
 /// What every process is set up with.
@@ -133,7 +136,10 @@ impl Init {
         let Self { host, node, grace, hold, lease } = self;
         Settings::check_grace(grace, lease)
             .map_err(|refusal| Problem::from_error(Kind::Invalid, "grace_too_short", &refusal))?;
-        let NameAndFolder { name, dir } = &host.home;
+        let NameAndFolder { name, dir, .. } = &host.home;
+        if dir.join("authority.pem").exists() && host.home.is_done(Role::Node, Some(node.address))? {
+            return host.keep(context, Role::Node);
+        }
         Draft::discard(dir)?;
         let file = host.home.unused_file("node.toml")?;
         // Neither file may be overwritten: it could be an operator's only key to another cluster.
@@ -167,7 +173,7 @@ impl Init {
             authority_file.display(),
         );
         context.show(
-            &json!({ "name": name, "config": file, "admin_config": admin_file, "started": started }),
+            &json!({ "name": name, "config": file, "admin_config": admin_file, "started": started, "changed": true }),
             text,
         );
         Ok(())
@@ -187,6 +193,10 @@ impl Join {
                 host.join(context, None, |name| token.enrol(Role::Gateway, name, None))
             }
             Self::Admin { home, token } => {
+                if home.is_done(Role::Admin, None)? {
+                    home.show_unchanged(context, Role::Admin, false);
+                    return Ok(());
+                }
                 let file = home.unused_file("admin.toml")?;
                 let Admission { credential, contacts, .. } = token.enrol(Role::Admin, &home.name, None)?;
                 home.save(&credential)?;
@@ -197,7 +207,7 @@ impl Join {
                 _ = Client::open(&file).and_then(|client| client.status());
                 let next = format!("paddock --config {} status", file.display());
                 let text = format!("this host is set up as admin {}\n  next:  {next}", home.name);
-                context.show(&json!({ "name": home.name, "config": file }), text);
+                context.show(&json!({ "name": home.name, "config": file, "changed": true }), text);
                 Ok(())
             }
         }
@@ -205,13 +215,47 @@ impl Join {
 }
 
 impl NameAndFolder {
+    fn file_of(&self, role: Role) -> PathBuf {
+        self.dir.join(format!("{role}.toml"))
+    }
+
+    /// Whether `--if-absent` leaves nothing to do. Fails if the host is set up as something else.
+    fn is_done(&self, role: Role, address: Option<SocketAddr>) -> Outcome<bool> {
+        let file = self.file_of(role);
+        if !self.if_absent || !file.exists() {
+            return Ok(false);
+        }
+        let (credential, present_address) = if role == Role::Admin {
+            (AdminConfig::load(&file)?.credential, None)
+        } else {
+            let config = Config::load(&file).map_err(failed("bad_config"))?;
+            (config.credential, config.node.map(|node| node.address))
+        };
+        let credential = Credential::load(&credential).map_err(failed("credential"))?;
+        let cause = match &credential.identity().name {
+            name if *name != self.name => format!("this host is set up as {name}"),
+            _ if present_address != address => "its node has another address".to_owned(),
+            _ => return Ok(true),
+        };
+        Err(Problem::new(Kind::Conflict, "configured", format!("{} exists already", file.display()))
+            .because(cause))
+    }
+
+    fn show_unchanged(&self, context: &Context, role: Role, started: bool) {
+        let result =
+            json!({ "name": self.name, "config": self.file_of(role), "started": started, "changed": false });
+        context.show(&result, format!("this host is set up as {role} {} already", self.name));
+    }
+
     /// The path for a new file of that name. Fails if the file exists, so that nothing is ever overwritten.
     fn unused_file(&self, name: &str) -> Outcome<PathBuf> {
         let file = self.dir.join(name);
         if file.exists() {
             let problem =
                 Problem::new(Kind::Conflict, "configured", format!("{} exists already", file.display()));
-            return Err(problem.next("choose another folder with --dir"));
+            return Err(
+                problem.next("choose another folder with --dir, or add --if-absent to keep this set-up")
+            );
         }
         fs::create_dir_all(&self.dir).and_then(|()| paddock_durable::sync_name(&self.dir)).map_err(
             |error| {
@@ -244,6 +288,9 @@ impl Host {
         enrol: impl FnOnce(&str) -> Outcome<Admission>,
     ) -> Outcome {
         let role = if node.is_some() { Role::Node } else { Role::Gateway };
+        if self.home.is_done(role, node.as_ref().map(|it| it.address))? {
+            return self.keep(context, role);
+        }
         Draft::discard(&self.home.dir)?;
         let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
         let (node, storage) = node.map(|node| node.check(&self.home)).transpose()?.unzip();
@@ -276,7 +323,13 @@ impl Host {
                 run_by_hand(role, &file)
             )
         };
-        context.show(&json!({ "name": name, "config": file, "started": started }), text);
+        context.show(&json!({ "name": name, "config": file, "started": started, "changed": true }), text);
+        Ok(())
+    }
+
+    /// The earlier run may have failed just before it started the service.
+    fn keep(&self, context: &Context, role: Role) -> Outcome {
+        self.home.show_unchanged(context, role, self.start(role, &self.home.file_of(role))?);
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod daemon;
+mod playbooks;
 mod reboots;
 mod rehearsals;
 mod requests;
@@ -144,7 +145,7 @@ impl Site {
     fn feed(&self, input: &str, line: &str) -> Output {
         let mut command = self.command(line);
         let mut child =
-            command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         // The command may be refused before it reads.
         _ = child.stdin.take().unwrap().write_all(input.as_bytes());
         child.wait_with_output().unwrap()

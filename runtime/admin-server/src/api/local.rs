@@ -7,9 +7,9 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use paddock_admin_types::WebPageAddress;
-use paddock_admin_types::{Boot, EpochRecord, ForceQuorum, Kind, Problem, Scrub, VoterStatus};
+use paddock_admin_types::{Boot, Diagnostics, EpochRecord, ForceQuorum, Kind, Problem, Scrub, VoterStatus};
 use paddock_consensus::RunningVoter;
-use paddock_membership::Session;
+use paddock_membership::{Refusal, Session};
 use paddock_types::NodeId;
 
 use super::cluster::Cluster;
@@ -89,6 +89,21 @@ pub(super) async fn boot(State(cluster): State<Cluster>) -> JsonResult<Boot> {
     })?;
     let session = format!("{:016x}", cluster.handle.attachment().session.0);
     Ok(Json(Boot { session, boot_id }))
+}
+
+/// Show this node's version, configuration, metrics and latest log lines
+#[utoipa::path(get, path = "/self/diagnostics", responses((status = OK, body = Diagnostics)))]
+pub(super) async fn diagnostics(State(cluster): State<Cluster>) -> JsonResult<Diagnostics> {
+    // The log can quote tokens, which such a credential is not shown.
+    if cluster.scope().read_only {
+        return Err(Refusal::Forbidden { limit: cluster.scope() }.into());
+    }
+    Ok(Json(Diagnostics {
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        config: cluster.handle.config_text(),
+        metrics: cluster.handle.metrics_text(),
+        log: paddock_daemon::recent_log(),
+    }))
 }
 
 /// Show where this node serves the web page

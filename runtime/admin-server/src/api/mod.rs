@@ -211,6 +211,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(audit::show))
         .routes(routes!(local::epochs))
         .routes(routes!(local::boot))
+        .routes(routes!(local::diagnostics))
         .routes(routes!(local::page))
         .routes(routes!(local::scrub, local::start_scrub))
         .routes(routes!(local::force_quorum));

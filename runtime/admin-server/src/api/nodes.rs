@@ -2,7 +2,9 @@
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use paddock_admin_types::{Intent, Kind, NewNode, Node, NodeChange, NodeState, Preview, Problem};
+use paddock_admin_types::{
+    Intent, JoinPreview, Kind, NewNode, Node, NodeChange, NodeState, Preview, Problem,
+};
 use paddock_credentials::Serial;
 use paddock_membership::words::{self, natural};
 use paddock_membership::{self as membership, Command, Disk, Member, MemberState, StoreReport, View};
@@ -118,13 +120,13 @@ pub(super) async fn preview(
 }
 
 /// Show how much would move if this node joined
-#[utoipa::path(post, path = "/join-previews", request_body = NewNode, responses((status = OK, body = Preview)))]
+#[utoipa::path(post, path = "/join-previews", request_body = NewNode, responses((status = OK, body = JoinPreview)))]
 pub(super) async fn preview_join(
     State(cluster): State<Cluster>,
     Json(node): Json<NewNode>,
-) -> JsonResult<Preview> {
+) -> JsonResult<JoinPreview> {
     let ClusterReport { view, reports, .. } = cluster.report(Freshness::default()).await?;
-    let NewNode { name, zone, weight } = node;
+    let NewNode { name, zone, weight, capacity_bytes } = node;
     if view.member_named(&name).is_some_and(|(node, _)| !is_removed(&view, node)) {
         let problem =
             Problem::new(Kind::Conflict, "node_exists", format!("there is a node named {name} already"));
@@ -134,12 +136,14 @@ pub(super) async fn preview_join(
     }
     let zone = zone.unwrap_or_default();
     let preview =
-        run_blocking(move || paddock_health::Preview::of_join(&view, &reports, &name, &zone, weight)).await?;
-    Ok(Json(describe_preview(preview)))
+        move || paddock_health::Preview::of_join(&view, &reports, &name, &zone, weight, capacity_bytes);
+    let preview = run_blocking(preview).await?;
+    let [earlier_room_bytes, room_bytes] = preview.room_bytes;
+    Ok(Json(JoinPreview { moves: describe_preview(preview), room_bytes, earlier_room_bytes }))
 }
 
 pub(super) fn describe_preview(preview: paddock_health::Preview) -> Preview {
-    let paddock_health::Preview { copies, bytes, fits } = preview;
+    let paddock_health::Preview { copies, bytes, fits, .. } = preview;
     Preview { copies, bytes, fits }
 }
 

@@ -9,7 +9,7 @@ use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use paddock_admin_types::{
     DriveCounts, Exception, Health, NodeCounts, Preview, Settings, SettingsChange, SlotCounts, Status,
-    VoterState, VoterStatus,
+    VoterState, VoterStatus, ZoneSpace,
 };
 use paddock_credentials::Identity;
 use paddock_health::{Code, Level, unaccounted_gateways};
@@ -191,7 +191,7 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
     exceptions.retain(|_| admin.is_none_or(|admin| admin.scope.project.is_none()));
     let paddock_health::NodeCounts { up, away, catching_up, out } = health.nodes;
     let paddock_health::SlotCounts { in_use, degraded, with_stand_in, moving, stalled, lost } = health.slots;
-    let paddock_health::Space { writable_bytes, provisioned_bytes } =
+    let paddock_health::Space { writable_bytes, provisioned_bytes, zones } =
         paddock_health::Space::of(&report.view, &report.reports);
     Status {
         epoch: health.epoch.0,
@@ -211,6 +211,7 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
         voters,
         disks: health.disks,
         writable_bytes,
+        zones: zones.into_iter().map(describe_zone).collect(),
         provisioned_bytes,
         used_bytes: health.used_bytes,
         capacity_bytes: health.capacity_bytes,
@@ -224,6 +225,18 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
         cut_off_gateways: health.cut_off_gateways,
         heard_within_ms: health.longest_silence.map(|silence| milliseconds(silence).saturating_add(1)),
     }
+}
+
+fn describe_zone(zone: paddock_health::Zone) -> ZoneSpace {
+    let paddock_health::Zone {
+        name,
+        capacity_bytes,
+        usable_bytes,
+        used_bytes,
+        fullest_percent,
+        limits_writes,
+    } = zone;
+    ZoneSpace { name, capacity_bytes, usable_bytes, used_bytes, fullest_percent, limits_writes }
 }
 
 /// Every exception code that a status can show: those about voters, backups and credentials, and those that the membership defines.

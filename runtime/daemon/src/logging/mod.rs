@@ -2,6 +2,7 @@
 //!
 //! Lines go through a [`Spool`], since a thread that waited for the log's reader would stop its guests.
 
+mod recent;
 mod repeats;
 
 use std::backtrace::{Backtrace, BacktraceStatus};
@@ -16,6 +17,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
+pub use self::recent::recent_log;
 use self::repeats::{LeftOut, Repeats};
 use crate::spool::{Sink, Spool};
 
@@ -96,6 +98,7 @@ struct Stderr {
 
 impl Sink for Stderr {
     fn write(&mut self, line: &[u8]) -> io::Result<()> {
+        recent::remember(line);
         let written = io::stderr().write_all(line);
         self.is_failing = written.is_err();
         written
