@@ -18,7 +18,8 @@ use crate::ControlPlane;
 /// A voter with up to this many peers answers each heartbeat at once. See [`LivenessThread::batching_delay`].
 const UNBATCHED_PEERS: u32 = 50;
 const BATCHING_DELAY_PER_PEER: Duration = Duration::from_micros(40);
-const MAX_BATCHING_DELAY: Duration = Duration::from_millis(20);
+/// Short, since a guest may wait for the answer.
+const MAX_BATCHING_DELAY: Duration = Duration::from_millis(4);
 
 pub(crate) enum LivenessInput {
     Link(Box<Accepted>),

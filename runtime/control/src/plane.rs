@@ -12,7 +12,7 @@ use paddock_learner::{Config, HeardNote, HeartbeatNote, QuorumStatus, Role};
 use paddock_membership::{Event, Format, GatewayProcess, GatewayReport, Outcome, ProposalId, Session};
 use paddock_net::{Accepted, Endpoint, Residence};
 use paddock_process::{
-    ControlMachine, ControlRequest, ControlTask, DriveStatus, LivenessTask, Reports, ToControl,
+    ControlMachine, ControlRequest, ControlTask, DriveStatus, LivenessTask, Reports, ToControl, ToLiveness,
 };
 use paddock_types::{DriveId, Epoch, GatewayId, Position, Time};
 use tokio::sync::oneshot;
@@ -135,6 +135,11 @@ impl<M: ControlMachine> ControlPlane<M> {
 
     pub fn add_liveness_link(&self, link: Accepted) {
         self.liveness.mailbox.offer(LivenessInput::Link(Box::new(link)));
+    }
+
+    /// The input is dropped if the liveness thread's mailbox is full.
+    pub fn tell_liveness(&self, input: ToLiveness) {
+        self.liveness.mailbox.offer(LivenessInput::Task(input));
     }
 
     /// Proposes an event. The future resolves, however long that takes, once the event is in the log and its view has

@@ -359,7 +359,7 @@ impl Cluster {
             }
             replica::Output::Propose(event) => self.events.push_back(event),
             replica::Output::Behind(_) => {}
-            replica::Output::HeartbeatWanted => {
+            replica::Output::HeartbeatWanted { .. } => {
                 self.nodes[index].replica.heartbeat_answered(now, Time::NEVER)
             }
             replica::Output::Closed | replica::Output::Reverted => {

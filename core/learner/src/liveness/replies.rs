@@ -42,7 +42,9 @@ impl Liveness {
         }
         self.echoes.note_reply(now, voter, reply.replied, state);
         self.suspicions.reply_received(voter, reply.sent);
+        self.hastening.answered_by(voter, reply.sent);
         if let Some(sent) = self.answers.add(voter, reply.sent, state) {
+            self.hastening.answered_by_majority(now, sent);
             self.trail.drop_answered(sent);
             if matches!(self.me, Peer::Node(_)) {
                 self.outputs.push_back(LivenessOutput::Answered(sent));

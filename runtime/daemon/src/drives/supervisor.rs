@@ -9,13 +9,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use paddock_client::Environment;
 use paddock_device::{Driver, FileError, StoreFile, serial_of, shows_its_twins};
 use paddock_event_loop::EventLoop;
 use paddock_membership::MemberState;
 use paddock_page_store::format::Superblock;
 use paddock_page_store::{Keys, Secret, Settings, Store};
-use paddock_process::{ControlRequest, ToReplica};
+use paddock_process::{ToLiveness, ToReplica};
 use paddock_store_api::{Device, OpenError};
 use paddock_types::StoreId;
 use rustix::thread::{CpuSet, sched_setaffinity};
@@ -299,7 +298,7 @@ impl Drives {
         }
         drive.set_phase(phase, problem);
         if let Some(handle) = self.handle.get() {
-            handle.0.plane.request(ControlRequest::Heartbeat);
+            handle.0.plane.tell_liveness(ToLiveness::DrivesChanged);
         }
     }
 

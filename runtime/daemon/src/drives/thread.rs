@@ -224,6 +224,7 @@ impl DriveThread {
                     self.unsent.push(Outgoing::Reply(LinkId(link), reply))
                 }
                 ReplicaEffect::Request { to, request } => self.unsent.push(Outgoing::Request(to, request)),
+                ReplicaEffect::ToLiveness(input) => self.handle.0.plane.tell_liveness(input),
                 ReplicaEffect::Closed => {
                     self.write_note();
                     self.open.closed.notify_one();

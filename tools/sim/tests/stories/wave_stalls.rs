@@ -5,6 +5,7 @@ use std::time::Duration;
 use paddock_membership::{Command, MemberState, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS};
+use paddock_wire::RequestBody;
 
 use crate::{MOMENT, minutes, monday};
 
@@ -119,6 +120,48 @@ fn new_links_to_many_drives_do_not_use_up_their_node_s_heartbeats() {
 
     let longest = longest_wait(&mut cluster, &guests, 128);
     assert!(longest < 10 * MILLISECOND, "{longest:?}");
+}
+
+#[test]
+fn the_first_reads_of_many_gateways_wait_for_no_allowance_of_heartbeats() {
+    let mut cluster = Sim::new().nodes(3).gateways(40).start();
+    let guests = Vec::from_iter((1..=40).map(|nth| {
+        let block = cluster.create_disk(&format!("vm-{nth}"));
+        (cluster.open(cluster.gateway(nth), block), block)
+    }));
+    cluster.run_for(cluster.lease());
+
+    let longest = longest_wait_for_reads(&mut cluster, &guests);
+    assert!(longest < 10 * MILLISECOND, "{longest:?}");
+}
+
+#[test]
+fn a_gateway_that_asks_for_heartbeats_without_end_delays_no_other_gateway_s_guest() {
+    let mut cluster = Sim::new().nodes(3).start();
+    let block = cluster.create_disk("vm");
+    let guest = cluster.open(cluster.gateway(1), block);
+    cluster.run_for(cluster.lease());
+    for round in 0..40 {
+        for node in cluster.nodes() {
+            let epoch = cluster.state().epoch();
+            cluster.begin_ask(cluster.gateway(2), node, epoch, RequestBody::AwaitHeartbeat { round });
+        }
+        cluster.run_for(5 * MILLISECOND);
+    }
+
+    let longest = longest_wait_for_reads(&mut cluster, &[(guest, block)]);
+    assert!(longest < 10 * MILLISECOND, "{longest:?}");
+}
+
+/// Each guest reads once, after the one before it.
+fn longest_wait_for_reads(cluster: &mut Cluster, guests: &[(Guest, Block)]) -> Duration {
+    let mut longest = Duration::ZERO;
+    for &(guest, block) in guests {
+        let (began, read) = (cluster.age(), cluster.begin_read(guest, block));
+        cluster.finish(read).unwrap();
+        longest = longest.max(cluster.age() - began);
+    }
+    longest
 }
 
 #[test]
