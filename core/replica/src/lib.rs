@@ -32,6 +32,7 @@ mod unheard_writers;
 pub use counters::{Counters, ResyncBytes};
 pub use rejoin::Closing;
 pub use replica::{Output, Replica};
+pub use resync::Need;
 pub use scrub::ScrubProgress;
 pub use service::Caller;
 pub use tuning::Tuning;

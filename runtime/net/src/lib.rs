@@ -24,6 +24,6 @@ pub use endpoint::{Directory, Endpoint};
 pub use frames::MAX_FRAME_BYTES;
 pub use lane::Lane;
 pub use link::{LinkError, Loss};
-pub use links::{LinkEvent, LinkId, Links};
+pub use links::{LinkEvent, LinkId, Links, Urgency};
 pub use listener::{Accepted, AdminConnection, Dispatcher, LinkHandle, Listener};
 pub use origin::Residence;

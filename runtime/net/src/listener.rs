@@ -1,7 +1,8 @@
 //! A node's one listening port. Every connection stays on this thread until TLS has proved who made it.
 //!
 //! So an unauthenticated client can cost this thread time, but no other thread, and only a bounded amount of memory.
-//! When too many handshakes are open, the source address with the most of them loses its oldest. The protocol that
+//! While too many handshakes are open, further connections wait in the kernel's backlog, so overload discards no work.
+//! Only a handshake that has stalled, or whose address has more than its share, makes way for them. The protocol that
 //! the client offers through ALPN decides whether the connection is a link, an enrolment or an admin's.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -9,7 +10,7 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use paddock_credentials::Identity;
@@ -33,7 +34,13 @@ use crate::session::{MAX_UNFINISHED_BYTES, Session, drive_named, identity_of};
 use crate::{Endpoint, Lane, LinkError, Residence, origin, socket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_HANDSHAKES: usize = 512;
+const MAX_HANDSHAKES: usize = 1024;
+/// Before this, a handshake is aborted only if its address has more than the second number. Strangers who stall theirs thus
+/// leave this thread 2,000 connections a second, which is about what it can shake hands with anyway.
+const STALLED_AFTER: Duration = Duration::from_millis(500);
+const MAX_HANDSHAKES_OF_ONE_ADDRESS: usize = MAX_HANDSHAKES / 4;
+/// How often a full listener looks whether a handshake has ended.
+const FULL_PAUSE: Duration = Duration::from_millis(2);
 const MAX_HELLO_BYTES: usize = 8 << 10;
 const MAX_IGNORED_BYTES: u64 = 1 << 20;
 const READ_BYTES: usize = 2 << 10;
@@ -129,6 +136,9 @@ impl Listener {
         };
         let mut handshakes = Handshakes::default();
         loop {
+            while !handshakes.has_room(Instant::now()) {
+                sleep(FULL_PAUSE).await;
+            }
             match listener.accept().await {
                 Ok((stream, from)) => {
                     let handshake = timeout(
@@ -156,23 +166,37 @@ impl Listener {
 
 /// The handshakes under way, oldest first.
 #[derive(Default)]
-struct Handshakes(VecDeque<(IpAddr, AbortHandle)>);
+struct Handshakes(VecDeque<(IpAddr, AbortHandle, Instant)>);
 
 impl Handshakes {
+    /// Whether one more can be added without discarding an honest client's work.
+    fn has_room(&mut self, now: Instant) -> bool {
+        self.0.retain(|(_, task, _)| !task.is_finished());
+        self.0.len() < MAX_HANDSHAKES || self.dispensable(now).is_some()
+    }
+
     fn add(&mut self, from: IpAddr, task: AbortHandle) {
-        self.0.retain(|(_, task)| !task.is_finished());
-        self.0.push_back((from, task));
-        if self.0.len() > MAX_HANDSHAKES {
-            let mut counts = BTreeMap::<IpAddr, usize>::new();
-            for (address, _) in &self.0 {
-                *counts.entry(*address).or_default() += 1;
-            }
-            let most = counts.values().max();
-            let oldest = self.0.iter().position(|(address, _)| counts.get(address) == most);
-            if let Some((_, task)) = oldest.and_then(|oldest| self.0.remove(oldest)) {
-                task.abort();
-            }
+        let now = Instant::now();
+        self.0.retain(|(_, task, _)| !task.is_finished());
+        if self.0.len() >= MAX_HANDSHAKES
+            && let Some((_, task, _)) = self.0.remove(self.dispensable(now).unwrap_or(0))
+        {
+            task.abort();
         }
+        self.0.push_back((from, task, now));
+    }
+
+    /// The oldest handshake of the address that has the most, if those are too many. Otherwise the same among those that have stalled.
+    fn dispensable(&self, now: Instant) -> Option<usize> {
+        let mut counts = BTreeMap::<IpAddr, usize>::new();
+        for (address, ..) in &self.0 {
+            *counts.entry(*address).or_default() += 1;
+        }
+        let may_go = |(address, _, began): &(IpAddr, _, Instant)| {
+            counts[address] > MAX_HANDSHAKES_OF_ONE_ADDRESS || *began + STALLED_AFTER <= now
+        };
+        let candidates = self.0.iter().enumerate().filter(|(_, handshake)| may_go(handshake));
+        candidates.rev().max_by_key(|(_, (address, ..))| counts[address]).map(|(index, _)| index)
     }
 }
 
@@ -330,6 +354,24 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_crowd_of_clients_waits_until_a_handshake_ends_or_stalls() {
+        let (mut handshakes, began) = (Handshakes::default(), Instant::now());
+        let mut tasks = Vec::new();
+        for [high, low] in (0_u16..).take(MAX_HANDSHAKES).map(u16::to_be_bytes) {
+            let task = tokio::spawn(std::future::pending::<()>());
+            handshakes.add([10, 1, high, low].into(), task.abort_handle());
+            tasks.push(task);
+        }
+        assert!(!handshakes.has_room(began));
+        assert!(handshakes.has_room(Instant::now() + STALLED_AFTER));
+
+        let last = tasks.pop().unwrap();
+        last.abort();
+        last.await.unwrap_err();
+        assert!(handshakes.has_room(began));
+    }
+
+    #[tokio::test]
     async fn a_flood_from_many_addresses_pushes_out_no_honest_handshake() {
         let mut handshakes = Handshakes::default();
         let stalled = || tokio::spawn(std::future::pending::<()>()).abort_handle();
@@ -340,7 +382,7 @@ mod tests {
             handshakes.add([10, 1, high, low].into(), stalled());
         }
 
-        let is_kept = handshakes.0.iter().any(|&(from, _)| from == honest);
+        let is_kept = handshakes.0.iter().any(|&(from, ..)| from == honest);
         expect_failure("it is pushed out", || assert!(is_kept, "it is pushed out"));
     }
 }

@@ -354,11 +354,11 @@ impl Cluster {
                     reply,
                 );
             }
-            replica::Output::Request { to, request } => {
+            replica::Output::Request { to, request, .. } => {
                 self.deliver(to.host(), Caller { link: index as u64, peer: Peer::Node(from) }, request);
             }
             replica::Output::Propose(event) => self.events.push_back(event),
-            replica::Output::Behind(_) => {}
+            replica::Output::Behind(_) | replica::Output::LinksIdle => {}
             replica::Output::HeartbeatWanted { .. } => {
                 self.nodes[index].replica.heartbeat_answered(now, Time::NEVER)
             }

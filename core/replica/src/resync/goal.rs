@@ -70,6 +70,16 @@ pub(super) enum Priority {
     Move,
 }
 
+/// What a query is for, so that its driver knows which link to dial first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// A guest waits for this very answer.
+    Guest,
+    /// The slot is stalled, or would be by one more failure until it is levelled.
+    Quorum,
+    Background,
+}
+
 /// Where a task waits for its turn. Anti-entropy never runs out of work, so it queues behind the other tasks of its
 /// priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -187,6 +197,14 @@ impl Goal {
             }
         };
         is_wanted.then_some(slot)
+    }
+
+    pub(super) fn need(self) -> Need {
+        match (self.priority, self.reason) {
+            (Priority::Request, _) => Need::Guest,
+            (Priority::Stalled, _) | (_, Reason::Level { .. }) => Need::Quorum,
+            _ => Need::Background,
+        }
     }
 
     pub(super) fn queue(self) -> Queue {

@@ -13,10 +13,10 @@ use paddock_client::Environment;
 use paddock_device::Driver;
 use paddock_event_loop::{EventLoop, Subscription};
 use paddock_membership::Session;
-use paddock_net::{Lane, LinkEvent, LinkId, Links};
+use paddock_net::{Lane, LinkEvent, LinkId, Links, Urgency};
 use paddock_page_store::Store;
 use paddock_process::{ReplicaEffect, ReplicaTask, ToReplica, Unsent};
-use paddock_replica::{Caller, Tuning};
+use paddock_replica::{Caller, Need, Tuning};
 use paddock_store_api::BlockStore;
 use paddock_types::{DriveId, Peer, Time, Watermark};
 use paddock_wire::{Reply, Request, RequestBody};
@@ -31,6 +31,8 @@ use crate::{DaemonError, Handle};
 const DEVICE: Token = Token(1);
 /// Completed device operations can lead to further ones. After this many rounds of that, the links are served again.
 const MAX_DEVICE_ROUNDS: usize = 8;
+/// So many links outlast their resyncs. In a small cluster the next resync has the same sources, and in a large one it has others.
+const KEPT_LINKS: usize = 8;
 
 /// A store that has been recovered, and what else its thread needs.
 pub(super) struct Parts {
@@ -61,7 +63,7 @@ pub(super) struct DriveThread {
 
 enum Outgoing {
     Reply(LinkId, Reply),
-    Request(DriveId, Request),
+    Request(DriveId, Urgency, Request),
 }
 
 impl DriveThread {
@@ -191,7 +193,9 @@ impl DriveThread {
         for item in self.sendable.drain(..) {
             match item {
                 Outgoing::Reply(link, reply) => self.links.reply(link, |head| reply.encode(head)),
-                Outgoing::Request(to, request) => self.links.send(to, |head| request.encode(head)),
+                Outgoing::Request(to, urgency, request) => {
+                    self.links.send_in_turn(to, urgency, |head| request.encode(head))
+                }
             }
         }
         self.links.flush();
@@ -223,7 +227,10 @@ impl DriveThread {
                 ReplicaEffect::Reply { link, reply } => {
                     self.unsent.push(Outgoing::Reply(LinkId(link), reply))
                 }
-                ReplicaEffect::Request { to, request } => self.unsent.push(Outgoing::Request(to, request)),
+                ReplicaEffect::Request { to, need, request } => {
+                    self.unsent.push(Outgoing::Request(to, urgency_of(need), request))
+                }
+                ReplicaEffect::LinksIdle => self.links.close_all_but(KEPT_LINKS),
                 ReplicaEffect::ToLiveness(input) => self.handle.0.plane.tell_liveness(input),
                 ReplicaEffect::Closed => {
                     self.write_note();
@@ -252,5 +259,13 @@ impl DriveThread {
         // that this thread was about to sleep. Without a yield it would wait for the whole checkpoint.
         thread::yield_now();
         Ok(Time::ZERO)
+    }
+}
+
+fn urgency_of(need: Need) -> Urgency {
+    match need {
+        Need::Guest => Urgency::Now,
+        Need::Quorum => Urgency::Soon,
+        Need::Background => Urgency::Background,
     }
 }

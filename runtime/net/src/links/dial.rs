@@ -1,4 +1,4 @@
-//! Making a link to a node: back off, connect, run the TLS handshake, and check who answered.
+//! Making a link to a node: back off, wait for a turn, connect, run the TLS handshake, and check who answered.
 //!
 //! Nothing here retries by itself. The next frame for the node starts the next attempt.
 
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use paddock_types::{DriveId, NodeId, Peer};
 use tracing::{debug, warn};
 
-use super::{IDLE_CHECK_INTERVAL, LinkId, Links, Phase, Side};
+use super::{IDLE_CHECK_INTERVAL, LinkId, Links, Phase, Side, Urgency};
 use crate::frames::Inbox;
 use crate::link::Link;
 use crate::session::Session;
@@ -75,19 +75,28 @@ impl Links {
         if failure.is_none_or(|failure| {
             failure.backoff < MAX_BACKOFF || failure.at.elapsed() >= BACKOFF_RESET_AFTER
         }) {
-            self.link_to(Target::Node(node), address);
+            self.link_to(Target::Node(node), address, Urgency::Now);
         }
     }
 
-    pub(super) fn link_to(&mut self, target: Target, address: Option<SocketAddr>) -> LinkId {
+    pub(super) fn link_to(
+        &mut self,
+        target: Target,
+        address: Option<SocketAddr>,
+        urgency: Urgency,
+    ) -> LinkId {
         let route = self.routes.entry(target).or_default();
         route.address = address;
-        if let Some(id) = route.link {
-            return id;
+        let id = *route.link.get_or_insert(self.next_id);
+        if id == self.next_id {
+            let start = route.last_failure.map_or_else(Instant::now, |failure| failure.at + failure.backoff);
+            self.insert(Side::Dialed(target), Phase::Waiting, start);
         }
-        let start = route.last_failure.map_or_else(Instant::now, |failure| failure.at + failure.backoff);
-        route.link = Some(self.next_id);
-        self.insert(Side::Dialed(target), Phase::Waiting, start)
+        let entry = self.entries.get_mut(&id).expect("a route's link exists");
+        if urgency < entry.urgency {
+            self.turns.raise(id, mem::replace(&mut entry.urgency, urgency), urgency);
+        }
+        id
     }
 
     pub(super) fn start_connecting(&mut self, id: LinkId) -> Result<(), LinkError> {
@@ -106,6 +115,7 @@ impl Links {
         if let Some(error) = socket.take_error()? {
             return Err(error.into());
         }
+        self.turns.connected(Instant::now(), id);
         let drive = if let Target::Drive(drive) = self.target(id) { Some(drive.number()) } else { None };
         let session = Session::dialed(self.endpoint.tls().dialing(self.lane), drive)?;
         self.enter_phase(
@@ -132,6 +142,7 @@ impl Links {
         if self.endpoint.directory().is_revoked(&identity) {
             return Err(LinkError::Revoked(identity));
         }
+        self.turns.opened(Instant::now(), id);
         self.enter_phase(id, Phase::Open { link, identity, peer }, IDLE_CHECK_INTERVAL);
         Ok(())
     }

@@ -8,8 +8,8 @@ use mio::net::TcpStream;
 use paddock_credentials::Identity;
 use paddock_types::{Origin, Peer, Whereabouts};
 
-use super::LinkId;
 use super::dial::Target;
+use super::{LinkId, Urgency};
 use crate::Lane;
 use crate::frames::Outbox;
 use crate::link::Link;
@@ -20,6 +20,8 @@ const THROTTLE_BYTES: usize = 8 << 20;
 pub(super) struct Entry {
     pub(super) side: Side,
     pub(super) phase: Phase,
+    /// Of the most urgent frame that waits for the link to be dialed.
+    pub(super) urgency: Urgency,
     /// Only of a link that a node has dialed.
     pub(super) origin: Option<Origin>,
     pub(super) whereabouts: Whereabouts,
@@ -47,7 +49,7 @@ pub(super) enum Side {
 }
 
 pub(super) enum Phase {
-    /// Not dialed yet. That happens at the next flush, or after the back-off if the last attempt failed.
+    /// Not dialed yet. That happens in its turn, and after the back-off if the last attempt failed.
     Waiting,
     Connecting(TcpStream),
     Handshaking(Link),
@@ -63,6 +65,7 @@ impl Entry {
         Self {
             side,
             phase,
+            urgency: Urgency::Background,
             origin: None,
             whereabouts: Whereabouts::InPlace,
             outbox: Outbox::default(),

@@ -10,6 +10,7 @@ mod accept;
 mod dial;
 mod entry;
 mod share;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -32,6 +33,8 @@ use self::dial::{Route, Target};
 use self::entry::{Entry, Phase, Side};
 pub(crate) use self::share::Share;
 use self::share::Shares;
+use self::turns::Turns;
+pub use self::turns::Urgency;
 use crate::link::Buffers;
 use crate::{Endpoint, Lane, LinkError, Loss};
 
@@ -46,6 +49,7 @@ pub struct Links {
     max_queued_bytes: usize,
     entries: BTreeMap<LinkId, Box<Entry>>,
     routes: BTreeMap<Target, Route>,
+    turns: Turns,
     /// The links that each peer dialed.
     accepted_by_peer: BTreeSet<(Peer, LinkId)>,
     /// The link that brought each peer's latest frame.
@@ -99,6 +103,7 @@ impl Links {
             max_queued_bytes: lane.max_queued_bytes(),
             entries: BTreeMap::new(),
             routes: BTreeMap::new(),
+            turns: Turns::default(),
             accepted_by_peer: BTreeSet::new(),
             last_heard_on: BTreeMap::new(),
             next_id: LinkId(0),
@@ -127,8 +132,27 @@ impl Links {
 
     /// Queues a frame for a drive, and dials if need be. `encode` appends the frame's head and returns its payload.
     pub fn send(&mut self, to: DriveId, encode: impl FnOnce(&mut Vec<u8>) -> Bytes) {
-        let link = self.link_to(Target::Drive(to), None);
+        self.send_in_turn(to, Urgency::Now, encode);
+    }
+
+    /// The same, where more urgent dials go first.
+    pub fn send_in_turn(
+        &mut self,
+        to: DriveId,
+        urgency: Urgency,
+        encode: impl FnOnce(&mut Vec<u8>) -> Bytes,
+    ) {
+        let link = self.link_to(Target::Drive(to), None, urgency);
         self.reply(link, encode);
+    }
+
+    /// Closes the links that this thread has dialed, but for the newest. No event reports that, so no reply may be awaited.
+    pub fn close_all_but(&mut self, newest: usize) {
+        let mut dialed = Vec::from_iter(self.routes.values().filter_map(|route| route.link));
+        dialed.sort_unstable();
+        for &id in dialed.iter().rev().skip(newest) {
+            self.close(id);
+        }
     }
 
     /// Queues a frame on the link on which the peer was last heard, whichever side dialed it.
@@ -141,7 +165,7 @@ impl Links {
     ) {
         let link = match (self.last_heard_on.get(&to), to) {
             (Some(&link), _) => link,
-            (None, Peer::Node(node)) => self.link_to(Target::Node(node), address),
+            (None, Peer::Node(node)) => self.link_to(Target::Node(node), address, Urgency::Now),
             (None, Peer::Gateway(_)) => return,
         };
         self.reply(link, encode);
@@ -149,7 +173,7 @@ impl Links {
 
     /// Queues a frame for whichever node listens at the address.
     pub fn send_to_address(&mut self, address: SocketAddr, encode: impl FnOnce(&mut Vec<u8>) -> Bytes) {
-        let link = self.link_to(Target::AnyNodeAt(address), Some(address));
+        let link = self.link_to(Target::AnyNodeAt(address), Some(address), Urgency::Now);
         self.reply(link, encode);
     }
 
@@ -248,6 +272,9 @@ impl Links {
         while let Some(&(_, id)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now) {
             self.try_step(id, Self::expire);
         }
+        while let Some(id) = self.turns.next(now) {
+            self.try_step(id, Self::start_connecting);
+        }
         for next in 0..self.to_write.len() {
             self.try_step(self.to_write[next], Self::write);
         }
@@ -257,7 +284,9 @@ impl Links {
     /// How long the loop may sleep. `None` if only an event can bring work.
     pub fn timeout(&self) -> Option<Duration> {
         if self.events.is_empty() && self.to_read.is_empty() && self.to_write.is_empty() {
-            self.deadlines.first().map(|(deadline, _)| deadline.saturating_duration_since(Instant::now()))
+            let deadlines = self.deadlines.first().map(|&(deadline, _)| deadline).into_iter();
+            let first = deadlines.chain(self.turns.deadline()).min();
+            first.map(|deadline| deadline.saturating_duration_since(Instant::now()))
         } else {
             Some(Duration::ZERO)
         }
@@ -318,14 +347,17 @@ impl Links {
     fn expire(&mut self, id: LinkId) -> Result<(), LinkError> {
         let entry = self.entries.get_mut(&id).expect("checked by `try_step`");
         match &mut entry.phase {
-            Phase::Waiting => return self.start_connecting(id),
+            Phase::Waiting => {
+                self.turns.wait(id, entry.urgency);
+                self.set_deadline(id, IDLE_CHECK_INTERVAL);
+            }
             // This thread was too busy to see that in time.
             Phase::Connecting(socket) if socket.peer_addr().is_ok() => return self.finish_connecting(id),
             Phase::Connecting(_) | Phase::Handshaking(_) => return Err(LinkError::TimedOut),
             Phase::Open { .. }
                 if entry.idle_for >= self.idle_timeout && matches!(entry.side, Side::Dialed(_)) =>
             {
-                self.remove(id);
+                self.close(id);
             }
             Phase::Open { link, .. } => {
                 link.session.shrink();
@@ -407,9 +439,17 @@ impl Links {
         id
     }
 
+    /// Gives up a dialed link that has not failed. Its route has nothing to remember.
+    fn close(&mut self, id: LinkId) {
+        if let Some(Side::Dialed(target)) = self.remove(id).map(|entry| entry.side) {
+            self.routes.remove(&target);
+        }
+    }
+
     fn remove(&mut self, id: LinkId) -> Option<Box<Entry>> {
         let entry = self.entries.remove(&id)?;
         self.deadlines.remove(&(entry.deadline, id));
+        self.turns.forget(id, entry.urgency);
         if let Side::Dialed(target) = entry.side
             && let Some(route) = self.routes.get_mut(&target)
         {

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use paddock_credentials::Role;
-use paddock_net::{LinkEvent, Loss, MAX_FRAME_BYTES};
+use paddock_net::{LinkEvent, Loss, MAX_FRAME_BYTES, Urgency};
 use paddock_types::Peer;
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Client, Cluster, wait_until};
 
 #[test]
 fn frames_of_every_size_come_back_whole_and_in_order_through_full_sockets() {
@@ -107,6 +107,27 @@ fn a_node_that_hangs_up_and_lives_on_is_never_taken_for_one_that_has_ended() {
         assert_eq!(gateway.turn(), []);
         node.seen.links.load(Ordering::SeqCst) == 2
     });
+}
+
+#[test]
+fn a_thread_with_many_background_links_to_make_makes_them_all_and_keeps_the_newest() {
+    let cluster = Cluster::new();
+    let nodes = Vec::from_iter((0..6).map(|nth| cluster.node(&format!("n{nth}"))));
+    let drives = Vec::from_iter(nodes.iter().flat_map(|node| [node.id.drive(1), node.id.drive(2)]));
+    let mut dialer = cluster.gateway("g1");
+    let accepted = || nodes.iter().map(|node| node.seen.links.load(Ordering::SeqCst)).sum::<usize>();
+    let reach_all = |dialer: &mut Client| {
+        for &drive in &drives {
+            dialer.links.send_in_turn(drive, Urgency::Background, |_| Bytes::new());
+        }
+        assert!(dialer.replies(drives.len()).is_some());
+    };
+    reach_all(&mut dialer);
+    assert_eq!(accepted(), 12);
+
+    dialer.links.close_all_but(4);
+    reach_all(&mut dialer);
+    assert_eq!(accepted(), 12 + 8);
 }
 
 #[test]
