@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Bound;
 
 use paddock_membership::Disk;
 use paddock_store_api::BlockStore;
@@ -108,8 +109,10 @@ impl Backlog {
                 self.disks.clear();
                 continue;
             }
-            let next = self.disks.keys().find(|&&disk| Some(disk) > self.last).or(self.disks.keys().next());
-            let Some(&disk) = next else { return true };
+            let after_last = self.last.map_or(Bound::Unbounded, Bound::Excluded);
+            let next =
+                self.disks.range((after_last, Bound::Unbounded)).next().or(self.disks.first_key_value());
+            let Some((&disk, _)) = next else { return true };
             let since = self.disks.remove(&disk).flatten();
             self.last = Some(disk);
             self.slots = cx.view.disk(disk).map(Disk::slots).unwrap_or_default();
