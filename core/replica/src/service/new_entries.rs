@@ -21,15 +21,16 @@ use crate::fencing::check_writer;
 pub(super) struct NewEntries {
     /// A view that was installed before a heartbeat that a majority of the voters has answered.
     confirmed: Option<Arc<View>>,
-    next: Option<Unconfirmed>,
+    /// A later one, for which a request waits. Without it, a steady stream of entries could outrun every heartbeat.
+    awaited: Option<Unconfirmed>,
+    /// When the present view was installed. `None` for the replica's first, until that has been asked for.
+    installed_at: Option<Time>,
 }
 
 #[derive(Debug)]
 struct Unconfirmed {
     view: Arc<View>,
     since: Time,
-    /// A request waits for it.
-    is_awaited: bool,
 }
 
 impl NewEntries {
@@ -48,21 +49,21 @@ impl NewEntries {
         if request.epoch != cx.view.epoch() || self.confirmed.as_deref().is_some_and(is_confirmed) {
             return None;
         }
-        if self.next.as_ref().is_none_or(|next| !next.is_awaited) {
-            self.next = Some(Unconfirmed { view: Arc::clone(&cx.view), since: cx.now, is_awaited: true });
-        }
-        self.next.as_ref().map(|next| next.since)
+        let since = *self.installed_at.get_or_insert(cx.now);
+        Some(self.awaited.get_or_insert_with(|| Unconfirmed { view: Arc::clone(&cx.view), since }).since)
+    }
+
+    pub(super) fn install(&mut self, now: Time) {
+        self.installed_at = Some(now);
     }
 
     pub(super) fn heartbeat_answered(&mut self, cx: &Context<impl BlockStore>, sent: Time) {
-        if let Some(next) = self.next.take_if(|next| next.since <= sent) {
-            self.confirmed = Some(next.view);
+        if let Some(awaited) = self.awaited.take_if(|awaited| awaited.since <= sent) {
+            self.confirmed = Some(awaited.view);
         }
-        self.next.get_or_insert_with(|| Unconfirmed {
-            view: Arc::clone(&cx.view),
-            since: cx.now,
-            is_awaited: false,
-        });
+        if *self.installed_at.get_or_insert(cx.now) <= sent {
+            self.confirmed = Some(Arc::clone(&cx.view));
+        }
     }
 }
 
