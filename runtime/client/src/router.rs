@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_event_loop::Mailbox;
-use paddock_net::{LinkEvent, Links};
+use paddock_net::{LinkEvent, Links, Urgency};
 use paddock_types::{DriveId, Time};
-use paddock_wire::{Reply, Request, RequestId};
+use paddock_wire::{Class, Reply, Request, RequestId};
 
 use crate::threads::{Delivery, Threads};
 use crate::worker::Command;
@@ -80,7 +80,8 @@ impl Router {
     pub(crate) fn carry(&mut self, now: Time, to: DriveId, request: &Request) {
         let (worker, _) = self.split(request.id);
         self.senders[worker].may_lose_until = now + TELL_OF_LOSSES_FOR;
-        self.links.send(to, |head| request.encode(head));
+        let urgency = if request.class == Class::Background { Urgency::Background } else { Urgency::Now };
+        self.links.send_in_turn(to, urgency, |head| request.encode(head));
     }
 
     /// Reads the links. `deliver` gives an arrival back if its worker runs elsewhere.

@@ -7,13 +7,12 @@ use std::time::Duration;
 use paddock_gateway_types::Context;
 use paddock_membership::{GatewayReport, Missing};
 use paddock_types::{DriveId, SlotId, Time};
-use paddock_wire::{RequestBody, RequestId};
+use paddock_wire::{Class, RequestBody, RequestId};
 
 use super::{ReplicaTracker, RequestPurpose, Sent};
 use crate::quorum::health::Health;
 
 const HINTS_PER_REQUEST: usize = 4096;
-const DIAL_GAP: Duration = Duration::from_millis(100);
 
 impl ReplicaTracker {
     /// Takes over a write to `slot` that was acknowledged without `node`. Unless the node still stores
@@ -112,12 +111,11 @@ impl ReplicaTracker {
         })
     }
 
-    /// Pings a drive that no quorum needs yet, unless it is too soon after the last such one. When a zone returns, every worker
-    /// would otherwise make a TLS handshake with each of its drives at once, while the guests wait.
+    /// Pings a drive that no quorum needs yet. When a zone returns, every worker has a link to make to each of its drives. The
+    /// ping's class lets those handshakes give way to the guests.
     pub(crate) fn dial_in_turn(&mut self, cx: &mut Context, drive: DriveId) {
-        if self.next_dial_at <= cx.now && self.unanswered_bytes(drive) == 0 {
-            self.next_dial_at = cx.now + DIAL_GAP;
-            self.dispatch(cx, drive, RequestBody::Ping, RequestPurpose::Ping);
+        if self.unanswered_bytes(drive) == 0 {
+            self.dispatch_as(cx, drive, (Class::Background, RequestBody::Ping), RequestPurpose::Ping);
         }
     }
 

@@ -76,8 +76,6 @@ pub struct ReplicaTracker {
     /// The replicas that need a ping or have hints to be sent, and when to see to them.
     needs_service: BTreeSet<DriveId>,
     service_at: Option<Time>,
-    /// See [`Self::dial_in_turn`].
-    next_dial_at: Time,
     /// Operations that should look at their calls again. They are woken in order, or new requests would keep
     /// overtaking an old one that waits for a window to open.
     pub woken: VecDeque<OperationId>,
