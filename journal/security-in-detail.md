@@ -13,6 +13,7 @@ while it floods. These bounds hold for each gateway, over all its connections:
 | requests for excerpts | 25 MB of work at first, and then 25 MB a second, at each node and in steps of a few MB. It gets no entries and no snapshot. | It takes about a third of the control thread. |
 | frames of any kind | In each turn of a node's thread it gets 8 frames on the control lane, 16 heartbeats, or 1,024 data requests. The rest wait. | Every other peer is served in every turn. |
 | reads and writes, or requests for an epoch that has not come | Once a node's queue is full, only peers that have less than an equal share of it are let in. | Other gateways are not refused. |
+| new links, or requests that wait for a heartbeat | At each node it causes 4 heartbeats in each interval for each drive, and at most 32. | Other gateways have allowances of their own. |
 | large reads | 2 MiB of them are at a node's drive at once, and commits go first. | Another host's request waits behind no more than that. |
 | hints that a node has missed writes, detaches and restarts that stand for hints, or reads of lost blocks | 16,384 slots at once, and then 1,000 a second, at each node. | Catching up and moves go on. |
 | claims that it cannot reach a node | While it has a disk, that holds up `wait`, and each wait of a `roll`, for the grace period. `maintenance begin` and `roll` need `--force`. | No seat or job moves. `LINKS_BROKEN` names the gateway. |

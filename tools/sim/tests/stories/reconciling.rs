@@ -1110,6 +1110,9 @@ fn a_forged_block_reads_one_way_although_a_replica_is_too_full_to_catch_up() {
             for number in 1..=100 {
                 cluster.write(guest, block.plus(number), "tuesday");
             }
+            if is_wiped {
+                cluster.wait_until(|cluster| cluster.state().levelled_in(cluster.slot_id(block)).is_some());
+            }
             cluster.launch_with_capacity(full, SMALL_BYTES);
             cluster.run_for(minutes(1));
             let resyncs = cluster.intercept_all(Traffic::Resyncs);
@@ -1131,6 +1134,29 @@ fn a_forged_block_reads_one_way_although_a_replica_is_too_full_to_catch_up() {
             }
         }
     }
+}
+
+/// The drive's first fill leaves an old copy, which it may not show before it has compared that with a source.
+#[test]
+fn a_snapshot_is_reconciled_although_a_drive_with_an_old_copy_reaches_no_other_drive() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [first, _, full] = cluster.replicas(block);
+    cluster.stop(full, Ending::Goodbye);
+    cluster.wipe(full);
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    cluster.launch_with_capacity(full, SMALL_BYTES);
+    cluster.run_for(cluster.lease());
+    cluster.stop(full, Ending::Goodbye);
+    cluster.launch_with_capacity(full, SMALL_BYTES);
+    cluster.run_for(minutes(1));
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.forge(guest.gateway, first, cluster.forgery(block, "forged"));
+
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    let is_reconciled = cluster.comes_within(minutes(1), |cluster| cluster.state().is_reconciled(layer));
+    expect_failure("it waits", || assert!(is_reconciled, "it waits"));
 }
 
 /// A gateway gives each replica one of several stamps and words before each snapshot, while nodes reboot, lose their
