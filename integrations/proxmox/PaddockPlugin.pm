@@ -26,6 +26,10 @@ my $STREAM = 'raw+size';
 our $HOLD_SECONDS = 60;
 # Has a folder for each Proxmox host, with the configurations of that host's guests.
 our $HOSTS = '/etc/pve/nodes';
+# Has an empty file for each disk that is activated on this host.
+our $ACTIVE = '/run/paddock-proxmox-active';
+# The label of the token that holds a hibernated VM's disk.
+my $HIBERNATED = 'proxmox-hibernated';
 
 sub api ($class) {
     my $version = PVE::Storage::APIVER();
@@ -149,6 +153,46 @@ sub qemu_blockdev_options ($class, $scfg, $storeid, $volname, $machine_version =
     return { driver => 'nbd', server => $server, export => $export, 'reconnect-delay' => 600 };
 }
 
+# Hibernation
+#
+# A token holds each disk while its VM is hibernated. Nobody can change the disk behind the saved guest without ending
+# that token, so the guest may wake only if the token is still there.
+
+my sub is_hibernated ($storeid, $volname) {
+    for my $path (glob("$HOSTS/" . PVE::INotify::nodename() . '/qemu-server/*.conf')) {
+        open(my $file, '<', $path) or die "cannot read $path: $!\n";
+        my $present = join('', <$file>) =~ s/^\[.*//msr;
+        return 1 if $present =~ /^lock: suspended$/m && $present =~ /^(?!vmstate)\w+: (.*[,=])?\Q$storeid:$volname\E(,|$)/m;
+    }
+    return 0;
+}
+
+# Returns whether there was such a token.
+my sub end_hibernation ($scfg, $disk) {
+    my $all = paddock_unless_gone($scfg, qw(attachment list), $disk) // [];
+    my $holder = first { $_->{token} && ($_->{label} // '') eq $HIBERNATED } @$all or return 0;
+    paddock($scfg, qw(attachment remove), $holder->{token});
+    return 1;
+}
+
+my sub note_activation ($scfg, $storeid, $volname) {
+    my $disk = disk($storeid, $volname);
+    if (!end_hibernation($scfg, $disk) && !-e "$ACTIVE/$disk" && is_hibernated($storeid, $volname)) {
+        my $host = PVE::INotify::nodename();
+        die "$disk may have changed since its VM was hibernated; delete the VM's saved state, or, if the disk is as "
+            . "that VM left it, run `paddock attachment create $disk --host $host --label $HIBERNATED`\n";
+    }
+    mkdir($ACTIVE);
+    open(my $file, '>', "$ACTIVE/$disk") or warn "cannot make $ACTIVE/$disk: $!\n";
+}
+
+# Proxmox also deactivates the volumes of a VM that was refused, and those must get no token.
+my sub note_deactivation ($scfg, $storeid, $volname) {
+    my $disk = disk($storeid, $volname);
+    return if !unlink("$ACTIVE/$disk") || !is_hibernated($storeid, $volname);
+    paddock($scfg, qw(attachment create --host), PVE::INotify::nodename(), '--label', $HIBERNATED, $disk);
+}
+
 # The storage and its volumes
 
 sub activate_storage ($class, @) { 1 }
@@ -194,6 +238,7 @@ sub alloc_image ($class, $storeid, $scfg, $vmid, $format, $name, $kibibytes, @) 
 # The disk goes to Paddock's trash. Its clones go on working.
 sub free_image ($class, $storeid, $scfg, $volname, @) {
     $class->deactivate_volume($storeid, $scfg, $volname);
+    end_hibernation($scfg, disk($storeid, $volname));
     paddock_unless_gone($scfg, qw(disk remove --yes --with-snapshots), disk($storeid, $volname));
     return undef;
 }
@@ -201,6 +246,7 @@ sub free_image ($class, $storeid, $scfg, $volname, @) {
 sub rename_volume ($class, $scfg, $storeid, $volname, $vmid, $name = undef, @) {
     $name = new_name($storeid, $scfg, $vmid, $name);
     $class->deactivate_volume($storeid, $scfg, $volname);
+    end_hibernation($scfg, disk($storeid, $volname));
     paddock($scfg, qw(disk rename), disk($storeid, $volname), disk($storeid, $name));
     return "$storeid:$name";
 }
@@ -268,6 +314,7 @@ sub volume_snapshot ($class, $scfg, $storeid, $volname, $snapshot, @) {
 
 sub volume_snapshot_rollback ($class, $scfg, $storeid, $volname, $snapshot, @) {
     $class->deactivate_volume($storeid, $scfg, $volname);
+    end_hibernation($scfg, disk($storeid, $volname));
     paddock($scfg, qw(disk roll-back --yes), disk($storeid, $volname) . "\@$snapshot");
     return undef;
 }
@@ -350,9 +397,9 @@ my sub paddock_from_source ($scfg, $disk, @command) {
     };
 }
 
-# Proxmox may be about to load saved memory, or to plug the disk into a VM that has migrated. It keeps a hibernated VM's
-# disks locked, and rolls a snapshot's disks back with its memory, so it can vouch for them. No token could: a roll-back
-# ends every token, and a hibernated VM may wake on any host. A cluster of format 3 lacks the command, and needs none.
+# Proxmox may be about to load saved memory, or to plug the disk into a VM that has migrated. A hibernated VM's
+# disk has been held by a token until now, and a snapshot's disks are rolled back with its memory. A cluster of format 3
+# lacks the command, and needs none.
 my sub admit_saved_guest ($scfg, $disk) {
     eval { paddock($scfg, qw(disk admit), $disk) };
 }
@@ -363,6 +410,7 @@ sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my ($disk, $host) = (export_of($storeid, $volname, $snapshot), PVE::INotify::nodename());
     trust_for($scfg, disk($storeid, $volname));
     return 1 if $disk =~ /@/;
+    note_activation($scfg, $storeid, $volname) if !is_always_mapped($disk);
     if (-b "$MAPPED/$disk") {
         return 1 if any { $_->{host} eq $host && $_->{token} } paddock($scfg, qw(attachment list), $disk)->@*;
         # The kernel keeps a device whose token has ended.
@@ -386,7 +434,9 @@ sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
 sub deactivate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my ($disk, $host) = (export_of($storeid, $volname, $snapshot), PVE::INotify::nodename());
     $class->unmap_volume($storeid, $scfg, $volname, $snapshot);
-    return 1 if $disk =~ /@/ || ((paddock_unless_gone($scfg, qw(disk info), $disk) // {})->{migrating_to} // '') ne $host;
+    return 1 if $disk =~ /@/;
+    note_deactivation($scfg, $storeid, $volname);
+    return 1 if ((paddock_unless_gone($scfg, qw(disk info), $disk) // {})->{migrating_to} // '') ne $host;
     return 1 if has_standby($scfg, $disk);
     paddock($scfg, qw(disk migrate --cancel), $disk);
     return 1;

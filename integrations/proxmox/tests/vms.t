@@ -17,7 +17,11 @@ my ($bin, $config, $g1, $g2, $folder) = map {/(.*)/} @ARGV;
 my ($plugin, $scfg) = ('PVE::Storage::Custom::PaddockPlugin', { type => 'paddock', 'paddock-config' => $config });
 { no warnings 'once'; $PVE::Storage::Custom::PaddockPlugin::HOSTS = "$folder/nodes" }
 
-sub on ($host) { ($Proxmox::HOST, $scfg->{'paddock-socket'}) = ($host, { g1 => $g1, g2 => $g2 }->{$host}) }
+sub on ($host) {
+    ($Proxmox::HOST, $scfg->{'paddock-socket'}) = ($host, { g1 => $g1, g2 => $g2 }->{$host});
+    no warnings 'once';
+    $PVE::Storage::Custom::PaddockPlugin::ACTIVE = "$folder/active-$host";
+}
 
 # Proxmox sets this variable at every start, to nothing unless the VM migrates.
 sub start ($volume, @more) {
@@ -139,6 +143,40 @@ subtest 'a hibernated VM wakes on another host, and only if Proxmox starts it' =
     $vm = $wake->();
     sleep(0.1) until $vm->ask('query-status')->{running};
     $vm->io('read -q -P 5 0 4k');
+    on('g1');
+};
+
+subtest "a hibernated VM's disk admits nobody, and the VM does not wake once that has been taken from it" => sub {
+    my $root = $plugin->alloc_image('saved', $scfg, 108, 'raw', undef, 4);
+    my $paddock = "paddock --config $folder/admin.toml";
+    my $activate = sub { $plugin->activate_volume('saved', $scfg, $root) };
+    my $deactivate = sub { $plugin->deactivate_volume('saved', $scfg, $root) };
+    my $write = sub { system("qemu-io -f raw -c 'write -q 0 512' " . $plugin->path($scfg, $root, 'saved') . ' 2>/dev/null') };
+    my $hibernated = "lock: suspended\nscsi0: saved:$root,size=4K\n";
+    $activate->();
+    my $vm = Vm->start($plugin->qemu_blockdev_options($scfg, 'saved', $root));
+    configure('g1', 'qemu-server/108', $hibernated);
+    undef $vm;
+    $deactivate->();
+    isnt($write->(), 0, 'another client is refused');
+
+    rename("$folder/nodes/g1/qemu-server/108.conf", "$folder/108.conf");
+    configure('g2', 'qemu-server/108', $hibernated);
+    on('g2');
+    is(refusal($activate), 'none') for 1, 2;
+    $vm = Vm->start($plugin->qemu_blockdev_options($scfg, 'saved', $root), qw(-incoming defer));
+    undef $vm;
+    $deactivate->();
+
+    is(system("$paddock disk take-over saved.$root --yes >/dev/null 2>&1"), 0);
+    for (1, 2) {
+        like(refusal($activate), qr/may have changed/);
+        $deactivate->();
+    }
+    my ($command) = refusal($activate) =~ /`paddock (.*)`/;
+    is(system("$paddock $command >/dev/null"), 0);
+    is(refusal($activate), 'none');
+    is(refusal(sub { $plugin->free_image('saved', $scfg, $root) }), 'none');
     on('g1');
 };
 
