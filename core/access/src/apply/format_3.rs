@@ -44,6 +44,26 @@ impl Change<'_> {
             self.disk_mut(id).ownership.displaced_mut().clear();
         }
         (self.state.lost_tokens, self.state.lost_guests, self.state.lost_names) = (None, None, None);
+        for id in Vec::from_iter(self.state.disks().map(|disk| disk.id)) {
+            self.keep_one_writer(id);
+        }
+    }
+
+    /// Unless it [completes keys](Self::completes_keys), a writer that reconnects makes way for itself. That promotes its
+    /// standby beside it. Of the two, the one whose host serves the disk has had it last.
+    fn keep_one_writer(&mut self, id: DiskId) {
+        let disk = self.disk(id).expect("it was just listed");
+        let server = disk.attachment.map(|process| process.gateway);
+        let writers = || disk.ownership.attachments().filter(|it| it.role == Role::Writer);
+        let allowed = writers().filter(|it| disk.access.allows(it.host));
+        let kept = allowed
+            .max_by_key(|it| (Some(it.host) == server, it.state != KeyState::Idle))
+            .map(|it| (it.host, it.key));
+        let is_surplus = |it: &Attachment| it.role == Role::Writer && Some((it.host, it.key)) != kept;
+        if writers().any(is_surplus) {
+            self.end_migration(id);
+            self.revoke_keys(id, is_surplus);
+        }
     }
 
     /// Before the state noted losses, a [shortened](Key::shortened) key made way for the whole one.
