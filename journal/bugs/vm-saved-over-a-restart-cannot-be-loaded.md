@@ -20,7 +20,8 @@ That trial missed that a hang-up is safe for both guests. QEMU then reads the in
 So after a reconnection the gateway answers what waits. If the guest queues nothing more within a second, or if QEMU shares its log first, the gateway hangs up once. The next connection has nothing to answer.
 
 A hang-up does not do for a save that is under way at the reconnection. It would throw the log's marks away, and the save can end before QEMU has reconnected.
-There the trial's rule is back: nothing is answered until the guest shows that it runs. It applies only if no migration of the disk is prepared, which is what the trial lacked to tell a save from a live migration.
+There the trial's rule is back: nothing is answered until the guest shows that it runs. It applies only if no migration's destination has the disk open, which is what the trial lacked to tell a save from a live migration.
+At first any prepared migration lifted the rule, so one that was left standing still cost a save. But a destination opens its disks before it takes any memory.
 
 ## Cost
 
@@ -29,9 +30,12 @@ A running guest whose memory is being saved, and whose gateway restarts meanwhil
 
 ## What remains
 
-If a migration is prepared and the gateway returns during the copy, it must answer, and a paused VM then cannot be loaded. A migration so fails, with the VM still at its source. A save fails in the same way only if a prepared migration was left standing.
+If a destination has the disk open and the gateway returns during the copy, it must answer, and a paused VM then cannot be loaded. A migration so fails, with the VM still at its source. A save fails in the same way only beside such a destination.
+
+No rule of a gateway avoids both that and a stall. A paused guest that is being saved beside a waiting destination, and a running guest that migrates to it while it awaits a request, show the same messages, rings and records.
+The first needs silence, and the second an answer. Silence for both is the trial above.
 
 ## Tests
 
-`a_guest_that_is_saved_while_its_gateway_restarts_is_restored` and `a_paused_guest_is_migrated_although_its_gateway_has_restarted_and_answered_a_request` were expected failures. `a_guest_that_is_saved_after_its_gateway_has_restarted_during_its_pause_is_restored` is new.
+`a_guest_that_is_saved_while_its_gateway_restarts_is_restored` and `a_paused_guest_is_migrated_although_its_gateway_has_restarted_and_answered_a_request` were expected failures. `a_guest_that_is_saved_after_its_gateway_has_restarted_during_its_pause_is_restored` is new, and so is `a_guest_that_is_saved_while_its_gateway_restarts_is_restored_although_a_migration_was_left_prepared`.
 `a_guest_whose_migration_began_while_its_gateway_was_away_is_served_during_the_copy` failed with the trial, and still passes.

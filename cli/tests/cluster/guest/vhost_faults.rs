@@ -484,8 +484,20 @@ fn a_paused_guest_is_migrated_although_its_gateway_returns_during_the_copy() {
 
 #[test]
 fn a_guest_that_is_saved_while_its_gateway_restarts_is_restored() {
+    save_while_the_gateway_restarts(&[]);
+}
+
+#[test]
+fn a_guest_that_is_saved_while_its_gateway_restarts_is_restored_although_a_migration_was_left_prepared() {
+    save_while_the_gateway_restarts(&["disk migrate vm --to g2"]);
+}
+
+fn save_while_the_gateway_restarts(commands: &[&str]) {
     let rig = cluster();
     let mut source = waiting_for_its_gateway(&rig);
+    for command in commands {
+        rig.run(command);
+    }
     source.reader.tell("stop");
     source.reader.monitor.ask("migrate-set-parameters", &json!({ "max-bandwidth": 64 << 10 }));
     source.reader.monitor.ask("migrate", &json!({ "uri": "exec:cat > saved" }));

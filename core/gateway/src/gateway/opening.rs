@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use paddock_admission::{Admission, Admissions, Arrival, Demand, ExportId};
 use paddock_gateway_types::{ClientId, Context, Ending, Export, Fate, Io, OpenError, Output};
-use paddock_membership::{Key, Role, Subject};
+use paddock_membership::{Key, KeyState, Role, Subject};
 use paddock_types::{Generation, Time};
 
 use super::reconnection::ReconnectGuard;
@@ -79,10 +79,10 @@ impl Gateway {
         self.admissions.get(&client.export)?.objection_to_loaded_guest(&self.cx, id, is_first)
     }
 
-    /// Whether a migration of the client's disk has been prepared.
+    /// Whether a migration's destination has opened the client's disk, as it does before a guest's memory is sent.
     pub fn is_migrating(&self, client: ClientId) -> bool {
         let disk = self.clients.get(&client).and_then(|it| self.cx.view.disk(it.target?.0));
-        disk.is_some_and(|disk| disk.ownership.migration().is_some())
+        disk.is_some_and(|disk| disk.ownership.standby().is_some_and(|it| it.state != KeyState::Idle))
     }
 
     /// Says that either side has hung up, although requests may still be read from the connection. During a
