@@ -31,7 +31,7 @@ Each of its ten flaws lets a stale guest write within eight steps.
 | Let the gateway remember the process. | A restart forgets it, and then the first of two VMs to reconnect wins. |
 | **Put the process into the logged key.** | Chosen. It needs no table, and the gateway already reports a process's end. |
 
-The gateway cannot see a process behind TCP, so two such clients with one token still both write.
+The gateway cannot see a process behind TCP, so two such clients with one token still both write, [if they come from one address](bugs/two-machines-wrote-with-one-token.md).
 
 ## Loaded guests
 
@@ -39,9 +39,9 @@ The gateway cannot see a process behind TCP, so two such clients with one token 
 | --- | --- |
 | Refuse a loaded guest only if some guest has lost the disk. | 0.3.0 did, with three tables. It refused rightful VMs for ever after one take-over, and served a VM that was saved before a roll-back. |
 | Recognise the VM by the name in its command line. | Another guess, and a stale copy has the same name. |
-| **Serve it only with a prepared migration, a token that has been used, or `disk admit`.** | Chosen. It asks nothing about the past. |
+| **Serve it only with a prepared migration, a token [that a hypervisor has used last](bugs/any-used-token-let-a-saved-guest-in.md), or `disk admit`.** | Chosen. It asks nothing about the past. |
 
-The Proxmox plugin runs `disk admit` instead of holding tokens. A roll-back ends tokens, and Proxmox moves hibernated VMs between hosts, so it would have had to vouch anyway. It keeps memory and disks in step by itself.
+The Proxmox plugin holds a hibernated VM's disks with tokens, and runs `disk admit` [only if those have lasted](bugs/proxmox-woke-a-vm-on-a-changed-disk.md).
 
 ## Forced quorums
 
@@ -55,7 +55,7 @@ Of those, 366 are the frozen rules of format 3, in the two files named `format_3
 `KeyState` and `Step` keep their old variants, because stored logs name them. They can shrink once no supported log has format 3.
 
 `core/membership/tests/replay.rs` applies random histories, and compares each state with what 0.3.0 derived. One run of 600,000 entries found no difference.
-In two of its 1,500 histories, 0.3.0 itself had two writers on record. Its reports are random, and nobody has shown that an honest gateway can send those.
+In two of its 1,500 histories, 0.3.0 itself had two writers on record. [Honest gateways can do that](bugs/two-writers-after-a-shortened-key.md), so the conversion keeps one.
 
 ## Wrong guesses
 

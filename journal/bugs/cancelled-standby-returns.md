@@ -17,16 +17,18 @@ The check before a migration skipped every loser at the destination, and every l
 | --- | --- |
 | Never move a token or name to a host where it has lost the disk. | Not built. No VM over TCP could migrate back with its own settings. |
 | Refuse the command while any such loser has not closed. | Not built. A source that is still connected is fenced, and a test demands that the way back can be prepared meanwhile. |
-| **Refuse it without `--from`, if the loser has not closed and its gateway has restarted.** | Chosen. The refusal says to stop that VM. |
+| **Refuse it without `--from`, if the loser has not closed and its gateway has restarted.** | Chosen first. The refusal says to stop that VM. With `--from`, or after a broken connection without a restart, the old client still got in. |
+| **Move no token or name to a host where an unseen client has lost the disk with it, unless that client has closed.** | Chosen as well. It needs no sight of a process, and guesses nothing. |
 
 ## Cost
 
-A VM over TCP whose source ended while that gateway was away needs `--from` to migrate back.
+A VM over TCP whose source was killed, or had ever lost a connection, needs a new name or a standby's token to migrate back.
 
-## What remains
+## Fix
 
-With `--from`, or if the old client's connection broke without a restart, it still gets in. The gateway gets the same bytes from it as from the new destination. A separate token for each standby avoids that.
+The record of who has lost a disk already had such a client, but a migration overrode it. Now it does not.
+A gateway also reported a token's loser as done as soon as that had no connection. For the writer's token it now waits for a close, as it does for a name.
 
-## Test
+## Tests
 
-`a_disk_is_not_migrated_to_a_host_where_a_cancelled_standby_could_pass_for_its_guest`
+`a_disk_is_not_migrated_to_a_host_where_a_cancelled_standby_could_pass_for_its_guest`, `an_unseen_client_that_has_lost_a_disk_in_a_migration_does_not_get_it_in_the_next`, and for the way back `an_unseen_client_that_closes_after_a_migration_lets_its_token_or_name_move_back`.

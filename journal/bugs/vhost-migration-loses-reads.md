@@ -96,6 +96,12 @@ An independent review (model-labelled, by reading) has checked the argument, and
 A gateway that denies a guest now leaves an empty file for its process in `/dev/shm`. Every gateway looks for that before a guest's first write, which comes after the denial, since QEMU starts the devices before the guest.
 An abstract socket would leave no file, but would end with its gateway. A gateway with another user, PID namespace or `/dev/shm` misses the mark. The mark of a VM that has ended stays until the next denial.
 
+Three ways to reach such a gateway were weighed, and none was built:
+
+- **Believe any user's mark.** Every local user could then fail a VM's writes.
+- **Log the denial.** A gateway in another PID namespace has no name for the process that the first would know, and a hostile gateway could deny another host's VMs.
+- **Lock the guest's shared memory,** which every gateway on vhost-user-blk gets as the same file. That needs no common user or folder. But it reaches no gateway that has only NBD disks of the guest, and ends with the gateway that holds it.
+
 737327fe had kept the denial until a device started again, so a guest that boots only from its disk on NBD never got that far. An independent test of that fix found it.
 Only writes fail now, since a read gives the right data whoever asks. They still fail until the guest starts a device.
 

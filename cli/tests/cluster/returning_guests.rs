@@ -1,6 +1,7 @@
 //! A guest that has lost its disk does not come back to it in another process, by a migration or a restore.
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use paddock_admin_types::{Disk, DiskAttachment};
@@ -8,6 +9,7 @@ use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri};
 use paddock_membership::Format;
+use rustix::net::{AddressFamily, SocketType, bind, connect, socket};
 use serde_json::json;
 
 use crate::guest::monitor::Monitor;
@@ -15,7 +17,7 @@ use crate::isolation::in_own_process;
 use crate::nbd::proxy::Proxy;
 use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::script::Script;
-use crate::nbd::{listen, small_cluster, tool};
+use crate::nbd::{listen, raw, small_cluster, tool};
 use crate::ownership::assert_awaits_replaced_guest;
 use crate::rig::{Background, Rig, WAIT_TIMEOUT, options, succeed, until};
 
@@ -131,7 +133,7 @@ fn a_guest_that_was_saved_at_the_destination_of_a_cancelled_migration_is_not_res
 fn a_token_s_hypervisor_that_is_killed_has_lost_nothing_and_leaves_no_place_for_a_replaced_guest() {
     let rig = cluster();
     let kill_client_of = |gateway, export: &str| {
-        drop(QemuIo::open(&rig, gateway, export, 3));
+        assert!(Script::start("qemu-kvm", &[]).opens(&rig, gateway, export));
         until("the cluster knows", || !rig.json::<Vec<DiskAttachment>>("attachment list vm")[0].connected);
     };
     let first = rig.issue("vm --host g1");
@@ -231,6 +233,90 @@ fn a_hypervisor_over_tcp_that_receives_a_guest_gets_no_disk_that_one_has_lost() 
     let arrival = run_qemu(&format!("nbd://{address}/vm/name"), INCOMING);
 
     expect_failure("was let in", || assert!(arrival.is_err(), "the destination was let in"));
+}
+
+#[test]
+fn a_token_restores_a_guest_only_while_a_hypervisor_is_its_latest_client() {
+    let rig = cluster();
+    let uri = uri(&rig, "g1", &rig.issue("vm --host g1").export);
+    let look = || succeed(&mut tool(&format!("qemu-img info {uri}")));
+
+    look();
+    look();
+    refusal_of_arrival(&uri);
+
+    run_qemu(&uri, "").unwrap();
+    run_qemu(&uri, INCOMING).unwrap();
+    run_qemu(&uri, INCOMING).unwrap();
+
+    succeed(tool(&format!("qemu-io -f raw {uri} -c")).arg("write 0 4k"));
+    obey(&rig, &refusal_of_arrival(&uri));
+    run_qemu(&uri, INCOMING).unwrap();
+}
+
+#[test]
+fn a_token_or_name_that_is_connected_is_refused_to_a_client_at_another_address() {
+    let rig = cluster();
+    rig.run("disk create named 4M");
+    let address = listen(&rig);
+    for export in [rig.issue("vm --host g1").export, "named/guest".into()] {
+        let open = || Client::open(&format!("nbd://{address}/{export}").parse().unwrap(), WAIT_TIMEOUT);
+        let opens_from = |source: &str| {
+            let socket = socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+            bind(&socket, &source.parse::<SocketAddr>().unwrap()).unwrap();
+            connect(&socket, &address.to_string().parse::<SocketAddr>().unwrap()).unwrap();
+            let mut stream = TcpStream::from(socket);
+            stream.write_all(&raw::export_name(&export)).unwrap();
+            stream.read_exact(&mut [0; 28]).is_ok()
+        };
+        let (mut first, mut second) = (open().unwrap(), open().unwrap());
+
+        assert!(!opens_from("127.0.0.2:0"), "another machine was let in");
+
+        first.write(0, &[1]).unwrap();
+        second.write(4096, &[2]).unwrap();
+        drop((first, second));
+        assert!(opens_from("127.0.0.2:0"), "a client may change its address");
+    }
+}
+
+#[test]
+fn an_unseen_client_that_has_lost_a_disk_in_a_migration_does_not_get_it_in_the_next() {
+    let rig = cluster();
+    rig.run("disk create named 4M");
+    for (disk, export) in [("vm", rig.issue("vm --host g1").export), ("named", "named/guest".into())] {
+        let (mut source, mut destination) = (Script::start("proxy", &[]), Script::start("proxy", &[]));
+        assert!(source.opens(&rig, "g1", &export));
+        rig.run(&format!("disk migrate {disk} --to g2"));
+        assert!(destination.opens(&rig, "g2", &export));
+        destination.write();
+        restart(&rig, "g1");
+
+        rig.run(&format!("disk migrate {disk} --from g2 --to g1"));
+
+        assert!(!source.opens(&rig, "g1", &export), "the old source was let in");
+        destination.write();
+        let mut next = Script::start("proxy", &[]);
+        assert!(next.opens(&rig, "g1", &rig.issue(&format!("{disk} --host g1 --standby --from g2")).export));
+        next.write();
+    }
+}
+
+#[test]
+fn an_unseen_client_that_closes_after_a_migration_lets_its_token_or_name_move_back() {
+    let rig = cluster();
+    rig.run("disk create named 4M");
+    for (disk, export) in [("vm", rig.issue("vm --host g1").export), ("named", "named/guest".into())] {
+        let mut source = Script::start("proxy", &[]);
+        assert!(source.opens(&rig, "g1", &export));
+        for (from, to) in [("g1", "g2"), ("g2", "g1"), ("g1", "g2")] {
+            rig.run(&format!("disk migrate {disk} --from {from} --to {to}"));
+            let mut destination = Script::start("proxy", &[]);
+            assert!(destination.opens(&rig, to, &export), "{export} did not move to {to}");
+            destination.write();
+            std::mem::replace(&mut source, destination).close();
+        }
+    }
 }
 
 /// The gateway gets the same bytes from another connection of the first client.
@@ -404,9 +490,10 @@ fn the_rightful_guest_of_a_disk_that_was_taken_over_is_restored() {
 fn the_rightful_guest_of_a_disk_whose_migration_was_cancelled_is_restored() {
     let rig = cluster();
     let token = rig.issue("vm --host g2");
-    let source = QemuIo::open(&rig, "g2", &token.export, 3);
+    let (mut source, mut destination) = (Script::start("qemu-kvm", &[]), Script::start("qemu-kvm", &[]));
+    assert!(source.opens(&rig, "g2", &token.export));
     rig.run("disk migrate vm --to g1");
-    let destination = QemuIo::open(&rig, "g1", &token.export, 3);
+    assert!(destination.opens(&rig, "g1", &token.export));
     rig.run("disk migrate vm --cancel");
     drop((source, destination));
 

@@ -1,15 +1,23 @@
 //! Refuses a client that the state would admit, but that may have had other contents under the export's name.
 
+use std::net::IpAddr;
+
 use paddock_gateway_types::OpenError;
-use paddock_membership::{Doubt, Excerpt, ExportStatus, Key, KeyState, ONE_WRITER, Role, Uptime};
+use paddock_membership::{
+    Doubt, Excerpt, ExportStatus, Key, KeyState, LatestClient, ONE_WRITER, Role, Uptime,
+};
 
 /// What a host can see of a client's process when that opens an export.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Arrival {
     /// It is a hypervisor that was started to receive or to restore a guest, and has yet to write.
     pub is_loading: bool,
+    /// It is seen to be a hypervisor, so a guest can be saved from it.
+    pub runs_guest: bool,
     /// When it began, if it is the client itself and no proxy.
     pub started: Option<Uptime>,
+    /// Where it comes from, if it comes over a network.
+    pub address: Option<IpAddr>,
 }
 
 pub(crate) enum Objection {
@@ -43,7 +51,9 @@ impl Arrival {
 
 /// A hypervisor keeps its arguments when its guest has arrived, so only the record shows that it has had the export.
 pub(crate) fn reconnects(status: ExportStatus, key: Key) -> bool {
-    status.record(key).is_some_and(|it| it.state != KeyState::Idle || it.key.process().is_some())
+    // From format 4 a record names its process, so one that does not is another client's.
+    let record = status.record(key).filter(|it| it.key == key || it.latest_client == LatestClient::Unknown);
+    record.is_some_and(|it| it.state != KeyState::Idle || it.key.process().is_some())
 }
 
 /// Why a guest that has run in another process must not get the export with this key.

@@ -134,6 +134,7 @@ impl Admissions {
             Some(
                 obstacle @ (Obstacle::HostBarred
                 | Obstacle::Revoked(_)
+                | Obstacle::LostHereBefore
                 | Obstacle::TooManyKeys
                 | Obstacle::Unfinished(_)),
             ) if snapshot.is_none() => {
@@ -151,6 +152,10 @@ impl Admissions {
                 };
             }
             None => {}
+        }
+        if self.is_used_from_elsewhere(status, connection) {
+            return opening
+                .refuse_after_timeout(cx, OpenError::UsedFromElsewhere { name: self.name.clone() });
         }
         match connection.arrival.objection(&cx.view, status, connection.key) {
             Some(Objection::Wait) => return Decision::Wait(None),
@@ -197,12 +202,22 @@ impl Admissions {
         status.admission(key).err().filter(|it| !matches!(it, Obstacle::InUse(rival) if is_leaving(rival)))
     }
 
+    /// Whether a writer's token or name has an open connection from another address. A client that has changed its
+    /// address gets in once its old connection is found dead.
+    fn is_used_from_elsewhere(&self, status: ExportStatus, new: &Connection) -> bool {
+        let is_rival =
+            |it: &Connection| it.is_open() && it.key == new.key && it.arrival.address != new.arrival.address;
+        status.record(new.key).is_some_and(|it| it.role != Role::Reader)
+            && self.connections.iter().any(is_rival)
+    }
+
     /// The connections that wait only for the state to know of them. Of several keys that want a free disk, the first
     /// to come gets it.
     pub(super) fn entrants(&self, cx: &Context) -> Vec<&Connection> {
         let Some(status) = self.status(cx) else { return Vec::new() };
         let opening = self.connections.iter().filter(|it| it.is_opening());
         let mut entrants = Vec::from_iter(opening.filter(|it| self.obstacle(cx, status, it.key).is_none()));
+        entrants.retain(|it| !self.is_used_from_elsewhere(status, it));
         entrants.retain(|it| it.arrival.objection(&cx.view, status, it.key).is_none());
         let needs_role = |key: Key| {
             status.snapshot.is_none() && status.record(key).is_none_or(|it| it.role != Role::Reader)
@@ -276,6 +291,7 @@ impl Admissions {
             Obstacle::NotTrusted => OpenError::NotTrusted { name, host },
             Obstacle::HostBarred => OpenError::HostBarred { name, host },
             Obstacle::Revoked(at) => OpenError::Revoked { name, host: cx.view.host_name(at) },
+            Obstacle::LostHereBefore => OpenError::LostHereBefore { name, host },
             Obstacle::TooManyKeys => OpenError::TooManyKeys { name, host },
             Obstacle::TooManySnapshots => OpenError::TooManyClients { name },
             Obstacle::Unfinished(unfinished) => OpenError::Unfinished { name, unfinished },

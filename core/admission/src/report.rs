@@ -2,7 +2,7 @@
 
 use paddock_gateway_types::{Context, Fate};
 use paddock_membership::{
-    Attachment, Event, ExportStatus, Hold, Key, KeyReport, KeyStep, OwnerEvent, Role, Step,
+    Attachment, Event, ExportStatus, Hold, Key, KeyReport, KeyStep, ONE_WRITER, OwnerEvent, Role, Step,
 };
 use paddock_types::Time;
 
@@ -33,11 +33,8 @@ impl Admissions {
                 may_release || !record.state.is_attached() || matches!(step, Step::Await | Step::Break)
             };
             let due = departures.iter().filter(is_due);
-            let due = due.map(|&(record, step)| KeyStep {
-                key: record.key,
-                step,
-                bases: self.bases(cx, status, record.key),
-            });
+            let due =
+                due.map(|&(record, step)| KeyStep::new(record.key, step, self.bases(cx, status, record.key)));
             let steps = Vec::from_iter(due.chain(arrivals).take(KeyReport::MAX_STEPS));
             if must_void || !steps.is_empty() {
                 let (disk, snapshot, replaces) = version;
@@ -76,7 +73,7 @@ impl Admissions {
                 continue;
             }
             if self.reported(cx, status, connection).is_none() && steps.iter().all(|it| it.key != key) {
-                steps.push(KeyStep { key, step: Step::Connect, bases: self.bases(cx, status, key) });
+                steps.push(self.step_of(cx, status, connection, Step::Connect));
             }
         }
         for connection @ &Connection { id, key, .. } in self.connections.iter().filter(|it| it.is_open()) {
@@ -91,9 +88,15 @@ impl Admissions {
             } else {
                 continue;
             };
-            steps.push(KeyStep { key, step, bases: self.bases(cx, status, key) });
+            steps.push(self.step_of(cx, status, connection, step));
         }
         steps
+    }
+
+    fn step_of(&self, cx: &Context, status: ExportStatus, connection: &Connection, step: Step) -> KeyStep {
+        let &Connection { key, arrival, .. } = connection;
+        let runs_guest = arrival.runs_guest && key.is_token() && cx.view.has(ONE_WRITER);
+        KeyStep { key, step, bases: self.bases(cx, status, key), runs_guest }
     }
 
     /// The step of a key that has no connection any more, unless the state has that already.
@@ -136,9 +139,11 @@ impl Admissions {
 
     /// The revoked keys whose clients are certainly done.
     fn ended_revocations(&self, cx: &Context) -> impl Iterator<Item = Event> {
-        let has_ended = |key: Key| {
-            // A token stays out without its revocation, which only says that it has a client.
-            if key.is_token() && key.process().is_none() {
+        let writer = self.status(cx).and_then(|it| it.disk.ownership.writer()).map(|it| it.key);
+        let may_move_back = move |key| cx.view.has(ONE_WRITER) && writer.is_some_and(|it| it.is_alike(key));
+        let has_ended = move |key: Key| {
+            // A token that has ended stays out without its revocation, which only says that it has a client.
+            if key.is_token() && key.process().is_none() && !may_move_back(key) {
                 return self.connections_of(key).all(Connection::is_opening);
             }
             let is_fenced = self.connections_of(key).any(|it| matches!(it.state, ConnectionState::Fenced));

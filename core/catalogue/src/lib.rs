@@ -38,8 +38,8 @@ pub use lazy_box::{LazyBox, StaticDefault};
 pub use logged_floors::{FAILING_BLOCKS, Floor, LoggedFloors};
 pub use lost_hints::LostHints;
 pub use owners::{
-    Access, Attachment, BitmapBase, Hold, Key, KeyState, Migration, OwnerChange, Ownership, Process, Program,
-    Role, Step, TokenId,
+    Access, Attachment, BitmapBase, Hold, Key, KeyState, LatestClient, Migration, OwnerChange, Ownership,
+    Process, Program, Role, Step, TokenId,
 };
 pub use removal::{Removal, Removed, SnapshotsFate, Trash};
 pub use tables::{Disks, LayerRecord, Layers};

@@ -36,6 +36,16 @@ pub enum OpenError {
     )]
     TokenInUse { name: String, owner: String },
     #[error(
+        "a client at another address is connected to {name} with this token or name; give each VM its own, or try \
+         again once that client has gone"
+    )]
+    UsedFromElsewhere { name: String },
+    #[error(
+        "a client that the gateway cannot see has lost {name} on {host} with this token or name, and may still run; \
+         give the destination a new name, or a token from `paddock attachment create --standby`"
+    )]
+    LostHereBefore { name: String, host: String },
+    #[error(
         "disk {name} is in use on gateway {owner} by another client; close that first, read a snapshot, or see \
          `paddock attachment create --read-only`"
     )]

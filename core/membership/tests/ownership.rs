@@ -256,7 +256,7 @@ fn no_host_attaches_a_name_that_read_a_removed_snapshot_at_another() {
     let reads = |cluster: &mut Cluster, by: GatewayProcess, key| {
         let ExportStatus { snapshot, version: replaces, .. } =
             cluster.state.export_status("d1@monday", by.gateway).unwrap();
-        let steps = vec![KeyStep { key, step: Step::Connect, bases: Vec::new() }];
+        let steps = vec![KeyStep { key, step: Step::Connect, bases: Vec::new(), runs_guest: false }];
         cluster
             .order(
                 OwnerEvent::Report(KeyReport {
@@ -606,4 +606,38 @@ fn a_readmission_from_before_format_3_still_counts_after_the_rise() {
         cluster.state.replaced_guest(cluster.disk("d1"), Some(host.gateway), GatewayId::of("g2")),
         None
     );
+}
+
+#[test]
+fn a_disk_that_has_got_two_writers_in_format_3_keeps_the_one_that_is_served_when_the_format_rises() {
+    for is_source_served in [true, false] {
+        let settings = Settings { format: Format::THIRD, ..Settings::default() };
+        let mut cluster = Cluster::founded_with(settings, 3, 3).with_disks(1);
+        let [source, destination] = ["g1", "g2"].map(|name| cluster.hello(name, 1));
+        let writers = |cluster: &Cluster| {
+            let writers = cluster.disk("d1").ownership.attachments().filter(|it| it.role == Role::Writer);
+            Vec::from_iter(writers.map(|it| it.host))
+        };
+        let apply = |cluster: &mut Cluster, event| {
+            let proposals = vec![cluster.propose(event)];
+            cluster.state.apply(&Entry { position: cluster.state.position().next(), term: 1, proposals });
+        };
+        let vm = Key::vm(Process { boot: 0x1_0001, pid: 7, started: 9 });
+        cluster.connect(source, vm.shortened()).unwrap();
+        let token = Key::issued(issue(&mut cluster, destination, Role::Standby, "").unwrap());
+        for (by, key) in [(source, vm), (destination, token)] {
+            let event = cluster.step(by, key, Step::Connect);
+            apply(&mut cluster, event);
+        }
+        let to = if is_source_served { source } else { destination };
+        let (disk, replaces) = (cluster.disk("d1").id, cluster.disk("d1").generation);
+        apply(&mut cluster, Event::Attach { disk, to, replaces });
+        assert_eq!(writers(&cluster).len(), 2);
+
+        apply(&mut cluster, Event::RaiseFormat(Format::FOURTH));
+
+        assert_eq!(writers(&cluster), [to.gateway]);
+        assert!(is_revoked(&cluster, if is_source_served { token } else { vm }));
+        cluster.state.check_invariants();
+    }
 }

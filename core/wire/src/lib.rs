@@ -4,6 +4,7 @@
 //! Every message carries the epoch under which it was made (fencing rule). Decoding also validates, so the
 //! cores never meet a range outside an object, or data of the wrong length.
 
+mod encoded_refusal;
 mod frame;
 mod group;
 mod reply;

@@ -33,6 +33,16 @@ pub trait PendingClient: Send {
         Ok(None)
     }
 
+    /// Whether the client counts as a hypervisor, as QEMU's tools do too.
+    fn is_hypervisor(&self) -> bool {
+        false
+    }
+
+    /// Where the client comes from, if that is a network.
+    fn address(&self) -> Option<std::net::IpAddr> {
+        None
+    }
+
     /// The snapshot since which the client wants to know the changes, if it has asked for a dirty bitmap.
     fn base(&self) -> Option<&str> {
         None

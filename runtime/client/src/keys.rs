@@ -101,6 +101,12 @@ pub(crate) fn is_incoming(process: Process) -> bool {
     !arguments_of(process).is_ok_and(|all| all.iter().all(|it| !OPTIONS.contains(&it.as_str())))
 }
 
+/// Whether the process opens disks as a hypervisor does, but runs no guest. True in case of doubt.
+pub(crate) fn is_tool(process: Process) -> bool {
+    const TOOLS: [&str; 5] = ["fio", "qemu-img", "qemu-io", "qemu-nbd", "qemu-storage-daemon"];
+    !names_of(process).is_ok_and(|all| all.iter().all(|it| !TOOLS.contains(&it.as_str())))
+}
+
 /// Whether the process has ended, or has begun to. Linux closes its sockets before it shows its end.
 pub fn is_ending(process: Process) -> bool {
     const FLAGS: usize = 6;

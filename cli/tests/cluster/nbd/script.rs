@@ -48,6 +48,11 @@ impl Script {
         assert!(self.is_answered(&[raw::request(raw::WRITE, 0, 1), vec![1]].concat(), 16, ""));
     }
 
+    /// Disconnects in good order, and waits until the gateway has hung up.
+    pub(crate) fn close(mut self) {
+        assert!(!self.is_answered(&raw::request(raw::DISCONNECT, 0, 0), 1, ""));
+    }
+
     fn is_answered(&mut self, request: &[u8], length: usize, socket: &str) -> bool {
         let request = String::from_iter(request.iter().map(|byte| format!("{byte:02x}")));
         writeln!(self.input, "{request} {length} {socket}").unwrap();

@@ -3,7 +3,7 @@
 //! Every change of a disk's attachments goes through [`Change::change_ownership`], and every change of a key's state
 //! through [`KeyState::after`].
 
-use paddock_catalogue::{Attachment, Hold, Key, KeyState, OwnerChange, Ownership, Role, Step};
+use paddock_catalogue::{Attachment, Hold, Key, KeyState, LatestClient, OwnerChange, Ownership, Role, Step};
 use paddock_state_base::{Outcome, Refusal, SnapshotId, require};
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId};
@@ -86,6 +86,11 @@ impl Change<'_> {
         let status = self.state.export_status(export.name, host).expect("the report was checked to name it");
         let key = status.key_on_record(step.key);
         let Ok(role) = status.admission(key) else { return };
+        let client = match step.runs_guest {
+            _ if !self.state.has(ONE_WRITER) => LatestClient::Unknown,
+            true => LatestClient::Hypervisor,
+            false => LatestClient::Other,
+        };
         if export.snapshot.is_none() {
             self.complete_key(export, host, key);
             self.make_way(export.disk, host, key, role);
@@ -101,6 +106,7 @@ impl Change<'_> {
                     if !it.state.is_attached() || it.state == KeyState::Idle {
                         (it.since, it.was_shared) = (now, false);
                     }
+                    it.latest_client = client;
                     (it.state, it.role) = (it.state.after(Step::Connect, key), role);
                     (it.session, it.serial, it.bases) = (Some(by.session), serial, step.bases.clone());
                 } else if it.session != Some(by.session) {

@@ -33,7 +33,8 @@ impl Change<'_> {
         }
         let &Revocation { key, host, .. } = ended;
         let writer = self.state.disk_named(name).and_then(|disk| disk.ownership.writer());
-        let has_moved = writer.is_some_and(|it| it.key.is_alike(key));
+        let in_use = writer.map(|it| it.key.used_by(None));
+        let has_moved = in_use == Some(key.used_by(None));
         // A later gateway process can say only that a token has no connection. Its guest may merely be idle.
         let may_run =
             key.process().is_none() && self.state.gateway(host).map(|it| it.session) != ended.session;
@@ -42,13 +43,14 @@ impl Change<'_> {
             _ if key.is_token() && may_run => Some(KeyState::Stopped),
             _ => None,
         };
-        // One such token says as much as many.
+        // One such token says as much as many. The writer's must stay, to keep it from moving back.
         let is_repeated = |it: &Revocation| {
             key.is_token()
                 && may_run
                 && it.key.is_token()
                 && (it.host, it.disk) == (host, ended.disk)
                 && !it.awaits_end()
+                && Some(it.key) != in_use
         };
         self.state.owners.retain_revoked(name, |it| it != ended && !is_repeated(it));
         if let Some(state) = remainder {

@@ -3,11 +3,12 @@
 //! There are two such clients, and an operator can vouch for either.
 //!
 //! - **A loaded guest** has run in another process, whose key is not this one's. It needs a prepared migration, or the
-//!   issued token that it ran with. That token has ended if anybody else has had the disk since.
+//!   issued token that it ran with. That token has ended if anybody has had the disk without it since, and
+//!   counts only while a hypervisor is its latest client.
 //! - **A client from before a forced quorum** may have had another disk under this name, in the entries that were given
 //!   up. So each gateway logs when it first saw the new era, and an older process gets only what it has on record.
 
-use paddock_catalogue::{Key, Role};
+use paddock_catalogue::{Key, LatestClient, Role};
 use paddock_types::{GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -80,7 +81,7 @@ impl ExportStatus<'_> {
     pub fn expects_loaded_guest(&self, key: Key) -> bool {
         // An admin has chosen what a token reads.
         let mut tokens = self.own_records().filter(|it| key.is_token() && it.key.is_alike(key));
-        tokens.any(|it| it.serial > 0 || it.role == Role::Reader)
+        tokens.any(|it| it.latest_client == LatestClient::Hypervisor || it.role == Role::Reader)
             || self.admission(key) == Ok(Role::Standby)
             || self.is_vouched_for()
     }

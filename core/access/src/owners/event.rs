@@ -54,6 +54,15 @@ pub struct KeyStep {
     pub step: Step,
     /// The attachment's new [`bases`](paddock_catalogue::Attachment::bases).
     pub bases: Vec<BitmapBase>,
+    /// A token connects in the hands of a hypervisor.
+    #[serde(default, with = "paddock_types::added")]
+    pub runs_guest: bool,
+}
+
+impl KeyStep {
+    pub fn new(key: Key, step: Step, bases: Vec<BitmapBase>) -> Self {
+        Self { key, step, bases, runs_guest: false }
+    }
 }
 
 impl KeyReport {
@@ -61,7 +70,7 @@ impl KeyReport {
 
     /// The event that reports one step of one key, under the disk's present version.
     pub fn of_one(disk: &Disk, by: GatewayProcess, key: Key, step: Step) -> OwnerEvent {
-        let (replaces, steps) = (disk.ownership_changed, vec![KeyStep { key, step, bases: Vec::new() }]);
+        let (replaces, steps) = (disk.ownership_changed, vec![KeyStep::new(key, step, Vec::new())]);
         OwnerEvent::Report(Self {
             disk: disk.id,
             snapshot: None,

@@ -38,6 +38,8 @@ pub enum Obstacle<'a> {
     HostBarred,
     /// The client has lost the export, at this host.
     Revoked(GatewayId),
+    /// The writer's token or name would move here, where an unseen client that has lost the disk with it may still run.
+    LostHereBefore,
     /// The host has as many keys of this kind on record as it may.
     TooManyKeys,
     TooManySnapshots,
@@ -100,6 +102,9 @@ impl<'a> ExportStatus<'a> {
         }
         if !self.is_open() {
             return Err(Obstacle::NotAttached);
+        }
+        if record.is_none() && is_moving_here && self.has_unseen_loser(key) {
+            return Err(Obstacle::LostHereBefore);
         }
         if record.is_none() && !key.is_token() {
             self.check_new(key)?;
@@ -178,6 +183,15 @@ impl<'a> ExportStatus<'a> {
         let migration = ownership.migration().filter(|it| self.snapshot.is_none() && it.to == self.host);
         migration.is_some_and(|it| it.token == key.token() || !key.is_token())
             && ownership.writer().is_some_and(|writer| writer.key.is_alike(key))
+    }
+
+    /// Whether a client of this host, known only by this token or name, has lost the disk and has not closed. Its
+    /// reconnection cannot be told from a new destination.
+    fn has_unseen_loser(&self, key: Key) -> bool {
+        let is_loser = |it: &Revocation| {
+            (it.host, it.key) == (self.host, key.used_by(None)) && it.state != KeyState::Closed
+        };
+        self.state.has(ONE_WRITER) && matches!(key, Key::Token(..)) && self.revocations().iter().any(is_loser)
     }
 
     /// What keeps a process from a token that another has used.

@@ -15,5 +15,7 @@ mod transitions;
 
 pub use self::access::Access;
 pub use self::key::{Key, Process, Program, TokenId};
-pub use self::ownership::{Attachment, BitmapBase, Hold, Migration, OwnerChange, Ownership, Role};
+pub use self::ownership::{
+    Attachment, BitmapBase, Hold, LatestClient, Migration, OwnerChange, Ownership, Role,
+};
 pub use self::transitions::{KeyState, Step};

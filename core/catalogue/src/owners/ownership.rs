@@ -31,6 +31,20 @@ pub struct Attachment {
     /// A standby has been attached beside this writer, and so may have read the disk. A gateway that was cut off
     /// meanwhile has no other trace of a migration that has ended.
     pub was_shared: bool,
+    #[serde(default, with = "paddock_types::added")]
+    pub latest_client: LatestClient,
+}
+
+/// What has last connected with a key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LatestClient {
+    /// Nothing has since the format rose to 4.
+    #[default]
+    Unknown,
+    /// A hypervisor that showed an issued token.
+    Hypervisor,
+    /// It may have changed the disk under a saved guest.
+    Other,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +145,7 @@ impl Attachment {
             hold,
             bases: Vec::new(),
             was_shared: false,
+            latest_client: LatestClient::Unknown,
         }
     }
 

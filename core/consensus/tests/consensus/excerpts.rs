@@ -248,7 +248,12 @@ fn no_part_grows_with_the_readers_that_another_host_loses_each_night() {
             let export = format!("d0@{name}");
             let ExportStatus { snapshot, version: replaces, .. } =
                 state.export_status(&export, by.gateway).unwrap();
-            let step = |key| KeyStep { key: Key::named([key; 16]), step: Step::Connect, bases: Vec::new() };
+            let step = |key| KeyStep {
+                key: Key::named([key; 16]),
+                step: Step::Connect,
+                bases: Vec::new(),
+                runs_guest: false,
+            };
             let steps = (0..64).map(step).collect();
             OwnerEvent::Report(KeyReport {
                 disk,
@@ -312,7 +317,8 @@ fn is_fed_with(disks: usize) -> bool {
 fn opening(state: &State, by: GatewayProcess, name: &str) -> Event {
     let ExportStatus { snapshot, version: replaces, .. } = state.export_status(name, by.gateway).unwrap();
     let disk = state.disk_named(name).unwrap().id;
-    let steps = vec![KeyStep { key: Key::named([1; 16]), step: Step::Connect, bases: Vec::new() }];
+    let steps =
+        vec![KeyStep { key: Key::named([1; 16]), step: Step::Connect, bases: Vec::new(), runs_guest: false }];
     OwnerEvent::Report(KeyReport { disk, snapshot, by, replaces, serial: 1, steps, is_unwritten: false })
         .into()
 }

@@ -151,7 +151,13 @@ impl Clients {
         self.arrivals += 1;
         let id = ClientId((self.arrivals << u32::BITS) | key as u64);
         let started = shown.process().map(|it| Uptime { boot: it.boot, ticks: it.started });
-        let arrival = Arrival { is_loading: guest.incoming().is_some(), started };
+        let runs_guest = pending.is_hypervisor() && shown.process().is_some_and(|it| !keys::is_tool(it));
+        let arrival = Arrival {
+            is_loading: guest.incoming().is_some(),
+            runs_guest,
+            started,
+            address: pending.address(),
+        };
         core.open(now, id, &name, shown, pending.base(), arrival);
         let usage = ClientUsage::new(id, self.disks.add_client(name, key), guest);
         self.clients.insert(Client {

@@ -85,6 +85,12 @@ impl Socket {
         self.stream.is_tcp()
     }
 
+    /// `None` for a unix socket, and for a connection that has broken.
+    pub fn peer_address(&self) -> Option<std::net::IpAddr> {
+        let peer = rustix::net::getpeername(self.stream.as_fd()).ok()??;
+        Some(std::net::SocketAddr::try_from(peer).ok()?.ip().to_canonical())
+    }
+
     pub fn start_tls(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
         self.tls = Some(Box::new(ServerConnection::new(config).map_err(io::Error::other)?));
         Ok(())

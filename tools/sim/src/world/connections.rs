@@ -80,7 +80,12 @@ impl World {
         self.tell_fates(host, export.into());
         self.enqueue(
             host,
-            Input::Gateway(ToGateway::Open(id, export.into(), key, Arrival { is_loading, started })),
+            Input::Gateway(ToGateway::Open(
+                id,
+                export.into(),
+                key,
+                Arrival { is_loading, runs_guest: key.process().is_some(), started, address: None },
+            )),
         );
     }
 

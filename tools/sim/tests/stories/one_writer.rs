@@ -159,6 +159,25 @@ fn a_guest_migrates_there_and_back_with_its_token_or_name_and_no_source_writes_a
 }
 
 #[test]
+fn an_unseen_source_that_may_still_run_keeps_its_token_from_moving_back() {
+    let (mut cluster, first, block, keys) = guest_that(Shows::Token, Sim::new());
+    let (token, there) = (keys(1).used_by(None), cluster.gateway(2));
+    cluster.close(first);
+    let source = cluster.open_showing(token, first.gateway, "web-1").unwrap();
+    migrate(&mut cluster, block, Some(there));
+    let moved = cluster.open_showing(token, there, "web-1").unwrap();
+    cluster.write(moved, block, "tuesday");
+    cluster.break_connection(source);
+    cluster.run_for(MOMENT);
+
+    migrate(&mut cluster, block, Some(source.gateway));
+
+    let returned = cluster.reconnect(source, "web-1");
+    assert!(matches!(returned, Err(OpenError::LostHereBefore { .. })), "{returned:?}");
+    cluster.write(moved, block, "wednesday");
+}
+
+#[test]
 fn a_token_stays_with_its_source_if_its_migration_fails_or_is_cancelled() {
     let (mut cluster, source, block, keys) = guest_that(Shows::Token, Sim::new());
     let there = cluster.gateway(2);
@@ -224,6 +243,19 @@ fn a_saved_guest_is_restored_only_with_the_issued_token_that_it_ran_with() {
         } else {
             assert_needs_an_operator(restored);
         }
+    }
+}
+
+#[test]
+fn a_saved_guest_is_not_restored_with_a_token_that_an_unseen_client_has_used_since() {
+    for end in [Cluster::close, Cluster::break_connection] {
+        let (mut cluster, saved, block, keys) = guest_that(Shows::Token, Sim::new());
+        cluster.close(saved);
+        let other = cluster.open_showing(keys(1).used_by(None), saved.gateway, "web-1").unwrap();
+        cluster.write(other, block, "tuesday");
+        end(&mut cluster, other);
+
+        assert_needs_an_operator(cluster.load_guest(keys(2), saved.gateway, "web-1"));
     }
 }
 
