@@ -13,7 +13,8 @@ use paddock_types::{NodeId, Origin, Peer, Position, Whereabouts};
 use crate::message::{Body, Request, Statement};
 use crate::{Learner, Message};
 
-/// Judges a link that a node has dialed with a credential of this serial. `contacts` are the receiver's.
+/// Judges a link that a node has dialed with a credential of this serial. `contacts` are the receiver's, without
+/// those that the cluster has left.
 pub fn whereabouts(
     state: Option<&State>,
     contacts: &[String],
@@ -21,9 +22,22 @@ pub fn whereabouts(
     origin: &Origin,
 ) -> Whereabouts {
     let recorded = state.and_then(|state| Some((state, state.member(node)?)));
+    // Such a contact was listed for the node that the log has there, whose host may serve for a rehearsal since. Nodes
+    // that exchange addresses list their own former ones, which a copy must not.
+    let is_on_another_s_host = |address: &String, theirs: &[String]| {
+        recorded.is_some_and(|(state, member)| {
+            member.address != *address
+                && !theirs.contains(&member.address)
+                && state.members().any(|(_, other)| other.address == *address)
+        })
+    };
     match (origin, recorded) {
         (Origin::Shadowed, _) => Whereabouts::Elsewhere,
-        (Origin::Listening { address, .. }, _) if contacts.contains(address) => Whereabouts::InPlace,
+        (Origin::Listening { address, contacts: theirs }, _)
+            if contacts.contains(address) && !is_on_another_s_host(address, theirs) =>
+        {
+            Whereabouts::InPlace
+        }
         (_, None) => Whereabouts::Unrecorded,
         (Origin::Listening { address, .. }, Some((_, member))) if *address == member.address => {
             Whereabouts::InPlace
@@ -96,8 +110,14 @@ mod tests {
     use super::*;
 
     fn with_n1_at(address: &str, format: Format) -> View {
+        let mut view = View::new(State::genesis(Settings { format, ..Settings::default() }));
+        add_node(&mut view, "n1", address);
+        view
+    }
+
+    fn add_node(view: &mut View, name: &str, address: &str) {
         let arrival = Arrival {
-            name: "n1".to_owned(),
+            name: name.to_owned(),
             zone: String::new(),
             weight: 1,
             address: address.to_owned(),
@@ -106,10 +126,23 @@ mod tests {
             drives: Vec::new(),
             serial: 1,
         };
-        let proposals = vec![Proposal { id: ProposalId(1), event: Event::Arrive(Box::new(arrival)) }];
-        let mut view = View::new(State::genesis(Settings { format, ..Settings::default() }));
-        view.apply(Arc::new(Entry { position: view.position().next(), term: 1, proposals }));
-        view
+        let position = view.position().next();
+        let proposals =
+            vec![Proposal { id: ProposalId(position.0.into()), event: Event::Arrive(Box::new(arrival)) }];
+        view.apply(Arc::new(Entry { position, term: 1, proposals }));
+    }
+
+    #[test]
+    fn a_contact_at_one_node_s_address_admits_another_only_if_that_lists_its_own_former_address() {
+        let mut view = with_n1_at("first", Format::FOURTH);
+        add_node(&mut view, "n2", "second");
+        let judge = |theirs: &str| {
+            let origin =
+                Origin::Listening { address: "first".into(), contacts: vec!["first".into(), theirs.into()] };
+            whereabouts(Some(&view), &["first".into()], (NodeId::of("n2"), 1), &origin)
+        };
+        assert_eq!(judge("another copy"), Whereabouts::Elsewhere);
+        assert_eq!(judge("second"), Whereabouts::InPlace);
     }
 
     #[test]

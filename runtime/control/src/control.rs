@@ -177,7 +177,9 @@ impl<M: ControlMachine> ControlThread<M> {
                 }
                 ControlEffect::Contact { address, message } => {
                     // A revoked node may have named it.
-                    if let Ok(address) = address.parse() {
+                    if !self.plane.views.is_former_address(&address)
+                        && let Ok(address) = address.parse()
+                    {
                         self.links.send_to_address(address, |_| self.encoder.encode(message));
                     }
                 }

@@ -1,6 +1,6 @@
 //! The latest view of the cluster. The control thread publishes each new one here, and every other thread reads it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
@@ -22,6 +22,8 @@ pub struct Views {
     revoked_nodes: Arc<RevokedNodes>,
     /// The addresses at which the operator says that there are nodes.
     contacts: Vec<String>,
+    /// The addresses that the cluster has left. A copy may have one since, so no contact counts there.
+    former_addresses: Mutex<BTreeSet<String>>,
     subscribers: Mutex<Vec<Weak<Subscriber>>>,
     /// When this process saw each recent epoch begin. It is only shown to operators: events carry no time.
     epoch_starts: Mutex<BTreeMap<Epoch, SystemTime>>,
@@ -61,6 +63,14 @@ impl Views {
         }
         // Freeing a view can take long, so no reader should wait for it.
         drop(previous);
+    }
+
+    pub fn set_former_addresses(&self, addresses: BTreeSet<String>) {
+        *self.former_addresses.lock().expect("a panic stops the process") = addresses;
+    }
+
+    pub fn is_former_address(&self, address: &str) -> bool {
+        self.former_addresses.lock().expect("a panic stops the process").contains(address)
     }
 
     pub fn record_epoch_start(&self, epoch: Epoch) {
@@ -120,7 +130,10 @@ impl Directory for Views {
 
     fn whereabouts(&self, identity: &Identity, origin: &Origin) -> Whereabouts {
         let (view, dialer) = (self.latest(), (NodeId::of(&identity.name), identity.serial.0));
-        paddock_learner::whereabouts(view.as_deref().map(|view| &**view), &self.contacts, dialer, origin)
+        let is_former =
+            matches!(origin, Origin::Listening { address, .. } if self.is_former_address(address));
+        let contacts = if is_former { &[] } else { &self.contacts[..] };
+        paddock_learner::whereabouts(view.as_deref().map(|view| &**view), contacts, dialer, origin)
     }
 
     fn position(&self) -> Option<Generation> {

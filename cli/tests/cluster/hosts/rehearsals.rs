@@ -47,6 +47,73 @@ fn a_node_without_a_quorum_does_not_join_a_forced_copy_whose_log_continues_its_o
     assert!(!site.run("disk list").contains("forced"));
 }
 
+/// The nodes restart in between, and so are without a quorum when they first hear the copy.
+#[test]
+fn a_copy_at_an_address_that_is_still_a_contact_does_not_take_its_original_s_place() {
+    let (mut site, mut copy) = copy_n3_to_the_former_address_of_n1();
+    copy.start("node", "n3");
+    for node in COPIED {
+        site.start("node", node);
+    }
+
+    until("the copy is ignored", || {
+        assert!(!site.log("n3").contains("has taken this node's name"), "the original has stopped");
+        site.log("n2").contains(&format!("n3 at {}, which is not its recorded", address_of(&copy, "n3")))
+    });
+    site.run("wait --timeout 120s");
+    assert!(site.run("node list").contains(&address_of(&site, "n3").to_string()));
+}
+
+#[test]
+fn a_wiped_node_does_not_join_a_copy_at_a_contact_that_the_cluster_has_left() {
+    let (mut site, mut copy) = copy_n3_to_the_former_address_of_n1();
+    force(&mut copy, &["n1", "n3"]);
+    let mut config = Config::load(&site.path("n2/node.toml")).unwrap();
+    config.node.as_mut().unwrap().data = site.path("empty");
+    fs::create_dir(site.path("empty")).unwrap();
+    config.save(&site.path("n2/node.toml")).unwrap();
+
+    let logged = site.log("n2").len();
+    site.start("node", "n2");
+
+    until("it has waited for long", || {
+        assert!(!site.log("n2")[logged..].contains("this node is up"), "it has joined");
+        site.log("n2")[logged..].contains("no contact has answered yet")
+    });
+}
+
+/// Every node of the original has stopped, and `n2` and `n3` still list that address.
+fn copy_n3_to_the_former_address_of_n1() -> (Site, Site) {
+    let mut site = Site::with_nodes(3);
+    site.run("wait --timeout 120s");
+    let (former, new) = (address_of(&site, "n1"), free_address());
+    let others = ["n2", "n3"].map(|node| address_of(&site, node));
+    let admin = format!("credential = 'admin.pem'\nnodes = ['{}', '{}']", others[0], others[1]);
+    site.stop("n1");
+    reconfigure(&site, "n1", new, &others);
+    site.start("node", "n1");
+    let own_admin = fs::read_to_string(site.path("n1/admin.toml")).unwrap();
+    fs::write(site.path("n1/admin.toml"), admin).unwrap();
+    site.run(&format!("node address n1 {new}"));
+    site.run("wait --timeout 120s");
+    fs::write(site.path("n1/admin.toml"), own_admin.replace(&former.to_string(), &new.to_string())).unwrap();
+    for node in COPIED {
+        site.stop(node);
+    }
+    let copy = copy_of(&site, &["n1", "n3"], &["n1", "n3"]);
+    let copies = [address_of(&copy, "n1"), former];
+    reconfigure(&copy, "n1", copies[0], &copies);
+    reconfigure(&copy, "n3", former, &copies);
+    (site, copy)
+}
+
+fn reconfigure(site: &Site, node: &str, address: SocketAddr, contacts: &[SocketAddr]) {
+    let file = site.path(&format!("{node}/node.toml"));
+    let mut config = Config { contacts: contacts.into(), ..Config::load(&file).unwrap() };
+    config.node.as_mut().unwrap().address = address;
+    config.save(&file).unwrap();
+}
+
 #[test]
 fn as_root_one_history_of_three_nodes_stops_once_it_meets_another_that_was_forced_beside_a_copy() {
     let_histories_of_three_nodes_meet(|site| {
