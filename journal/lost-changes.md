@@ -33,5 +33,7 @@ A voter that was forced takes its log for a whole one. So if the voters lost pow
 
 ## What remains
 
-- A force that the command cannot call unsafe, because old drives look whole, ends nothing until those changes show and are accepted. Until then a token whose end was lost counts again. Names are therefore doubted after every forced quorum, since one could lead to another disk. The voters' logs are then just those of a sound blackout.
+- A force that the command cannot call unsafe, because old drives look whole, ends nothing until those changes show and are accepted. Until then a token whose end was lost counts again. Names are therefore doubted after every forced quorum, since one could lead to another disk.
+  No design can tell. Let A and B commit a token's end, which C lacks. A dies, and B's drive goes back to before it. In a second run the token never ends, and A dies in a blackout. B and C then have the same bytes in both runs, unless some other running host has seen the end, in which case the command does say "not safe".
+  So the token either counts in both runs, or ends in both. The second choice is the first row above: it takes every disk from its writer after a fault that the promises cover, to limit the harm of one that they do not.
 - A revoked node that can still mislead a voter can choose a term that ends every attachment. It could already begin an era.

@@ -13,9 +13,26 @@ With the new program on both, the one run that we made rose and marked the disk.
 
 ## Cause
 
-We have not traced it. [The term of an era says why it began](../lost-changes.md), and a voter of 0.3.0 draws a term that says nothing. We guess that the old voter was forced first in those three runs, and that `n1` then recovered by its survey, in that era.
+The outcome depends on who wins the election. Only a leader [raises the format after a forced quorum](../lost-changes.md), and one of 0.3.0 does not. `n3` had fetched the log of `n1`, so it could lead. Status showed that in a further run with format 3.
+
+We had guessed that the old voter's term began the era, which says nothing of its cause. That was wrong here: the log of such a run had a term of era 1, at 0.71 of the era's terms, which means "forced with a loss".
+So the attachments would have ended at the format's next rise, long after the command.
+
+## Fix
+
+In format 3 the command asks each running voter for `/self/boot`, which now names the newest format that the program knows. It refuses if one names none, or cannot be asked. Three runs of the case above were all refused, and changed nothing.
+
+| Option | Why not |
+| --- | --- |
+| A field in the voters' reports | Format 3 drops added fields. |
+| The format in the heartbeats | `hold_format` lowers it. |
+| Let an upgraded follower propose the rise | The old leader would order guests' events first, and then stop and take the quorum with it. |
 
 ## What remains
 
-The second outcome is what 0.3.0 does, so a token whose end was lost counts again. It is open. The runbook now says to upgrade the running voters first.
-The command should refuse while one of them runs 0.3.0, which would end both outcomes. We have not built that.
+A voter of 0.3.0 that starts between the command's question and the election could still lead. The attachments then end when the format rises.
+A host that replaces a voter at a new address must be under `nodes` in `admin.toml` until format 4, and the refusal says so.
+
+## Test
+
+`a_quorum_is_forced_only_if_every_running_voter_has_shown_that_it_is_later_than_release_0_3_0` checks the decision. The tests have only one program, so the runs beside 0.3.0 were made by hand.

@@ -5,7 +5,9 @@
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
-use paddock_admin_types::{ForceQuorum as Request, Kind, Loss, Problem, Status, VoterState, VoterStatus};
+use paddock_admin_types::{
+    Boot, ForceQuorum as Request, Kind, Loss, Problem, Status, VoterState, VoterStatus,
+};
 use paddock_membership::LOST_CHANGES;
 use serde_json::json;
 
@@ -65,6 +67,8 @@ impl ForceQuorum {
         request.check()?;
         let (mut risk, answer) = risk_of_forcing(&request.voters);
         if format < LOST_CHANGES.format().0 {
+            let running = names(&request.voters, |voter| voter.process.is_some());
+            check_programs(&request.voters, &client.boots(&running))?;
             risk += " It also raises the cluster's format to 4, so nodes and gateways of release 0.3.0 stop until they are upgraded.";
         }
         self.confirmation.ask(risk, &answer)?;
@@ -81,6 +85,28 @@ impl ForceQuorum {
             thread::sleep(POLL_INTERVAL);
         }
         context.show(&json!({ "nodes": waiting }), format!("forced a quorum with {}", list(&waiting)));
+        Ok(())
+    }
+}
+
+/// A voter of release 0.3.0 would begin an era that does not say why, and then no attachment ends and no disk is marked.
+fn check_programs(voters: &[VoterStatus], boots: &[Boot]) -> Outcome {
+    let boot_of = |voter: &VoterStatus| {
+        let process = voter.process.as_ref()?;
+        boots.iter().find(|boot| boot.session == process.session)
+    };
+    let old = names(voters, |voter| boot_of(voter).is_some_and(|boot| boot.newest_format.is_none()));
+    let unasked = names(voters, |voter| voter.process.is_some() && boot_of(voter).is_none());
+    let refusal =
+        Problem::new(Kind::Failed, "old_voters", "no quorum is forced beside a voter of release 0.3.0");
+    if !old.is_empty() {
+        let cause =
+            format!("that release runs on {}, and would keep the attachments that must end", list(&old));
+        Err(refusal.because(cause).next("upgrade and restart the node there, and run this command again"))
+    } else if !unasked.is_empty() {
+        let cause = format!("this command cannot ask which release runs on {}", list(&unasked));
+        Err(refusal.because(cause).next("list the present address of each under `nodes` in admin.toml"))
+    } else {
         Ok(())
     }
 }
@@ -240,5 +266,33 @@ mod tests {
         assert!(risk(false).0.starts_with("Paddock cannot tell whether this is safe."));
         assert!(risk(true).0.starts_with("This is not safe."));
         assert_eq!([risk(false).1, risk(true).1], ["force-quorum", "give up n3 n4 n5"]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_admin_types::VoterProcess;
+
+    use super::*;
+
+    #[test]
+    fn a_quorum_is_forced_only_if_every_running_voter_has_shown_that_it_is_later_than_release_0_3_0() {
+        let voter = |node: &str, is_running: bool| {
+            let process =
+                VoterProcess { session: node.into(), has_whole_log: true, knows_of_other_voters: false };
+            VoterStatus {
+                node: node.into(),
+                state: VoterState::Waiting,
+                process: is_running.then_some(process),
+            }
+        };
+        let voters = [voter("n1", true), voter("n2", false), voter("n3", true)];
+        let new = |node: &str| Boot { session: node.into(), boot_id: String::new(), newest_format: Some(4) };
+        let old = serde_json::from_value(json!({ "session": "n3", "boot_id": "" })).unwrap();
+        let cause = |boots: &[Boot]| format!("{:?}", check_programs(&voters, boots).unwrap_err());
+
+        assert!(check_programs(&voters, &[new("n1"), new("n3")]).is_ok());
+        assert!(cause(&[new("n1"), old]).contains("that release runs on n3"));
+        assert!(cause(&[new("n1")]).contains("cannot ask which release runs on n3"));
     }
 }

@@ -335,6 +335,13 @@ impl Client {
         Ok(self.current_or_last_known("/drives", Vec::len)?.0)
     }
 
+    /// The same, of each node that answers at an address that this client lists, and of these. It needs no quorum.
+    pub fn boots(&self, nodes: &[String]) -> Vec<Boot> {
+        let listed = self.ask_all(&Request::get("/self/boot")).bodies;
+        let recorded = nodes.iter().flat_map(|name| self.boot_of(&self.node_as_last_known(name)?));
+        listed.iter().flat_map(|body| parse(body)).chain(recorded).collect()
+    }
+
     pub fn start_scrub(&self, node: &Node) -> Result<Scrub> {
         self.ask_node(node, &Request::new(Method::POST, "/self/scrub"))
     }

@@ -131,6 +131,9 @@ super::json! {
         pub session: String,
         /// The kernel's boot id.
         pub boot_id: String,
+        /// The latest format that the process understands, whatever `hold_format` says. Release 0.3.0 names none.
+        #[serde(default)]
+        pub newest_format: Option<u16>,
     }
 
     /// Where a node serves the web page.

@@ -88,7 +88,7 @@ pub(super) async fn boot(State(cluster): State<Cluster>) -> JsonResult<Boot> {
         Problem::new(Kind::Failed, "no_boot_id", "the node cannot read its host's boot id").because(error)
     })?;
     let session = format!("{:016x}", cluster.handle.attachment().session.0);
-    Ok(Json(Boot { session, boot_id }))
+    Ok(Json(Boot { session, boot_id, newest_format: Some(paddock_membership::Format::NEWEST.0) }))
 }
 
 /// Show this node's version, configuration, metrics and latest log lines
