@@ -77,6 +77,9 @@ A block's last write may be missing afterwards, and the guest is not told. Check
 Only damage that a read or a scrub has found is recovered. Snapshots stay as they are.")]
     Recover {
         name: String,
+        /// After force-quorum, also take an old clone's blocks that may hold its origin's later data
+        #[arg(long)]
+        take_doubtful: bool,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -164,8 +167,8 @@ impl Command {
                 }
                 context.show(&disk, format!("{name} depends on no other disk"));
             }
-            Self::Recover { name, confirmation } => {
-                recover(context, &client.as_of_now()?, &name, &confirmation)?
+            Self::Recover { name, take_doubtful, confirmation } => {
+                recover(context, &client.as_of_now()?, &name, take_doubtful, &confirmation)?
             }
             Self::Migrate { name, finish: true, .. } => {
                 context.show(&client.finish_migration(&name)?, format!("{name} has moved"));
@@ -196,11 +199,23 @@ fn make_clone(client: &Client, source: &str, new: &NewClone) -> Outcome<Disk> {
     poll_while(client, clone, |clone| clone.unfinished.is_some())
 }
 
-fn recover(context: &Context, client: &Client, name: &str, confirmation: &Confirmation) -> Outcome {
+fn recover(
+    context: &Context,
+    client: &Client,
+    name: &str,
+    take_doubtful: bool,
+    confirmation: &Confirmation,
+) -> Outcome {
     let disk = client.disk(name)?;
-    confirmation.ask(format!("This puts older data in the lost blocks of {name}, for good."), name)?;
+    let doubt = if take_doubtful {
+        " Some may instead get later data of its origin, or of another branch."
+    } else {
+        ""
+    };
+    confirmation.ask(format!("This puts older data in the lost blocks of {name}, for good.{doubt}"), name)?;
     let waiting = spinner("looking for lost blocks; this goes on if you stop waiting");
-    let disk = poll_while(client, client.recover(&disk.exact_name())?, |disk| disk.recovering)?;
+    let begin = if take_doubtful { Client::recover_doubtful } else { Client::recover };
+    let disk = poll_while(client, begin(client, &disk.exact_name())?, |disk| disk.recovering)?;
     drop(waiting);
     let outcome = disk
         .recovered
@@ -217,8 +232,8 @@ fn recover(context: &Context, client: &Client, name: &str, confirmation: &Confir
             "blocks_lost",
             format!("{text}; still lost: {}", outcome.lost_blocks),
         )
-        .because("no replica has older data for them")
-        .next("restore their files from a backup; paddock status says where they are"));
+        .because("no replica has data for them that is known to be older")
+        .next("restore their files from a backup; paddock status says where they are; after force-quorum, see --take-doubtful"));
     }
     context.show(&outcome, text);
     Ok(())

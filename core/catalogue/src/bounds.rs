@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Catalogue, Disk, Layer};
 
 /// The state tells the seals that it knows from those that an earlier release may have lost, and guesses at the latter.
-const KNOWN_SEALS: Feature = Feature::since(Format::FOURTH);
+pub(crate) const KNOWN_SEALS: Feature = Feature::since(Format::FOURTH);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Bound {

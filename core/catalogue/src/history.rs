@@ -55,6 +55,9 @@ pub struct History {
 pub struct DiskRecovery {
     pub asked_at: Position,
     pub outcome: Option<Recovered>,
+    /// It also takes the blocks that only a [guess](crate::Bound::is_guess) excludes, which may be later data.
+    #[serde(default, with = "paddock_types::added")]
+    pub takes_doubtful: bool,
 }
 
 /// What became of a disk's lost blocks, in numbers of blocks.

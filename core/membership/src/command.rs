@@ -212,6 +212,8 @@ commands! {
     /// Lets the disk's next writer in although it is a loaded guest, or from before a forced quorum. For a snapshot, that
     /// goes for all its readers.
     Admit { disk: DiskId, snapshot: Option<String> } => hosts::admit(*disk, snapshot.as_deref()),
+    /// [`Self::Recover`], which also takes blocks that may have been written after their layer was sealed (bound rule).
+    RecoverDoubtful { disk: DiskId } => catalogue::recover_doubtful(*disk),
 }
 
 impl Command {

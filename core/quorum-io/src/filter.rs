@@ -59,10 +59,13 @@ impl Filter {
         filter
     }
 
-    /// For a recovery, in which the operator asks for whatever data is left. It takes no write that is known to be late.
+    /// For a recovery, in which the operator asks for whatever data is left. It takes no write that is known to be late,
+    /// and one that may be late only if the operator has said so.
     pub(crate) fn for_recovery(view: &Excerpt, place: Place, reader: DiskId) -> Self {
         let mut filter = Self::of_bounds(view, place, reader);
-        filter.bounds.retain(|it| !it.is_guess());
+        if view.disk(reader).and_then(|it| it.history.recovery).is_some_and(|it| it.takes_doubtful) {
+            filter.bounds.retain(|it| !it.is_guess());
+        }
         filter
     }
 

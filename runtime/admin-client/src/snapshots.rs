@@ -83,6 +83,14 @@ impl Client {
         self.send(&Request::new(Method::POST, format!("/disks/{}/recovery", escaped(disk))))
     }
 
+    /// The same, but after a forced quorum it also takes blocks that may hold later data.
+    pub fn recover_doubtful(&self, disk: &str) -> Result<Disk> {
+        self.send(&Request::new(
+            Method::POST,
+            format!("/disks/{}/recovery?take_doubtful=true", escaped(disk)),
+        ))
+    }
+
     /// `None` stands for every disk.
     pub fn acknowledge_loss(&self, disk: Option<&str>) -> Result<()> {
         let of_disk = |disk| format!("/disks/{}/loss-acknowledgement", escaped(disk));

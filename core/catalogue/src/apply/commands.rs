@@ -144,7 +144,16 @@ pub fn recover(disk: DiskId) -> Rules<'static> {
     Rules::new(
         Format::ANY,
         move |state| format!("disk recover {}", state.disk_name(disk)),
-        move |change| change.recover(disk),
+        move |change| change.recover(disk, false),
+    )
+    .on(Target::Disk(disk))
+}
+
+pub fn recover_doubtful(disk: DiskId) -> Rules<'static> {
+    Rules::new(
+        crate::bounds::KNOWN_SEALS.format(),
+        move |state| format!("disk recover {} --take-doubtful", state.disk_name(disk)),
+        move |change| change.recover(disk, true),
     )
     .on(Target::Disk(disk))
 }

@@ -73,10 +73,10 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn recover(&mut self, id: DiskId) -> Outcome {
+    pub(super) fn recover(&mut self, id: DiskId, takes_doubtful: bool) -> Outcome {
         self.disk(id)?;
         self.disk_mut(id).history.recovery =
-            Some(DiskRecovery { asked_at: self.state.position, outcome: None });
+            Some(DiskRecovery { asked_at: self.state.position, outcome: None, takes_doubtful });
         self.review_layers(id);
         Ok(())
     }
@@ -90,7 +90,7 @@ impl Change<'_> {
     ) -> Outcome {
         self.state.check_attached(id, generation)?;
         require(self.disk(id)?.history.pending_recovery() == Some(asked_at))?;
-        self.disk_mut(id).history.recovery = Some(DiskRecovery { asked_at, outcome: Some(outcome) });
+        self.disk_mut(id).history.recovery.as_mut().expect("it is pending").outcome = Some(outcome);
         self.review_layers(id);
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use paddock_admin_types::{Disk, Kind, MigrationTarget, Name, NewClone, Problem};
 use paddock_membership::{Command, Unfinished, View};
 use paddock_types::GatewayId;
@@ -214,17 +214,29 @@ pub(super) async fn finish_migration(
     changed_disk(&committed.await?)
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Doubtful {
+    /// After a forced quorum, also take the blocks that may hold later data of a clone's origin, or of another branch.
+    #[serde(default)]
+    take_doubtful: bool,
+}
+
 /// Overwrite the disk's lost blocks with the older data that the replicas have kept, in the background, until
 /// `recovering` is false
 #[utoipa::path(
     post, path = "/disks/{name}/recovery", operation_id = "recover_disk",
-    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
+    params(("name" = String, Path), Doubtful, IdempotencyKeyHeader), responses((status = OK, body = Disk))
 )]
 pub(super) async fn recover(
     State(cluster): State<Cluster>,
     Path(disk): Path<String>,
+    Query(Doubtful { take_doubtful }): Query<Doubtful>,
     key: IdempotencyKey,
 ) -> JsonResult<Disk> {
-    let committed = cluster.command(key, |view| Ok(Command::Recover { disk: find_disk(view, &disk)?.id }));
+    let committed = cluster.command(key, |view| {
+        let disk = find_disk(view, &disk)?.id;
+        Ok(if take_doubtful { Command::RecoverDoubtful { disk } } else { Command::Recover { disk } })
+    });
     changed_disk(&committed.await?)
 }

@@ -11,7 +11,7 @@ use crate::given_up_changes::{
     six_nodes, watch_losses,
 };
 use crate::layers::{finish_transfers, merge_on, remove_snapshot, take_snapshot};
-use crate::recovering::recover;
+use crate::recovering::{recover, recover_by};
 use crate::{MOMENT, monday};
 
 fn upgrade(cluster: &mut Cluster) {
@@ -65,8 +65,21 @@ fn a_recovery_gives_such_a_clone_its_sound_blocks_back() {
     let guest = cluster.open(cluster.gateway(2), clone);
     assert_eq!(try_read(&mut cluster, guest, clone), Err(IoError::Damaged));
 
+    // A recovery that has left them must not have spoiled them.
     recover(&mut cluster, clone);
+    recover_by(&mut cluster, clone, Command::RecoverDoubtful { disk: clone.disk });
     assert_eq!(cluster.read(guest, clone), "monday");
+}
+
+#[test]
+fn a_recovery_gives_such_a_clone_no_later_data_unless_the_operator_asks_for_that() {
+    let (mut cluster, block, clone) = clone_without_a_bound(0, 0);
+    give_up_a_merge_by(&mut cluster, block, Command::purge(clone.disk, true));
+
+    let outcome = recover(&mut cluster, clone);
+
+    assert_eq!(read_on_another_host(&mut cluster, clone), Err(IoError::Damaged));
+    assert_eq!((outcome.restored, outcome.left), (0, 1));
 }
 
 #[test]

@@ -14,10 +14,15 @@ const ONE_RESTORED: Recovered = Recovered { restored: 1, zeroed: 0, left: 0 };
 /// Runs `paddock disk recover` to its end.
 #[track_caller]
 pub(crate) fn recover(cluster: &mut Cluster, block: Block) -> Recovered {
+    recover_by(cluster, block, Command::Recover { disk: block.disk })
+}
+
+#[track_caller]
+pub(crate) fn recover_by(cluster: &mut Cluster, block: Block, command: Command) -> Recovered {
     let earlier = cluster.disk(block).history.recovery;
     let outcome =
         |cluster: &Cluster| cluster.disk(block).history.recovery.filter(|&it| Some(it) != earlier)?.outcome;
-    cluster.command(Command::Recover { disk: block.disk });
+    cluster.command(command);
     cluster.wait_until(|cluster| outcome(cluster).is_some());
     outcome(cluster).unwrap()
 }
