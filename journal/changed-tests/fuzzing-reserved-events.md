@@ -13,6 +13,6 @@ A count over the seeds of `membership` showed that the state accepts `Watermarks
 
 ## A failure beyond the test's seeds
 
-Before the sixth start was added, 8,000 seeds of `consensus` and of `membership` passed. `replica` failed at seed 7879, and this is not mended. There a request in a node's name offers damaged blocks for a snapshot's layer, with a generation that the disk has not reached. The guest's gateway then proposes a floor with that stamp, the state refuses it, and the gateway proposes it again, so the read is not answered within 30 s.
+Before the sixth start was added, 8,000 seeds of `consensus` and of `membership` passed. `replica` failed at seed 7879, which [is mended since](../bugs/read-awaits-a-refused-floor.md). There a request in a node's name offers damaged blocks for a snapshot's layer, with a generation that the disk has not reached. The guest's gateway then proposes a floor with that stamp, the state refuses it, and the gateway proposes it again, so the read is not answered within 30 s.
 
 The offer is a trusted node's lie, but the target counts only forged answers as lies. To count every request in a node's name too would skip the checks of the data in most runs, so the target stays as strict as it was.

@@ -62,6 +62,8 @@ impl Operation {
                 lone > 0 || is_below_floor(version) || logged.len() + new.len() < MAX_FLOORS_FOR_STATUS;
             // The log has the bound already, and a spoilt base could take all the room for floors.
             let is_wanted = is_wanted && version != filter::LATE_IN_BASE;
+            // Only a node that lies can have made such a stamp. The state refuses its floor, so the read would never end.
+            let is_wanted = is_wanted && version.stamp.generation <= token.generation;
             let floor = Floor { blocks, stamp: version.stamp };
             if is_lost(version) && is_wanted && !logged.iter().any(|it| it.covers(&floor)) {
                 new.push(floor);

@@ -14,7 +14,7 @@ use crate::damage::lost_blocks;
 use crate::given_up_changes::watch_losses;
 use crate::layers::take_snapshot;
 use crate::recovering::recover;
-use crate::{minutes, monday, seven_nodes};
+use crate::{MOMENT, minutes, monday, seven_nodes};
 
 /// Two replicas acknowledge "tuesday", and lose it before their next heartbeats.
 pub(super) fn lose_a_write_twice(cluster: &mut Cluster, guest: Guest, block: Block) {
@@ -138,6 +138,22 @@ fn a_gateway_logs_no_floor_for_another_host_s_disk_nor_one_that_later_writes_can
 
 /// Has the block's gateway give up the layer that it has written, and returns the block as another host can read it.
 type Parting = fn(&mut Cluster, Guest, Block) -> Block;
+
+/// The case of seed 7879 of the replica's fuzz target.
+#[test]
+fn a_read_fails_and_does_not_hang_if_a_node_has_offered_damage_from_a_later_generation_than_the_disk_s() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    cluster.create_disk("web-2");
+    cluster.run_for(MOMENT);
+    let generation = cluster.state().latest_generation();
+    assert!(generation > cluster.disk(block).generation);
+    let (block, stamp) = (block.plus(1), Stamp { generation, sequence: 1 });
+    cluster.allow_errors(block);
+    for node in cluster.replicas(block) {
+        cluster.plant_mark_of(node, block, stamp);
+    }
+    assert_fails(&mut cluster, guest, block);
+}
 
 pub(super) fn close(cluster: &mut Cluster, guest: Guest, block: Block) -> Block {
     cluster.close(guest);
