@@ -47,5 +47,5 @@ The port now also accepts whole copies while it waits for a guest, as an operato
 | --- | --- | --- |
 | The whole audit | 61990452 | 142 of 143 passed. `full_stores` led to a fix. |
 | `cargo xtask platforms` | 724c1fd7 | All passed. |
-| 100,000 fresh seeds, of which 4,000 ran on the last commit | 61990452 to 971f75c2 | Six failed. [Two are traced](fresh-seeds.md). 94155974, 94169036 and two of the 4,000 from 94200000 are not. |
+| 100,000 fresh seeds, of which 4,000 ran on the last commit | 61990452 to 971f75c2 | Six failed. [Two are traced](fresh-seeds.md). So are [the other four](fresh-seeds.md#four-hangs-of-release-030). |
 | The outside check of the promises, ported | 971f75c2 | V17 broke. With losses of power, `mix_with_old_drives` broke V7, and one more promise broke. That was not traced. |

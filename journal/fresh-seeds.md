@@ -558,3 +558,14 @@ Of the seeds from 4,000,000, none gave a wrong answer, and two failed.
 | --- | --- | --- |
 | 94016164 | A write waits beside a full holder, and a drive whose fill keeps starting again. The format never rose, and one node was dead from the first second. So that drive could not say that its fill is stuck. | The [cost of that fix](bugs/write-waits-for-a-fill-that-does-not-fit.md#cost) before format 3. It is now a known issue with a story. |
 | 94015428 | Both drives that acknowledged a clone's write are wiped, after a flattening on another host. After `accept-loss`, the writer's gateway gives `EIO` for that block. | The write is really lost, so no promise is broken. The gateway [keeps its floors](bugs/floors-end-with-the-wrong-commands.md#cost) in that case: `a_flattened_clone_s_lost_write_gives_an_error_on_its_host_until_it_is_overwritten`. The check expects older data. We left it so, since an excuse would also hide floors that outlive other accepted losses. |
+
+## Four hangs of release 0.3.0
+
+None is a loss or a wrong answer. Each was replayed at the commit that the table names.
+
+| Seed | What its trace shows | Verdict |
+| --- | --- | --- |
+| 94200672, at 5d420f22 | A node is destroyed in the first second, so the format never reaches 3. A write waits beside a full holder, and a drive that is low on space, whose fill keeps starting again. | The same as 94016164. No disk is served before format 3 any more. |
+| 94202612, at 5d420f22 | A full link needs 1.6 s for a read, and the operator changes a weight every 2 s. The read is sent again only when the stale answer frees the window, over a second into the new epoch. So the next epoch overtakes it each time. | The limit of 2 s on the gap before an operator's command. It is a known issue. |
+| 94169036, at 61990452 | Of four nodes, one is too full to fill its seats, and another is destroyed. The third has the only copy, and reads wait. The operator's `accept-loss` frees only another slot. It passes at 5d420f22. | No drive has room for a second copy. It is a known issue. |
+| 94155974, at 724c1fd7 | The same load and changes of weight as in 94202612, with writes. Most reach their replica as the next epoch begins, and one write ends in 18 s. It passes at 5d420f22. | The same limit. |
