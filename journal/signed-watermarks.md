@@ -53,9 +53,14 @@ Everything that survives is the same in both runs. The second must be served, so
 Ours has a longer window than the proof, since the gateway deposits only once the drives are reported gone, which takes a lease. It could deposit for every slow answer, at the price of events in each hiccup. We did not try that.
 
 **The gateway is cut off, and loses its disk.** Until it is back, the others cannot tell it from a dead one, so they may read older data. It then reports the loss.
-That report misses a slot that has left one of the two drives meanwhile, and a drive that has had four more unproven rejoins. Those two have no proof: the state could keep a history of both.
+That report at first missed a slot that had left one of the two drives meanwhile, and a drive that had had four more unproven rejoins. A history of every drive's slots would take millions of entries after a large blackout, so we did not build one.
+Instead the report names its disk. The state marks that disk if one of its drives has gone back beside any other, or if it can no longer judge a drive. That can mark a sound disk, but only one whose gateway was cut off while a drive was removed or lost power five times.
 
-**The order of two proposals.** The watermarks go ahead of the event that seals or detaches the disk, usually in one message. If the network lost only the first message, a blackout before its repeat could still take them.
+The state takes the name only from a host that may read the disk or is barred from it, or any gateway could mark every disk. So a private disk whose token was merely removed still relies on its slots. A record of each disk's former hosts would close that, and is not built.
+
+**The order of two proposals.** The watermarks go ahead of the event that seals or detaches the disk, usually in one message. If the network loses that message, a blackout before its repeat takes them.
+That is the first proof again, with a later *t*: let the network drop whatever the gateway and the two drives have sent that depends on the write. The survivors then have what they would have without it, under any design.
+A design could only keep the seal or the detachment from overtaking, at the price of one more commit in each snapshot's pause. The disk would read older data all the same.
 
 ## Test
 

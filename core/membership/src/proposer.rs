@@ -26,7 +26,9 @@ impl Event {
             Self::AddVoter(_) | Self::RemoveVoter(_) => Proposer::Leader,
 
             Self::GatewayHello { ref name, .. } => Proposer::Gateway(GatewayId::of(name)),
-            Self::GatewayGone { gateway, .. } => Proposer::Gateway(gateway),
+            Self::GatewayGone { gateway, .. } | Self::LateWatermarks { by: gateway, .. } => {
+                Proposer::Gateway(gateway)
+            }
             Self::Attach { to: by, .. } | Self::RequestDrain { by, .. } => Proposer::Gateway(by.gateway),
             Self::DepositWatermarks { by, .. } | Self::WithdrawWatermarks { by, .. } => {
                 Proposer::Gateway(by.gateway)

@@ -32,8 +32,13 @@ pub struct UnprovenRejoin {
 }
 
 impl UnprovenRejoin {
-    /// A watermark that is logged after so many more is missed.
+    /// A watermark that is logged after so many more can no longer be judged.
     const MAX_KEPT: usize = 4;
+
+    /// Whether the drive had had this watermark before it rejoined.
+    fn is_refuted_by(self, seen: Watermark) -> bool {
+        self.found.boot == seen.boot && self.found != seen && seen.covers(self.found)
+    }
 
     /// Whether both drives served at one time, before these rejoins.
     fn overlaps(self, other: Self) -> bool {
@@ -51,9 +56,8 @@ impl Drive {
 
     /// Notes that the drive has had this watermark. Returns the rejoin at which it then had gone back, if that is news.
     pub(crate) fn refute_rejoin(&mut self, seen: Watermark) -> Option<UnprovenRejoin> {
-        let rejoin = self.unproven_rejoins.iter_mut().find(|it| {
-            it.found.boot == seen.boot && it.found != seen && seen.covers(it.found) && !it.has_gone_back
-        })?;
+        let rejoin =
+            self.unproven_rejoins.iter_mut().find(|it| it.is_refuted_by(seen) && !it.has_gone_back)?;
         rejoin.has_gone_back = true;
         Some(*rejoin)
     }
@@ -66,17 +70,34 @@ impl Topology {
         seat.standing == Standing::Unverified && last.is_some_and(|it| it.has_gone_back)
     }
 
+    /// Whether a write to one of these slots, which the drive has answered with this watermark, may be on no drive. That
+    /// includes a drive whose rejoins the state no longer has. Any other drive may have had the second copy.
+    pub fn may_have_lost_last_copy(&self, drive: DriveId, seen: Watermark, slots: &[SlotId]) -> bool {
+        let Some(rejoins) = self.drive(drive).map(|it| &it.unproven_rejoins) else { return true };
+        let Some(&rejoin) = rejoins.iter().find(|it| it.is_refuted_by(seen)) else {
+            return rejoins.len() == UnprovenRejoin::MAX_KEPT && seen.boot < rejoins[0].found.boot;
+        };
+        slots.iter().any(|&slot| self.has_accepted_loss_since(slot, rejoin))
+            || self.drives().any(|(other, _)| other != drive && self.has_gone_back_beside(other, rejoin))
+    }
+
     /// The slots in which the other copy of what the drive has lost at this rejoin may be gone too: another drive has
     /// gone back as well, or an operator has done without one.
     pub(crate) fn slots_without_a_second_copy(&self, drive: DriveId, rejoin: UnprovenRejoin) -> Vec<SlotId> {
-        let has_gone_back = |other: DriveId| {
-            let mut rejoins = self.drive(other).into_iter().flat_map(|it| &it.unproven_rejoins);
-            other != drive && rejoins.any(|it| it.has_gone_back && it.overlaps(rejoin))
-        };
-        let is_exposed = |id: &SlotId| {
-            self.slots.accepted_losses().get(id).is_some_and(|it| it.at > rejoin.found.boot)
-                || self.slot(*id).is_some_and(|slot| slot.occupants().into_iter().any(has_gone_back))
+        let has_gone_back = |other: DriveId| other != drive && self.has_gone_back_beside(other, rejoin);
+        let is_exposed = |&id: &SlotId| {
+            self.has_accepted_loss_since(id, rejoin)
+                || self.slot(id).is_some_and(|slot| slot.occupants().into_iter().any(has_gone_back))
         };
         self.slots_of(drive).filter(is_exposed).collect()
+    }
+
+    fn has_gone_back_beside(&self, drive: DriveId, rejoin: UnprovenRejoin) -> bool {
+        let mut rejoins = self.drive(drive).into_iter().flat_map(|it| &it.unproven_rejoins);
+        rejoins.any(|it| it.has_gone_back && it.overlaps(rejoin))
+    }
+
+    fn has_accepted_loss_since(&self, slot: SlotId, rejoin: UnprovenRejoin) -> bool {
+        self.slots.accepted_losses().get(&slot).is_some_and(|it| it.at > rejoin.found.boot)
     }
 }

@@ -11,6 +11,23 @@ impl Change<'_> {
         Ok(())
     }
 
+    /// The disk's slots may have other drives by now, so the slots that the watermarks lead to are not enough.
+    pub(super) fn late_watermarks(&mut self, by: GatewayId, id: DiskId, seen: &[SignedWatermark]) -> Outcome {
+        self.count_watermarks(&unsigned(seen));
+        let state = &self.state;
+        let is_exposed = state.disk(id).is_some_and(|disk| {
+            // A gateway could otherwise mark any disk with the watermarks of its own.
+            let may_have_had_it = state.may_read(by, disk) || state.access.owners.is_barred(&disk.name, by);
+            let slots = disk.slots();
+            may_have_had_it
+                && seen.iter().any(|it| state.may_have_lost_last_copy(it.drive, it.watermark, &slots))
+        });
+        if is_exposed {
+            self.access().catalogue().suspect_loss(id);
+        }
+        Ok(())
+    }
+
     pub(super) fn deposit_watermarks(
         &mut self,
         by: GatewayProcess,

@@ -24,6 +24,20 @@ impl QuorumIo {
         self.withdraw_deposit(cx, disk);
     }
 
+    /// The same, once the disk or its top layer has been taken from the gateway, which may have been long ago. The
+    /// event names the disk, so it repeats the watermarks that were logged for another.
+    pub fn log_late_watermarks(&mut self, cx: &mut Context, disk: DiskId) {
+        if !cx.view.has(SIGNED_WATERMARKS) {
+            return;
+        }
+        let holders = self.floors.take_untraced(&cx.view, &self.progress, cx.now, disk);
+        let seen = Vec::from_iter(holders.into_iter().filter_map(|it| self.progress.signed(it)));
+        for seen in seen.chunks(MAX_IN_AN_EVENT) {
+            cx.propose(Event::LateWatermarks { by: cx.me.gateway, disk, seen: seen.to_vec() });
+        }
+        self.withdraw_deposit(cx, disk);
+    }
+
     /// Deposits the watermarks of the writes that the gateway cannot look for yet, in case it dies first. Withdraws them
     /// once it has looked.
     pub fn review_deposit(&mut self, cx: &mut Context, disk: DiskId) {

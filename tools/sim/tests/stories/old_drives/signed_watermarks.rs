@@ -210,6 +210,33 @@ fn status_names_the_disk_if_its_gateway_is_heard_only_after_the_other_drive_was_
 }
 
 #[test]
+fn status_names_the_disk_if_its_gateway_is_heard_only_after_the_slot_has_left_one_of_the_drives() {
+    for is_removed in [false, true] {
+        let (mut cluster, block, partner, cut) = go_back_unseen(2);
+        let node = cluster.id(partner);
+        cluster.command(if is_removed {
+            Command::RemoveNode { node, force: false, clock: 0 }
+        } else {
+            Command::SetIntent { node, intent: paddock_membership::Intent::Drain }
+        });
+        cluster.wait_until(|cluster| cluster.state().host_slot_count(node) == 0);
+        assert_eq!(cluster.disk(block).suspect_since, None);
+        assert!(is_reported_after(&mut cluster, cut), "the loss has gone unnoticed");
+    }
+}
+
+#[test]
+fn status_names_the_disk_if_its_gateway_is_heard_only_after_one_of_the_drives_has_lost_power_many_times() {
+    let (mut cluster, _, partner, cut) = go_back_unseen(2);
+    for _ in 0..5 {
+        cluster.stop(partner, Ending::PowerLoss);
+        cluster.start(partner);
+        cluster.run_for(cluster.lease());
+    }
+    assert!(is_reported_after(&mut cluster, cut), "the loss has gone unnoticed");
+}
+
+#[test]
 fn a_drive_that_has_proved_to_be_old_is_no_whole_copy_but_costs_nothing_once_the_other_is_back() {
     let (mut cluster, block, partner, cut) = go_back_unseen(1);
     assert!(!cluster.state().plan_whole_copies().is_empty());
