@@ -20,7 +20,7 @@ So the attachments would have ended at the format's next rise, long after the co
 
 ## Fix
 
-In format 3 the command asks each running voter for `/self/boot`, which now names the newest format that the program knows. It refuses if one names none, or cannot be asked. Three runs of the case above were all refused, and changed nothing.
+In format 3 the command asks each running voter for `/self/boot`, which now names the newest format that the program knows. It refuses if one names none. Three runs of the case above were all refused, and changed nothing.
 
 | Option | Why not |
 | --- | --- |
@@ -31,8 +31,9 @@ In format 3 the command asks each running voter for `/self/boot`, which now name
 ## What remains
 
 A voter of 0.3.0 that starts between the command's question and the election could still lead. The attachments then end when the format rises.
-A host that replaces a voter at a new address must be under `nodes` in `admin.toml` until format 4, and the refusal says so.
+So could one at a new address that `admin.toml` lacks, of which the command only warns. We first refused that too, and `a_forced_copy_does_not_disturb_an_original_that_holds_its_format_back` failed, since the manual's steps list no such address there.
+The other nodes know which links are from 0.3.0, and status could pass that on. We have not built that.
 
 ## Test
 
-`a_quorum_is_forced_only_if_every_running_voter_has_shown_that_it_is_later_than_release_0_3_0` checks the decision. The tests have only one program, so the runs beside 0.3.0 were made by hand.
+`no_quorum_is_forced_beside_a_voter_of_release_0_3_0` checks the decision. The tests have only one program, so the runs beside 0.3.0 were made by hand.

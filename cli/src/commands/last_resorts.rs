@@ -68,8 +68,9 @@ impl ForceQuorum {
         let (mut risk, answer) = risk_of_forcing(&request.voters);
         if format < LOST_CHANGES.format().0 {
             let running = names(&request.voters, |voter| voter.process.is_some());
-            check_programs(&request.voters, &client.boots(&running))?;
+            let warning = check_programs(&request.voters, &client.boots(&running))?;
             risk += " It also raises the cluster's format to 4, so nodes and gateways of release 0.3.0 stop until they are upgraded.";
+            risk += &warning;
         }
         self.confirmation.ask(risk, &answer)?;
         client.force_quorum(&request)?;
@@ -89,26 +90,32 @@ impl ForceQuorum {
     }
 }
 
-/// A voter of release 0.3.0 would begin an era that does not say why, and then no attachment ends and no disk is marked.
-fn check_programs(voters: &[VoterStatus], boots: &[Boot]) -> Outcome {
+/// A voter of release 0.3.0 may come to lead, and would not raise the format, so no attachment ends and no disk is marked.
+/// Returns a warning of the voters that cannot be asked, such as those at new addresses.
+fn check_programs(voters: &[VoterStatus], boots: &[Boot]) -> Outcome<String> {
     let boot_of = |voter: &VoterStatus| {
         let process = voter.process.as_ref()?;
         boots.iter().find(|boot| boot.session == process.session)
     };
     let old = names(voters, |voter| boot_of(voter).is_some_and(|boot| boot.newest_format.is_none()));
     let unasked = names(voters, |voter| voter.process.is_some() && boot_of(voter).is_none());
-    let refusal =
-        Problem::new(Kind::Failed, "old_voters", "no quorum is forced beside a voter of release 0.3.0");
     if !old.is_empty() {
         let cause =
             format!("that release runs on {}, and would keep the attachments that must end", list(&old));
-        Err(refusal.because(cause).next("upgrade and restart the node there, and run this command again"))
-    } else if !unasked.is_empty() {
-        let cause = format!("this command cannot ask which release runs on {}", list(&unasked));
-        Err(refusal.because(cause).next("list the present address of each under `nodes` in admin.toml"))
-    } else {
-        Ok(())
+        let refusal =
+            Problem::new(Kind::Failed, "old_voters", "no quorum is forced beside a voter of release 0.3.0");
+        return Err(refusal
+            .because(cause)
+            .next("upgrade and restart the node there, and run this command again"));
     }
+    if unasked.is_empty() {
+        return Ok(String::new());
+    }
+    Ok(format!(
+        " This command cannot ask which release runs on {}. If that is 0.3.0, upgrade it first, or the format may stay, \
+         and no attachment ends until it rises.",
+        list(&unasked)
+    ))
 }
 
 /// An event is committed once a majority has it. So none is lost if the whole logs include one of every majority.
@@ -267,16 +274,9 @@ mod tests {
         assert!(risk(true).0.starts_with("This is not safe."));
         assert_eq!([risk(false).1, risk(true).1], ["force-quorum", "give up n3 n4 n5"]);
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use paddock_admin_types::VoterProcess;
-
-    use super::*;
 
     #[test]
-    fn a_quorum_is_forced_only_if_every_running_voter_has_shown_that_it_is_later_than_release_0_3_0() {
+    fn no_quorum_is_forced_beside_a_voter_of_release_0_3_0() {
         let voter = |node: &str, is_running: bool| {
             let process =
                 VoterProcess { session: node.into(), has_whole_log: true, knows_of_other_voters: false };
@@ -291,8 +291,10 @@ mod tests {
         let old = serde_json::from_value(json!({ "session": "n3", "boot_id": "" })).unwrap();
         let cause = |boots: &[Boot]| format!("{:?}", check_programs(&voters, boots).unwrap_err());
 
-        assert!(check_programs(&voters, &[new("n1"), new("n3")]).is_ok());
+        assert!(check_programs(&voters, &[new("n1"), new("n3")]).unwrap().is_empty());
         assert!(cause(&[new("n1"), old]).contains("that release runs on n3"));
-        assert!(cause(&[new("n1")]).contains("cannot ask which release runs on n3"));
+        assert!(
+            check_programs(&voters, &[new("n1")]).unwrap().contains("cannot ask which release runs on n3")
+        );
     }
 }
