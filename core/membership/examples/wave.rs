@@ -1,6 +1,6 @@
-//! Measures what a planned wave of 50 hosts costs the event log, among 1,000 hosts of 12 drives.
+//! Measures what a planned wave and a dead zone cost the event log, among 1,000 hosts of 12 drives in zones of 50.
 //!
-//! `cargo run --release -p paddock-membership --example wave`
+//! `cargo run --release -p paddock-membership --example wave [HOSTS DRIVES ZONE DISKS]`
 #![allow(clippy::disallowed_methods, reason = "a measurement needs a clock")]
 
 #[path = "../tests/cluster/mod.rs"]
@@ -10,45 +10,53 @@ use std::time::{Duration, Instant};
 
 use cluster::*;
 use paddock_membership::*;
+use paddock_types::encoding;
 
-const HOSTS: usize = 1000;
-const DRIVES: usize = 12;
-const WAVE: usize = 50;
-const DISKS: usize = 200_000;
 /// The leader's default bound on the work of one entry.
 const ENTRY_WORK: usize = 1 << 17;
 
 fn main() {
-    let mut cluster = fleet();
-    let names = Vec::from_iter((1..=WAVE).map(|host| format!("n{host}")));
+    let sizes = Vec::from_iter(std::env::args().skip(1).map(|it| it.parse().expect("a size is a number")));
+    let [hosts, drives, zone, disks] = sizes.try_into().unwrap_or([1000, 12, 50, 200_000]);
+    let mut cluster = fleet(hosts, drives, zone, disks);
+    let names = Vec::from_iter((1..=zone).map(|host| format!("n{host}")));
     let nodes = Vec::from_iter(names.iter().map(|name| id(name)));
     let command = |cluster: &Cluster, command| vec![Event::command(command, cluster.state.position())];
     let begin =
         Command::BeginMaintenance { nodes: nodes.clone(), lasts: seconds(900), grace: None, renews: false };
     let end = Command::EndMaintenance { nodes };
-    println!("{:<28} entries      kB  apply ms  longest ms  poll ms  stand-ins", "");
+    println!("{:<28}  epochs      kB  apply ms  longest ms  poll ms  stand-ins", "");
 
+    let calm = cluster.state.clone();
     play("begin", &mut cluster, |it| command(it, begin.clone()));
     let reserved = cluster.state.clone();
     play("end, with no reboot", &mut cluster, |it| command(it, end.clone()));
     cluster.state = reserved;
     play("the wave stops", &mut cluster, |it| names.iter().map(|name| it.departure(name)).collect());
-    play("another host fails", &mut cluster, |it| vec![it.departure(&format!("n{HOSTS}"))]);
+    let stopped = cluster.state.clone();
+    play("another host fails", &mut cluster, |it| vec![it.departure(&format!("n{hosts}"))]);
+    cluster.state = stopped;
     play("the wave returns", &mut cluster, |it| {
         names.iter().map(|name| Event::Arrive(it.arrival(name, "").into())).collect()
     });
     play("end", &mut cluster, |it| command(it, end));
+    cluster.state = calm;
+    play("a zone dies", &mut cluster, |it| names.iter().map(|name| it.departure(name)).collect());
 }
 
-fn fleet() -> Cluster {
+fn fleet(hosts: usize, drives: usize, zone: usize, disks: usize) -> Cluster {
     let mut cluster = Cluster::new(0, 0);
-    for host in 1..=HOSTS {
-        (1..=DRIVES).for_each(|drive| _ = cluster.store(&format!("n{host}/{drive}")));
-        cluster.join(&format!("n{host}"), &format!("z{}", host.div_ceil(WAVE)));
+    for host in 1..=hosts {
+        (1..=drives).for_each(|drive| _ = cluster.store(&format!("n{host}/{drive}")));
+        cluster.join(&format!("n{host}"), &format!("z{}", host.div_ceil(zone)));
     }
-    let seen = cluster.state.position();
-    let create = |i| Event::command(Command::create_disk(&format!("vm-{i}"), GIB << (6 + i % 7)), seen);
-    cluster.order_all((0..DISKS).map(create).collect());
+    // A command that names too old a position is refused.
+    for first in (0..disks).step_by(1000) {
+        let seen = cluster.state.position();
+        let create = |i| Event::command(Command::create_disk(&format!("vm-{i}"), 50 * GIB), seen);
+        cluster.order_all((first..disks.min(first + 1000)).map(create).collect());
+    }
+    assert_eq!(cluster.state.disks().count(), disks);
     cluster.log_boots();
     println!("{} drives, {} slots", cluster.state.drives().count(), cluster.state.slots().count());
     cluster
@@ -57,6 +65,7 @@ fn fleet() -> Cluster {
 /// Orders the events, and then what follows from them. Each resync ends at once.
 fn play(what: &str, cluster: &mut Cluster, events: impl FnOnce(&mut Cluster) -> Vec<Event>) {
     let (mut events, mut cost) = (events(cluster), Cost::default());
+    cluster.elect();
     while !events.is_empty() {
         cost.order(cluster, events);
         cluster.now += seconds(1);
@@ -67,15 +76,16 @@ fn play(what: &str, cluster: &mut Cluster, events: impl FnOnce(&mut Cluster) -> 
     }
     let [apply, longest, poll] =
         [cost.apply, cost.longest, cost.longest_poll].map(|it| it.as_secs_f64() * 1e3);
-    let (entries, kilobytes, stand_ins) = (cost.entries, cost.bytes / 1000, cluster.state.stand_in_count());
-    println!("{what:<28} {entries:7} {kilobytes:7} {apply:9.1} {longest:11.1} {poll:8.1} {stand_ins:10}");
+    let (epochs, kilobytes, stand_ins) = (cost.epochs, cost.bytes / 1000, cluster.state.stand_in_count());
+    println!("{what:<28} {epochs:7} {kilobytes:7} {apply:9.1} {longest:11.1} {poll:8.1} {stand_ins:10}");
 }
 
 #[derive(Default)]
 struct Cost {
-    entries: usize,
+    epochs: usize,
     bytes: usize,
     apply: Duration,
+    /// Of the entries that make epochs, since requests wait only for those.
     longest: Duration,
     longest_poll: Duration,
 }
@@ -90,13 +100,20 @@ impl Cost {
                 work += cluster.state.work_of(&event);
                 batch.push(event);
             }
-            let before = cluster.state.clone();
-            cluster.order_all(batch);
-            let (entry, _) = cluster.log.pop().expect("an entry was just ordered");
-            let took = time_to_apply(&before, &entry);
-            self.entries += 1;
-            self.bytes += postcard::to_stdvec(&entry).unwrap().len();
-            (self.apply, self.longest) = (self.apply + took, self.longest.max(took));
+            self.apply(cluster, vec![Event::Barrier]);
+            self.apply(cluster, batch);
+        }
+    }
+
+    fn apply(&mut self, cluster: &mut Cluster, batch: Vec<Event>) {
+        let before = cluster.state.clone();
+        cluster.order_all(batch);
+        let (entry, applied) = cluster.log.pop().expect("an entry was just ordered");
+        let took = time_to_apply(&before, &entry);
+        self.bytes += encoding::size_of(&entry);
+        self.apply += took;
+        if applied.epoch.is_some() {
+            (self.epochs, self.longest) = (self.epochs + 1, self.longest.max(took));
         }
     }
 }
