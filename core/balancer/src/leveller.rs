@@ -90,7 +90,7 @@ impl Leveller {
         reports: &Reports,
         tries_of: impl Fn(SlotId) -> Tries,
     ) -> Option<Event> {
-        let (mut except, mut opened) = (Vec::new(), 0);
+        let (mut except, mut opened, mut not_plain) = (Vec::new(), 0, 0);
         let space = SpaceEstimate::of(state, reports);
         let is_wave = state.drives().any(|(drive, _)| state.is_stopping(drive));
         let crowded = if is_wave { state.crowded_nodes(reports) } else { Vec::new() };
@@ -98,7 +98,7 @@ impl Leveller {
         let unclean = LazyCell::new(|| {
             BTreeSet::from_iter(state.disks().filter(|disk| disk.unclean).flat_map(Disk::slots))
         });
-        for Levelling { slot, seat, .. } in state.levellings_due(&Spares::of(state, &crowded)) {
+        for Levelling { slot, seat, is_plain, .. } in state.levellings_due(&Spares::of(state, &crowded)) {
             let tries = self.tries.entry(slot).or_insert(tries_of(slot));
             if tries.count > 0 && is_being_refilled(state, slot, seat) {
                 let turn = self.tuning.tick * (PATIENCE_TICKS << tries.count.min(MAX_DOUBLINGS));
@@ -112,8 +112,9 @@ impl Leveller {
             }
             if now < tries.next {
                 except.push(slot);
-            } else if opened < MAX_LEVELLINGS_OPENED {
+            } else if is_plain || not_plain < MAX_LEVELLINGS_OPENED {
                 opened += 1;
+                not_plain += usize::from(!is_plain);
                 tries.next = now + self.tuning.tick * (1 << tries.count.min(MAX_DOUBLINGS));
                 tries.count += 1;
             }

@@ -18,18 +18,23 @@ const NAMES: [&str; 9] = ["n1", "n2", "n3", "n4", "n5", "n6", "n7", "n8", "n9"];
 fn no_history_breaks_a_rule_and_every_one_heals() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..150".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let (mut handovers, mut losses) = (0, 0);
+    let (mut handovers, mut losses, mut absences) = (0, 0, 0);
     for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
         println!("SEEDS={seed}..{}", seed + 1);
         let mut history = History::new(seed);
-        (0..400).for_each(|_| history.step());
+        for _ in 0..400 {
+            history.step();
+            absences += usize::from(history.cluster.state != history.cluster.state.spilled());
+        }
         history.heal();
         let causes = || history.cluster.log.iter().filter_map(|(_, applied)| applied.epoch.as_ref());
         handovers += causes().filter(|record| record.cause.contains("handed over")).count();
         losses += causes().filter(|record| record.cause.contains("accepted as lost")).count();
     }
-    println!("{handovers} epochs with handovers, {losses} with accepted losses");
-    assert!(handovers > 0 && losses > 0, "the histories are too tame");
+    println!(
+        "{handovers} epochs with handovers, {losses} with accepted losses, {absences} with plain absences"
+    );
+    assert!(handovers > 0 && losses > 0 && absences > 0, "the histories are too tame");
 }
 
 struct History {
@@ -37,6 +42,8 @@ struct History {
     rng: Rng,
     /// Applies the same entries, and is often replaced by a snapshot of itself.
     learner: State,
+    /// Applies them too, and keeps each slot in the ordinary tables.
+    spilled: State,
     pending: Vec<Proposal>,
     rezones: bool,
 }
@@ -48,7 +55,8 @@ impl History {
         let settings = Settings { lease: seconds(1), ..Settings::default() };
         let mut cluster = Cluster::founded_with(settings, rng.usize(3..=6), 3).with_disks(2);
         cluster.command(Command::SetGrace(seconds(rng.u64(1..20)))).unwrap();
-        Self { learner: cluster.state.clone(), cluster, pending: Vec::new(), rezones: rng.bool(), rng }
+        let [learner, spilled] = [cluster.state.clone(), cluster.state.spilled()];
+        Self { learner, spilled, cluster, pending: Vec::new(), rezones: rng.bool(), rng }
     }
 
     fn step(&mut self) {
@@ -73,6 +81,9 @@ impl History {
             assert_eq!(self.learner, before);
         }
         assert_eq!(self.learner.apply(entry), applied);
+        assert_eq!(self.spilled.apply(entry), applied);
+        self.spilled = self.spilled.spilled();
+        check_same_answers(&self.cluster.state, &self.spilled);
         check_state(&self.cluster.state, !self.rezones);
         check_change(&before, &self.cluster.state, entry, &applied);
     }
@@ -187,6 +198,29 @@ fn check_state(state: &State, in_three_zones: bool) {
         assert_eq!(state.slot_count(node.drive(1)) as usize, state.slots_of(node.drive(1)).count());
         assert!(member.state != MemberState::Away || member.absence.is_some());
     }
+}
+
+fn check_same_answers(state: &State, spilled: &State) {
+    let of_slots = |it: &State| {
+        let answers =
+            |(id, homes)| (homes, it.slot(id), it.levelled_in(id), it.stand_in_of(id), it.move_in(id));
+        (Vec::from_iter(it.slots().map(answers)), Vec::from_iter(it.moves()), it.stand_in_count())
+    };
+    assert_eq!(of_slots(state), of_slots(spilled));
+    for (drive, _) in state.drives() {
+        let of_drive = |it: &State| {
+            let lists = [
+                Vec::from_iter(it.unheld_slots(drive)),
+                Vec::from_iter(it.stand_in_slots(drive)),
+                Vec::from_iter(it.unverified_slots(drive)),
+            ];
+            (lists, it.doubted_at(drive), it.has_lost_data_on(drive), it.drive(drive).cloned())
+        };
+        assert_eq!(of_drive(state), of_drive(spilled));
+    }
+    let records =
+        |it: &State| encoding::encode(&Vec::from_iter(it.slots().map(|(id, _)| it.slots.record(id))));
+    assert_eq!(records(state), records(spilled));
 }
 
 fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied) {

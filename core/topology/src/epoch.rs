@@ -31,7 +31,11 @@ impl Causes {
 
     /// Records that something happened to one more of many things, as in "12 moves opened".
     pub(crate) fn count(&mut self, noun: &'static str, action: &'static str) {
-        *self.counted.entry((noun, action)).or_default() += 1;
+        self.count_many(1, noun, action);
+    }
+
+    pub(crate) fn count_many(&mut self, many: usize, noun: &'static str, action: &'static str) {
+        *self.counted.entry((noun, action)).or_default() += many;
     }
 
     pub fn in_words(&self) -> Option<String> {

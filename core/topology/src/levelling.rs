@@ -4,12 +4,16 @@
 //! and report that. An earlier write was on B or C, and so is now on both. A later one needs both. A's seat then has no
 //! write that they lack, and becomes vacant. Whatever else A has is void, because A returns only by a fill.
 
+use paddock_state_base::{Feature, Format};
 use paddock_types::{DriveId, Epoch, Seats, SlotId};
 use rustc_hash::FxHashSet;
 
-use crate::{Drive, MemberState, Move, Reach, ReplicaSet, Seat, Spares, Standing, Topology};
+use crate::{Drive, MemberState, Move, Reach, ReplicaSet, Seat, Slot, Spares, Standing, Topology};
 
-/// The most levellings that one event opens, so that applying it holds up no process for long.
+/// The slot table keeps [plain](Levelling::is_plain) absences apart, where each step is cheap.
+const PLAIN_ABSENCES: Feature = Feature::since(Format::FOURTH);
+
+/// The most levellings that one event opens beside the plain ones, so that applying it holds up no process for long.
 pub const MAX_LEVELLINGS_OPENED: usize = 8192;
 
 /// A levelling that may open.
@@ -18,6 +22,8 @@ pub struct Levelling {
     pub slot: SlotId,
     pub seat: usize,
     pub stand_in: Option<DriveId>,
+    /// The home drives hold all seats, none of them has lost data, and the slot has no move.
+    pub is_plain: bool,
 }
 
 impl Topology {
@@ -81,8 +87,14 @@ impl Topology {
             let stand_in = self.wants_stand_in(seat).then(|| spares.pick(id, slot.homes(), nth)).flatten();
             let is_missed = self.is_missed(seat) || (awaits_survey && is_in_the_way(slot.homes(), seat));
             let is_due = (stand_in.is_some() || is_missed) && self.can_do_without(slot.seats, nth);
-            is_due.then_some(Levelling { slot: id, seat: nth, stand_in })
+            is_due.then(|| Levelling { slot: id, seat: nth, stand_in, is_plain: self.is_plain(slot) })
         })
+    }
+
+    fn is_plain(&self, slot: Slot) -> bool {
+        self.has(PLAIN_ABSENCES)
+            && slot.moving.is_none()
+            && slot.seats.iter().all(|seat| seat.is_at_home() && !self.has_lost_data_on(seat.drive))
     }
 
     /// A stand-in makes way for the drive that is to replace its home drive, which may be the stand-in itself.
@@ -112,14 +124,13 @@ impl Topology {
 
     /// The slots whose stand-ins may have to go. No other slot that has one can be levelled.
     fn unsettled_stand_ins(&self, homes: &FxHashSet<DriveId>) -> impl Iterator<Item = SlotId> {
-        let is_unfit = |&(drive, since): &_| self.has_left_since(drive, since) || !self.may_stand_in(drive);
-        let unfit =
-            self.slots.stand_ins().drives().filter(is_unfit).flat_map(|(it, _)| self.stand_in_slots(it));
+        let is_unfit = |drive, since| self.has_left_since(drive, since) || !self.may_stand_in(drive);
+        let unfit = self.slots.stand_ins_where(is_unfit).flat_map(|it| self.stand_in_slots(it));
         unfit.chain(homes.iter().filter(|&&it| self.is_out(it)).flat_map(|&it| self.unheld_slots(it)))
     }
 
     fn has_failed_stand_ins(&self) -> bool {
-        self.slots.stand_ins().drives().any(|(drive, since)| self.has_left_since(drive, since))
+        self.slots.stand_ins_where(|drive, since| self.has_left_since(drive, since)).next().is_some()
     }
 }
 

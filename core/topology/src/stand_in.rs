@@ -29,7 +29,7 @@ pub struct Spares {
 
 impl Topology {
     pub fn stand_in_of(&self, slot: SlotId) -> Option<DriveId> {
-        self.slots.stand_ins().of(slot)
+        self.slots.stand_in_of(slot)
     }
 
     /// As [`Slot::stands_in`](crate::Slot::stands_in), and cheaper.
@@ -39,11 +39,11 @@ impl Topology {
 
     /// The slots in which the drive stands in, in order.
     pub fn stand_in_slots(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
-        self.slots.stand_ins().slots(drive)
+        self.slots.stand_in_slots(drive)
     }
 
     pub fn stand_in_count(&self) -> usize {
-        self.slots.stand_ins().len()
+        self.slots.stand_in_count()
     }
 
     /// In how many slots the node's drives stand in.

@@ -20,10 +20,15 @@ impl Change<'_> {
             .state
             .levellings_due_with(&spares, surveyed)
             .filter(|it| except.binary_search(&it.slot).is_err());
-        apply_each(&Vec::from_iter(due.take(MAX_LEVELLINGS_OPENED)), |&levelling| {
-            self.open_levelling(levelling);
-            Ok(())
-        })
+        let (plain, others): (Vec<_>, Vec<_>) = due.partition(|it| it.is_plain);
+        self.open_plain_levellings(&plain);
+        for &Levelling { slot, seat, stand_in, .. } in others.iter().take(MAX_LEVELLINGS_OPENED) {
+            self.open_move(slot, Move::levelling(self.epoch, seat, stand_in));
+        }
+        let opened = plain.len() + others.len().min(MAX_LEVELLINGS_OPENED);
+        require(opened > 0)?;
+        self.scratch.causes.count_many(opened, "levelling", "opened");
+        Ok(())
     }
 
     /// The drive cannot read some stamps, and only a new fill can replace them. A holder keeps its seat until the
@@ -33,16 +38,14 @@ impl Change<'_> {
         apply_each(slots, |&slot| {
             require(self.state.may_fill_again(drive, slot))?;
             match self.state.slot(slot).filter(|it| it.moving.is_none()).and_then(|it| it.seat_of(drive)) {
-                Some(seat) => self.open_levelling(Levelling { slot, seat, stand_in: None }),
+                Some(seat) => {
+                    self.open_move(slot, Move::levelling(self.epoch, seat, None));
+                    self.scratch.causes.count("levelling", "opened");
+                }
                 None => self.call_off(slot),
             }
             Ok(())
         })
-    }
-
-    fn open_levelling(&mut self, Levelling { slot, seat, stand_in }: Levelling) {
-        self.open_move(slot, Move::levelling(self.epoch, seat, stand_in));
-        self.scratch.causes.count("levelling", "opened");
     }
 
     /// Whether the slot's levelling must end, now that this drive has left or rejoined.

@@ -5,7 +5,7 @@ use paddock_types::{DriveId, SlotId};
 use rustc_hash::FxHashMap;
 
 use super::Change;
-use crate::{Move, Topology};
+use crate::{Levelling, Move, Topology};
 
 /// Making the index takes about as long as this many searches without it.
 const SEARCHES_BEFORE_INDEX: usize = 32;
@@ -21,6 +21,14 @@ impl Change<'_> {
         if let Some(index) = self.scratch.move_index.get_mut() {
             index.add(self.state, slot, moving);
         }
+    }
+
+    /// They are in order of slot.
+    pub(super) fn open_plain_levellings(&mut self, levellings: &[Levelling]) {
+        let epoch = self.epoch;
+        let moves = levellings.iter().map(|it| (it.slot, Move::levelling(epoch, it.seat, it.stand_in)));
+        self.state.slots.begin_absences(moves);
+        self.scratch.move_index.take();
     }
 
     /// The open moves in which the drive has a part, and perhaps some more, in order of slot.

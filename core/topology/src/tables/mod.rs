@@ -1,6 +1,7 @@
 //! The topology's larger tables. Each has private fields, keeps its own indexes and digest up to date, and checks its own
 //! invariants.
 
+mod absent_seats;
 mod doubts;
 mod drive_map;
 mod members;

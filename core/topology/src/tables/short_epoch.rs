@@ -1,9 +1,10 @@
 //! An epoch for the tables that have one for each slot.
 
 use paddock_types::Epoch;
+use serde::{Deserialize, Serialize};
 
 /// At twenty epochs a second, five bytes last for 1,700 years.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ShortEpoch([u8; 5]);
 
 impl ShortEpoch {

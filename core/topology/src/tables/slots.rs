@@ -1,22 +1,26 @@
 //! The seats of every slot in use, and the open moves.
 //!
 //! A row says which seats are held, vacant or lost. [`Doubts`] says which of the held ones are unverified, and
-//! [`StandIns`] which of the vacant ones have a stand-in.
+//! [`StandIns`] which of the vacant ones have a stand-in. [`AbsentSeats`] overrides one seat of a row, and its move.
+
+mod absences;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::{OrdMap, OrdSet};
+use itertools::Itertools;
 use paddock_types::{Digest, DriveId, Epoch, Position, Seats, SlotId};
 use rustc_hash::FxHashSet;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use super::absent_seats::{AbsentSeat, AbsentSeats};
 use super::doubts::Doubts;
 use super::drive_map::DriveMap;
 use super::open_move::OpenMove;
 use super::rows::{Row, packing};
 use super::share;
 use super::slot_map::{Layered, SlotMap};
-use super::stand_ins::StandIns;
+use super::stand_ins::{StandIns, share_of_stand_in};
 use super::unheld::Unheld;
 use crate::loss::AcceptedLoss;
 use crate::rejoin::FormerStore;
@@ -38,6 +42,9 @@ pub struct Slots {
     /// When a loss was last accepted in each slot.
     accepted_losses: OrdMap<SlotId, AcceptedLoss>,
     digest: Digest,
+    /// Their slots are in none of `moves`, `unheld` and `stand_ins`.
+    #[serde(default, with = "paddock_types::added")]
+    absent: AbsentSeats,
 }
 
 /// All that the table says of one slot's seats, for an excerpt.
@@ -60,7 +67,10 @@ impl Serialize for Slots {
 impl<'de> Deserialize<'de> for Slots {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut slots = Self::deserialize(deserializer)?;
-        for (slot, moving) in Vec::from_iter(slots.moves()) {
+        if !slots.absent.iter().all(|seat| slots.fits_its_row(seat)) {
+            return Err(de::Error::custom("an absent seat does not fit its slot"));
+        }
+        for (slot, moving) in Vec::from_iter(slots.moves.iter().map(|(slot, open)| (slot, open.moving()))) {
             slots.set_move(slot, Some(moving));
         }
         Ok(slots)
@@ -79,26 +89,70 @@ impl Slots {
     pub fn get(&self, slot: SlotId) -> Option<Slot> {
         let row = self.rows.get(slot)?;
         // An array's `map` copies each seat through memory, which would be most of this function's time.
-        let seats =
+        let mut seats =
             [self.real(slot, row.seat(0)), self.real(slot, row.seat(1)), self.real(slot, row.seat(2))];
-        Some(Slot { seats, moving: self.moving(slot) })
+        let Some(absent) = self.absent.get(slot) else {
+            return Some(Slot { seats, moving: self.moves.get(slot).map(OpenMove::moving) });
+        };
+        seats[absent.nth()] = self.with_doubt(slot, absent.real());
+        Some(Slot { seats, moving: absent.moving() })
     }
 
     /// A seat of the slot's row, with what the other tables say of it.
     #[inline(always)]
     fn real(&self, slot: SlotId, seat: Seat) -> Seat {
+        self.with_doubt(slot, self.stand_ins.overlay(slot, seat))
+    }
+
+    #[inline(always)]
+    fn with_doubt(&self, slot: SlotId, seat: Seat) -> Seat {
         match self.unverified_since(slot, seat) {
             Some(_) => Seat { standing: Standing::Unverified, ..seat },
-            None => self.stand_ins.overlay(slot, seat),
+            None => seat,
         }
     }
 
-    pub(crate) fn levelled_in(&self, slot: SlotId) -> Option<Epoch> {
-        self.rows.get(slot)?.seats().into_iter().find(|it| it.standing == Standing::Vacant).map(|it| it.since)
+    /// The slot's seats without doubts and stand-ins.
+    fn bare_seats(&self, slot: SlotId) -> Option<Seats<Seat>> {
+        let mut seats = self.rows.get(slot)?.seats();
+        if let Some(absent) = self.absent.get(slot) {
+            seats[absent.nth()] = absent.in_row();
+        }
+        Some(seats)
     }
 
-    pub(crate) fn stand_ins(&self) -> &StandIns {
-        &self.stand_ins
+    /// The seat that has a stand-in.
+    fn stood_in(&self, slot: SlotId) -> Option<Seat> {
+        self.get(slot)?.seats.into_iter().find(|it| it.stand_in.is_some())
+    }
+
+    pub(crate) fn levelled_in(&self, slot: SlotId) -> Option<Epoch> {
+        self.bare_seats(slot)?.into_iter().find(|it| it.standing == Standing::Vacant).map(|it| it.since)
+    }
+
+    pub(crate) fn stand_in_of(&self, slot: SlotId) -> Option<DriveId> {
+        self.absent.get(slot).map_or_else(|| self.stand_ins.of(slot), AbsentSeat::stand_in)
+    }
+
+    /// In order.
+    pub(crate) fn stand_in_slots(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
+        let absent = self.absent.near(drive).filter(move |it| it.stand_in() == Some(drive));
+        self.stand_ins.slots(drive).merge(absent.map(AbsentSeat::slot))
+    }
+
+    pub(crate) fn stand_in_count(&self) -> usize {
+        self.stand_ins.len() + self.absent.stand_in_count()
+    }
+
+    /// The drives that stand in and are `unfit`, which is asked with an epoch no later than any of their assignments.
+    /// One may come twice.
+    pub(crate) fn stand_ins_where(
+        &self,
+        is_unfit: impl Fn(DriveId, Epoch) -> bool,
+    ) -> impl Iterator<Item = DriveId> {
+        let likely = self.stand_ins.drives().chain(self.absent.likely_stand_ins());
+        let unfit = likely.filter(move |&(drive, since)| is_unfit(drive, since)).map(|(drive, _)| drive);
+        unfit.filter(|&drive| self.stand_in_slots(drive).next().is_some())
     }
 
     pub(crate) fn slot_count(&self, drive: DriveId) -> u32 {
@@ -106,7 +160,7 @@ impl Slots {
     }
 
     pub(crate) fn drives(&self, slot: SlotId) -> Option<Seats<DriveId>> {
-        self.rows.get(slot).map(|row| row.drives)
+        self.absent.get(slot).map(AbsentSeat::homes).or_else(|| Some(self.rows.get(slot)?.drives))
     }
 
     pub(crate) fn starting_at(&self, first: SlotId) -> impl Iterator<Item = (SlotId, Seats<DriveId>)> {
@@ -114,19 +168,31 @@ impl Slots {
     }
 
     pub(crate) fn changed_since(&self, earlier: &Self) -> Vec<SlotId> {
-        let mut changed = self.rows.changed_since(&earlier.rows, Row::has_seats_of);
-        changed.extend(self.stand_ins.changed_since(&earlier.stand_ins));
+        let mut changed = self.likely_changed_since(earlier);
         changed.sort();
         changed.dedup();
+        if !(self.absent.is_empty() && earlier.absent.is_empty()) {
+            let seats = |slots: &Self, slot| (slots.bare_seats(slot), slots.stood_in(slot));
+            changed.retain(|&slot| seats(self, slot) != seats(earlier, slot));
+        }
         changed
     }
 
-    pub(crate) fn moving(&self, slot: SlotId) -> Option<Move> {
-        self.moves.get(slot).map(|open| open.moving())
+    fn likely_changed_since(&self, earlier: &Self) -> Vec<SlotId> {
+        let mut changed = self.rows.changed_since(&earlier.rows, Row::has_seats_of);
+        changed.extend(self.stand_ins.changed_since(&earlier.stand_ins));
+        changed.extend(self.absent.likely_changed_since(&earlier.absent));
+        changed
     }
 
+    #[inline]
+    pub(crate) fn moving(&self, slot: SlotId) -> Option<Move> {
+        self.absent.get(slot).map_or_else(|| self.moves.get(slot).map(OpenMove::moving), AbsentSeat::moving)
+    }
+
+    /// In order of slot.
     pub(crate) fn moves(&self) -> impl Iterator<Item = (SlotId, Move)> {
-        self.moves.iter().map(|(slot, open)| (slot, open.moving()))
+        self.moves.iter().map(|(slot, open)| (slot, open.moving())).merge_by(self.absent.moves(), is_in_order)
     }
 
     /// The moves in whose slots the drive is a home drive, a stand-in or the successor.
@@ -137,7 +203,12 @@ impl Slots {
                 || self.stand_ins.of(slot) == Some(drive)
         };
         let likely = self.moves.filter(move |open| open.may_concern(drive));
-        likely.map(|(slot, open)| (slot, open.moving())).filter(has_part)
+        let absent = self.absent.near(drive).filter_map(move |seat| {
+            let moving = seat.moving()?;
+            (seat.homes().contains(&drive) || seat.stand_in().or(moving.stand_in()) == Some(drive))
+                .then_some((seat.slot(), moving))
+        });
+        likely.map(|(slot, open)| (slot, open.moving())).filter(has_part).merge_by(absent, is_in_order)
     }
 
     /// The slots of which it is a home drive. This visits every slot.
@@ -176,20 +247,25 @@ impl Slots {
     }
 
     pub(crate) fn unheld(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
-        self.unheld.slots(drive)
+        let absent = self.absent.near(drive).filter(move |it| it.home() == drive && !it.is_held_by_home());
+        let absent = absent.map(AbsentSeat::slot).take(self.absent.unheld_count(drive));
+        self.unheld.slots(drive).merge(absent)
     }
 
     pub(crate) fn has_unheld(&self) -> bool {
-        self.unheld.drives().next().is_some()
+        self.unheld.drives().next().is_some() || self.absent.has_unheld()
     }
 
     /// Each slot, with its home drives if they hold all its seats.
     pub(crate) fn held_by(&self) -> impl Iterator<Item = (SlotId, Option<&Seats<DriveId>>)> {
-        self.rows.iter().map(|(slot, row)| (slot, row.is_all_held().then_some(&row.drives)))
+        self.rows.iter().map(|(slot, row)| {
+            let is_held = row.is_all_held() && self.absent.get(slot).is_none_or(AbsentSeat::is_held_by_home);
+            (slot, is_held.then_some(&row.drives))
+        })
     }
 
     pub fn unheld_count(&self, drive: DriveId) -> usize {
-        self.unheld.count(drive)
+        self.unheld.count(drive) + self.absent.unheld_count(drive)
     }
 
     pub(crate) fn has_lost_data(&self, drive: DriveId) -> bool {
@@ -202,7 +278,7 @@ impl Slots {
     }
 
     pub(crate) fn are_all_verified(&self) -> bool {
-        self.doubts.drives().chain(self.unheld.drives()).next().is_none()
+        self.doubts.drives().next().is_none() && !self.has_unheld()
     }
 
     pub(crate) fn last_detour(&self) -> Position {
@@ -245,17 +321,14 @@ impl Slots {
     }
 
     pub fn record(&self, id: SlotId) -> Option<SlotRecord> {
-        let seats = self.rows.get(id)?.seats();
-        let stand_in =
-            seats.iter().map(|&it| self.stand_ins.overlay(id, it)).find(|it| it.stand_in.is_some());
-        let seats = seats.map(|seat| (seat, self.unverified_since(id, seat)));
-        Some(SlotRecord { id, seats, stand_in, moving: self.moving(id) })
+        let seats = self.bare_seats(id)?.map(|seat| (seat, self.unverified_since(id, seat)));
+        Some(SlotRecord { id, seats, stand_in: self.stood_in(id), moving: self.moving(id) })
     }
 
     /// Every [record](Self::record) that differs is of one of these slots, or has one of these home drives.
     pub fn records_changed_since(&self, earlier: &Self) -> (FxHashSet<SlotId>, FxHashSet<DriveId>) {
         let slots = self
-            .changed_since(earlier)
+            .likely_changed_since(earlier)
             .into_iter()
             .chain(self.moves.changed_since(&earlier.moves, PartialEq::eq));
         (slots.collect(), self.doubts.changed_since(&earlier.doubts).collect())
@@ -291,6 +364,7 @@ impl Slots {
             is_shared
         });
         for &slot in &unshared {
+            self.spill(slot);
             let seats = self.rows.get(slot).expect("a disk's slots are in use").seats();
             self.rows.remove(slot);
             for seat in seats {
@@ -310,6 +384,9 @@ impl Slots {
     /// # Panics
     /// If the change cannot happen to the seat, or would give a drive two seats of the slot.
     pub fn change(&mut self, slot: SlotId, seat: usize, change: SeatChange, epoch: Epoch) {
+        if self.change_absent(slot, seat, change, epoch) {
+            return;
+        }
         let row = *self.rows.get(slot).expect("only slots in use change hands");
         let mut seats = row.seats();
         let before = seats[seat];
@@ -362,7 +439,7 @@ impl Slots {
 
     /// Changes every seat that the drive holds as a stand-in.
     pub(crate) fn change_stand_in(&mut self, drive: DriveId, change: SeatChange, epoch: Epoch) {
-        for slot in Vec::from_iter(self.stand_ins.slots(drive)) {
+        for slot in Vec::from_iter(self.stand_in_slots(drive)) {
             let seats = self.get(slot).expect("only slots in use have stand-ins").seats;
             if let Some(seat) = seats.iter().position(|seat| seat.holder() == Some(drive)) {
                 self.change(slot, seat, change, epoch);
@@ -382,7 +459,7 @@ impl Slots {
         if self.doubts.all_before(drive).is_some_and(|since| since <= as_of) {
             for &slot in except {
                 let seat =
-                    self.rows.get(slot).and_then(|row| row.seats().into_iter().find(|it| it.drive == drive));
+                    self.bare_seats(slot).and_then(|seats| seats.into_iter().find(|it| it.drive == drive));
                 if let Some(since) = seat.and_then(|seat| self.unverified_since(slot, seat)) {
                     self.doubts.list(drive, slot, since, false);
                 }
@@ -397,10 +474,14 @@ impl Slots {
     /// Records that the drive's vacant and lost seats need all their data anew. `former` is the store that held some of
     /// them until now.
     pub fn record_loss(&mut self, drive: DriveId, former: Option<(FormerStore, OrdSet<SlotId>)>) {
+        self.spill_seats_of(drive);
         self.unheld.record_loss(drive, former);
     }
 
     pub(crate) fn set_move(&mut self, slot: SlotId, moving: Option<Move>) {
+        if self.set_absent_move(slot, moving) {
+            return;
+        }
         let before = match moving.and_then(|moving| Some((moving, self.drives(slot)?))) {
             Some((moving, homes)) => {
                 self.digest += share_of_move(slot, moving);
@@ -413,6 +494,9 @@ impl Slots {
 
     /// Replaces the slot's move by the same one with a further report.
     pub(crate) fn report_move(&mut self, slot: SlotId, reported: Move) {
+        if self.report_absent_move(slot, reported) {
+            return;
+        }
         let open = self.moves.get_mut(slot).expect("the report was checked to name a move");
         open.take_report(reported);
         assert_eq!(open.moving(), reported, "a report has made another move of slot {slot}");
@@ -431,19 +515,21 @@ impl Slots {
         );
         let (mut digest, mut counts, mut unheld) = (Digest::EMPTY, BTreeMap::new(), BTreeSet::new());
         for (slot, row) in rows() {
+            let seats = self.bare_seats(slot).expect("it has a row");
             let [a, b, c] = row.drives;
             assert!(a != b && a != c && b != c, "a drive has two seats of slot {slot}");
-            let vacant = row.seats().into_iter().filter(|seat| seat.standing == Standing::Vacant);
+            let vacant = seats.into_iter().filter(|seat| seat.standing == Standing::Vacant);
             assert!(vacant.count() < 2, "no two seats can have the writes of slot {slot}");
-            for seat in row.seats() {
+            digest += self.stood_in(slot).map_or(Digest::EMPTY, |seat| share_of_stand_in(slot, seat));
+            for seat in seats {
                 digest += share_of(slot, seat);
                 *counts.entry(seat.drive).or_insert(0) += 1;
                 unheld.extend((!seat.standing.is_held()).then_some((seat.drive, slot)));
             }
         }
         digest += self.moves().map(|(slot, moving)| share_of_move(slot, moving)).sum();
-        digest +=
-            self.stand_ins.check_invariants(|slot| self.get(slot).is_some_and(|it| it.stand_in().is_some()));
+        self.stand_ins
+            .check_invariants(|slot| self.stood_in(slot).is_some() && self.absent.get(slot).is_none());
         assert_eq!(self.digest, digest, "the slots' digest is wrong");
         assert!(
             self.counts
@@ -452,9 +538,12 @@ impl Slots {
                 .eq(counts.iter().map(|(&drive, count)| (drive, count))),
             "a drive's count of seats is wrong"
         );
-        let indexed =
-            self.unheld.drives().flat_map(|drive| self.unheld(drive).map(move |slot| (drive, slot)));
-        assert!(indexed.eq(unheld), "the index of vacant and lost seats is wrong");
+        let indexed = counts.keys().flat_map(|&drive| self.unheld(drive).map(move |slot| (drive, slot)));
+        assert!(
+            indexed.eq(unheld) && self.unheld.drives().all(|drive| counts.contains_key(&drive)),
+            "the index of vacant and lost seats is wrong"
+        );
+        self.check_absences();
         self.check_drives();
     }
 
@@ -485,10 +574,13 @@ impl Slots {
     }
 
     fn holds_any(&self, drive: DriveId) -> bool {
-        self.slot_count(drive) as usize > self.unheld.count(drive)
+        self.slot_count(drive) as usize > self.unheld_count(drive)
     }
 
     fn drop_doubt(&mut self, slot: SlotId, drive: DriveId) {
+        if self.doubts.latest(drive).is_none() {
+            return;
+        }
         self.doubts.unlist(drive, slot);
         if self.doubts.all_before(drive).is_some() && !self.holds_any(drive) {
             self.doubts.end_doubt_of_all(drive);
@@ -506,10 +598,16 @@ impl Slots {
     }
 }
 
+fn is_in_order(a: &(SlotId, Move), b: &(SlotId, Move)) -> bool {
+    a.0 < b.0
+}
+
+#[inline]
 fn share_of(slot: SlotId, seat: Seat) -> Digest {
     share([slot.0.into(), seat.drive.to_bits(), seat.standing as u64, seat.since.0])
 }
 
+#[inline]
 fn share_of_move(slot: SlotId, moving: Move) -> Digest {
     let incoming = moving.incoming().map_or(u64::MAX, DriveId::to_bits);
     share([slot.0.into(), moving.epoch.0, moving.seat as u64, incoming])

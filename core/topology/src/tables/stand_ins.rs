@@ -10,7 +10,7 @@ use super::slot_set::SlotSet;
 use crate::{Seat, Standing};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct StandIns {
+pub(super) struct StandIns {
     by_slot: SlotMap<StandIn>,
     by_drive: DriveMap<OfDrive>,
 }
@@ -30,20 +30,20 @@ struct OfDrive {
 }
 
 impl StandIns {
-    pub(crate) fn len(&self) -> usize {
+    pub(super) fn len(&self) -> usize {
         self.by_slot.len()
     }
 
-    pub(crate) fn of(&self, slot: SlotId) -> Option<DriveId> {
+    pub(super) fn of(&self, slot: SlotId) -> Option<DriveId> {
         self.by_slot.get(slot).map(|it| it.drive)
     }
 
     /// Each drive that stands in, and the epoch since which it has.
-    pub(crate) fn drives(&self) -> impl Iterator<Item = (DriveId, Epoch)> {
+    pub(super) fn drives(&self) -> impl Iterator<Item = (DriveId, Epoch)> {
         self.by_drive.iter().map(|(drive, seats)| (drive, seats.since))
     }
 
-    pub(crate) fn slots(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
+    pub(super) fn slots(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
         self.by_drive.get(drive).into_iter().flat_map(|seats| seats.slots.iter())
     }
 
@@ -87,14 +87,18 @@ impl StandIns {
         share_of(slot, stand_in)
     }
 
-    /// Returns their share of the digest.
-    pub(super) fn check_invariants(&self, has_vacant_seat: impl Fn(SlotId) -> bool) -> Digest {
+    pub(super) fn check_invariants(&self, has_vacant_seat: impl Fn(SlotId) -> bool) {
         let indexed = self.drives().flat_map(|(drive, _)| self.slots(drive).map(move |slot| (slot, drive)));
         let listed = self.by_slot.iter().map(|(slot, it)| (slot, it.drive));
         assert!(listed.eq(std::collections::BTreeSet::from_iter(indexed)), "the index of stand-ins is wrong");
         assert!(self.by_slot.iter().all(|(slot, _)| has_vacant_seat(slot)), "a stand-in has no seat");
-        self.by_slot.iter().map(|(slot, &stand_in)| share_of(slot, stand_in)).sum()
     }
+}
+
+/// What [`StandIns::insert`] returns for the seat.
+#[inline]
+pub(super) fn share_of_stand_in(slot: SlotId, Seat { stand_in, standing, since, .. }: Seat) -> Digest {
+    stand_in.map_or(Digest::EMPTY, |drive| share_of(slot, StandIn { drive, standing, since }))
 }
 
 fn share_of(slot: SlotId, StandIn { drive, standing, since }: StandIn) -> Digest {

@@ -1,0 +1,130 @@
+//! How slots enter the table of [absent seats](crate::tables::absent_seats), change there, and leave it.
+
+use paddock_types::{Digest, DriveId, Epoch, SlotId};
+
+use super::{Slots, share_of, share_of_move};
+use crate::tables::absent_seats::AbsentSeat;
+use crate::tables::open_move::OpenMove;
+use crate::tables::rows::Row;
+use crate::tables::stand_ins::share_of_stand_in;
+use crate::{Move, SeatChange};
+
+impl Slots {
+    /// Opens levellings of [plain](crate::Levelling::is_plain) seats. They are in order of slot.
+    pub(crate) fn begin_absences(&mut self, levellings: impl Iterator<Item = (SlotId, Move)>) {
+        self.settle_absences();
+        let begin = |(slot, levelling): (SlotId, Move)| {
+            let row = self.rows.get(slot).expect("only slots in use move");
+            self.digest += share_of_move(slot, levelling);
+            AbsentSeat::new(slot, row.drives, row.seat(levelling.seat).since, levelling)
+        };
+        let seats = Vec::from_iter(levellings.map(begin));
+        if !seats.is_empty() {
+            self.absent.extend(seats);
+        }
+    }
+
+    /// Writes the seats whose absence is over into their rows. That changes no answer, and copies most rows after a wave.
+    /// So it is left to an entry that makes no epoch, for which no request waits.
+    pub fn settle_absences(&mut self) {
+        if self.absent.has_settled() {
+            for seat in Vec::from_iter(self.absent.iter().filter(|it| it.is_settled())) {
+                self.spill(seat.slot());
+            }
+        }
+    }
+
+    /// Keeps every slot in the ordinary tables from now on, until further levellings open. That changes no answer either.
+    pub fn spill_all(&mut self) {
+        for seat in Vec::from_iter(self.absent.iter()) {
+            self.spill(seat.slot());
+        }
+    }
+
+    pub(super) fn spill_seats_of(&mut self, home: DriveId) {
+        for seat in Vec::from_iter(self.absent.near(home).filter(|it| it.home() == home)) {
+            self.spill(seat.slot());
+        }
+    }
+
+    /// Moves the slot to the ordinary tables, unless it is there.
+    pub(super) fn spill(&mut self, slot: SlotId) {
+        let Some(seat) = self.absent.get(slot) else { return };
+        let row = self.rows.get(slot).expect("only slots in use have absent seats");
+        let mut seats = row.seats();
+        if seats[seat.nth()] != seat.in_row() {
+            seats[seat.nth()] = seat.in_row();
+            self.rows.insert(slot, Row::new(row.users, seats));
+        }
+        self.absent.remove(slot);
+        if !seat.is_held_by_home() {
+            self.unheld.insert(seat.home(), slot);
+            self.stand_ins.insert(slot, seat.real());
+        }
+        if let Some(moving) = seat.moving() {
+            self.moves.insert(slot, OpenMove::new(moving, seat.homes(), seat.stand_in()));
+        }
+    }
+
+    /// Does all of [`Self::change`] and returns true, or else spills the slot.
+    #[inline]
+    pub(super) fn change_absent(
+        &mut self,
+        slot: SlotId,
+        nth: usize,
+        change: SeatChange,
+        epoch: Epoch,
+    ) -> bool {
+        let Some(before) = self.absent.get(slot) else { return false };
+        let seat = before.real().after(change).filter(|_| nth == before.nth());
+        let Some(after) = seat.and_then(|seat| before.with_seat(seat, epoch)) else {
+            self.spill(slot);
+            return false;
+        };
+        self.absent.update(after);
+        self.digest += share_of_seat(after) - share_of_seat(before);
+        self.drop_doubt(slot, before.home());
+        true
+    }
+
+    /// The same for [`Self::set_move`].
+    #[inline]
+    pub(super) fn set_absent_move(&mut self, slot: SlotId, moving: Option<Move>) -> bool {
+        let Some(before) = self.absent.get(slot) else { return false };
+        let Some(after) = before.with_move(moving) else {
+            self.spill(slot);
+            return false;
+        };
+        self.absent.update(after);
+        let share = |moving: Option<Move>| moving.map_or(Digest::EMPTY, |it| share_of_move(slot, it));
+        self.digest += share(moving) - share(before.moving());
+        true
+    }
+
+    /// The same for [`Self::report_move`]. Reports have no share of the digest.
+    #[inline]
+    pub(super) fn report_absent_move(&mut self, slot: SlotId, reported: Move) -> bool {
+        let Some(before) = self.absent.get(slot) else { return false };
+        self.absent.update(before.with_move(Some(reported)).expect("a report makes no other move"));
+        true
+    }
+
+    pub(super) fn check_absences(&self) {
+        self.absent.check_invariants();
+        for seat in self.absent.iter() {
+            assert!(self.fits_its_row(seat), "slot {} is in two tables", seat.slot());
+        }
+    }
+
+    /// Whether the other tables say nothing of the slot but that these home drives hold it.
+    pub(super) fn fits_its_row(&self, seat: AbsentSeat) -> bool {
+        self.rows.get(seat.slot()).is_some_and(|row| row.is_all_held() && row.drives == seat.homes())
+            && self.moves.get(seat.slot()).is_none()
+            && !self.has_lost_data(seat.home())
+    }
+}
+
+#[inline]
+fn share_of_seat(seat: AbsentSeat) -> Digest {
+    share_of(seat.slot(), seat.in_row()) + share_of_stand_in(seat.slot(), seat.real())
+}
