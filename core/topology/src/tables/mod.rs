@@ -20,6 +20,7 @@ pub use members::Members;
 pub use slots::{SlotRecord, Slots};
 
 /// One row's share of a digest. Shares are summed, so a change costs the same however many rows there are.
+#[inline]
 fn share<const N: usize>(fields: [u64; N]) -> paddock_types::Digest {
     paddock_types::Digest::from_bits(xxh3_64(fields.map(u64::to_le_bytes).as_flattened()).into())
 }

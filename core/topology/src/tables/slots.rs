@@ -5,6 +5,7 @@
 
 mod absences;
 
+use std::array;
 use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::{OrdMap, OrdSet};
@@ -87,15 +88,17 @@ impl Slots {
     }
 
     pub fn get(&self, slot: SlotId) -> Option<Slot> {
+        if let Some(absent) = self.absent.get(slot) {
+            let seat = |nth| {
+                self.with_doubt(slot, if nth == absent.nth() { absent.real() } else { absent.original(nth) })
+            };
+            return Some(Slot { seats: [seat(0), seat(1), seat(2)], moving: absent.moving() });
+        }
         let row = self.rows.get(slot)?;
         // An array's `map` copies each seat through memory, which would be most of this function's time.
-        let mut seats =
+        let seats =
             [self.real(slot, row.seat(0)), self.real(slot, row.seat(1)), self.real(slot, row.seat(2))];
-        let Some(absent) = self.absent.get(slot) else {
-            return Some(Slot { seats, moving: self.moves.get(slot).map(OpenMove::moving) });
-        };
-        seats[absent.nth()] = self.with_doubt(slot, absent.real());
-        Some(Slot { seats, moving: absent.moving() })
+        Some(Slot { seats, moving: self.moves.get(slot).map(OpenMove::moving) })
     }
 
     /// A seat of the slot's row, with what the other tables say of it.
@@ -114,11 +117,8 @@ impl Slots {
 
     /// The slot's seats without doubts and stand-ins.
     fn bare_seats(&self, slot: SlotId) -> Option<Seats<Seat>> {
-        let mut seats = self.rows.get(slot)?.seats();
-        if let Some(absent) = self.absent.get(slot) {
-            seats[absent.nth()] = absent.in_row();
-        }
-        Some(seats)
+        let Some(absent) = self.absent.get(slot) else { return Some(self.rows.get(slot)?.seats()) };
+        Some(array::from_fn(|nth| if nth == absent.nth() { absent.in_row() } else { absent.original(nth) }))
     }
 
     /// The seat that has a stand-in.
@@ -209,6 +209,11 @@ impl Slots {
                 .then_some((seat.slot(), moving))
         });
         likely.map(|(slot, open)| (slot, open.moving())).filter(has_part).merge_by(absent, is_in_order)
+    }
+
+    /// The slots with one of these home drives, in order. This visits every slot.
+    pub(crate) fn of_drives(&self, drives: &FxHashSet<DriveId>) -> Vec<SlotId> {
+        self.rows.slots_where(|row| row.drives.iter().any(|it| drives.contains(it)))
     }
 
     /// The slots of which it is a home drive. This visits every slot.

@@ -101,6 +101,7 @@ pub(super) fn share_of_stand_in(slot: SlotId, Seat { stand_in, standing, since, 
     stand_in.map_or(Digest::EMPTY, |drive| share_of(slot, StandIn { drive, standing, since }))
 }
 
+#[inline]
 fn share_of(slot: SlotId, StandIn { drive, standing, since }: StandIn) -> Digest {
     share([slot.0.into(), drive.to_bits(), standing as u64, since.0])
 }

@@ -8,17 +8,20 @@
 //! the other tables. Nothing outside [`Slots`](super::Slots) can tell where a slot is kept.
 
 mod roster;
+mod seat;
 
 use std::sync::Arc;
 
+use itertools::{Itertools, izip};
 use paddock_placement::SLOT_COUNT;
-use paddock_types::{DriveId, Epoch, SEATS, Seats, SlotId};
+use paddock_types::{DriveId, Epoch, SEATS, SlotId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use self::roster::Roster;
-use super::short_epoch::ShortEpoch;
-use crate::{Move, MoveKind, Pass, Seat, Standing};
+use self::seat::Stage;
+pub(super) use self::seat::{AbsentSeat, Plan};
+use crate::Move;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct AbsentSeats {
@@ -39,159 +42,29 @@ struct Tally {
     all: usize,
     settled: usize,
     moving: usize,
+    reported: usize,
     with_stand_in: usize,
     /// By home drive. None is zero.
     unheld: FxHashMap<DriveId, usize>,
 }
 
-/// One seat of the table, as it is now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct AbsentSeat {
-    plan: Plan,
-    stage: Stage,
-}
-
-/// What the levelling has fixed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Plan {
-    slot: SlotId,
-    homes: Seats<DriveId>,
-    seat: u8,
-    stand_in: Option<DriveId>,
-    /// The levelling's epoch, and so the stand-in's assignment.
-    opened: ShortEpoch,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Stage {
-    holder: Holder,
-    /// The home drive's assignment, or the epoch since which it has not held the seat.
-    since: ShortEpoch,
-    step: Option<Step>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Holder {
-    Home,
-    StandIn,
-    Nobody,
-}
-
-/// The seat's move.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Step {
-    Levelling { reported: Seats<bool> },
-    HomeFill { epoch: ShortEpoch, pass: Pass, is_reported: bool },
-}
-
-impl AbsentSeat {
-    /// A seat that its home drive has held since `since`, and whose levelling has just opened.
-    pub(super) fn new(slot: SlotId, homes: Seats<DriveId>, since: Epoch, levelling: Move) -> Self {
-        let seat = u8::try_from(levelling.seat).expect("a slot has three seats");
-        let (stand_in, opened) = (levelling.stand_in(), ShortEpoch::new(levelling.epoch));
-        let step = Some(Step::Levelling { reported: Default::default() });
-        Self {
-            plan: Plan { slot, homes, seat, stand_in, opened },
-            stage: Stage { holder: Holder::Home, since: ShortEpoch::new(since), step },
-        }
-    }
-
-    pub(super) fn slot(self) -> SlotId {
-        self.plan.slot
-    }
-
-    pub(super) fn homes(self) -> Seats<DriveId> {
-        self.plan.homes
-    }
-
-    /// Which of the slot's seats this is.
-    pub(super) fn nth(self) -> usize {
-        self.plan.seat.into()
-    }
-
-    pub(super) fn home(self) -> DriveId {
-        self.plan.homes[self.nth()]
-    }
-
-    pub(super) fn is_held_by_home(self) -> bool {
-        self.stage.holder == Holder::Home
-    }
-
-    /// Whether the absence is over, so that a row could say it all.
-    pub(super) fn is_settled(self) -> bool {
-        self.is_held_by_home() && self.stage.step.is_none()
-    }
-
-    pub(super) fn stand_in(self) -> Option<DriveId> {
-        self.plan.stand_in.filter(|_| self.stage.holder == Holder::StandIn)
-    }
-
-    /// The seat as a row would have it, which is vacant if it has a stand-in.
-    #[inline]
-    pub(super) fn in_row(self) -> Seat {
-        let standing = if self.is_held_by_home() { Standing::Verified } else { Standing::Vacant };
-        Seat { standing, ..Seat::new(self.home(), self.stage.since.epoch()) }
-    }
-
-    /// The seat with its stand-in.
-    #[inline]
-    pub(super) fn real(self) -> Seat {
-        match self.stand_in() {
-            None => self.in_row(),
-            stand_in => Seat { stand_in, ..Seat::new(self.home(), self.plan.opened.epoch()) },
-        }
-    }
-
-    #[inline]
-    pub(super) fn moving(self) -> Option<Move> {
-        let (epoch, kind) = match self.stage.step? {
-            Step::Levelling { reported } => {
-                (self.plan.opened, MoveKind::Levelling { reported, stand_in: self.plan.stand_in })
-            }
-            Step::HomeFill { epoch, pass, is_reported } => {
-                (epoch, MoveKind::Fill { incoming: self.home(), pass, is_reported })
-            }
-        };
-        Some(Move { epoch: epoch.epoch(), seat: self.nth(), kind })
-    }
-
-    /// `None` if the table cannot hold that move.
-    #[inline]
-    pub(super) fn with_move(mut self, moving: Option<Move>) -> Option<Self> {
-        self.stage.step = moving.map(|Move { epoch, kind, .. }| match kind {
-            MoveKind::Levelling { reported, .. } => Step::Levelling { reported },
-            MoveKind::Fill { pass, is_reported, .. } => {
-                Step::HomeFill { epoch: ShortEpoch::new(epoch), pass, is_reported }
-            }
-        });
-        (self.moving() == moving).then_some(self)
-    }
-
-    /// `None` if the table cannot hold what the seat becomes in this epoch.
-    #[inline]
-    pub(super) fn with_seat(mut self, seat: Seat, epoch: Epoch) -> Option<Self> {
-        let (holder, since) = match seat.stand_in {
-            Some(_) if self.stand_in().is_some() => return None,
-            Some(_) => (Holder::StandIn, epoch),
-            None if seat.standing == Standing::Vacant => (Holder::Nobody, seat.since),
-            None => (Holder::Home, seat.since),
-        };
-        (self.stage.holder, self.stage.since) = (holder, ShortEpoch::new(since));
-        (self.real() == seat).then_some(self)
-    }
-}
-
 impl AbsentSeats {
-    /// `seats` are in order of slot.
-    fn of(seats: impl Iterator<Item = AbsentSeat>) -> Self {
-        let (mut plans, mut progress) = (Vec::with_capacity(seats.size_hint().0), Progress::default());
-        progress.stages.reserve(plans.capacity());
-        for seat in seats {
-            plans.push(seat.plan);
-            progress.stages.push(Some(seat.stage));
-            progress.tally.replace(None, Some(seat));
+    /// The plans are in order of slot, and each has its stage.
+    fn of(plans: Vec<Plan>, stages: Vec<Option<Stage>>) -> Self {
+        let mut tally = Tally::default();
+        for (plan, stage) in plans.iter().zip(&stages) {
+            tally.replace(None, stage.map(|stage| AbsentSeat { plan, stage }));
         }
-        Self { roster: Arc::new(Roster::new(plans)), progress: Arc::new(progress) }
+        Self { roster: Arc::new(Roster::new(plans)), progress: Arc::new(Progress { stages, tally }) }
+    }
+
+    fn of_pairs(pairs: Vec<(Plan, Stage)>) -> Self {
+        let (plans, stages) = pairs.into_iter().map(|(plan, stage)| (plan, Some(stage))).unzip();
+        Self::of(plans, stages)
+    }
+
+    fn pairs(&self) -> Vec<(Plan, Stage)> {
+        self.iter().map(|it| (*it.plan, it.stage)).collect()
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -214,13 +87,18 @@ impl AbsentSeats {
         self.progress.tally.with_stand_in
     }
 
+    /// How many have a move, and how many of those only await their handover.
+    pub(super) fn move_counts(&self) -> (usize, usize) {
+        (self.progress.tally.moving, self.progress.tally.reported)
+    }
+
     #[inline]
-    pub(super) fn get(&self, slot: SlotId) -> Option<AbsentSeat> {
+    pub(super) fn get(&self, slot: SlotId) -> Option<AbsentSeat<'_>> {
         self.at(self.roster.place_of(slot)?)
     }
 
     /// In order of slot.
-    pub(super) fn iter(&self) -> impl Iterator<Item = AbsentSeat> {
+    pub(super) fn iter(&self) -> impl Iterator<Item = AbsentSeat<'_>> {
         (0..self.progress.stages.len()).filter_map(|place| self.at(place))
     }
 
@@ -230,7 +108,7 @@ impl AbsentSeats {
     }
 
     /// Those of whose slots the drive is a home drive, or has been chosen to stand in. In order of slot.
-    pub(super) fn near(&self, drive: DriveId) -> impl Iterator<Item = AbsentSeat> {
+    pub(super) fn near(&self, drive: DriveId) -> impl Iterator<Item = AbsentSeat<'_>> {
         self.roster.places_near(drive).filter_map(|place| self.at(place))
     }
 
@@ -252,57 +130,89 @@ impl AbsentSeats {
     }
 
     /// Takes in seats of further slots, which are in order. This visits every seat, so one call should bring them all.
-    pub(super) fn extend(&mut self, mut seats: Vec<AbsentSeat>) {
-        if !self.is_empty() {
-            seats.extend(self.iter());
-            seats.sort_by_key(|it| it.slot());
-        }
-        *self = Self::of(seats.into_iter());
+    pub(super) fn extend(&mut self, plans: Vec<Plan>) {
+        *self = if self.is_empty() {
+            let stages = plans.iter().map(|plan| Some(plan.first_stage())).collect();
+            Self::of(plans, stages)
+        } else {
+            let new = plans.into_iter().map(|plan| (plan, plan.first_stage()));
+            Self::of_pairs(new.merge_by(self.pairs(), |a, b| a.0.slot < b.0.slot).collect())
+        };
     }
 
-    /// Stores a later stage of a seat that is in the table.
+    /// Stores what `step` makes of the slot's seat. Returns whether there is such a seat, and `step` has made something.
     #[inline]
-    pub(super) fn update(&mut self, seat: AbsentSeat) {
-        self.replace(seat.slot(), Some(seat));
+    pub(super) fn update(
+        &mut self,
+        slot: SlotId,
+        step: impl FnOnce(AbsentSeat) -> Option<AbsentSeat>,
+    ) -> bool {
+        let Some(place) = self.roster.place_of(slot) else { return false };
+        self.progress.stages[place].is_some()
+            && Arc::make_mut(&mut self.progress).update(place, self.roster.plan(place), step)
+    }
+
+    /// The same for every seat.
+    #[inline]
+    pub(super) fn update_each(&mut self, mut step: impl FnMut(AbsentSeat) -> Option<AbsentSeat>) {
+        let progress = Arc::make_mut(&mut self.progress);
+        for place in 0..progress.stages.len() {
+            progress.update(place, self.roster.plan(place), &mut step);
+        }
     }
 
     pub(super) fn remove(&mut self, slot: SlotId) {
-        self.replace(slot, None);
+        let place = self.roster.place_of(slot).expect("the seat is in the table");
+        let (plan, progress) = (self.roster.plan(place), Arc::make_mut(&mut self.progress));
+        progress.tally.replace(progress.stages[place].take().map(|stage| AbsentSeat { plan, stage }), None);
         if self.is_empty() {
             *self = Self::default();
         }
     }
 
     pub(super) fn check_invariants(&self) {
-        assert_eq!(self.progress.tally, Self::of(self.iter()).progress.tally, "absent seats are miscounted");
+        assert_eq!(
+            self.progress.tally,
+            Self::of_pairs(self.pairs()).progress.tally,
+            "absent seats are miscounted"
+        );
     }
 
     #[inline]
-    fn at(&self, place: usize) -> Option<AbsentSeat> {
+    fn at(&self, place: usize) -> Option<AbsentSeat<'_>> {
         Some(AbsentSeat { stage: self.progress.stages[place]?, plan: self.roster.plan(place) })
     }
+}
 
-    #[inline]
-    fn replace(&mut self, slot: SlotId, after: Option<AbsentSeat>) {
-        let place = self.roster.place_of(slot).expect("the seat is in the table");
-        let before = self.at(place);
-        let progress = Arc::make_mut(&mut self.progress);
-        progress.stages[place] = after.map(|it| it.stage);
-        progress.tally.replace(before, after);
+impl Progress {
+    #[inline(always)]
+    fn update(
+        &mut self,
+        place: usize,
+        plan: &Plan,
+        step: impl FnOnce(AbsentSeat) -> Option<AbsentSeat>,
+    ) -> bool {
+        let before = self.stages[place].map(|stage| AbsentSeat { plan, stage });
+        let Some(after) = before.and_then(step) else { return false };
+        self.stages[place] = Some(after.stage);
+        self.tally.replace(before, Some(after));
+        true
     }
 }
 
 impl Tally {
-    #[inline]
+    #[inline(always)]
     fn replace(&mut self, before: Option<AbsentSeat>, after: Option<AbsentSeat>) {
-        let recount = |count: &mut usize, is_counted: fn(AbsentSeat) -> bool| {
-            *count += usize::from(after.is_some_and(is_counted));
-            *count -= usize::from(before.is_some_and(is_counted));
+        let kinds = |seat: Option<AbsentSeat>| {
+            seat.map_or([false; 5], |it| {
+                [true, it.is_settled(), it.is_moving(), it.is_reported(), it.stand_in().is_some()]
+            })
         };
-        recount(&mut self.all, |_| true);
-        recount(&mut self.settled, AbsentSeat::is_settled);
-        recount(&mut self.moving, |it| it.stage.step.is_some());
-        recount(&mut self.with_stand_in, |it| it.stand_in().is_some());
+        let counts =
+            [&mut self.all, &mut self.settled, &mut self.moving, &mut self.reported, &mut self.with_stand_in];
+        for (count, was, is) in izip!(counts, kinds(before), kinds(after)) {
+            *count = *count + usize::from(is) - usize::from(was);
+        }
         let is_unheld = |it: &AbsentSeat| !it.is_held_by_home();
         match (before.filter(is_unheld), after.filter(is_unheld)) {
             (None, Some(seat)) => *self.unheld.entry(seat.home()).or_default() += 1,
@@ -328,18 +238,18 @@ impl Eq for AbsentSeats {}
 
 impl Serialize for AbsentSeats {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Vec::from_iter(self.iter()).serialize(serializer)
+        self.pairs().serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for AbsentSeats {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let seats = Vec::<AbsentSeat>::deserialize(deserializer)?;
-        if !seats.is_sorted_by(|a, b| a.slot() < b.slot())
-            || seats.iter().any(|it| it.slot().0 >= SLOT_COUNT || it.nth() >= SEATS)
+        let seats = Vec::<(Plan, Stage)>::deserialize(deserializer)?;
+        if !seats.is_sorted_by(|a, b| a.0.slot < b.0.slot)
+            || seats.iter().any(|(plan, _)| plan.slot.0 >= SLOT_COUNT || usize::from(plan.seat) >= SEATS)
         {
             return Err(de::Error::custom("an absent seat is out of range"));
         }
-        Ok(Self::of(seats.into_iter()))
+        Ok(Self::of_pairs(seats))
     }
 }

@@ -47,8 +47,8 @@ impl Roster {
     }
 
     #[inline]
-    pub(super) fn plan(&self, place: usize) -> Plan {
-        self.plans[place]
+    pub(super) fn plan(&self, place: usize) -> &Plan {
+        &self.plans[place]
     }
 
     #[inline]

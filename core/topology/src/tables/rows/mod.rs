@@ -12,7 +12,7 @@ pub(super) struct Row {
     /// How many lineages use the slot.
     pub(super) users: u32,
     pub(super) drives: Seats<DriveId>,
-    assignments: Seats<ShortEpoch>,
+    pub(super) assignments: Seats<ShortEpoch>,
     /// Two bits for each seat: an index into [`Standing::ALL`].
     standings: u8,
 }

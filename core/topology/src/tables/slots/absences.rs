@@ -1,9 +1,11 @@
 //! How slots enter the table of [absent seats](crate::tables::absent_seats), change there, and leave it.
 
+use std::array;
+
 use paddock_types::{Digest, DriveId, Epoch, SlotId};
 
 use super::{Slots, share_of, share_of_move};
-use crate::tables::absent_seats::AbsentSeat;
+use crate::tables::absent_seats::{AbsentSeat, Plan};
 use crate::tables::open_move::OpenMove;
 use crate::tables::rows::Row;
 use crate::tables::stand_ins::share_of_stand_in;
@@ -16,7 +18,7 @@ impl Slots {
         let begin = |(slot, levelling): (SlotId, Move)| {
             let row = self.rows.get(slot).expect("only slots in use move");
             self.digest += share_of_move(slot, levelling);
-            AbsentSeat::new(slot, row.drives, row.seat(levelling.seat).since, levelling)
+            Plan::new(slot, row, levelling)
         };
         let seats = Vec::from_iter(levellings.map(begin));
         if !seats.is_empty() {
@@ -28,22 +30,25 @@ impl Slots {
     /// So it is left to an entry that makes no epoch, for which no request waits.
     pub fn settle_absences(&mut self) {
         if self.absent.has_settled() {
-            for seat in Vec::from_iter(self.absent.iter().filter(|it| it.is_settled())) {
-                self.spill(seat.slot());
+            for slot in Vec::from_iter(self.absent.iter().filter(|it| it.is_settled()).map(AbsentSeat::slot))
+            {
+                self.spill(slot);
             }
         }
     }
 
     /// Keeps every slot in the ordinary tables from now on, until further levellings open. That changes no answer either.
     pub fn spill_all(&mut self) {
-        for seat in Vec::from_iter(self.absent.iter()) {
-            self.spill(seat.slot());
+        for slot in Vec::from_iter(self.absent.iter().map(AbsentSeat::slot)) {
+            self.spill(slot);
         }
     }
 
     pub(super) fn spill_seats_of(&mut self, home: DriveId) {
-        for seat in Vec::from_iter(self.absent.near(home).filter(|it| it.home() == home)) {
-            self.spill(seat.slot());
+        for slot in
+            Vec::from_iter(self.absent.near(home).filter(|it| it.home() == home).map(AbsentSeat::slot))
+        {
+            self.spill(slot);
         }
     }
 
@@ -56,7 +61,6 @@ impl Slots {
             seats[seat.nth()] = seat.in_row();
             self.rows.insert(slot, Row::new(row.users, seats));
         }
-        self.absent.remove(slot);
         if !seat.is_held_by_home() {
             self.unheld.insert(seat.home(), slot);
             self.stand_ins.insert(slot, seat.real());
@@ -64,6 +68,7 @@ impl Slots {
         if let Some(moving) = seat.moving() {
             self.moves.insert(slot, OpenMove::new(moving, seat.homes(), seat.stand_in()));
         }
+        self.absent.remove(slot);
     }
 
     /// Does all of [`Self::change`] and returns true, or else spills the slot.
@@ -75,38 +80,40 @@ impl Slots {
         change: SeatChange,
         epoch: Epoch,
     ) -> bool {
-        let Some(before) = self.absent.get(slot) else { return false };
-        let seat = before.real().after(change).filter(|_| nth == before.nth());
-        let Some(after) = seat.and_then(|seat| before.with_seat(seat, epoch)) else {
+        let Some(home) = self.absent.get(slot).map(AbsentSeat::home) else { return false };
+        let is_done = self.absent.update(slot, |before| {
+            let after =
+                before.with_seat(before.real().after(change).filter(|_| nth == before.nth())?, epoch)?;
+            self.digest += share_of_seat(after) - share_of_seat(before);
+            Some(after)
+        });
+        if is_done {
+            self.drop_doubt(slot, home);
+        } else {
             self.spill(slot);
-            return false;
-        };
-        self.absent.update(after);
-        self.digest += share_of_seat(after) - share_of_seat(before);
-        self.drop_doubt(slot, before.home());
-        true
+        }
+        is_done
     }
 
     /// The same for [`Self::set_move`].
     #[inline]
     pub(super) fn set_absent_move(&mut self, slot: SlotId, moving: Option<Move>) -> bool {
-        let Some(before) = self.absent.get(slot) else { return false };
-        let Some(after) = before.with_move(moving) else {
+        let is_done = self.absent.update(slot, |before| {
+            let after = before.with_move(moving)?;
+            self.digest += share_of_its_move(after) - share_of_its_move(before);
+            Some(after)
+        });
+        if !is_done {
             self.spill(slot);
-            return false;
-        };
-        self.absent.update(after);
-        let share = |moving: Option<Move>| moving.map_or(Digest::EMPTY, |it| share_of_move(slot, it));
-        self.digest += share(moving) - share(before.moving());
-        true
+        }
+        is_done
     }
 
     /// The same for [`Self::report_move`]. Reports have no share of the digest.
     #[inline]
     pub(super) fn report_absent_move(&mut self, slot: SlotId, reported: Move) -> bool {
-        let Some(before) = self.absent.get(slot) else { return false };
-        self.absent.update(before.with_move(Some(reported)).expect("a report makes no other move"));
-        true
+        self.absent
+            .update(slot, |it| Some(it.with_move(Some(reported)).expect("a report makes no other move")))
     }
 
     pub(super) fn check_absences(&self) {
@@ -118,10 +125,15 @@ impl Slots {
 
     /// Whether the other tables say nothing of the slot but that these home drives hold it.
     pub(super) fn fits_its_row(&self, seat: AbsentSeat) -> bool {
-        self.rows.get(seat.slot()).is_some_and(|row| row.is_all_held() && row.drives == seat.homes())
+        self.rows.get(seat.slot()).is_some_and(|row| row.seats() == array::from_fn(|nth| seat.original(nth)))
             && self.moves.get(seat.slot()).is_none()
             && !self.has_lost_data(seat.home())
     }
+}
+
+#[inline]
+fn share_of_its_move(seat: AbsentSeat) -> Digest {
+    seat.moving().map_or(Digest::EMPTY, |moving| share_of_move(seat.slot(), moving))
 }
 
 #[inline]
