@@ -4,11 +4,12 @@
 //! and report that. An earlier write was on B or C, and so is now on both. A later one needs both. A's seat then has no
 //! write that they lack, and becomes vacant. Whatever else A has is void, because A returns only by a fill.
 
+use itertools::Itertools;
 use paddock_state_base::{Feature, Format};
 use paddock_types::{DriveId, Epoch, Seats, SlotId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Drive, MemberState, Move, Reach, ReplicaSet, Seat, Slot, Spares, Standing, Topology};
+use crate::{Drive, MemberState, Move, Reach, ReplicaSet, Seat, Spares, Standing, Topology};
 
 /// The slot table keeps [plain](Levelling::is_plain) absences apart, where each step is cheap.
 const PLAIN_ABSENCES: Feature = Feature::since(Format::FOURTH);
@@ -24,6 +25,15 @@ pub struct Levelling {
     pub stand_in: Option<DriveId>,
     /// The home drives hold all seats, none of them has lost data, and the slot has no move.
     pub is_plain: bool,
+}
+
+/// All that the choice of a levelling asks about one seat.
+#[derive(Clone, Copy)]
+struct SeatFacts {
+    wants_stand_in: bool,
+    is_missed: bool,
+    is_sound: bool,
+    is_plain: bool,
 }
 
 impl Topology {
@@ -43,7 +53,9 @@ impl Topology {
             Some(moving) => moving.incoming() == Some(drive),
             None => {
                 slot.is_holder(drive)
-                    && slot.seat_of(drive).is_some_and(|it| self.can_do_without(slot.seats, it))
+                    && slot
+                        .seat_of(drive)
+                        .is_some_and(|it| can_do_without(slot.seats.map(|it| self.is_sound(it)), it))
             }
         })
     }
@@ -64,37 +76,57 @@ impl Topology {
     ) -> impl Iterator<Item = Levelling> {
         let homes = self.drives().filter(|&(drive, record)| self.may_be_levelled_away(drive, record));
         let homes = FxHashSet::from_iter(homes.map(|(drive, _)| drive));
-        let unsettled = FxHashSet::from_iter(self.unsettled_stand_ins(&homes));
-        let candidates = self.slots().filter(move |(slot, drives)| {
-            unsettled.contains(slot)
-                || (drives.iter().any(|it| homes.contains(it)) && self.stand_in_of(*slot).is_none())
-        });
-        candidates.filter_map(move |(slot, _)| self.levelling_for(slot, spares, surveyed.contains(&slot)))
+        let unsettled = self.unsettled_stand_ins(&homes).sorted();
+        let of_homes = self.slots.of_drives(&homes).into_iter().filter(|&it| self.stand_in_of(it).is_none());
+        // Nearly all seats are verified and at home, and those of one drive are then alike.
+        let mut known = FxHashMap::default();
+        let mut facts_of = move |seat: Seat| match seat {
+            Seat { drive, stand_in: None, standing: Standing::Verified, .. } => {
+                *known.entry(drive).or_insert_with(|| self.facts_of(seat))
+            }
+            _ => self.facts_of(seat),
+        };
+        let candidates = of_homes.merge(unsettled).dedup();
+        candidates
+            .filter_map(move |slot| self.levelling_for(slot, &mut facts_of, spares, surveyed.contains(&slot)))
     }
 
     pub fn levelling_in(&self, id: SlotId, spares: &Spares) -> Option<Levelling> {
-        self.levelling_for(id, spares, false)
+        self.levelling_for(id, |seat| self.facts_of(seat), spares, false)
     }
 
-    fn levelling_for(&self, id: SlotId, spares: &Spares, awaits_survey: bool) -> Option<Levelling> {
+    fn levelling_for(
+        &self,
+        id: SlotId,
+        mut facts_of: impl FnMut(Seat) -> SeatFacts,
+        spares: &Spares,
+        awaits_survey: bool,
+    ) -> Option<Levelling> {
         // Afterwards every write needs both other drives, so their links must be sound.
         let is_in_the_way = |homes: Seats<DriveId>, seat: Seat| {
             let wanted = |drive| if drive == seat.drive { Reach::CutOff } else { Reach::Whole };
             seat.holder() == Some(seat.drive) && homes.into_iter().all(|it| self.reach_of(it) == wanted(it))
         };
         let slot = self.slot(id).filter(|slot| slot.moving.is_none_or(gives_way))?;
-        slot.seats.into_iter().enumerate().find_map(|(nth, seat)| {
-            let stand_in = self.wants_stand_in(seat).then(|| spares.pick(id, slot.homes(), nth)).flatten();
-            let is_missed = self.is_missed(seat) || (awaits_survey && is_in_the_way(slot.homes(), seat));
-            let is_due = (stand_in.is_some() || is_missed) && self.can_do_without(slot.seats, nth);
-            is_due.then(|| Levelling { slot: id, seat: nth, stand_in, is_plain: self.is_plain(slot) })
+        let facts = [facts_of(slot.seats[0]), facts_of(slot.seats[1]), facts_of(slot.seats[2])];
+        let is_plain = slot.moving.is_none() && facts.iter().all(|it| it.is_plain);
+        (0..ReplicaSet::COPIES).find_map(|nth| {
+            let stand_in = facts[nth].wants_stand_in.then(|| spares.pick(id, slot.homes(), nth)).flatten();
+            let is_missed =
+                facts[nth].is_missed || (awaits_survey && is_in_the_way(slot.homes(), slot.seats[nth]));
+            let is_due =
+                (stand_in.is_some() || is_missed) && can_do_without(facts.map(|it| it.is_sound), nth);
+            is_due.then_some(Levelling { slot: id, seat: nth, stand_in, is_plain })
         })
     }
 
-    fn is_plain(&self, slot: Slot) -> bool {
-        self.has(PLAIN_ABSENCES)
-            && slot.moving.is_none()
-            && slot.seats.iter().all(|seat| seat.is_at_home() && !self.has_lost_data_on(seat.drive))
+    fn facts_of(&self, seat: Seat) -> SeatFacts {
+        SeatFacts {
+            wants_stand_in: self.wants_stand_in(seat),
+            is_missed: self.is_missed(seat),
+            is_sound: self.is_sound(seat),
+            is_plain: self.has(PLAIN_ABSENCES) && seat.is_at_home() && !self.has_lost_data_on(seat.drive),
+        }
     }
 
     /// A stand-in makes way for the drive that is to replace its home drive, which may be the stand-in itself.
@@ -106,11 +138,9 @@ impl Topology {
         }
     }
 
-    /// Whether both other seats are verified, and held by their home drives, which are present.
-    fn can_do_without(&self, seats: Seats<Seat>, seat: usize) -> bool {
-        let is_sound =
-            |it: Seat| it.standing == Standing::Verified && it.is_at_home() && self.is_present(it.drive);
-        (0..ReplicaSet::COPIES).all(|other| other == seat || is_sound(seats[other]))
+    /// Whether the seat is verified, and held by its home drive, which is present.
+    fn is_sound(&self, seat: Seat) -> bool {
+        seat.standing == Standing::Verified && seat.is_at_home() && self.is_present(seat.drive)
     }
 
     fn may_be_levelled_away(&self, drive: DriveId, record: &Drive) -> bool {
@@ -132,6 +162,11 @@ impl Topology {
     fn has_failed_stand_ins(&self) -> bool {
         self.slots.stand_ins_where(|drive, since| self.has_left_since(drive, since)).next().is_some()
     }
+}
+
+/// Whether both other seats are sound.
+fn can_do_without(is_sound: Seats<bool>, seat: usize) -> bool {
+    (0..ReplicaSet::COPIES).all(|other| other == seat || is_sound[other])
 }
 
 /// A levelling displaces a fill, unless that only awaits its handover.

@@ -62,6 +62,6 @@ impl TryFrom<Move> for OpenMove {
 
 #[inline]
 #[expect(clippy::cast_possible_truncation, reason = "a node's id is a hash, so any of its bits will do")]
-fn fingerprint(drive: DriveId) -> u16 {
+pub(super) fn fingerprint(drive: DriveId) -> u16 {
     drive.host().0 as u16 ^ drive.number()
 }

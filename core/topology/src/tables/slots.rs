@@ -17,7 +17,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use super::absent_seats::{AbsentSeat, AbsentSeats};
 use super::doubts::Doubts;
 use super::drive_map::DriveMap;
-use super::open_move::OpenMove;
+use super::open_move::{OpenMove, fingerprint};
 use super::rows::{Row, packing};
 use super::share;
 use super::slot_map::{Layered, SlotMap};
@@ -213,7 +213,18 @@ impl Slots {
 
     /// The slots with one of these home drives, in order. This visits every slot.
     pub(crate) fn of_drives(&self, drives: &FxHashSet<DriveId>) -> Vec<SlotId> {
-        self.rows.slots_where(|row| row.drives.iter().any(|it| drives.contains(it)))
+        // A bit for each fingerprint rules out most rows, faster than hashing would.
+        let mut likely = [0_u64; (u16::MAX as usize + 1) / 64];
+        let locate =
+            |&drive: &DriveId| (usize::from(fingerprint(drive) / 64), 1 << (fingerprint(drive) % 64));
+        for (word, bit) in drives.iter().map(locate) {
+            likely[word] |= bit;
+        }
+        let is_wanted = |drive: &DriveId| {
+            let (word, bit) = locate(drive);
+            likely[word] & bit != 0 && drives.contains(drive)
+        };
+        self.rows.slots_where(|row| row.drives.iter().any(is_wanted))
     }
 
     /// The slots of which it is a home drive. This visits every slot.
