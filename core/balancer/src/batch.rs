@@ -47,18 +47,16 @@ impl Batch {
         let mut oversized = BTreeSet::new();
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
         let max_steps = (MOVES_TIMES_MEMBERS / state.drives().len().max(1)).max(MIN_MOVES_IN_BATCH);
-        for (slot, moving) in state.moves() {
-            let (epoch, is_reported, step) = (moving.epoch, moving.is_reported(), state.planned_move(slot));
+        for (slot, moving, step) in state.planned_moves() {
+            let (epoch, is_reported) = (moving.epoch, moving.is_reported());
             if is_reported && steps.hand_over.len() < max_steps {
                 steps.hand_over.push((slot, epoch));
                 // This node has no slot until the batch is applied, but it already has its connections. The
                 // entry keeps it from counting against `MAX_FIRST_MOVES` again.
-                if let Some(step) = step {
-                    incoming.entry(step.incoming_replica).or_default();
-                }
+                incoming.entry(step.incoming_replica).or_default();
                 continue;
             }
-            let Some(step @ PlannedMove { incoming_replica, .. }) = step else { continue };
+            let incoming_replica = step.incoming_replica;
             if state.is_lost(slot) || !state.is_wanted(step) {
                 steps.call_off.push((slot, epoch));
             } else if !is_reported && space.is_oversized(slot, incoming_replica) {

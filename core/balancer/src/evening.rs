@@ -50,7 +50,7 @@ impl Evening {
         batch: &mut Batch,
         tuning: &Tuning,
     ) {
-        let steps = state.moves().filter_map(|(slot, _)| state.planned_move(slot));
+        let steps = state.planned_moves().map(|(.., step)| step);
         self.disturbed
             .extend(steps.flat_map(|step| [step.outgoing_replica.host(), step.incoming_replica.host()]));
         if now < self.due {

@@ -10,6 +10,7 @@ mod batch;
 mod evening;
 mod flapping;
 mod full_drives;
+mod handovers;
 mod leveller;
 mod links;
 mod move_planner;
@@ -26,6 +27,7 @@ use paddock_membership::{
 };
 use paddock_types::{DriveId, Epoch, NodeId, Position, Time};
 
+use self::handovers::Handovers;
 use self::leveller::Leveller;
 use self::links::LinkJudge;
 use self::move_planner::MovePlanner;
@@ -48,6 +50,7 @@ pub struct Balancer {
     stray_copies: StrayCopies,
     whole_copies: WholeCopies,
     leveller: Leveller,
+    handovers: Handovers,
     links: LinkJudge,
     move_planner: MovePlanner,
     watermarks_checked: Time,
@@ -106,6 +109,7 @@ impl Balancer {
             stray_copies: StrayCopies::new(tuning.tick),
             whole_copies: WholeCopies::new(tuning),
             leveller: Leveller::new(tuning),
+            handovers: Handovers::new(tuning.tick),
             links: LinkJudge::default(),
             move_planner: MovePlanner::new(tuning),
             watermarks_checked: Time::ZERO,
@@ -157,6 +161,7 @@ impl Balancer {
             run: Some(Epoch::default()),
         });
         let mut events = self.leveller.poll(now, state, reports);
+        events.extend(self.handovers.poll(now, state));
         events.extend(self.move_planner.poll(now, state, reports));
         if let Some(readings) =
             self.absences.read(now, absences, |node, since, elapsed| Elapsed { node, since, elapsed })
@@ -203,6 +208,7 @@ impl Balancer {
             .min(self.stray_copies.deadline())
             .min(self.whole_copies.deadline())
             .min(self.leveller.deadline())
+            .min(self.handovers.deadline())
             .min(self.move_planner.deadline())
             .min(self.watermarks_due)
     }

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use paddock_membership::{Command, Event, Report, Reports, Standing, State};
+use paddock_membership::{Command, Event, Move, Report, Reports, Standing, State};
 use paddock_types::{DriveId, Epoch, SlotId, Time};
 
 const ROUND_TRIPS_PER_GAP: u32 = 2;
@@ -75,6 +75,9 @@ impl EpochGaps {
         match event {
             Event::Verified { drive, .. } => stalls().unverified.contains(drive),
             Event::MovesResynced { moves, .. } => !stalls().slots.is_empty() && has_stalled(moves),
+            Event::HandOver => {
+                stalls().slots.iter().any(|&it| state.move_in(it).is_some_and(Move::is_reported))
+            }
             Event::Rebalance(steps) => has_stalled(&steps.hand_over),
             _ => false,
         }

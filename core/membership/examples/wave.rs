@@ -14,6 +14,8 @@ use paddock_types::encoding;
 
 /// The leader's default bound on the work of one entry.
 const ENTRY_WORK: usize = 1 << 17;
+/// Beyond so many, the leader logs reports apart from their handovers.
+const MANY_MOVES: usize = 2048;
 
 fn main() {
     let sizes = Vec::from_iter(std::env::args().skip(1).map(|it| it.parse().expect("a size is a number")));
@@ -95,12 +97,20 @@ impl Cost {
     fn order(&mut self, cluster: &mut Cluster, events: Vec<Event>) {
         let mut events = events.into_iter().peekable();
         while let Some(first) = events.next() {
+            let is_report = |event: &Event| matches!(event, Event::MovesResynced { .. });
+            let holds = is_report(&first) && cluster.state.plain_moves() > MANY_MOVES;
             let (mut work, mut batch) = (cluster.state.work_of(&first), vec![first]);
-            while let Some(event) = events.next_if(|it| work + cluster.state.work_of(it) <= ENTRY_WORK) {
+            while let Some(event) = events.next_if(|it| {
+                work + cluster.state.work_of(it) <= ENTRY_WORK && is_report(it) == is_report(&batch[0])
+            }) {
                 work += cluster.state.work_of(&event);
                 batch.push(event);
             }
-            self.apply(cluster, vec![Event::Barrier]);
+            if holds {
+                batch.insert(0, Event::HoldHandovers);
+            } else {
+                self.apply(cluster, vec![Event::Barrier]);
+            }
             self.apply(cluster, batch);
         }
     }

@@ -72,6 +72,9 @@ impl History {
         let mut batch = self.pending.split_off(self.rng.usize(..=self.pending.len()));
         let (earlier, _) = &self.cluster.log[self.rng.usize(..self.cluster.log.len())];
         batch.extend(earlier.proposals.iter().cloned());
+        if self.rng.u8(..4) == 0 {
+            batch.insert(0, self.cluster.propose(Event::HoldHandovers));
+        }
 
         let before = self.cluster.state.clone();
         let applied = self.cluster.commit(batch);

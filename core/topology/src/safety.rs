@@ -25,6 +25,11 @@ impl Topology {
         })
     }
 
+    /// The moves that are such steps, in order of slot. This does not visit those of plain absences.
+    pub fn planned_moves(&self) -> impl Iterator<Item = (SlotId, Move, PlannedMove)> {
+        self.slots.other_moves().filter_map(|(slot, moving)| Some((slot, moving, self.planned_move(slot)?)))
+    }
+
     /// Whether a step towards the target may begin, as far as the slot's present move goes. It may displace a home
     /// drive's fill, or a levelling that vacates the same seat. A full drive or a broken link could keep those from ever ending.
     pub fn is_free_to_move(&self, step: PlannedMove) -> bool {

@@ -65,6 +65,12 @@ impl Topology {
         is_being_filled || self.has_lost_data_on(drive) || self.doubted_at(drive).is_some()
     }
 
+    /// False if [the seat awaits no fill](Self::awaits_home_fill). It asks only who the home drive is, and whether there
+    /// is a stand-in.
+    pub(crate) fn may_await_home_fill(&self, seat: Seat) -> bool {
+        self.is_present(seat.drive) && (seat.stand_in.is_none() || !self.is_stopping(seat.drive))
+    }
+
     /// Whether the seat's home drive runs without it, and is to get it back.
     pub(crate) fn awaits_home_fill(&self, seat: Seat) -> bool {
         !seat.is_at_home()

@@ -3,7 +3,7 @@
 use paddock_types::{DriveId, Epoch, Seats};
 use serde::{Deserialize, Serialize};
 
-use crate::{ReplicaSet, Seat, Standing};
+use crate::{ReplicaSet, Seat, SeatChange, Standing};
 
 /// The drives that store a slot in one epoch. Its *replicas* are the holders of its seats, and a move's incoming drive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +42,34 @@ pub enum Pass {
     Second,
 }
 
+/// What follows once a move has all its reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Handover {
+    SecondPass(Move),
+    Seat(SeatChange),
+}
+
+impl Handover {
+    /// How an epoch's record speaks of each kind.
+    pub(crate) const CAUSES: [(&str, &str); 4] = [
+        ("fill", "began a second pass"),
+        ("slot", "got a stand-in"),
+        ("slot", "levelled"),
+        ("slot", "handed over"),
+    ];
+
+    /// An index into [`Self::CAUSES`].
+    #[inline]
+    pub(crate) fn cause(self) -> usize {
+        match self {
+            Self::SecondPass(_) => 0,
+            Self::Seat(SeatChange::StoodIn(..)) => 1,
+            Self::Seat(SeatChange::Vacated(_)) => 2,
+            Self::Seat(_) => 3,
+        }
+    }
+}
+
 impl Move {
     pub fn fill(epoch: Epoch, seat: usize, incoming: DriveId) -> Self {
         Self::fill_in(Pass::Only, epoch, seat, incoming)
@@ -76,6 +104,34 @@ impl Move {
             MoveKind::Fill { incoming, .. } => Some(incoming),
             MoveKind::Levelling { .. } => None,
         }
+    }
+
+    /// What the move leads to, if it is handed over in this epoch.
+    #[inline]
+    pub(crate) fn handover(self, now: Epoch) -> Handover {
+        match self.kind {
+            MoveKind::Fill { incoming, pass: Pass::First, .. } => {
+                Handover::SecondPass(Self::fill_in(Pass::Second, now, self.seat, incoming))
+            }
+            MoveKind::Fill { incoming, .. } => Handover::Seat(SeatChange::Filled(incoming, self.epoch)),
+            MoveKind::Levelling { stand_in: Some(drive), .. } => {
+                Handover::Seat(SeatChange::StoodIn(drive, self.epoch))
+            }
+            MoveKind::Levelling { .. } => Handover::Seat(SeatChange::Vacated(now)),
+        }
+    }
+
+    /// The move once this drive has reported its part. `None` if it has no part.
+    #[inline]
+    pub(crate) fn after_report_of(mut self, drive: DriveId, homes: Seats<DriveId>) -> Option<Self> {
+        match &mut self.kind {
+            MoveKind::Fill { incoming, is_reported, .. } if *incoming == drive => *is_reported = true,
+            MoveKind::Fill { .. } => return None,
+            MoveKind::Levelling { reported, .. } => {
+                reported[homes.iter().position(|&home| home == drive).filter(|&it| it != self.seat)?] = true
+            }
+        }
+        Some(self)
     }
 
     /// Whether every report that the handover needs has come.
@@ -175,15 +231,7 @@ impl Slot {
 
     /// The move once this drive has reported its part. `None` if it has no part.
     pub fn move_after_report_of(&self, drive: DriveId) -> Option<Move> {
-        let mut moving = self.moving?;
-        match &mut moving.kind {
-            MoveKind::Fill { incoming, is_reported, .. } if *incoming == drive => *is_reported = true,
-            MoveKind::Fill { .. } => return None,
-            MoveKind::Levelling { reported, .. } => {
-                reported[self.seat_of(drive).filter(|&it| it != moving.seat)?] = true
-            }
-        }
-        Some(moving)
+        self.moving?.after_report_of(drive, self.homes())
     }
 
     /// `None` unless the drive is a replica.

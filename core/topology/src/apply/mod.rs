@@ -46,6 +46,7 @@ pub struct Scratch {
     pub changed_hosts: Vec<HostChange>,
     move_index: OnceCell<MoveIndex>,
     move_searches: Cell<usize>,
+    holds_handovers: bool,
     /// How many seats wait for their drives, of nodes whose reservations the entry has ended.
     seats_released: usize,
 }

@@ -6,7 +6,8 @@ use paddock_types::{DriveId, Epoch, SlotId, Watermark};
 use rustc_hash::FxHashMap;
 
 use super::Change;
-use crate::{Move, MoveKind, Pass, PlannedMove, Rebalance, Seat, SeatChange};
+use crate::slot::Handover;
+use crate::{MAX_LEVELLINGS_OPENED, Move, Pass, PlannedMove, Rebalance, Seat};
 
 /// The most moves that may be open into one drive, whatever a balancer proposes. The balancer stays far below
 /// this when slots are large.
@@ -17,9 +18,9 @@ impl Change<'_> {
         let handed_over = apply_each(&steps.hand_over, |&(slot, epoch)| self.hand_over(slot, epoch));
         let called_off = self.call_off_named(&steps.call_off);
         let mut incoming = FxHashMap::from_iter(steps.open.iter().map(|step| (step.incoming_replica, 0)));
-        for (slot, moving) in self.state.moves() {
-            if let Some(count) = moving.incoming().and_then(|drive| incoming.get_mut(&drive)) {
-                *count += usize::from(self.state.planned_move(slot).is_some());
+        for (.., step) in self.state.planned_moves() {
+            if let Some(count) = incoming.get_mut(&step.incoming_replica) {
+                *count += 1;
             }
         }
         let opened = apply_each(&steps.open, |&step| {
@@ -54,17 +55,46 @@ impl Change<'_> {
         self.reporter(drive, rejoin_epoch)?;
         apply_each(moves, |&(slot, epoch)| {
             let moving = self.named_move(slot, epoch)?;
-            let reported = self.state.slot(slot).and_then(|it| it.move_after_report_of(drive));
+            let reported =
+                self.state.replicas_of(slot).and_then(|homes| moving.after_report_of(drive, homes));
             let reported = reported.filter(|&it| it != moving).ok_or(Refusal::Stale)?;
             self.state.slots.report_move(slot, reported);
-            // Only the steps towards a target wait for the balancer's batch.
-            if reported.is_reported() && self.state.planned_move(slot).is_none() {
+            // The steps towards a target always wait for the balancer's batch.
+            if !self.scratch.holds_handovers
+                && reported.is_reported()
+                && self.state.planned_move(slot).is_none()
+            {
                 self.hand_over(slot, epoch)?;
             }
             Ok(())
         })?;
         self.rely_on_report(drive, watermark);
         Ok(())
+    }
+
+    /// The later reports of this entry hand nothing over, so that it need not make an epoch.
+    pub fn hold_handovers(&mut self) {
+        self.scratch.holds_handovers = true;
+    }
+
+    /// Hands over the levellings and the home drives' fills that have all their reports.
+    pub fn hand_over_reported(&mut self) -> Outcome {
+        let mut counts = [0; Handover::CAUSES.len()];
+        self.state.slots.hand_over_absences(self.epoch, |handover| counts[handover.cause()] += 1);
+        self.scratch.move_index.take();
+        for (&(noun, action), many) in Handover::CAUSES.iter().zip(counts).filter(|&(_, many)| many > 0) {
+            self.scratch.causes.count_many(many, noun, action);
+        }
+        let mut known = FxHashMap::default();
+        let may_be_back = |seat: Seat| {
+            let class = (seat.drive, seat.stand_in.is_some());
+            *known.entry(class).or_insert_with(|| self.state.may_await_home_fill(seat))
+        };
+        for slot in Vec::from_iter(self.state.slots.idle_absences(may_be_back)) {
+            self.open_home_fill(slot);
+        }
+        let others = Vec::from_iter(self.state.held_handovers().take(MAX_LEVELLINGS_OPENED));
+        apply_each(&others, |&(slot, epoch)| self.hand_over(slot, epoch)).or(require(counts != [0; _]))
     }
 
     fn hand_over(&mut self, slot: SlotId, epoch: Epoch) -> Outcome {
@@ -74,23 +104,17 @@ impl Change<'_> {
             self.call_off(slot);
             return Ok(());
         }
-        let (change, cause) = match moving.kind {
-            MoveKind::Fill { incoming, pass: Pass::First, .. } => {
-                let second = Move::fill_in(Pass::Second, self.epoch, moving.seat, incoming);
-                self.open_move(slot, second);
-                self.scratch.causes.count("fill", "began a second pass");
-                return Ok(());
+        let handover = moving.handover(self.epoch);
+        let (noun, action) = Handover::CAUSES[handover.cause()];
+        self.scratch.causes.count(noun, action);
+        match handover {
+            Handover::SecondPass(second) => self.open_move(slot, second),
+            Handover::Seat(change) => {
+                self.state.slots.set_move(slot, None);
+                self.change_seat(slot, moving.seat, change);
+                self.open_home_fill(slot);
             }
-            MoveKind::Fill { incoming, .. } => (SeatChange::Filled(incoming, epoch), "handed over"),
-            MoveKind::Levelling { stand_in: Some(drive), .. } => {
-                (SeatChange::StoodIn(drive, epoch), "got a stand-in")
-            }
-            MoveKind::Levelling { .. } => (SeatChange::Vacated(self.epoch), "levelled"),
-        };
-        self.state.slots.set_move(slot, None);
-        self.change_seat(slot, moving.seat, change);
-        self.scratch.causes.count("slot", cause);
-        self.open_home_fill(slot);
+        }
         Ok(())
     }
 
@@ -139,7 +163,8 @@ impl Change<'_> {
     /// which that has now lost. A check does not look into an old copy, and so would rule the write out.
     pub(super) fn call_off_fills_from(&mut self, drive: DriveId) {
         let from_node = self.moves_near(drive).filter(|&(slot, moving)| {
-            moving.incoming().is_some() && !moving.is_reported() && self.state.is_holder(drive, slot)
+            let goes_on = !moving.is_reported() || moving.pass() == Some(Pass::First);
+            moving.incoming().is_some() && goes_on && self.state.is_holder(drive, slot)
         });
         for (slot, _) in from_node.collect::<Vec<_>>() {
             self.call_off(slot);

@@ -71,7 +71,7 @@ impl<'de> Deserialize<'de> for Slots {
         if !slots.absent.iter().all(|seat| slots.fits_its_row(seat)) {
             return Err(de::Error::custom("an absent seat does not fit its slot"));
         }
-        for (slot, moving) in Vec::from_iter(slots.moves.iter().map(|(slot, open)| (slot, open.moving()))) {
+        for (slot, moving) in Vec::from_iter(slots.other_moves()) {
             slots.set_move(slot, Some(moving));
         }
         Ok(slots)
@@ -192,7 +192,7 @@ impl Slots {
 
     /// In order of slot.
     pub(crate) fn moves(&self) -> impl Iterator<Item = (SlotId, Move)> {
-        self.moves.iter().map(|(slot, open)| (slot, open.moving())).merge_by(self.absent.moves(), is_in_order)
+        self.other_moves().merge_by(self.absent.moves(), is_in_order)
     }
 
     /// The moves in whose slots the drive is a home drive, a stand-in or the successor.

@@ -109,7 +109,7 @@ impl AbsentSeat<'_> {
     }
 
     #[inline]
-    pub(super) fn is_moving(self) -> bool {
+    pub(in crate::tables) fn is_moving(self) -> bool {
         self.stage.step.is_some()
     }
 

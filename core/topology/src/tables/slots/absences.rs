@@ -5,11 +5,12 @@ use std::array;
 use paddock_types::{Digest, DriveId, Epoch, SlotId};
 
 use super::{Slots, share_of, share_of_move};
+use crate::slot::Handover;
 use crate::tables::absent_seats::{AbsentSeat, Plan};
 use crate::tables::open_move::OpenMove;
 use crate::tables::rows::Row;
 use crate::tables::stand_ins::share_of_stand_in;
-use crate::{Move, SeatChange};
+use crate::{Move, Seat, SeatChange};
 
 impl Slots {
     /// Opens levellings of [plain](crate::Levelling::is_plain) seats. They are in order of slot.
@@ -24,6 +25,62 @@ impl Slots {
         if !seats.is_empty() {
             self.absent.extend(seats);
         }
+    }
+
+    /// Carries out in one pass the handovers that change nothing but this table, and tells `done` of each.
+    pub(crate) fn hand_over_absences(&mut self, epoch: Epoch, mut done: impl FnMut(Handover)) {
+        self.absent.update_each(|before| {
+            let moving = before.moving().filter(|it| it.is_reported())?;
+            let handover = moving.handover(epoch);
+            let after = match handover {
+                Handover::SecondPass(second) => before.with_move(Some(second))?,
+                Handover::Seat(_) if self.doubts.latest(before.home()).is_some() => return None,
+                Handover::Seat(change) => {
+                    let after = before.with_move(None)?.with_seat(before.real().after(change)?, epoch)?;
+                    self.digest += share_of_seat(after) - share_of_seat(before);
+                    after
+                }
+            };
+            self.digest += share_of_its_move(after) - share_of_its_move(before);
+            done(handover);
+            Some(after)
+        });
+    }
+
+    /// The slots of this table that have no move, and a `wanted` seat which its home drive does not hold.
+    pub(crate) fn idle_absences(
+        &self,
+        mut is_wanted: impl FnMut(Seat) -> bool,
+    ) -> impl Iterator<Item = SlotId> {
+        let seats = self.absent.has_unheld().then(|| self.absent.iter()).into_iter().flatten();
+        let idle = seats.filter(|it| !it.is_held_by_home() && !it.is_moving());
+        idle.filter(move |it| is_wanted(it.real())).map(AbsentSeat::slot)
+    }
+
+    /// How many moves this table has, and how many of those have all their reports.
+    pub(crate) fn plain_move_counts(&self) -> (usize, usize) {
+        self.absent.move_counts()
+    }
+
+    /// Whether the slot is in this table, where its steps cost little.
+    pub(crate) fn is_plain(&self, slot: SlotId) -> bool {
+        self.absent.get(slot).is_some()
+    }
+
+    /// How many of the drive's unheld seats are in this table.
+    pub(crate) fn plain_unheld_count(&self, home: DriveId) -> usize {
+        self.absent.unheld_count(home)
+    }
+
+    /// The moves that are not in this table, in order of slot.
+    pub(crate) fn other_moves(&self) -> impl Iterator<Item = (SlotId, Move)> {
+        self.moves.iter().map(|(slot, open)| (slot, open.moving()))
+    }
+
+    /// The moves that have all their reports, with those of this table last.
+    pub(crate) fn reported_moves(&self) -> impl Iterator<Item = (SlotId, Move)> {
+        let plain = (self.plain_move_counts().1 > 0).then(|| self.absent.moves()).into_iter().flatten();
+        self.other_moves().chain(plain).filter(|(_, moving)| moving.is_reported())
     }
 
     /// Writes the seats whose absence is over into their rows. That changes no answer, and copies most rows after a wave.
