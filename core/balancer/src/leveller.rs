@@ -132,7 +132,7 @@ impl Leveller {
             tries.count = tries.count.max(1);
             if state.replicas_of(slot).is_some_and(|homes| state.is_present(homes[moving.seat])) {
                 let limit = tries.next + self.tuning.tick * PATIENCE_TICKS;
-                moves.extend((limit <= now).then_some((slot, moving.epoch)));
+                moves.extend((limit <= now && !moving.is_reported()).then_some((slot, moving.epoch)));
                 self.due = self.due.min(limit.max(now + self.tuning.tick));
             }
         }
