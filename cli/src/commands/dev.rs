@@ -124,6 +124,9 @@ pub(crate) struct Up {
     /// How long a node may go unheard before it is reported gone
     #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_lease)]
     lease: Duration,
+    /// Use the intervals and batches of a cluster of N nodes with 12 drives each
+    #[arg(long, env = "PADDOCK_PACE_AS", value_name = "N")]
+    pace_as: Option<u16>,
     /// How many drives each node has
     #[arg(long, default_value = "1", value_name = "N", value_parser = paddock_dev::parse_drives)]
     drives: NonZeroU16,
@@ -209,6 +212,7 @@ impl Up {
             grace,
             hold,
             lease,
+            pace_as,
             drives,
             capacity,
             on_loop_devices,
@@ -222,6 +226,7 @@ impl Up {
             grace,
             hold,
             lease,
+            paced_as: pace_as.unwrap_or(0),
             drives,
             capacity_bytes: capacity,
             on_loop_devices,

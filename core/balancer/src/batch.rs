@@ -46,7 +46,7 @@ impl Batch {
     pub(crate) fn begin(state: &State, space: &SpaceEstimate, spared: BTreeSet<DriveId>) -> Self {
         let mut oversized = BTreeSet::new();
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
-        let max_steps = (MOVES_TIMES_MEMBERS / state.drives().len().max(1)).max(MIN_MOVES_IN_BATCH);
+        let max_steps = (MOVES_TIMES_MEMBERS / state.paced_drives().max(1)).max(MIN_MOVES_IN_BATCH);
         for (slot, moving, step) in state.planned_moves() {
             let (epoch, is_reported) = (moving.epoch, moving.is_reported());
             if is_reported && steps.hand_over.len() < max_steps {

@@ -57,7 +57,7 @@ impl Evening {
             return;
         }
         self.due = now
-            + tuning.tick * u32::try_from(state.drives().len() / DRIVES_PER_TICK).expect("drives are few");
+            + tuning.tick * u32::try_from(state.paced_drives() / DRIVES_PER_TICK).expect("drives are few");
         let receiving = BTreeSet::from_iter(needed_moves.iter().map(|needed| needed.to));
         let next = now + tuning.tick * QUIET_TICKS;
         let disturbed = (*self.comparison_due.get_or_insert(next) <= now).then(|| {

@@ -56,7 +56,7 @@ impl Leveller {
             self.due = now;
         }
         self.proposed_in.take_if(|epoch| *epoch != state.epoch());
-        let is_cold = state.are_most_catching_up() && state.drives().len() >= MANY_DRIVES;
+        let is_cold = state.are_most_catching_up() && state.paced_drives() >= MANY_DRIVES;
         self.cold_start = is_cold.then(|| self.cold_start.unwrap_or(now));
         if now < self.deadline() {
             return Vec::new();

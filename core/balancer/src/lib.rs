@@ -256,7 +256,7 @@ impl Balancer {
     /// node's drive from a copy made at the rejoin. The others wait for the interval, which grows with the
     /// cluster, because sending every node's watermark to every node costs the square of their number.
     fn watermarks(&mut self, now: Time, state: &State, reports: &Reports) -> Option<Event> {
-        let members = u32::try_from(state.members().count()).unwrap_or(u32::MAX);
+        let members = state.paced_nodes();
         let interval = self.tuning.watermark_interval * members.div_ceil(100).max(1);
         let just_rejoined =
             |record: &Drive| record.state.is_present() && record.watermark.boot != record.rejoin_epoch;

@@ -138,7 +138,7 @@ impl Stalls {
 fn verification_gap(event: &Event, state: &State) -> Duration {
     match *event {
         Event::Verified { .. } => {
-            let members = u32::try_from(state.members().len()).unwrap_or(u32::MAX);
+            let members = state.paced_nodes();
             (VERIFICATION_GAP_PER_MEMBER * members).min(longest_ordinary(state))
         }
         _ => Duration::ZERO,

@@ -6,6 +6,8 @@ use paddock_state_base::{Format, Outcome, Refusal};
 use paddock_types::ClusterId;
 use serde::{Deserialize, Serialize};
 
+use crate::Topology;
+
 /// The settings of the whole cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
@@ -21,6 +23,22 @@ pub struct Settings {
     pub trash: Duration,
     pub recovery: Recovery,
     pub format: Format,
+    // Zero by default, since it only slows a cluster. It lets a test of a few nodes meet the waits of a large cluster.
+    // Set it for such a test alone. See journal/constants-of-size.md.
+    /// Intervals and batches that depend on the cluster's size are those of at least this many nodes of twelve drives.
+    #[serde(default, with = "paddock_types::added")]
+    pub paced_as: u16,
+}
+
+/// Every interval or batch that depends on the cluster's size asks one of these.
+impl Topology {
+    pub fn paced_nodes(&self) -> u32 {
+        u32::try_from(self.members().len()).unwrap_or(u32::MAX).max(self.settings.paced_as.into())
+    }
+
+    pub fn paced_drives(&self) -> usize {
+        self.drives().len().max(12 * usize::from(self.settings.paced_as))
+    }
 }
 
 impl Settings {
@@ -41,6 +59,7 @@ impl Default for Settings {
             trash: Duration::from_secs(24 * 3600),
             recovery: Recovery::default(),
             format: Format::NEWEST,
+            paced_as: 0,
         }
     }
 }

@@ -45,7 +45,7 @@ impl Threads {
     }
 
     pub(crate) fn packing(&self) -> MutexGuard<'_, Packing> {
-        let drives = self.environment.views().latest().map_or(0, |view| view.drives().len());
+        let drives = self.environment.views().latest().map_or(0, |view| view.paced_drives());
         let mut packing = self.packing.lock().expect("nothing panics under this lock");
         packing.follow_cluster(drives);
         packing

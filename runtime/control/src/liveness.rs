@@ -75,7 +75,8 @@ impl<M: ControlMachine> LivenessThread<M> {
     /// Waking up costs a voter more than answering a heartbeat does. So in a large cluster it sleeps briefly after each
     /// turn, and answers the heartbeats in batches.
     fn batching_delay(&self) -> Duration {
-        let peers = u32::try_from(self.links.peer_count()).unwrap_or(u32::MAX);
+        let paced_as = self.plane.views.latest().map_or(0, |view| view.settings().paced_as);
+        let peers = u32::try_from(self.links.peer_count()).unwrap_or(u32::MAX).max(paced_as.into());
         (BATCHING_DELAY_PER_PEER * peers.saturating_sub(UNBATCHED_PEERS)).min(MAX_BATCHING_DELAY)
     }
 

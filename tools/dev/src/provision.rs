@@ -42,6 +42,9 @@ pub struct Options {
     pub grace: Duration,
     pub hold: Duration,
     pub lease: Duration,
+    /// See [`Settings::paced_as`].
+    #[serde(default)]
+    pub paced_as: u16,
     /// How many drives each node has.
     #[serde(default = "one_drive")]
     pub drives: NonZeroU16,
@@ -81,6 +84,7 @@ impl Default for Options {
             grace: Duration::from_secs(600),
             hold: Settings::default().hold,
             lease: Duration::from_secs(5),
+            paced_as: 0,
             drives: one_drive(),
             capacity_bytes: 256 << 30,
             on_loop_devices: false,
@@ -138,6 +142,7 @@ pub(crate) fn cluster(
         lease: options.lease,
         grace: options.grace,
         hold: options.hold,
+        paced_as: options.paced_as,
         format: options.hold_format.unwrap_or(Format::NEWEST),
         ..Settings::default()
     };

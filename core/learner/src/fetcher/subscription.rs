@@ -88,7 +88,7 @@ impl Subscription {
             Some(voter) if changed || now >= self.due => {
                 outbox.send_to_node(voter, Request::Fetch { after: state.position(), subscribe: true });
                 self.asked_after = [state.position(), self.asked_after[0]];
-                let members = u32::try_from(state.members().len()).unwrap_or(u32::MAX);
+                let members = state.paced_nodes();
                 let least = RENEWAL_INTERVAL.min(REPLY_TIMEOUT_PER_MEMBER * members);
                 let timeout = least.max(REPLY_TIMEOUT * (1 + self.misses.min(12) / 4));
                 (self.answered, self.due) = (false, now + timeout);

@@ -91,8 +91,7 @@ impl UrgentFetch {
             outbox.send_to_node(node, Request::Fetch { after: state.position(), subscribe: false });
         }
         self.attempts += 1;
-        let first =
-            MIN_TIMEOUT.max(TIMEOUT_PER_MEMBER * u32::try_from(state.members().len()).unwrap_or(u32::MAX));
+        let first = MIN_TIMEOUT.max(TIMEOUT_PER_MEMBER * state.paced_nodes());
         let doublings = (self.attempts + 1).saturating_sub(QUICK_ATTEMPTS).min(8);
         self.due = now + MAX_TIMEOUT.min(first.max(self.patience) * (1 << doublings));
         self.restartable_at = self.began + first * MIN_TIMEOUTS;

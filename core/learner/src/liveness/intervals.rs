@@ -16,7 +16,7 @@ pub fn heartbeat_interval(state: &State) -> Duration {
 }
 
 pub(super) fn skippable_heartbeats(state: &State) -> u32 {
-    u32::try_from(state.running_processes() / PROCESSES_PER_SKIPPED_HEARTBEAT)
+    u32::try_from(state.paced_processes() / PROCESSES_PER_SKIPPED_HEARTBEAT)
         .map_or(MAX_SKIPPED_HEARTBEATS, |count| count.min(MAX_SKIPPED_HEARTBEATS))
 }
 

@@ -46,7 +46,7 @@ impl RollCall {
         let leased = state.members().filter(|(_, member)| member.may_have_lease());
         let earliest = |node| self.unconfirmed.get(&node).copied().unwrap_or(self.barrier);
         self.unconfirmed = leased.map(|(node, _)| (node, earliest(node))).collect();
-        let members = u32::try_from(state.members().len()).unwrap_or(u32::MAX);
+        let members = state.paced_nodes();
         (self.call_at, self.interval) = (now, FIRST_INTERVAL + FIRST_INTERVAL_PER_MEMBER * members);
         self.has_news = true;
     }

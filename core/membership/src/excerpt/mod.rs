@@ -96,6 +96,11 @@ impl State {
         let count = || self.gateways.values().filter(|gateway| gateway.live).count();
         self.coverage.as_ref().map_or_else(count, |it| it.running_processes)
     }
+
+    /// The same for an interval that depends on the cluster's size.
+    pub fn paced_processes(&self) -> usize {
+        self.running_processes().max(self.settings().paced_as.into())
+    }
 }
 
 fn disk_name_in(export: &str) -> &str {

@@ -76,6 +76,7 @@ questions! {
     fn name_of(node: NodeId) -> String;
     fn position() -> Position;
     fn seat_to_level(slot: SlotId) -> Option<usize>;
+    fn paced_drives() -> usize;
     fn settings() -> &Settings;
     fn slot(slot: SlotId) -> Option<Slot>;
 

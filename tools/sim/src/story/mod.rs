@@ -82,6 +82,13 @@ impl Sim {
         Self(Setup { gateways: 2, zones: 0, ..Setup::default() })
     }
 
+    /// With the intervals and batches of a cluster of so many nodes.
+    #[must_use]
+    pub fn paced_as(mut self, nodes: u16) -> Self {
+        self.0.settings.paced_as = nodes;
+        self
+    }
+
     /// Each in a zone of its own, unless [`Self::zones`] says otherwise.
     #[must_use]
     pub fn nodes(self, nodes: usize) -> Self {

@@ -123,6 +123,25 @@ fn new_links_to_many_drives_do_not_use_up_their_node_s_heartbeats() {
 }
 
 #[test]
+fn no_request_waits_ten_milliseconds_in_a_wave_at_the_pace_of_a_thousand_nodes() {
+    let sim = Sim::new().nodes(10).zones(5).drives(&[4; 10]).gateways(4).paced_as(1000);
+    let mut cluster = sim.auditing_one_write_in(1000).start();
+    let guests = Vec::from_iter((0..16).map(|nth| {
+        let block = cluster.create_disk_of(&format!("vm-{nth}"), 64 << 20);
+        (cluster.open(cluster.gateway(1 + nth / 4), block), block)
+    }));
+    cluster.run_for(cluster.lease());
+    let calm = longest_wait(&mut cluster, &guests, 256);
+    let zone = cluster.member(cluster.nodes()[0]).zone.clone();
+    let wave = Vec::from_iter(cluster.nodes().into_iter().filter(|&it| cluster.member(it).zone == zone));
+
+    reserve(&mut cluster, &wave);
+    let reserved = longest_wait(&mut cluster, &guests, 3000);
+    assert!(cluster.state().stand_in_count() > 0);
+    assert!(calm.max(reserved) < 10 * MILLISECOND, "{calm:?}, {reserved:?}");
+}
+
+#[test]
 fn the_first_reads_of_many_gateways_wait_for_no_allowance_of_heartbeats() {
     let mut cluster = Sim::new().nodes(3).gateways(40).start();
     let guests = Vec::from_iter((1..=40).map(|nth| {
