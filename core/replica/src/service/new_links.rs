@@ -10,10 +10,6 @@ use std::collections::BTreeMap;
 
 use paddock_types::Time;
 
-/// The replica is not told when a link closes, so it forgets all links when it knows this many. Each open one then
-/// waits for one more heartbeat.
-const MAX_LINKS: usize = 1 << 16;
-
 #[derive(Debug, Default)]
 pub(super) struct NewLinks {
     /// When each link's first request came.
@@ -25,11 +21,12 @@ pub(super) struct NewLinks {
 impl NewLinks {
     /// If the link's requests may not be served yet, returns the time from which they need a heartbeat.
     pub(super) fn needs_heartbeat(&mut self, now: Time, link: u64) -> Option<Time> {
-        if self.first_requests.len() > MAX_LINKS {
-            self.first_requests.clear();
-        }
         let first_request = *self.first_requests.entry(link).or_insert(now);
         if first_request <= self.answered { None } else { Some(first_request) }
+    }
+
+    pub(super) fn retain(&mut self, is_open: impl Fn(u64) -> bool) {
+        self.first_requests.retain(|&link, _| is_open(link));
     }
 
     pub(super) fn heartbeat_answered(&mut self, sent: Time) {

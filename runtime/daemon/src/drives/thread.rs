@@ -33,6 +33,8 @@ const DEVICE: Token = Token(1);
 const MAX_DEVICE_ROUNDS: usize = 8;
 /// So many links outlast their resyncs. In a small cluster the next resync has the same sources, and in a large one it has others.
 const KEPT_LINKS: usize = 8;
+/// After so many new links, the replica is told which have closed.
+const LINKS_PER_REVIEW: u64 = 256;
 
 /// A store that has been recovered, and what else its thread needs.
 pub(super) struct Parts {
@@ -49,6 +51,7 @@ pub(super) struct DriveThread {
     event_loop: EventLoop<DriveInput>,
     /// Dropped before the driver, which waits for the device. So peers learn of a failure at once.
     links: Links,
+    links_accepted: u64,
     views: Subscription,
     replica: ReplicaTask<Store>,
     driver: Driver,
@@ -94,6 +97,7 @@ impl DriveThread {
             open,
             event_loop,
             links,
+            links_accepted: 0,
             views,
             replica,
             driver,
@@ -130,7 +134,13 @@ impl DriveThread {
 
     fn handle_input(&mut self, input: DriveInput) {
         match input {
-            DriveInput::Link(accepted) => self.links.add_accepted(*accepted),
+            DriveInput::Link(accepted) => {
+                self.links.add_accepted(*accepted);
+                self.links_accepted += 1;
+                if self.links_accepted.is_multiple_of(LINKS_PER_REVIEW) {
+                    self.replica.retain_links(|link| self.links.is_open(LinkId(link)));
+                }
+            }
             DriveInput::Task(input) => self.inputs.push(input),
             DriveInput::Scrub { start, answer } => {
                 // The answer shows the progress before a pass that this starts has done anything.

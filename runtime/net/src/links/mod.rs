@@ -201,6 +201,10 @@ impl Links {
         };
     }
 
+    pub fn is_open(&self, link: LinkId) -> bool {
+        self.entries.contains_key(&link)
+    }
+
     /// How many peers have been heard on links that are still open.
     pub fn peer_count(&self) -> usize {
         self.last_heard_on.len()
