@@ -84,6 +84,11 @@ pub(crate) enum Job {
     WritePaced,
     /// Random 4 KiB reads at random moments, 300 a second on every disk
     ReadPaced,
+    /// A quiet VM on every disk: 313 requests a second of 4 to 256 KiB, 60% of them reads. Eight give each of six
+    /// nodes the 417 a second of a large cluster
+    MixedPaced,
+    /// Random 4 KiB requests, 70% of them reads, 8 at a time on every disk
+    MixedShallow,
     /// Random 4 KiB writes, 32 at a time on every disk
     WritePeak,
     /// Random 4 KiB reads, 32 at a time on every disk
@@ -104,6 +109,10 @@ pub(crate) enum Job {
     WriteOneStream,
     /// Sequential 1 MiB reads, 8 at a time on one disk
     ReadOneStream,
+    /// Sequential 1 MiB reads, one at a time, of data that was written in order
+    ReadFresh,
+    /// The same, of data that random 4 KiB writes have scattered
+    ReadAged,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -141,6 +150,11 @@ impl Job {
     }
 
     pub(crate) fn measure(self, subject: &Subject, duration: Duration) -> Result<Figures, Error> {
+        match self {
+            Self::ReadFresh => subject.fill()?,
+            Self::ReadAged => drop(Self::WriteOneDisk.measure(subject, 3 * duration)?),
+            _ => {}
+        }
         self.measure_at(self.load().depth, subject, duration)
     }
 
@@ -196,7 +210,16 @@ impl Job {
             Self::ReadStream => Self::WriteStream.load().reading(),
             Self::ReadOneStream => Self::WriteOneStream.load().reading(),
             Self::MixedPeak => Load { read_percent: 70, ..Self::WritePeak.load() },
+            Self::MixedShallow => Load { depth: 8, ..Self::MixedPeak.load() },
+            Self::MixedPaced => Load {
+                read_percent: 60,
+                lengths: &[(4 << 10, 64), (16 << 10, 22), (64 << 10, 12), (256 << 10, 2)],
+                depth: 1,
+                per_second: Some(313),
+                ..Load::SKEWED
+            },
             Self::SkewedPeak => Load::SKEWED,
+            Self::ReadFresh | Self::ReadAged => Load { depth: 1, ..Load::STREAM }.reading(),
         }
     }
 
@@ -207,7 +230,9 @@ impl Job {
             | Self::WriteOneDisk
             | Self::ReadOneDisk
             | Self::WriteOneStream
-            | Self::ReadOneStream => &disks[..1],
+            | Self::ReadOneStream
+            | Self::ReadFresh
+            | Self::ReadAged => &disks[..1],
             _ => disks,
         }
     }
@@ -230,7 +255,9 @@ fn run_fio(load: Load, disks: &[Target], duration: Duration) -> Result<(native::
     let mut fio = fio(duration);
     fio.args(options.split(' '));
     if let Some(rate) = per_second {
-        fio.args([&format!("--rate_iops={rate}"), "--rate_process=poisson"]);
+        // fio paces reads and writes apart, and takes 0 for no limit.
+        let [reads, writes] = [read_percent, 100 - read_percent].map(|share| (rate * share / 100).max(1));
+        fio.args([&format!("--rate_iops={reads},{writes}"), "--rate_process=poisson"]);
     }
     let logs = tempfile::tempdir().map_err(cannot("create a folder in", &std::env::temp_dir()))?;
     fio.arg(format!("--write_iops_log={}/rate", logs.path().display()));

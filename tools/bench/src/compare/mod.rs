@@ -29,7 +29,7 @@ pub(crate) struct Args {
     // Off by default, because one short run gives no range and no comparison. It gains a first figure sooner; how
     // much was not measured. Use it to try a change, and not for a figure to publish. journal/baseline.md has runs of
     // it.
-    /// Change the defaults to Paddock alone, small disks and one short run
+    /// Change the defaults to Paddock alone, six nodes, small disks and one short run
     #[arg(long)]
     quick: bool,
     /// What to measure. They all run at once, and take turns under load
@@ -56,8 +56,8 @@ pub(crate) struct Args {
     /// How long each job runs
     #[arg(long, default_value = "10s", default_value_if("quick", "true", "2s"), value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// Storage nodes, in 3 zones
-    #[arg(long, default_value_t = 6)]
+    /// Storage nodes, in 3 zones. A few nodes get fuller batches than a real cluster's, which flatters every system
+    #[arg(long, default_value_t = 48, default_value_if("quick", "true", "6"))]
     nodes: usize,
     // Off by default, because it needs cores enough for every node to have its own. It shows what more cores gain a
     // node: from one to four, 63% for large reads, 33% for large writes and nothing for small operations. Use it to

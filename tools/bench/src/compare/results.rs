@@ -31,19 +31,21 @@ type Figure = fn(&Figures) -> f64;
 const RATE: Figure = |run| run.operations_per_second;
 const P50: Figure = |run| run.p50_us;
 const CPU: Figure = |run| run.cpu_us_per_operation;
-const RATE_PER_CORE: Figure = |run| 1e6 / run.cpu_us_per_operation;
 
-/// Each with the ratio to Vitastor that it asks for.
-const GOALS: [(&str, Job, Figure, &str); 9] = [
-    ("4 KiB writes for each core", Job::WritePeak, RATE_PER_CORE, "at least 2.0"),
-    ("4 KiB reads for each core", Job::ReadPeak, RATE_PER_CORE, "at least 1.3"),
-    ("skewed load for each core", Job::SkewedPeak, RATE_PER_CORE, "at least 1.3"),
-    ("a lone write's p50", Job::WriteLatency, P50, "at most 0.4"),
-    ("a lone read's p50", Job::ReadLatency, P50, "at most 0.75"),
-    ("a paced write's p50", Job::WritePaced, P50, "at most 0.55"),
-    ("a paced write's CPU", Job::WritePaced, CPU, "at most 1.1"),
-    ("one disk's 1 MiB writes", Job::WriteOneStream, RATE, "at least 1.0"),
-    ("one disk's 4 KiB writes", Job::WriteOneDisk, RATE, "at least 1.5"),
+/// Each with the ratio to Vitastor that it asks for. docs/benchmarks.md says on which drives.
+const GOALS: [(&str, Job, Figure, &str); 12] = [
+    ("a 4 KiB write's CPU", Job::WritePeak, CPU, "at most 0.5"),
+    ("a 4 KiB read's CPU", Job::ReadPeak, CPU, "at most 0.5"),
+    ("the skewed load's CPU", Job::SkewedPeak, CPU, "at most 0.5"),
+    ("a lone write's p50", Job::WriteLatency, P50, "at most 0.5, or 0.6 with flushes"),
+    ("a lone read's p50", Job::ReadLatency, P50, "at most 0.5"),
+    ("the rate of 70% reads at depth 8", Job::MixedShallow, RATE, "at least 2 with flushes"),
+    ("the rate of 1 MiB writes", Job::WriteStream, RATE, "at least 1.5 with flushes"),
+    ("a fresh 1 MiB read's p50", Job::ReadFresh, P50, "at most 0.7"),
+    ("an aged 1 MiB read's p50", Job::ReadAged, P50, "at most 1.0"),
+    ("the CPU of quiet VMs", Job::MixedPaced, CPU, "at most 0.85"),
+    ("one disk's rate of 4 KiB reads", Job::ReadOneDisk, RATE, ""),
+    ("one disk's rate of 4 KiB writes", Job::WriteOneDisk, RATE, ""),
 ];
 
 impl Series {
@@ -152,7 +154,9 @@ impl fmt::Display for Results {
         for series in self.series.iter().filter(|series| series.system == self.series[0].system) {
             let (job, [rate, p50, cpu]) = (series.job, [RATE, P50, CPU].map(|figure| series.median(figure)));
             match job {
-                Job::WriteLatency | Job::ReadLatency => write!(f, " {job}_p50_us={p50:.0}")?,
+                Job::WriteLatency | Job::ReadLatency | Job::ReadFresh | Job::ReadAged => {
+                    write!(f, " {job}_p50_us={p50:.0}")?
+                }
                 _ => write!(f, " {job}_ops={rate:.0} {job}_cpu_us={cpu:.1}")?,
             }
         }
