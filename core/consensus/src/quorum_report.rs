@@ -7,6 +7,7 @@ use paddock_learner::{QuorumReport, RunningVoter, VoterState, majority};
 use paddock_membership::State;
 use paddock_types::Time;
 
+use crate::Tuning;
 use crate::log_writer::LogWriter;
 use crate::raft_node::RaftNode;
 use crate::voter_plan::VoterPlan;
@@ -18,6 +19,7 @@ pub(crate) fn compile(
     raft: &RaftNode,
     writer: &LogWriter,
     liveness: &LivenessTable,
+    tuning: &Tuning,
 ) -> QuorumReport {
     let me = sender.node;
     let state_of = |voter| {
@@ -59,7 +61,7 @@ pub(crate) fn compile(
         voters,
         latest_voters: raft.pending_voters().map_or_else(|| state.voters().collect(), BTreeSet::from_iter),
         written: raft.written(),
-        voters_moving: raft.leads() && !VoterPlan::plan(state, |_| Fitness::Ready).is_reached(state),
+        voters_moving: raft.leads() && !VoterPlan::plan(state, |_| Fitness::Ready, tuning).is_reached(state),
         heard,
     }
 }

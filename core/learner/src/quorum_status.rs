@@ -35,6 +35,8 @@ pub struct QuorumStatus {
     /// The leader still intends to add or replace voters.
     pub voters_moving: bool,
     pub heard: Vec<Heard>,
+    /// The process that asked has a lease.
+    pub has_lease: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,11 +114,11 @@ impl StatusRequests {
         }
     }
 
-    pub(crate) fn poll(&mut self, now: Time, state: &State, outbox: &mut Outbox) {
+    pub(crate) fn poll(&mut self, now: Time, state: &State, has_lease: bool, outbox: &mut Outbox) {
         while let Some(request) = self.0.front()
             && (request.leader().is_some() || now >= request.asked + LEADER_TIMEOUT)
         {
-            outbox.push(Output::QuorumStatus(Arc::new(request.combine(state))));
+            outbox.push(Output::QuorumStatus(Arc::new(request.combine(state, has_lease))));
             self.0.pop_front();
         }
     }
@@ -133,7 +135,7 @@ impl StatusRequest {
 
     /// A leader's report is complete. Without one, each voter speaks for itself, and the heartbeats are those
     /// of the voter that has heard the most processes.
-    fn combine(&self, state: &State) -> QuorumStatus {
+    fn combine(&self, state: &State, has_lease: bool) -> QuorumStatus {
         let senders = self.reports.values().map(|report| report.sender);
         let running = senders.filter(|sender| state.is_voter(sender.node)).collect();
         if let Some((leader, report)) = self.leader() {
@@ -147,6 +149,7 @@ impl StatusRequest {
                 know_of_other_voters: BTreeSet::new(),
                 voters_moving: report.voters_moving,
                 heard: self.heard(report),
+                has_lease,
             };
         }
         let own_state =
@@ -172,6 +175,7 @@ impl StatusRequest {
             know_of_other_voters: differing.map(|(&voter, _)| voter).collect(),
             voters_moving: fullest.is_some_and(|report| report.voters_moving),
             heard: fullest.map(|report| self.heard(report)).unwrap_or_default(),
+            has_lease,
         }
     }
 

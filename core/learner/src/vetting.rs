@@ -169,12 +169,13 @@ impl Learner {
         now < self.vetting.doubts_until
     }
 
-    /// Asks the voters and the senders. All those voters may be gone, so it also asks any others that an answer names.
+    /// Asks the voters, the grantors and the senders. All those voters may be gone, so it also asks any others that an answer names.
     fn ask_witnesses(&mut self, now: Time) {
         let (state, me) = (self.applied.state(), self.config().node());
         let request = Request::Testimony { asked: now, after: state.position() };
-        let senders = self.vetting.held.keys().map(|&(node, _)| node).filter(|&node| !state.is_voter(node));
-        for node in state.voters().chain(senders).filter(|&node| Some(node) != me) {
+        let senders =
+            self.vetting.held.keys().map(|&(node, _)| node).filter(|&node| !state.is_listener(node));
+        for node in state.listeners().chain(senders).filter(|&node| Some(node) != me) {
             self.outbox.send_to_node(node, request.clone());
         }
         let mut named = BTreeSet::new();

@@ -12,7 +12,7 @@ use paddock_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{PerDrive, Probed, Services, Topology, Traffic};
+use crate::{PerDrive, Probed, Services, Settled, Topology, Traffic};
 
 /// The latest report that the voters have received from each process.
 pub type Reports = BTreeMap<Peer, ReceivedReport>;
@@ -57,7 +57,7 @@ impl Topology {
     }
 
     /// Whether a quorum of some slot may still serve requests that the entry at `position` has fenced. One node
-    /// is no quorum, and a node that has been reported gone has lost its lease (lease rule).
+    /// is no quorum, and a node whose departure is settled has lost its lease (lease rule).
     pub fn may_ignore_fence(&self, position: Position, reports: &Reports) -> bool {
         self.nodes_serving_without(position, reports) > 1
     }
@@ -65,12 +65,12 @@ impl Topology {
     /// How many nodes may still serve requests as if the entry at `position` had not been made.
     pub fn nodes_serving_without(&self, position: Position, reports: &Reports) -> usize {
         let has_installed = |node| self.installed_by(node, reports).0 >= position;
-        self.members().filter(|&(node, member)| member.may_have_lease() && !has_installed(node)).count()
+        self.members_that_may_serve(reports).filter(|&(node, _)| !has_installed(node)).count()
     }
 
     /// The latest epoch under which no node can serve any more, since each has left it or lost its lease.
     pub fn retired_epoch(&self, reports: &Reports) -> Epoch {
-        let leased = self.members().filter(|(_, member)| member.may_have_lease());
+        let leased = self.members_that_may_serve(reports);
         let installed =
             leased.map(|(node, member)| self.installed_by(node, reports).1.max(member.rejoin_epoch));
         Epoch(installed.fold(self.epoch(), Epoch::min).0.saturating_sub(1))
@@ -114,6 +114,9 @@ pub struct Report {
     pub services_down: Services,
     #[serde(default, with = "paddock_types::added")]
     pub blind_spots: BlindSpots,
+    /// The default unless the node may grant leases.
+    #[serde(default, with = "paddock_types::added")]
+    pub settled: Settled,
 }
 
 /// What a node in a virtual machine cannot see.
@@ -148,6 +151,7 @@ impl Report {
             outlasts_reservation: Position::default(),
             services_down: self.services_down,
             blind_spots: BlindSpots::default(),
+            settled: Settled::default(),
         }
     }
 }

@@ -47,6 +47,8 @@ pub struct Topology {
     /// The watermarks that each gateway has deposited.
     #[serde(default, with = "paddock_types::added")]
     pub deposits: OrdMap<GatewayId, crate::Deposits>,
+    #[serde(default, with = "paddock_types::added")]
+    pub grantors: crate::Grantors,
 }
 
 impl Topology {
@@ -70,6 +72,7 @@ impl Topology {
             last_change_of_address: Position(0),
             losses_known_before: Era::default(),
             deposits: OrdMap::new(),
+            grantors: crate::Grantors::default(),
         }
     }
 

@@ -34,6 +34,9 @@ super::json! {
         pub drives: DriveCounts,
         pub slots: SlotCounts,
         pub voters: Vec<VoterStatus>,
+        /// The nodes whose majority grants the leases. Absent if they are the voters.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub grantors: Vec<String>,
         pub disks: usize,
         /// Summed over the nodes whose heartbeats were received, as is the capacity. Every copy counts.
         pub used_bytes: u64,
@@ -170,6 +173,7 @@ super::json! {
 /// The codes that concern the voters. `paddock_health::Code` has all the others.
 impl Exception {
     pub const NO_QUORUM: &str = "NO_QUORUM";
+    pub const NO_LEASES: &str = "NO_LEASES";
     pub const AWAITING_FORCE_QUORUM: &str = "AWAITING_FORCE_QUORUM";
     pub const BACKUP_OVERDUE: &str = "BACKUP_OVERDUE";
     pub const CREDENTIALS_EXPIRING: &str = "CREDENTIALS_EXPIRING";
@@ -237,6 +241,7 @@ mod tests {
             voters: voters.map(|state| VoterStatus { node: String::new(), state, process: None }).into(),
             disks: 0,
             cut_off_gateways: Vec::new(),
+            grantors: Vec::new(),
             used_bytes: 0,
             capacity_bytes: 0,
             writable_bytes: 0,

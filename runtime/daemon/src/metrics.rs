@@ -140,7 +140,7 @@ impl Collector for ProcessCollector {
         let lease = drives.lease() - shared.plane.clock.now();
         out.gauge(
             "lease_remaining_seconds",
-            "How much longer the node may serve without hearing from the voters",
+            "How much longer the node may serve without hearing from the grantors",
             lease.as_secs_f64(),
         )?;
         let Totals { counters, timings } = drives.totals();

@@ -1,4 +1,4 @@
-//! Lets a large cluster's voter have the processor first, for the threads that serve the other processes.
+//! Lets a large cluster's voter or grantor have the processor first, for the threads that serve the other processes.
 //!
 //! Those need a good part of a core, and a busy host gives each thread only an equal share. If the voters fall behind,
 //! every process loses its lease and dials them anew, which puts them further behind (lease rule).
@@ -23,7 +23,7 @@ pub(crate) fn follow(runtime: &tokio::runtime::Handle, shared: &Shared) {
     let (views, me) = (Arc::clone(&shared.plane.views), NodeId::of(&shared.credential.identity().name));
     let thread = rustix::thread::gettid();
     let Ok(ordinary) = getpriority_process(Some(thread)) else { return };
-    let serves_many = move |view: &View| view.is_voter(me) && view.paced_nodes() >= MIN_MEMBERS;
+    let serves_many = move |view: &View| view.is_listener(me) && view.paced_nodes() >= MIN_MEMBERS;
     runtime.spawn(async move {
         for (is_voter, niceness) in [(true, NICENESS.min(ordinary)), (false, ordinary)].into_iter().cycle() {
             views.until(|view| serves_many(view) == is_voter).await;

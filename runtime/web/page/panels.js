@@ -5,7 +5,7 @@ import { clock, count, element, groups, number, quiet, size, span, sum, who } fr
 /** The cluster logs the grace used in steps, so its figure can be this much too long. */
 const GRACE_STEP_SECONDS = 12;
 const TONES = {
-  stalled: /^(NO_QUORUM|AWAITING_FORCE_QUORUM|DATA_LOST|DISKS_STALLED)$|ran out|missing/,
+  stalled: /^(NO_QUORUM|NO_LEASES|AWAITING_FORCE_QUORUM|DATA_LOST|DISKS_STALLED)$|ran out|missing/,
   warning: /^(NODES_|DRIVES_|ROLLBACK_|NEAR_|TOO_|RECOVERY_|WRITES_)|goodbye|silent/,
   ok: /caught up|joined/,
 };

@@ -64,6 +64,8 @@ pub enum Feature {
     Project,
     /// The operator gives nodes up by name in `accept-loss`.
     NamedLosses,
+    /// There are so few voters that six or eight nodes name their grantors.
+    Grantors,
 }
 
 impl Feature {
@@ -74,7 +76,7 @@ impl Feature {
             Self::HotBlock | Self::Limits | Self::SmallScheduler | Self::ManyDrives => 3,
             Self::SmallStores | Self::Waves | Self::Copies | Self::UnreadablePages | Self::Upkeep => 4,
             Self::Streams | Self::WholeDevices | Self::MixedAims => 10,
-            Self::Upgrade | Self::Project | Self::NamedLosses => 8,
+            Self::Upgrade | Self::Project | Self::NamedLosses | Self::Grantors => 8,
             Self::LongFaultPhase => 100,
             Self::FullDrives | Self::LongRequests => 6,
         }

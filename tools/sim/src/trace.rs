@@ -59,7 +59,13 @@ impl Trace {
 pub(crate) fn summary(state: &State) -> String {
     let mut line = format!("epoch {} ({}):", state.epoch(), state.epoch_record().cause);
     for (node, member) in state.members() {
-        let voter = if state.is_voter(node) { "*" } else { "" };
+        let voter = if state.is_voter(node) {
+            "*"
+        } else if state.is_grantor(node) {
+            "+"
+        } else {
+            ""
+        };
         let _ = write!(line, " {}{voter}={:?}", member.name, member.state);
         for (drive, record) in state.drives_of(node) {
             let unheld = if state.unheld_slots(drive).next().is_some() { "-" } else { "" };

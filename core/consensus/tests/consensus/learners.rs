@@ -223,19 +223,22 @@ fn a_node_that_is_out_is_found_although_every_node_that_it_knew_is_gone() {
 }
 
 #[test]
-fn six_hundred_nodes_agree_and_only_the_voters_traffic_grows() {
+fn six_hundred_nodes_agree_and_only_the_listeners_traffic_grows() {
     let idle_traffic = |cluster: &mut Cluster| {
         cluster.hosts.iter_mut().for_each(|host| host.sent_bytes = 0);
         cluster.run_for(seconds(5));
-        let most = |voters| {
-            let hosts = cluster.all().filter(|host| cluster.voters().contains(host) == voters);
+        let most = |listens| {
+            let hosts = cluster.all().filter(|&host| cluster.newest.is_listener(cluster.id(host)) == listens);
             hosts.map(|host| cluster.hosts[host].sent_bytes).max().unwrap()
         };
         (most(false), most(true))
     };
     let (mut small, mut large) = (Cluster::of(60, 20), Cluster::of(600, 20));
     let (small_traffic, large_traffic) = (idle_traffic(&mut small), idle_traffic(&mut large));
-    assert!(large_traffic.0 < small_traffic.0 * 3 / 2 && large_traffic.1 < small_traffic.1 * 10);
+    assert!(
+        large_traffic.0 < small_traffic.0 * 3 / 2 && large_traffic.1 < small_traffic.1 * 10,
+        "{small_traffic:?} grew to {large_traffic:?}"
+    );
     large.power_off(large.all());
     large.start(large.all());
     large.settle(seconds(3));

@@ -1,9 +1,9 @@
-//! Finds the latest heartbeat that a majority of the voters has answered.
+//! Finds the latest heartbeat that a majority of the grantors has answered.
 //!
 //! Unlike the lease, that does not depend on how much of the log this process has installed. It shows only that
-//! those voters know of no revert of this process (rejoin rule).
+//! those grantors know of no revert of this process (rejoin rule).
 //!
-//! The answers also show whether a node would keep its lease without the voters that are reserved for maintenance.
+//! The answers also show whether a node would keep its lease without the grantors that are reserved for maintenance.
 
 use std::collections::BTreeMap;
 
@@ -27,10 +27,8 @@ impl Answers {
     pub(super) fn add(&mut self, voter: NodeId, sent: Time, state: &State) -> Option<Time> {
         let latest = self.by_voter.entry(voter).or_default();
         *latest = sent.max(*latest);
-        self.by_voter.retain(|&voter, _| state.is_voter(voter));
-        let mut times = Vec::from_iter(self.by_voter.values().copied());
-        times.sort_unstable();
-        let by_majority = *times.iter().rev().nth(majority(state.voters().len()) - 1)?;
+        self.by_voter.retain(|&voter, _| state.is_listener(voter));
+        let by_majority = state.by_most_grantors(|grantor| self.by_voter.get(&grantor).copied())?;
         if by_majority <= self.by_majority {
             return None;
         }
@@ -46,7 +44,7 @@ impl Answers {
         new.is_some()
     }
 
-    /// Returns whether enough voters have only just answered to do without those that are reserved.
+    /// Returns whether enough grantors have only just answered to do without those that are reserved.
     pub(super) fn review_reservation(&mut self, state: &State) -> bool {
         let Some((since, learned)) = self.reservation.filter(|&(since, _)| since != self.outlasted) else {
             return false;
@@ -54,7 +52,7 @@ impl Answers {
         let stays = |&voter: &NodeId| state.member(voter).is_some_and(|it| it.maintenance.is_none());
         let has_answered = |voter: &NodeId| self.by_voter.get(voter).is_some_and(|&sent| sent >= learned);
         let is_enough =
-            state.voters().filter(stays).filter(has_answered).count() >= majority(state.voters().len());
+            state.grantors().filter(stays).filter(has_answered).count() >= majority(state.grantors().len());
         if is_enough {
             self.outlasted = since;
         }

@@ -34,7 +34,7 @@ pub(super) struct Echoes(BTreeMap<NodeId, (ClockReading, Time)>);
 impl Echoes {
     pub(super) fn note_reply(&mut self, now: Time, voter: NodeId, replied: ClockReading, state: &State) {
         self.0.insert(voter, (replied, now));
-        self.0.retain(|&voter, _| state.is_voter(voter));
+        self.0.retain(|&voter, _| state.is_listener(voter));
     }
 
     pub(super) fn for_voter(&self, now: Time, voter: NodeId, report_age: Duration) -> Option<Echo> {

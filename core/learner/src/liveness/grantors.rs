@@ -1,4 +1,5 @@
-//! The sets of voters that may have granted a lease which still runs (lease rule).
+//! The sets of nodes that may have granted a lease which still runs (lease rule). It speaks of voters, and the same holds
+//! for named grantors.
 //!
 //! Voters that are cut off just as a change of voters is committed never hear of the change, and go on
 //! granting leases by the old majority. After one change that does no harm, because a majority of the new
@@ -33,7 +34,7 @@ impl Grantors {
         self.lease = with_margin(state.settings().lease);
         self.known_since.get_or_insert(now);
         self.far.retain(|_, since| now - *since <= self.lease);
-        let present: Voters = state.voters().collect();
+        let present: Voters = state.grantors().collect();
         let far = self.near.extract_if(.., |voters| voters.symmetric_difference(&present).count() > 1);
         self.far.extend(far.map(|voters| (voters, now)));
         self.near.insert(present);
@@ -46,7 +47,7 @@ impl Grantors {
             accusers.iter().filter(|voter| voters.contains(voter)).count()
                 > voters.len() - majority(voters.len())
         };
-        accusers.len() >= majority(state.voters().len())
+        accusers.len() >= majority(state.grantors().len())
             && self.known_since.is_some_and(|since| now - since > self.lease)
             && self.far.keys().all(meets_every_majority)
     }

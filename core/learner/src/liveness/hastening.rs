@@ -66,7 +66,7 @@ impl Hastening {
         under_way.map_or(wanted, |(sent, _)| wanted.max(sent + PATIENCE))
     }
 
-    /// Charges the peers whose heartbeat is due, and returns the voters that are to get it.
+    /// Charges the peers whose heartbeat is due, and returns the listeners that are to get it.
     ///
     /// The pace is the majority's, so a slower voter would fall ever further behind. It is left out while it lags by two
     /// heartbeats, unless the others would be too few.
@@ -83,15 +83,16 @@ impl Hastening {
         let keeps_up = |voter: &NodeId| {
             self.voters.get(voter).is_none_or(|it| it.sent[0] <= it.answered || it.sent[1] + PATIENCE <= now)
         };
-        let prompt = Vec::from_iter(state.voters().filter(keeps_up));
+        let prompt = Vec::from_iter(state.listeners().filter(keeps_up));
         // One more than a majority, since one of them may just have died.
-        if prompt.len() > crate::majority(state.voters().len()) { prompt } else { state.voters().collect() }
+        let grantors = prompt.iter().filter(|&&node| state.is_grantor(node)).count();
+        if grantors > crate::majority(state.grantors().len()) { prompt } else { state.listeners().collect() }
     }
 
     /// A heartbeat has gone to a majority or more, whether or not it was hastened.
     pub(super) fn sent(&mut self, now: Time, voters: &[NodeId], state: &State) {
         self.wishes.clear();
-        self.voters.retain(|&voter, _| state.is_voter(voter));
+        self.voters.retain(|&voter, _| state.is_listener(voter));
         for &voter in voters {
             let exchange = self.voters.entry(voter).or_default();
             exchange.sent = [exchange.sent[1], now];

@@ -26,7 +26,7 @@ pub(super) struct PeerClocks {
 
 impl PeerClocks {
     /// Whether voters have counted more time between their last two replies than this process can account for. It takes
-    /// as many as could grant a lease, but never just one, whose own clock may be wrong.
+    /// as many as could elect it or grant it a lease, but never just one, whose own clock may be wrong.
     pub(super) fn show_lost_time(
         &mut self,
         now: Time,
@@ -41,8 +41,13 @@ impl PeerClocks {
         {
             self.ahead.insert(voter);
         }
-        self.readings.retain(|&voter, _| state.is_voter(voter));
-        self.ahead.retain(|&voter| state.is_voter(voter));
-        self.ahead.len() >= (majority(state.voters().len()) - 1).max(2)
+        self.readings.retain(|&voter, _| state.is_listener(voter));
+        self.ahead.retain(|&voter| state.is_listener(voter));
+        self.are_most_ahead(state.voters()) || self.are_most_ahead(state.grantors())
+    }
+
+    fn are_most_ahead(&self, listeners: impl ExactSizeIterator<Item = NodeId>) -> bool {
+        let needed = (majority(listeners.len()) - 1).max(2);
+        listeners.filter(|node| self.ahead.contains(node)).count() >= needed
     }
 }

@@ -24,6 +24,7 @@ impl Liveness {
             return self.stop(LivenessUpdate::LostTime);
         }
         if self.status.is_voter()
+            && state.is_voter(voter)
             && let Some(timing) = self.voter_clocks.time(now, voter, &reply, state)
         {
             self.tell_control(LivenessUpdate::Timed(voter, timing));

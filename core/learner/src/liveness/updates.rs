@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use paddock_membership::View;
+use paddock_membership::{Event, View};
 use paddock_types::{DriveId, NodeId, Peer, Position, Time};
 
 use super::{
@@ -17,7 +17,7 @@ use crate::log::LogId;
 pub enum LivenessOutput {
     /// Leave this in the host's memory before sending any later message. Only a node is told.
     Note(HeartbeatNote),
-    /// The same, and save it on the drive soon. Only a voter is told.
+    /// The same, and save it on the drive soon. Only a voter or grantor is told.
     Heard(HeardNote),
     Send {
         to: Peer,
@@ -25,7 +25,7 @@ pub enum LivenessOutput {
     },
     /// The node may serve until then (lease rule).
     Lease(Time),
-    /// A majority of the voters has answered a heartbeat that was sent then, and none of them has heard more from
+    /// A majority of the grantors has answered a heartbeat that was sent then, and none of them has heard more from
     /// this process than it remembers (rejoin rule). Only a node is told.
     Answered(Time),
     /// Pass the update to the control machine's `liveness_update`.
@@ -51,10 +51,12 @@ pub enum LivenessUpdate {
     Grant(Grant),
     /// Something about the node's drives has changed.
     Drives(BTreeMap<DriveId, Diagnosis>),
-    /// A voter has installed more than this process.
+    /// A node has installed more than this process.
     VoterAhead { voter: NodeId, position: Position },
     /// Only on a voter: what it has heard from every process.
     Table(Arc<LivenessTable>),
+    /// This node has heard more from one that has left than the log has (rejoin rule). It must propose the event.
+    Evidence(Event),
     /// Only on the leader: which nodes lack its barrier.
     Attendance(Attendance),
     /// An epoch waits until this node has installed the log up to here.

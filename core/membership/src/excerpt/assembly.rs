@@ -54,10 +54,11 @@ impl State {
         let coverage = self.coverage.as_mut().expect("only an excerpt has parts");
         let access = &mut self.access;
         match part {
-            Part::Cluster { record, eras, settings, voters, running_processes } => {
+            Part::Cluster { record, eras, settings, voters, running_processes, grantors } => {
                 let topology = &mut access.catalogue.topology;
                 (topology.record, topology.eras, topology.settings, topology.voters) =
                     (record, eras, settings, voters);
+                topology.grantors = grantors;
                 coverage.running_processes = running_processes;
             }
             Part::Revocations(credentials) => access.credentials = credentials,

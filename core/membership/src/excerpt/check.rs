@@ -29,6 +29,7 @@ impl State {
             &it.eras,
             &it.settings,
             &it.voters,
+            &it.grantors,
             it.running_processes()
         ));
         same!(both, |it| Vec::from_iter(it.members().map(|(id, member)| (id, member.for_gateways()))));

@@ -49,6 +49,8 @@ pub(super) enum Part {
         settings: Settings,
         voters: OrdSet<NodeId>,
         running_processes: usize,
+        #[serde(default, with = "paddock_types::added")]
+        grantors: paddock_topology::Grantors,
     },
     Revocations(Credentials),
     Host {
@@ -104,6 +106,7 @@ impl Part {
             settings: state.settings.clone(),
             voters: state.voters.clone(),
             running_processes,
+            grantors: state.grantors.clone(),
         }
     }
 

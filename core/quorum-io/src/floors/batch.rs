@@ -16,6 +16,8 @@ pub(super) struct Batch {
     pub origin: Origin,
     /// How many sweeps there had been. It takes floors until the next.
     pub began: u64,
+    /// How many of those had counted.
+    pub counted: u64,
     /// By the block's number on its disk.
     pub stamps: RangeMap<u64, Stamp>,
     pub written_at: Time,

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use paddock_membership::{Disk, Event, Excerpt, Floor};
-use paddock_types::{Blocks, DiskId, DriveId, LayerId, ObjectIndex, SlotId, Stamp, Time, Version};
+use paddock_types::{Blocks, DiskId, DriveId, LayerId, ObjectIndex, Position, SlotId, Stamp, Time, Version};
 use paddock_wire::FencingToken;
 
 use self::batch::{Batch, Check, Origin, Trace};
@@ -26,7 +26,8 @@ pub(crate) use self::place::{Place, runs};
 use crate::progress::{Boot, Progress};
 
 /// By this sweep after a write, its drives have had a later heartbeat answered, or have been reported gone. Sweeps are at
-/// least a lease apart, and come only with answers, so a blackout does not count.
+/// least a lease apart, and come only with answers, so a blackout does not count. Nor does a sweep count if the log has not
+/// grown since the last, since nobody is reported gone while the voters are down.
 const SWEEPS_UNTIL_HEARD: u64 = 4;
 /// A disk keeps at most this many batches for one slot, and as many again that are in doubt.
 const MAX_BATCHES: usize = 4;
@@ -42,6 +43,8 @@ pub struct Floors {
     batches: BTreeMap<(DiskId, SlotId), Vec<Batch>>,
     sweeps: u64,
     sweep_at: Time,
+    /// How many of the sweeps have counted, and how far the log had come at the last.
+    counted: (u64, Position),
 }
 
 impl Floors {
@@ -253,20 +256,30 @@ impl Floors {
             batches.remove(oldest);
         }
         let (stamps, check, trace, round) = Default::default();
-        batches.push(Batch { origin, began: self.sweeps, stamps, written_at: now, check, trace, round });
+        batches.push(Batch {
+            origin,
+            began: self.sweeps,
+            counted: self.counted.0,
+            stamps,
+            written_at: now,
+            check,
+            trace,
+            round,
+        });
         batches.last_mut()
     }
 
     /// Forgets the writes whose loss the cluster would notice by now.
     fn sweep(&mut self, view: &Excerpt, now: Time) {
         (self.sweeps, self.sweep_at) = (self.sweeps + 1, now + view.settings().lease);
+        self.counted = (self.counted.0 + u64::from(view.position() > self.counted.1), view.position());
         let in_doubt = self.batches.values().flatten().filter(|it| it.is_in_doubt(view));
         let mut beginnings = Vec::from_iter(in_doubt.map(|it| it.began));
         beginnings.sort_unstable();
         let too_old = beginnings.into_iter().nth_back(MAX_BATCHES_IN_DOUBT);
         self.batches.retain(|_, batches| {
             batches.retain(|it| {
-                self.sweeps < it.began + SWEEPS_UNTIL_HEARD
+                self.counted.0 < it.counted + SWEEPS_UNTIL_HEARD
                     || (it.is_in_doubt(view) && Some(it.began) > too_old)
             });
             for batch in batches.iter_mut() {

@@ -363,6 +363,11 @@ impl ClusterReport {
         self.view.settings().lease.min(MAX_HEARTBEAT_WAIT)
     }
 
+    /// Whether named grantors keep this node serving, with or without the voters.
+    pub(super) fn has_lease_of_grantors(&self) -> bool {
+        self.view.names_grantors() && self.quorum_status.has_lease
+    }
+
     pub(super) fn leader(&self) -> Option<NodeId> {
         self.quorum_status.leader
     }

@@ -165,11 +165,16 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
     let mut voters: Vec<VoterStatus> = report.view.voters().filter_map(status).collect();
     voters.sort_by(|a, b| natural(&a.node).cmp(&natural(&b.node)));
     let of_voters = voter_exception(&voters, report);
-    let settled = of_voters.is_none() && health.is_settled(Duration::MAX);
+    let of_grantors = grantor_exception(report);
+    let settled = of_voters.is_none() && of_grantors.is_none() && health.is_settled(Duration::MAX);
 
     let mut exceptions: Vec<Exception> =
         health.exceptions.iter().map(|each| exception(each, &health)).collect();
-    let (level, verdict) = if report.has_quorum {
+    let (level, verdict) = if let Some(of_grantors) = of_grantors {
+        exceptions.insert(0, of_grantors);
+        exceptions.extend(of_voters);
+        (Level::Stalled, "Too few grantors run to grant leases, so I/O is waiting.".to_owned())
+    } else if report.has_quorum {
         exceptions.extend(of_voters);
         (health.level, health.verdict.clone())
     } else {
@@ -178,10 +183,12 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
             exceptions.retain(|it| it.code != paddock_health::Code::LinksBroken.name());
         }
         exceptions.splice(..0, of_voters);
-        (
-            Level::Stalled,
-            "The cluster has no quorum, so I/O is waiting. The rest is as last known.".to_owned(),
-        )
+        let effect = if report.has_lease_of_grantors() {
+            "no disk can be opened and no node can rejoin. Running guests go on"
+        } else {
+            "I/O is waiting"
+        };
+        (Level::Stalled, format!("The cluster has no quorum, so {effect}. The rest is as last known."))
     };
     // These two need a calendar, which the cores lack.
     let by_date = [backup_reports::exception(&report.view), expiry_exception(report, admin)];
@@ -209,6 +216,7 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
         drives: DriveCounts { up: health.drives.up, failed: health.drives.failed },
         slots: SlotCounts { in_use, degraded, with_stand_in, moving, stalled, lost },
         voters,
+        grantors: names_of(report.view.grantors().filter(|_| report.view.names_grantors()), report),
         disks: health.disks,
         writable_bytes,
         zones: zones.into_iter().map(describe_zone).collect(),
@@ -241,7 +249,12 @@ fn describe_zone(zone: paddock_health::Zone) -> ZoneSpace {
 
 /// Every exception code that a status can show: those about voters, backups and credentials, and those that the membership defines.
 pub fn exception_codes() -> impl Iterator<Item = &'static str> {
-    let of_voters = [Exception::NO_QUORUM, Exception::AWAITING_FORCE_QUORUM, Exception::VOTERS_HEALING];
+    let of_voters = [
+        Exception::NO_QUORUM,
+        Exception::NO_LEASES,
+        Exception::AWAITING_FORCE_QUORUM,
+        Exception::VOTERS_HEALING,
+    ];
     of_voters
         .into_iter()
         .chain([Exception::BACKUP_OVERDUE, Exception::CREDENTIALS_EXPIRING])
@@ -299,6 +312,23 @@ fn voter_exception(voters: &[VoterStatus], report: &ClusterReport) -> Option<Exc
         (Exception::NO_QUORUM, "start the silent voters, or repair their drives or the network between them")
     };
     Some(Exception { code: code.to_owned(), message, next: next.to_owned(), names: absent })
+}
+
+fn grantor_exception(report: &ClusterReport) -> Option<Exception> {
+    let silent = report.view.grantors_withholding_leases(&report.reports).filter(|_| report.has_quorum)?;
+    let (names, all) = (names_of(silent.into_iter(), report), report.view.grantors().len());
+    Some(Exception {
+        code: Exception::NO_LEASES.to_owned(),
+        message: format!("{} of {all} grantors grant leases; silent: {}", all - names.len(), list(&names)),
+        next: "start the silent grantors, or repair the network to them".to_owned(),
+        names,
+    })
+}
+
+fn names_of(nodes: impl Iterator<Item = paddock_types::NodeId>, report: &ClusterReport) -> Vec<String> {
+    let mut names = Vec::from_iter(nodes.map(|node| report.view.name_of(node)));
+    names.sort_by(|a, b| natural(a).cmp(&natural(b)));
+    names
 }
 
 fn milliseconds(span: Duration) -> u64 {

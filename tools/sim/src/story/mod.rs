@@ -244,6 +244,10 @@ impl Cluster {
         self.state().voters().map(|voter| self.world.host_of(voter)).collect()
     }
 
+    pub fn grantors(&self) -> Vec<HostId> {
+        self.state().grantors().map(|grantor| self.world.host_of(grantor)).collect()
+    }
+
     pub fn leader(&self) -> Option<HostId> {
         self.nodes()
             .into_iter()
