@@ -12,6 +12,7 @@ use humantime::{format_duration, format_rfc3339_seconds};
 use paddock_admin_client::{AdminConfig, Client, KnownSerials};
 use paddock_admin_types::{Kind, ListedCredential, ListedToken, NewToken, Problem, Revocation};
 use paddock_credentials::{Authority, Credential, Role, Scope, Serial, Token, secret};
+use paddock_membership::ENCRYPTED_DRIVES;
 use paddock_net::enrolment::{self, Admission, EnrolError, Zones};
 use serde_json::json;
 
@@ -309,6 +310,11 @@ impl Command {
                 let credential = authority.issue_after(role, &name, serial, Serial(basis), &scope);
                 let credential = credential.map_err(failed("credential"))?;
                 check_replaceable(&file, &credential)?;
+                let had_key = Credential::load(&file).is_ok_and(|old| old.node_key().is_some());
+                let is_too_early = role == Role::Node
+                    && !had_key
+                    && known.and(client.as_ref()).is_some_and(lacks_encryption);
+                let credential = if is_too_early { credential.without_node_key() } else { credential };
                 save(context, &credential, &file)?;
                 if known.is_none() {
                     remark!(
@@ -383,6 +389,11 @@ fn basis_from(known: KnownSerials, force: bool) -> Outcome<u64> {
     } else {
         Ok(0)
     }
+}
+
+/// A node with a key would encrypt its new drives, which the cluster's earlier release cannot open.
+fn lacks_encryption(client: &Client) -> bool {
+    client.status().is_ok_and(|status| status.format < ENCRYPTED_DRIVES.format().0)
 }
 
 fn has_quorum(client: &Client) -> bool {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use paddock_membership::{
-    Drive, DriveArrival, DriveDeparture, DriveInfo, Event, Session, State, StoreReport, Trouble, Watermarks,
+    Drive, DriveArrival, DriveDeparture, DriveInfo, ENCRYPTED_DRIVES, Event, Protection, Session, State,
+    StoreReport, Trouble, Watermarks,
 };
 use paddock_types::{DriveId, DriveProof, Epoch, HistoryMark, Losses, NodeId, Watermark};
 
@@ -60,6 +61,15 @@ pub struct Diagnosis {
     /// With the store's last watermark.
     trouble: Option<(Trouble, Option<Watermark>)>,
     problem: String,
+}
+
+impl Diagnosis {
+    /// Without what the cluster's format has no room for.
+    fn info_for(&self, state: &State) -> DriveInfo {
+        let protection =
+            if state.has(ENCRYPTED_DRIVES) { self.info.protection } else { Protection::default() };
+        DriveInfo { protection, ..self.info.clone() }
+    }
 }
 
 impl DriveStatus {
@@ -164,7 +174,7 @@ impl OwnDrives {
                 && state.given_up_store(drive, request.found).is_none();
             (is_admitted && !state.drive(drive).is_some_and(has_retired)).then(|| DriveArrival {
                 number: drive.number(),
-                info: diagnosis.info.clone(),
+                info: diagnosis.info_for(state),
                 opening: request.opening,
                 previous_rejoin: state.drive(drive).map(|record| record.rejoin_epoch),
                 watermark: request.found,
@@ -209,11 +219,11 @@ impl OwnDrives {
                     }))
                 }),
                 None => {
-                    let info = &diagnosis?.info;
-                    (record.state.is_present() && *record.info != *info).then(|| Event::DescribeDrive {
+                    let info = diagnosis?.info_for(state);
+                    (record.state.is_present() && *record.info != info).then(|| Event::DescribeDrive {
                         drive,
                         rejoin_epoch,
-                        info: Box::new(info.clone()),
+                        info: Box::new(info),
                     })
                 }
             }

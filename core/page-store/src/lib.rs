@@ -2,7 +2,7 @@
 //!
 //! Each layer uses only those before it:
 //!
-//! 1. [`format`](mod@format): superblocks, checksums and parity.
+//! 1. [`format`](mod@format): superblocks, checksums, parity and encryption.
 //! 2. [`log`]: makes records durable, and gives them back after a crash.
 //! 3. [`allocator`]: which pages are free.
 //! 4. [`index`]: the map, and what the records mean.
@@ -17,4 +17,4 @@ mod index;
 pub mod log;
 
 pub use engine::{Import, ImportedBlock, InspectedBlock, Inspection, Settings, Store, write_dummy};
-pub use format::{Keys, Secret};
+pub use format::{Encryption, Keys, Salt, Secret};

@@ -33,6 +33,18 @@ pub enum OpenError {
     OtherNode { found: Identity },
     #[error("it is drive {} of this node", found.drive.number())]
     OtherDrive { found: Identity },
+    #[error(
+        "it is encrypted, and the node's key is missing; nothing was changed; \
+         `paddock credential renew` or `paddock credential issue` puts the key in the node's credential"
+    )]
+    NoKey,
+    #[error(
+        "it is encrypted, and not with this node's key; nothing was changed; \
+         `paddock credential renew` or `paddock credential issue` puts the right key in the node's credential"
+    )]
+    WrongKey,
+    #[error("`paddock drive encrypt` has begun to erase it; its node finishes that")]
+    BeingErased,
     #[error("the device has {found} bytes, and the store needs {needed}")]
     TooSmall { found: u64, needed: u64 },
     #[error("its metadata is corrupt beyond repair; a node started on it rebuilds from the other replicas")]

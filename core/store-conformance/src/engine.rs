@@ -38,6 +38,9 @@ pub trait Engine {
     /// The offset on the device of the data of an object's first block.
     fn data_offset(device: &MemoryDevice, object: ObjectId) -> u64;
 
+    /// The offsets on the device of the pages whose contents, once decrypted, pass the test.
+    fn offsets_where(device: &MemoryDevice, test: fn(&[u8]) -> bool) -> Vec<u64>;
+
     /// What recovery finds on the device. Unlike [`BlockStore::open`], this must fail on a store that is
     /// corrupt beyond repair, and not format it again.
     fn inspect(device: MemoryDevice) -> Result<Inspected, OpenError>;

@@ -51,9 +51,7 @@ pub(crate) fn a_merge_neither_reads_nor_writes_data<E: Engine>() {
     bench.apply(write(older, 0..600, version(1, Data)));
     bench.apply(write(newer, 600..1024, version(2, Data)));
     bench.reopen();
-    let data = |device: &MemoryDevice| {
-        Vec::from_iter(device.pages().into_iter().filter(|&at| is_data(&device.page(at)[0])))
-    };
+    let data = |device: &MemoryDevice| E::offsets_where(device, is_data);
     let before = data(&bench.device);
     before.iter().for_each(|&offset| bench.device.fail_reads_of(offset));
 

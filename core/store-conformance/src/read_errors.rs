@@ -111,8 +111,7 @@ pub(crate) fn a_page_of_data_that_some_starts_cannot_read_loses_nothing<E: Engin
             if random.bool() {
                 bench.device.restore_reads();
             }
-            let mut offsets = bench.device.pages();
-            offsets.retain(|&offset| is_data(&bench.device.page(offset)[0]));
+            let mut offsets = E::offsets_where(&bench.device, is_data);
             // An engine's log usually comes first.
             offsets.truncate(if random.bool() { 16 } else { usize::MAX });
             if let Some(offset) = random.choice(offsets) {

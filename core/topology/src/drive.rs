@@ -6,7 +6,7 @@ use std::time::Duration;
 use paddock_types::{DriveId, Epoch, NodeId, Watermark};
 use serde::{Deserialize, Serialize};
 
-use crate::{Absence, Member, MemberState, Session, Topology};
+use crate::{Absence, Member, MemberState, Protection, Session, Topology};
 
 /// A drive that has failed a write goes `Out` after this many leases. Its node tries to open it again meanwhile.
 const LEASES_AFTER_ERRORS: u32 = 2;
@@ -52,6 +52,8 @@ pub struct DriveInfo {
     pub path: String,
     /// Empty if it has none.
     pub serial: String,
+    #[serde(default, with = "paddock_types::added")]
+    pub protection: Protection,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use paddock_types::{DigestKey, Scope};
+use paddock_types::{DigestKey, NodeKey, Scope};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
     KeyPair, KeyUsagePurpose, SerialNumber, SubjectPublicKeyInfo,
@@ -144,6 +144,7 @@ impl Authority {
             certificate: certificate.der().to_vec(),
             authority: self.certificate.to_vec(),
             digest_key: (role == Role::Node).then(|| self.digest_key()),
+            node_key: (role == Role::Node).then(|| self.node_key(name)),
         })
     }
 
@@ -156,6 +157,12 @@ impl Authority {
     /// It is derived too, so a node gets the same key whenever, and however often, it is enrolled.
     fn digest_key(&self) -> DigestKey {
         DigestKey(*self.derive(b"paddock digest 1").as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
+    }
+
+    /// It is derived too, so a host that is installed anew under its old name opens its drives again.
+    pub fn node_key(&self, name: &str) -> NodeKey {
+        let key = self.derive(format!("paddock node key 1 {name}").as_bytes());
+        NodeKey(key.as_ref().try_into().expect("SHA-256 has 32 bytes"))
     }
 
     fn derive(&self, purpose: &[u8]) -> hmac::Tag {

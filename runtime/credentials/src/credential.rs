@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use paddock_types::{ClusterId, DigestKey};
+use paddock_types::{ClusterId, DigestKey, NodeKey};
 use rcgen::{KeyPair, PublicKeyData};
 use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
@@ -13,7 +13,7 @@ use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 
 use crate::authority::new_key;
-use crate::{CredentialError, Fingerprint, Identity, secret, tls};
+use crate::{CredentialError, Fingerprint, Identity, node_key, secret, tls};
 
 const DIGEST_KEY_LABEL: &str = "PADDOCK DIGEST KEY";
 
@@ -22,6 +22,7 @@ pub struct Credential {
     identity: Identity,
     key: PrivatePkcs8KeyDer<'static>,
     digest_key: Option<DigestKey>,
+    node_key: Option<NodeKey>,
     /// The subject's certificate, then the authority's.
     pub(crate) chain: Arc<CertifiedKey>,
     pub(crate) roots: Arc<RootCertStore>,
@@ -37,6 +38,9 @@ pub struct IssuedCertificate {
     pub(crate) certificate: Vec<u8>,
     pub(crate) authority: Vec<u8>,
     pub(crate) digest_key: Option<DigestKey>,
+    /// It travels apart, where release 0.3.0 does not look.
+    #[serde(skip)]
+    pub node_key: Option<NodeKey>,
 }
 
 impl Credential {
@@ -45,13 +49,14 @@ impl Credential {
         certificate: CertificateDer<'static>,
         authority: CertificateDer<'static>,
         digest_key: Option<DigestKey>,
+        node_key: Option<NodeKey>,
     ) -> Result<Self, CredentialError> {
         let identity = Identity::of(&certificate)?;
         let mut roots = RootCertStore::empty();
         roots.add(authority.clone())?;
         let chain =
             CertifiedKey::from_der(vec![certificate, authority], key.clone_key().into(), &tls::provider())?;
-        Ok(Self { identity, key, digest_key, chain: Arc::new(chain), roots: Arc::new(roots) })
+        Ok(Self { identity, key, digest_key, node_key, chain: Arc::new(chain), roots: Arc::new(roots) })
     }
 
     pub fn load(path: &Path) -> Result<Self, CredentialError> {
@@ -60,7 +65,7 @@ impl Credential {
         let mut certificates = CertificateDer::pem_slice_iter(pem.as_bytes());
         match (PrivatePkcs8KeyDer::from_pem_slice(pem.as_bytes()), certificates.next(), certificates.next()) {
             (Ok(key), Some(Ok(certificate)), Some(Ok(authority))) => {
-                Self::new(key, certificate, authority, digest_key.map(DigestKey))
+                Self::new(key, certificate, authority, digest_key.map(DigestKey), node_key::find(&pem))
             }
             _ => Err(CredentialError::Malformed { path: path.to_owned(), expected: "credential" }),
         }
@@ -72,12 +77,26 @@ impl Credential {
         if let Some(DigestKey(key)) = self.digest_key {
             pem.insert_str(0, &secret::section(DIGEST_KEY_LABEL, &key));
         }
+        if let Some(key) = self.node_key {
+            pem.insert_str(0, &node_key::section(key));
+        }
         secret::write(path, &pem)
     }
 
     /// The secret that the cluster's nodes share. Only a node's credential has it.
     pub fn digest_key(&self) -> Option<DigestKey> {
         self.digest_key
+    }
+
+    /// The key of a node's drives. A node that has it encrypts every drive that it formats.
+    pub fn node_key(&self) -> Option<NodeKey> {
+        self.node_key
+    }
+
+    /// For a node of a cluster whose format knows no encrypted drives yet.
+    #[must_use]
+    pub fn without_node_key(self) -> Self {
+        Self { node_key: None, ..self }
     }
 
     pub fn identity(&self) -> &Identity {
@@ -122,6 +141,7 @@ impl CertificateRequest {
             grant.certificate.into(),
             grant.authority.into(),
             grant.digest_key,
+            grant.node_key,
         )
     }
 }

@@ -7,6 +7,7 @@
 mod authority;
 mod credential;
 mod identity;
+pub mod node_key;
 mod request_signature;
 mod revoked_nodes;
 pub mod secret;

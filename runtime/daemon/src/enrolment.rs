@@ -42,13 +42,17 @@ pub(crate) async fn issue(
             (identity.role, &identity.name, identity.serial, identity.basis, &identity.scope)
         }
     };
-    let grant =
+    let mut grant =
         authority.grant(role, name, serial, basis, scope, &public_key).map_err(|_| Refusal::Invalid)?;
     match &proof {
         Proof::Token { token, name, replaces } => {
             admit(shared, &view, &token.invitation, name, *replaces).await?
         }
         Proof::Credential(identity) => check_unrevoked(shared, identity).await?,
+    }
+    // The node would encrypt its new drives, which an earlier release cannot open. Only now is the view sure to be current.
+    if !shared.plane.views.latest().is_some_and(|view| view.has(membership::ENCRYPTED_DRIVES)) {
+        grant.node_key = None;
     }
     info!(serial = serial.0, "issued a credential to {role} {name}");
     let contacts = contacts_for_new_host(NodeId::of(&shared.plane.name), &view);

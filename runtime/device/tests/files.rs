@@ -16,7 +16,7 @@ use paddock_device::direct::AlignedBuffer;
 use paddock_device::{Backend, Driver, FileError, StoreFile};
 use paddock_page_store::{Inspection, Store};
 use paddock_store_api::{BlockStore, Done, Op};
-use paddock_types::{BlockRange, Content, LayerId, ObjectId, ObjectIndex, SlotId};
+use paddock_types::{BlockRange, Content, LayerId, NodeKey, ObjectId, ObjectIndex, SlotId};
 
 const BACKENDS: [Backend; 3] = [Backend::Inline, Backend::Ring, Backend::Threads];
 const CAPACITY: u64 = 1 << 30;
@@ -148,7 +148,9 @@ fn a_store_in_use_or_a_foreign_file_is_refused_untouched() {
 fn inspection_finds_the_bytes_of_a_block_and_a_read_finds_them_flipped() {
     let _no_children = CHILDREN.read();
     let file = tempfile::NamedTempFile::new().unwrap();
-    let inspect = || Inspection::open(StoreFile::open_read_only(file.path()).unwrap()).unwrap();
+    let inspect = || {
+        Inspection::open(StoreFile::open_read_only(file.path()).unwrap(), Some(NodeKey::PREDICTABLE)).unwrap()
+    };
     let locate = || inspect().blocks(object(1), range(1)).unwrap().unwrap()[0];
     let bytes_at = |offset| {
         let mut bytes = vec![0; 4096];

@@ -168,14 +168,20 @@ fn exchange(
     stream.flush()?;
     let mut answer = Vec::new();
     stream.take(MAX_RESPONSE_BYTES).read_to_end(&mut answer)?;
-    let (answer, zones): (Result<_, _>, Zones) =
-        postcard::from_bytes(&answer).map_err(|error| match error {
+    let ((answer, zones), rest): ((Result<Enrolled, _>, Zones), _) = postcard::take_from_bytes(&answer)
+        .map_err(|error| match error {
             postcard::Error::DeserializeUnexpectedEnd => {
                 io::Error::other("its answer is cut short, as one of release 0.2.0 is; upgrade that node")
             }
             error => io::Error::other(error),
         })?;
-    Ok(answer.map(|enrolled| Enrolled { zones, ..enrolled }))
+    // An answer of release 0.3.0 ends here.
+    let node_key =
+        if rest.is_empty() { None } else { postcard::from_bytes(rest).map_err(io::Error::other)? };
+    Ok(answer.map(|mut enrolled| {
+        (enrolled.zones, enrolled.grant.node_key) = (zones, node_key);
+        enrolled
+    }))
 }
 
 /// The issuing node's side of the exchange.
@@ -190,6 +196,9 @@ pub(crate) async fn answer(mut stream: TlsStream, dispatcher: &dyn Dispatcher) -
     };
     let answer = dispatcher.enrol(Request { proof, public_key }).await;
     let zones = answer.as_ref().map(|enrolled| enrolled.zones.clone()).unwrap_or_default();
-    stream.write_all(&postcard::to_stdvec(&(answer, zones)).expect("an answer can be encoded")).await?;
+    let node_key = answer.as_ref().ok().and_then(|enrolled| enrolled.grant.node_key);
+    stream
+        .write_all(&postcard::to_stdvec(&(answer, zones, node_key)).expect("an answer can be encoded"))
+        .await?;
     Ok(stream.shutdown().await?)
 }

@@ -188,7 +188,7 @@ impl Node {
             drive: DriveInfo {
                 size_bytes: files.capacity_bytes()?,
                 path: path.to_string_lossy().into_owned(),
-                serial: String::new(),
+                ..DriveInfo::default()
             },
             watermark,
             proof,

@@ -127,7 +127,7 @@ impl Survey {
         let losses = self.losses.clone();
         staging.staged.bytes =
             import.finish(&mut staging, old.assignments(), old.watermark(), old.proof(), losses)?;
-        let found = Inspection::open(staging)?;
+        let found = Inspection::open(staging, None)?;
         if (found.watermark(), found.data_bytes()) != (old.watermark(), data_bytes) {
             return Err(OpenError::Inconsistent);
         }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use paddock_admin_types::nbd_uri;
 use paddock_daemon::Config;
 use paddock_device::StoreFile;
-use paddock_page_store::format::Superblock;
+use paddock_page_store::format::Label;
 use serde::{Deserialize, Serialize};
 
 use crate::error::cannot;
@@ -62,7 +62,7 @@ impl Node {
         let drives = self.configured_drives()?;
         let own = drives.iter().find(|drive| drive.name == name)?;
         let name_at = |path: &Path| {
-            let superblock = Superblock::find(&mut StoreFile::peek(path).ok()?).ok()?;
+            let superblock = Label::find(&mut StoreFile::peek(path).ok()?).ok()?;
             Some(format!("{}/{}", self.process.name, superblock.identity.drive.number()))
         };
         let found = [own].into_iter().chain(&drives).find(|it| name_at(&it.path).as_deref() == Some(name));

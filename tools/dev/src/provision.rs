@@ -11,10 +11,10 @@ use std::time::Duration;
 use paddock_admin_client::AdminConfig;
 use paddock_credentials::{Authority, Credential, Role};
 use paddock_daemon::{
-    Config, DriveConfig, GatewayConfig, MetricsAddress, NodeConfig, notes, numbered_store_in,
+    Config, DriveConfig, GatewayConfig, MetricsAddress, NodeConfig, node_key_of, notes, numbered_store_in,
 };
 use paddock_device::MIN_DEVICE_BYTES;
-use paddock_membership::{Format, Settings};
+use paddock_membership::{ENCRYPTED_DRIVES, Format, Settings};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -128,7 +128,9 @@ pub(crate) fn cluster(
     }
     // Fail before anything is written.
     subnet.node(options.nodes).and(subnet.gateway(options.gateways))?;
-    let provisioner = Provisioner { dir, program, subnet, options, authority: Authority::generate()? };
+    let gives_keys = options.hold_format.is_none_or(|held| held >= ENCRYPTED_DRIVES.format());
+    let provisioner =
+        Provisioner { dir, program, subnet, options, authority: Authority::generate()?, gives_keys };
     let manifest = Manifest {
         nodes: (1..=options.nodes).map(|number| provisioner.node(number)).collect::<Result<_, _>>()?,
         gateways: (1..=options.gateways)
@@ -162,7 +164,11 @@ pub(crate) fn nodes(dir: &Path, manifest: &mut Manifest, count: usize) -> Result
     let (program, subnet) = (Path::new(&first.command[0]), Subnet::containing(first.address));
     subnet.node(manifest.nodes.len().saturating_add(count))?;
     let authority = Authority::load(&dir.join(AUTHORITY))?;
-    let provisioner = Provisioner { dir, program, subnet, options: &manifest.options, authority };
+    // The first node keeps the authority, and so has its key as soon as the cluster's format allows that.
+    let folder = dir.join(&first.name);
+    let gives_keys =
+        Credential::load(&folder.join("node.pem")).is_ok_and(|it| node_key_of(&it, &folder).is_some());
+    let provisioner = Provisioner { dir, program, subnet, options: &manifest.options, authority, gives_keys };
     let numbers = (manifest.nodes.len() + 1..).take(count);
     let added: Vec<Node> = numbers.map(|number| provisioner.node(number)).collect::<Result<_, _>>()?;
     let names = added.iter().map(|node| node.process.name.clone()).collect();
@@ -197,7 +203,8 @@ pub(crate) fn modernize(dir: &Path, manifest: &mut Manifest) -> Result<(), Error
     let first = &manifest.nodes[0].process;
     let (program, subnet) = (Path::new(&first.command[0]), Subnet::containing(first.address));
     let authority = Authority::load(&dir.join(AUTHORITY))?;
-    let provisioner = Provisioner { dir, program, subnet, options: &manifest.options, authority };
+    let provisioner =
+        Provisioner { dir, program, subnet, options: &manifest.options, authority, gives_keys: false };
     for process in manifest.processes() {
         let file = Path::new(process.command.last().expect("a command ends in its configuration"));
         let mut config = Config::load(file)?;
@@ -236,6 +243,8 @@ struct Provisioner<'a> {
     subnet: Subnet,
     options: &'a Options,
     authority: Authority,
+    /// Whether new nodes encrypt their drives.
+    gives_keys: bool,
 }
 
 impl Provisioner<'_> {
@@ -289,7 +298,8 @@ impl Provisioner<'_> {
 
     fn configure(&self, role: Role, process: &Process, node: Option<NodeConfig>) -> Result<(), Error> {
         let credential = self.credential_path(role, process);
-        self.authority.issue(role, &process.name)?.save(&credential)?;
+        let issued = self.authority.issue(role, &process.name)?;
+        if self.gives_keys { issued } else { issued.without_node_key() }.save(&credential)?;
         let contact = |number| Ok(SocketAddr::from((self.subnet.node(number)?, PORT)));
         let contacts =
             self.options.across_zones(self.options.nodes).into_iter().take(MAX_CONTACTS).map(contact);

@@ -13,7 +13,7 @@ use paddock_admin_types::{Drive, Kind, NewDrive, Problem};
 use paddock_credentials::{Credential, Role};
 use paddock_daemon::{Config, DriveConfig, DriveError, Offer};
 use paddock_device::StoreFile;
-use paddock_page_store::format::Superblock;
+use paddock_page_store::format::Label;
 use paddock_types::NodeId;
 
 use super::prepare::Account;
@@ -77,8 +77,7 @@ impl LocalDrive {
     /// Call this before [`Self::hand_over`], which erases the device. `given_up` is a drive that needs no check.
     pub(crate) fn check_erasing(&self, client: &Client, given_up: Option<&Drive>) -> Outcome {
         self.check_serves_nowhere()?;
-        let found =
-            StoreFile::peek(self.offer.path()).ok().and_then(|mut file| Superblock::find(&mut file).ok());
+        let found = StoreFile::peek(self.offer.path()).ok().and_then(|mut file| Label::find(&mut file).ok());
         let held =
             found.map(|it| it.identity).filter(|it| it.cluster == client.cluster().0).map(|it| it.drive);
         let is_erased = |drive: &&Drive| Some(NodeId::of(&drive.node).drive(drive.number)) == held;

@@ -2,6 +2,7 @@
 //!
 //! It needs no running cluster, and changes nothing of theirs.
 
+mod keys;
 mod lost_layers;
 
 use std::collections::BTreeSet;
@@ -12,10 +13,12 @@ use std::sync::Arc;
 use paddock_admin_types::{Kind, Problem};
 use paddock_device::{FileError, StoreFile};
 use paddock_membership::View;
+use paddock_page_store::format::Label;
 use paddock_page_store::{InspectedBlock, Inspection};
 use paddock_types::{BLOCK_BYTES, BlockRange, Content, DriveId, Losses, ObjectId, ObjectIndex};
 use serde::Serialize;
 
+use self::keys::KeyFiles;
 use crate::context::{Context, Outcome, failed};
 use crate::format::{parse_size, size, table};
 
@@ -40,6 +43,9 @@ pub(crate) struct Args {
     /// The node's drives, if its stores are not in its data folder
     #[arg(long = "device", value_name = "PATH")]
     devices: Vec<PathBuf>,
+    /// The node's node.pem, or the cluster's authority.pem [default: beside each FOLDER, or beside admin.toml]
+    #[arg(long = "key-file", value_name = "FILE")]
+    key_files: Vec<PathBuf>,
     /// Copy what the cluster has lost, and drives that are set aside still have, into this new folder
     #[arg(long, value_name = "FOLDER", conflicts_with = "disk")]
     export_lost: Option<PathBuf>,
@@ -86,8 +92,9 @@ struct BlockCopy {
 impl Args {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let (mut nodes, mut unreadable) = (Vec::new(), Vec::new());
+        let keys = KeyFiles::new(&self.key_files, &self.folders, context.config())?;
         for (folder, path, is_found) in self.stores() {
-            match StoppedNode::open(folder, path, is_found) {
+            match StoppedNode::open(folder, path, is_found, &keys) {
                 Err(problem) if problem.code == "bad_store" => unreadable.push(problem),
                 node => nodes.push(node?),
             }
@@ -161,18 +168,20 @@ fn address(nodes: &[StoppedNode], name: &str, offset: u64) -> Outcome<(Arc<View>
 
 impl StoppedNode {
     /// `is_found` says that the operator has named only the folder.
-    fn open(folder: &Path, path: PathBuf, is_found: bool) -> Outcome<Self> {
-        let refused = |cause| FileError::Refused { path: path.clone(), cause };
-        let store = StoreFile::open_read_only(&path).and_then(|file| Inspection::open(file).map_err(refused));
-        let store = store.map_err(|error| match error {
+    fn open(folder: &Path, path: PathBuf, is_found: bool, keys: &KeyFiles) -> Outcome<Self> {
+        let problem = |error| match error {
             FileError::InUse { .. } => Problem::from_error(Kind::Conflict, "in_use", &error),
             _ => Problem::from_error(Kind::Failed, "bad_store", &error),
-        })?;
+        };
+        let refused = |cause| problem(FileError::Refused { path: path.clone(), cause });
+        let mut file = StoreFile::open_read_only(&path).map_err(problem)?;
+        let label = Label::find(&mut file).map_err(refused)?;
         // Reading the log would create the folder.
         fs::read_dir(folder).map_err(|error| failed("bad_log")(format!("{}: {error}", folder.display())))?;
         let view = paddock_daemon::recorded_view(folder).map_err(failed("bad_log"))?;
-        let drive = store.identity().drive;
+        let drive = label.identity.drive;
         let name = view.as_ref().map_or_else(|| drive.host().to_string(), |view| view.name_of(drive.host()));
+        let store = Inspection::open(file, keys.key_for(&path, &label, &name)?).map_err(refused)?;
         let logged = view.as_ref().and_then(|view| view.drive(drive)).map(|it| it.watermark);
         let own = store.watermark();
         if is_found && logged.is_some_and(|it| it.store != own.store && it.boot > own.boot) {

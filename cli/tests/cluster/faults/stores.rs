@@ -11,7 +11,6 @@ use paddock_dev::Options;
 use paddock_load::nbd::{self, Errno};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
-use rustix::fs::{SeekFrom, seek};
 
 use super::{DISKS, NEW, OLD, crowded};
 use crate::rig::{self, Background, MOVED_BYTES, PADDOCK, Rig, WAIT_TIMEOUT, keeps_writing, succeed, until};
@@ -140,8 +139,7 @@ fn scrub_finds_flipped_bytes_and_repairs_them() {
 
     // Nothing has read the probe, so only the scrub can have brought these back.
     for replica in &replicas {
-        let is_whole =
-            || [0, 7, 100].iter().all(|&block| !find(&rig.store(replica), blocks[block]).is_empty());
+        let is_whole = || [0, 7, 100].iter().all(|&block| !rig.places_of(replica, blocks[block]).is_empty());
         until("the store has the right bytes again", is_whole);
     }
     load.stop().assert_clean();
@@ -248,7 +246,7 @@ fn disk_recover_brings_back_the_data_beneath_a_rotten_write_while_the_guest_runs
     let orphan = Vec::from_iter(data[..4096].iter().map(|byte| !byte));
     guest.timeout = rig::options().lease;
     assert!(matches!(guest.write(0, &orphan), Err(nbd::Error::TimedOut(_))));
-    until("one replica has the write", || !find(&rig.store(&rotten), &orphan).is_empty());
+    until("one replica has the write", || !rig.places_of(&rotten, &orphan).is_empty());
     rig.kill(&["g1"]).unwrap();
     rig.stop(&[&rotten]).unwrap();
     rig.flip(&rotten, &[&orphan]);
@@ -478,7 +476,7 @@ impl Rig {
         self.client(disk).write(0, &data).unwrap();
         for replica in self.replicas(disk, 0) {
             until("the replica has the data", || {
-                !find(&self.store(&replica), &data[data.len() - 4096..]).is_empty()
+                !self.places_of(&replica, &data[data.len() - 4096..]).is_empty()
             });
         }
         data
@@ -496,10 +494,12 @@ impl Rig {
     fn flip(&self, node: &str, blocks: &[&[u8]]) {
         let store = self.store(node);
         for block in blocks {
-            let places = find(&store, block);
+            let places = self.places_of(node, block);
             assert!(!places.is_empty(), "{node} does not have the block");
             for place in places.iter() {
-                store.write_all_at(&[!block[1000]], place + 1000).unwrap();
+                let mut byte = [0];
+                store.read_exact_at(&mut byte, place + 1000).unwrap();
+                store.write_all_at(&[!byte[0]], place + 1000).unwrap();
             }
         }
     }
@@ -507,17 +507,4 @@ impl Rig {
 
 fn backup(dir: &Path) -> PathBuf {
     dir.join("backup")
-}
-
-/// The offsets at which a sparse file has this block, on a sector's boundary.
-fn find(file: &File, block: &[u8]) -> Vec<u64> {
-    let (mut places, mut end) = (Vec::new(), 0);
-    while let Ok(start) = seek(file, SeekFrom::Data(end)) {
-        end = seek(file, SeekFrom::Hole(start)).unwrap();
-        let mut bytes = vec![0; (end - start).try_into().unwrap()];
-        file.read_exact_at(&mut bytes, start).unwrap();
-        let found = (0..bytes.len()).step_by(512).filter(|&at| bytes[at..].starts_with(block));
-        places.extend(found.map(|at| start + at as u64));
-    }
-    places
 }

@@ -96,7 +96,7 @@ fn as_root_the_upgrade_can_be_repeated_after_a_loss_of_power_at_any_change_of_a_
 /// The version of each block of n2's store, whose data must be intact.
 fn blocks(dir: &Path) -> Vec<paddock_types::Version> {
     let file = paddock_device::StoreFile::open_read_only(&dir.join("n2/data/store")).unwrap();
-    let mut store = paddock_page_store::Inspection::open(file).unwrap();
+    let mut store = paddock_page_store::Inspection::open(file, None).unwrap();
     let objects = Vec::from_iter(store.objects()).into_iter();
     let blocks =
         objects.flat_map(|(it, _)| store.blocks(it, paddock_types::BlockRange::OBJECT).unwrap().unwrap());

@@ -149,7 +149,12 @@ impl Cluster {
             known.filter(|it| !it.state.is_present()).map_or(self.state.epoch(), |it| it.left_at);
         DriveArrival {
             number: drive(name).number(),
-            info: DriveInfo { size_bytes: capacity_bytes, path: format!("/dev/{name}"), serial: "S1".into() },
+            info: DriveInfo {
+                size_bytes: capacity_bytes,
+                path: format!("/dev/{name}"),
+                serial: "S1".into(),
+                ..DriveInfo::default()
+            },
             opening: Session(self.proposals.try_into().unwrap()),
             previous_rejoin: known.map(|it| it.rejoin_epoch),
             watermark,

@@ -33,6 +33,8 @@ const LEAVES_PER_OBJECT: u8 = 8;
 /// Formats a blank block device. The store on it starts, but none of its blocks can be read.
 pub fn write_dummy(device: &mut dyn Device, settings: &Settings) -> Result<(), OpenError> {
     let (state, checkpoints) = open::open(device, settings)?;
+    let cipher = state.superblock.cipher();
+    let device = &mut cipher.over(device);
     // The first and the last pages are left to the journal.
     let pages = state.allocator.pages();
     let used = pages / 40 / WORD_PAGES * WORD_PAGES..pages - pages / 40;

@@ -47,14 +47,15 @@ pub enum ImportedBlock {
 }
 
 impl<'a> Import<'a> {
-    /// The store gets the settings' `fresh_id`. It takes all of a block device, and of a file only as much as it needs.
+    /// The store is plain, as its data is, and gets the settings' `fresh_id`.
+    /// It takes all of a block device, and of a file only as much as it needs.
     pub fn begin(
         device: &dyn Device,
         settings: Settings,
         data_bytes: u64,
         is_spared: &'a dyn Fn(Page) -> bool,
     ) -> Result<Self, OpenError> {
-        let Found { superblock, log, .. } = Found::blank(device, &settings, settings.fresh_id);
+        let Found { superblock, log, .. } = Found::blank(device, &settings, settings.fresh_id, None);
         let first = superblock.first_free_page();
         let (allocator, map) =
             (Allocator::new(Vec::new(), first..first), Map::new(Index::default(), &superblock));

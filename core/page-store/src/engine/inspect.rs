@@ -4,11 +4,11 @@ use std::io;
 
 use bytes::Bytes;
 use paddock_store_api::{Action, Device, Identity, OpenError, Outcome, PAGE_BYTES};
-use paddock_types::{BlockRange, Digest, Epoch, Losses, ObjectId, SlotId, Version, Watermark};
+use paddock_types::{BlockRange, Digest, Epoch, Losses, NodeKey, ObjectId, SlotId, Version, Watermark};
 
 use super::open::Found;
 use super::state::watermark_of;
-use crate::format::{PAGE, Superblock};
+use crate::format::{Cipher, PAGE, Superblock};
 use crate::index::ALL_OBJECTS;
 use crate::index::group::{Key, overlaps};
 use crate::index::map::Map;
@@ -21,6 +21,7 @@ const CACHED_LEAVES: u64 = 1024;
 pub struct Inspection<D> {
     device: D,
     superblock: Superblock,
+    cipher: Cipher,
     map: Map,
     log: Log,
 }
@@ -38,10 +39,12 @@ pub struct InspectedBlock {
 }
 
 impl<D: Device> Inspection<D> {
-    pub fn open(mut device: D) -> Result<Self, OpenError> {
-        let superblock = Superblock::find(&mut device)?;
+    /// A plain store needs no key.
+    pub fn open(mut device: D, key: Option<NodeKey>) -> Result<Self, OpenError> {
+        let superblock = Superblock::find(&mut device, key)?;
         let found = Found::recover(&mut device, superblock, log::Settings::default())?;
-        Ok(Self { device, superblock, map: Map::new(found.replayed.index, &superblock), log: found.log })
+        let map = Map::new(found.replayed.index, &superblock);
+        Ok(Self { device, superblock, cipher: superblock.cipher(), map, log: found.log })
     }
 
     pub fn identity(&self) -> Identity {
@@ -88,7 +91,7 @@ impl<D: Device> Inspection<D> {
 
     /// The bytes at an [`InspectedBlock::offset`], unless the drive cannot read them.
     pub fn page_at(&mut self, offset: u64) -> io::Result<Option<Bytes>> {
-        Ok(match self.device.perform(&Action::Read { offset, length: PAGE_BYTES })? {
+        Ok(match self.read(offset)? {
             Outcome::Read(bytes) => Some(bytes),
             _ => None,
         })
@@ -99,8 +102,7 @@ impl<D: Device> Inspection<D> {
         self.map.cache.begin_pass();
         self.map.live_entries(object, range);
         while let Some(read) = self.map.cache.poll_read() {
-            let outcome =
-                self.device.perform(&Action::Read { offset: read.page() * PAGE, length: PAGE_BYTES })?;
+            let outcome = self.read(read.page() * PAGE)?;
             self.map.finish_read(read, outcome);
         }
         let lookup = self.map.live_entries(object, range);
@@ -119,5 +121,9 @@ impl<D: Device> Inspection<D> {
             blocks.push(InspectedBlock { block, version: entry.version(), beneath, offset, intact });
         }
         Ok(Some(blocks))
+    }
+
+    fn read(&mut self, offset: u64) -> io::Result<Outcome> {
+        self.cipher.over(&mut self.device).perform(&Action::Read { offset, length: PAGE_BYTES })
     }
 }

@@ -41,7 +41,7 @@ pub use self::settings::Settings;
 use self::space::Space;
 use self::state::State;
 use self::upkeep::{Chore, Upkeep};
-use crate::format::{PAGE, Page, SUPERBLOCKS};
+use crate::format::{Cipher, PAGE, Page, SUPERBLOCKS, offset_of_read};
 use crate::index::cache::LeafRead;
 use crate::index::{Standing, Status};
 use crate::log;
@@ -63,7 +63,9 @@ pub struct Store {
     /// As of the operations submitted, which may still be in the queue.
     assignments: BTreeMap<SlotId, Epoch>,
     relies_on: HistoryMark,
-    ios: Slab<Purpose>,
+    cipher: Cipher,
+    /// Each with its offset, if it is a read.
+    ios: Slab<(Purpose, u64)>,
     cached_leaves: u64,
     /// The page to read, to see whether the drive reads at all. It alternates, since one may be bad itself.
     probe: Option<Page>,
@@ -93,6 +95,10 @@ impl Store {
         self.cached_leaves = bytes / 5 / PAGE;
         self.upkeep.flusher.set_budget(bytes / 5 * 2);
         (self.should_retry, self.should_advance) = (true, true);
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.state.superblock.encryption.is_some()
     }
 
     /// Panics if a sum or a count is wrong. Unlike [`BlockStore::check_invariants`], it looks at the whole index.
@@ -158,7 +164,10 @@ impl Store {
     }
 
     fn hand_out(&mut self, purpose: Purpose, action: Action) -> Io {
-        Io { id: IoId(self.ios.insert(purpose)), action }
+        Io {
+            id: IoId(self.ios.insert((purpose, offset_of_read(&action)))),
+            action: self.cipher.encrypt(action),
+        }
     }
 }
 
@@ -183,6 +192,7 @@ impl BlockStore for Store {
             replies,
             assignments: state.map.index.assignments().clone(),
             relies_on: HistoryMark::default(),
+            cipher: state.superblock.cipher(),
             state,
             ios: Slab::new(),
             cached_leaves: settings.cache_bytes / PAGE,
@@ -359,7 +369,8 @@ impl BlockStore for Store {
     }
 
     fn complete(&mut self, id: IoId, outcome: Outcome) {
-        let purpose = self.ios.remove(id.0);
+        let (purpose, offset) = self.ios.remove(id.0);
+        let outcome = self.cipher.decrypt(offset, outcome);
         let is_growth = matches!(purpose, Purpose::Growth);
         assert!(is_growth || !matches!(outcome, Outcome::NoSpace), "the file system took granted space back");
         match purpose {

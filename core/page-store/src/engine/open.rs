@@ -10,7 +10,7 @@ use super::space::limits::pages_for;
 use super::state::State;
 use super::upkeep::Checkpoints;
 use crate::allocator::Allocator;
-use crate::format::{HEAD_PAGES, PAGE, Superblock};
+use crate::format::{Encryption, HEAD_PAGES, PAGE, Superblock};
 use crate::index::change::Change;
 use crate::index::group::MAX_PAGES;
 use crate::index::map::Map;
@@ -57,6 +57,8 @@ fn probed_pages(device: &dyn Device) -> [u64; 2] {
 /// See [`BlockStore::open`](paddock_store_api::BlockStore::open).
 pub(super) fn open(device: &mut dyn Device, settings: &Settings) -> Result<(State, Checkpoints), OpenError> {
     let Found { superblock, replayed, log } = find(device, settings)?;
+    let cipher = superblock.cipher();
+    let device = &mut cipher.over(device);
     let Replayed { index, sweep, taken, retired, .. } = replayed;
     let pages = size(device, settings, &superblock, index.status().pages)?;
     let mut allocator = Allocator::new(taken, superblock.first_free_page()..pages);
@@ -93,17 +95,22 @@ impl Found {
         settings: log::Settings,
     ) -> Result<Self, OpenError> {
         let mut replayed = Replayed::new(superblock.keys.digests, max_pages(device));
-        let log = Log::recover(device, &superblock, settings, &mut replayed)?;
+        let log = Log::recover(&mut superblock.cipher().over(device), &superblock, settings, &mut replayed)?;
         replayed.finish()?;
         Ok(Self { superblock, replayed, log })
     }
 
-    pub(super) fn blank(device: &dyn Device, settings: &Settings, store: StoreId) -> Self {
+    pub(super) fn blank(
+        device: &dyn Device,
+        settings: &Settings,
+        store: StoreId,
+        encryption: Option<Encryption>,
+    ) -> Self {
         let share = settings.capacity_bytes / PAGE;
         let ring_pages = (share.min(max_pages(device)) / RING_SHARE)
             .max(MIN_RING_PAGES.max(probed_pages(device)[0]))
             .min(settings.ring_bytes / PAGE);
-        let superblock = Superblock { identity: settings.identity, store, keys: settings.keys, ring_pages };
+        let superblock = Superblock::new(settings.identity, store, settings.keys, ring_pages, encryption);
         Self {
             superblock,
             replayed: Replayed::new(settings.keys.digests, 0),
@@ -113,20 +120,21 @@ impl Found {
 }
 
 fn find(device: &mut dyn Device, settings: &Settings) -> Result<Found, OpenError> {
-    let superblock = match Superblock::find(device) {
+    let Settings { identity, keys, fresh_id, encryption, .. } = *settings;
+    let superblock = match Superblock::find_own(device, identity, keys.digests, encryption.map(|it| it.key)) {
         Err(OpenError::Blank) if !device.may_be_formatted()? => return Err(OpenError::Foreign),
-        Err(OpenError::Blank) => return Ok(Found::blank(device, settings, settings.fresh_id)),
+        Err(OpenError::Blank) => return Ok(Found::blank(device, settings, fresh_id, encryption)),
         found => found?,
     };
-    superblock.check(settings.identity, &settings.keys)?;
     match Found::recover(device, superblock, settings.log) {
         Err(OpenError::Unrecoverable) => {
             tracing::warn!(
                 "the store's metadata is corrupt beyond repair, so it is formatted and will be rebuilt"
             );
             // Every checksum depends on the id, so a new one voids all that the old store wrote.
-            let is_same = settings.fresh_id == superblock.store;
-            Ok(Found::blank(device, settings, StoreId(settings.fresh_id.0.wrapping_add(is_same.into()))))
+            let store = StoreId(fresh_id.0.wrapping_add((fresh_id == superblock.store).into()));
+            // The old data stays on the device, so a plain one must not pass for encrypted.
+            Ok(Found::blank(device, settings, store, superblock.encryption.and(encryption)))
         }
         found => found,
     }

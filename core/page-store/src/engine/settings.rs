@@ -3,7 +3,7 @@
 use paddock_store_api::Identity;
 use paddock_types::StoreId;
 
-use crate::format::Keys;
+use crate::format::{Encryption, Keys};
 use crate::log;
 
 const KIB: u64 = 1 << 10;
@@ -15,6 +15,8 @@ pub struct Settings {
     /// The id to take if the device has to be formatted. Draw it at random for every start.
     pub fresh_id: StoreId,
     pub keys: Keys,
+    /// An encrypted store opens only with its key, and a blank device gets an encrypted store. A plain store stays plain.
+    pub encryption: Option<Encryption>,
     /// The most data to hold. A file is up to a thirty-second and 26 MiB longer, for metadata and overwrites.
     pub capacity_bytes: u64,
     /// A file grows with its data. Otherwise it gets its whole capacity at once, and no other program can take that.
@@ -46,6 +48,7 @@ impl Settings {
             identity,
             fresh_id,
             keys,
+            encryption: None,
             capacity_bytes,
             is_thin: true,
             growth_bytes: 4 * MIB,

@@ -1,7 +1,7 @@
 //! The store's secrets, and the checksums that are keyed with them.
 //!
 //! A guest chooses the data that the store writes, and a gateway chooses the stamps too. So whatever tells good
-//! metadata from stale or forged bytes is a keyed hash (HighwayHash), under a secret that never leaves the drive.
+//! metadata from stale or forged bytes is a keyed hash (HighwayHash), under a secret that never leaves the node.
 
 use std::fmt;
 

@@ -4,8 +4,10 @@
 //! | superblock, root | their copies | ring | pages that the allocator hands out ...
 //! ```
 
+mod encryption;
 mod envelope;
 mod keys;
+mod label;
 pub(crate) mod parity;
 mod reader;
 mod superblock;
@@ -16,7 +18,10 @@ use bytes::Bytes;
 use paddock_store_api::{Action, PAGE_BYTES};
 use smallvec::SmallVec;
 
+pub(crate) use encryption::offset_of_read;
+pub use encryption::{Cipher, Encryption, Salt};
 pub use keys::{Key, Keys, Kind, Secret};
+pub use label::Label;
 pub use reader::Reader;
 pub use superblock::Superblock;
 

@@ -1,12 +1,15 @@
 //! Describes this engine to the conformance suite, and runs the suite.
 
 use fastrand::Rng;
-use paddock_page_store::{Inspection, Keys, Settings, Store, log};
-use paddock_store_api::{Identity, MemoryDevice, OpenError};
+use paddock_page_store::format::Superblock;
+use paddock_page_store::{Encryption, Inspection, Keys, Settings, Store, log};
+use paddock_store_api::{Action, Device, Identity, MemoryDevice, OpenError, Outcome, PAGE_BYTES};
 use paddock_store_conformance::bench::{FIRST, MIB};
 use paddock_store_conformance::model::DIGEST_KEY;
 use paddock_store_conformance::{Engine, Inspected, InspectedObject, conformance_tests};
 use paddock_types::{BlockRange, ObjectId, StoreId};
+
+use crate::KEY;
 
 conformance_tests!(Pages);
 
@@ -20,11 +23,15 @@ impl Engine for Pages {
     const MAX_COMMITS_IN_FLIGHT: u64 = 10;
 
     fn commit_marker_offsets(device: &MemoryDevice) -> Vec<u64> {
-        Inspection::open(device.clone()).unwrap().seal_offsets()
+        Inspection::open(device.clone(), KEY).unwrap().seal_offsets()
     }
 
     fn settings(identity: Identity, fresh_id: StoreId, capacity_bytes: u64) -> Settings {
-        Settings::new(identity, fresh_id, Keys { digests: DIGEST_KEY, ..Keys::PREDICTABLE }, capacity_bytes)
+        let keys = Keys { digests: DIGEST_KEY, ..Keys::PREDICTABLE };
+        Settings {
+            encryption: Some(Encryption::PREDICTABLE),
+            ..Settings::new(identity, fresh_id, keys, capacity_bytes)
+        }
     }
 
     fn with_fresh_id(settings: Settings, fresh_id: StoreId) -> Settings {
@@ -58,12 +65,23 @@ impl Engine for Pages {
     }
 
     fn data_offset(device: &MemoryDevice, object: ObjectId) -> u64 {
-        let mut inspection = Inspection::open(device.clone()).unwrap();
+        let mut inspection = Inspection::open(device.clone(), KEY).unwrap();
         inspection.blocks(object, FIRST).unwrap().unwrap()[0].offset.unwrap()
     }
 
+    fn offsets_where(device: &MemoryDevice, test: fn(&[u8]) -> bool) -> Vec<u64> {
+        let (offsets, mut device) = (device.pages(), device.clone());
+        device.restore_reads();
+        let cipher = Superblock::find(&mut device, KEY).unwrap().cipher();
+        let passes = |&offset: &u64| {
+            let read = cipher.over(&mut device).perform(&Action::Read { offset, length: PAGE_BYTES });
+            matches!(read, Ok(Outcome::Read(page)) if test(&page))
+        };
+        offsets.into_iter().filter(passes).collect()
+    }
+
     fn inspect(device: MemoryDevice) -> Result<Inspected, OpenError> {
-        let mut inspection = Inspection::open(device)?;
+        let mut inspection = Inspection::open(device, KEY)?;
         let mut inspected = Inspected {
             watermark: inspection.watermark(),
             lost: inspection.lost(),

@@ -10,7 +10,7 @@ use paddock_store_conformance::model::{SlotModel, build_at, object};
 use paddock_types::Content::Data;
 use paddock_types::{BlockRange, Digest, Epoch, LayerId, Losses, ObjectId, ReserveAccess, SlotId, Time};
 
-use crate::{Bench, checkpoint, settings};
+use crate::{Bench, KEY, checkpoint, settings};
 
 const SLOT: SlotId = SlotId(0);
 const OBJECTS: u32 = 30;
@@ -32,7 +32,10 @@ fn flushed() -> (Bench, SlotModel) {
 }
 
 fn copies(bench: &Bench) -> [u64; 2] {
-    Inspection::open(bench.device.clone()).unwrap().leaf_offsets(victim(), 0).expect("the block is in a leaf")
+    Inspection::open(bench.device.clone(), KEY)
+        .unwrap()
+        .leaf_offsets(victim(), 0)
+        .expect("the block is in a leaf")
 }
 
 /// The objects whose digests are not as they were.
@@ -113,7 +116,7 @@ fn a_write_that_no_leaf_has_yet_outlasts_the_loss_of_its_leaf() {
 #[test]
 fn blocks_that_a_lost_leaf_has_emptied_need_no_other_leaf() {
     let (mut bench, _) = flushed();
-    let (lost, inspection) = (copies(&bench), Inspection::open(bench.device.clone()).unwrap());
+    let (lost, inspection) = (copies(&bench), Inspection::open(bench.device.clone(), KEY).unwrap());
     let unwritten = bench.read(object(0, 0, OBJECTS), FIRST).unwrap();
     let before = (0..OBJECTS / 2).filter_map(|index| inspection.leaf_offsets(object(0, 0, index), 0));
     before.filter(|&leaf| leaf != lost).flatten().for_each(|page| bench.device.fail_reads_of(page));

@@ -1,6 +1,6 @@
 //! A drive may keep old bytes where it has said that it wrote new ones, and any page may rot.
 
-use paddock_page_store::format::Secret;
+use paddock_page_store::format::{Cipher, Secret, Superblock};
 use paddock_page_store::{Settings, Store};
 use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, Outcome};
 use paddock_store_conformance::bench::{FIRST, MIB, version, write};
@@ -8,17 +8,25 @@ use paddock_store_conformance::model::{build, data_of, object};
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{Losses, SlotId, Time};
 
-use crate::{Bench, checkpoint, settings};
+use crate::{Bench, KEY, checkpoint, settings};
 
-fn is_write_of(action: &Action, data: &[u8]) -> bool {
-    matches!(action, Action::Write { parts, .. } if parts.iter().any(|part| part == data))
+fn is_write_of(cipher: &Cipher, action: &Action, data: &[u8]) -> bool {
+    let mut device = MemoryDevice::new(1);
+    if matches!(action, Action::Write { .. }) {
+        device.perform(action).unwrap();
+    }
+    device.pages().into_iter().any(|offset| {
+        let read = cipher.over(&mut device).perform(&Action::Read { offset, length: data.len() });
+        matches!(read, Ok(Outcome::Read(bytes)) if bytes == data)
+    })
 }
 
 /// Performs the operation, but drops the write of this data. If it `stops_there`, that write never ends.
 fn apply_without(bench: &mut Bench, op: Op, data: &[u8], stops_there: bool) {
+    let cipher = Superblock::find(&mut bench.device, KEY).unwrap().cipher();
     bench.store.submit(0, op);
     while let Some(io) = bench.store.poll_io().or_else(|| bench.store.poll_background_io()) {
-        if !is_write_of(&io.action, data) {
+        if !is_write_of(&cipher, &io.action, data) {
             bench.store.complete(io.id, bench.device.perform(&io.action).unwrap());
         } else if !stops_there {
             bench.store.complete(io.id, Outcome::Done);
@@ -55,7 +63,9 @@ fn a_write_of_data_that_the_drive_drops_is_found_damaged() {
 
 /// The pages that a twin store with this secret writes for its next commit turn up on the drive.
 fn survives_a_commit_forged_with(secret: Secret) -> bool {
-    let (real, mut guessed) = (settings(8 * MIB), settings(8 * MIB));
+    // On an encrypted store, the forger would need the cipher's key too.
+    let real = Settings { encryption: None, ..settings(8 * MIB) };
+    let mut guessed = real;
     guessed.keys.checksums = secret;
     let [mut victim, mut twin] = [real, guessed].map(|settings| {
         let mut bench = Bench::on(MemoryDevice::new(1), settings);

@@ -2,6 +2,7 @@
 
 mod conformance;
 mod costs;
+mod encryption;
 mod leaves;
 mod lies;
 mod many_objects;
@@ -13,8 +14,12 @@ mod space;
 use paddock_page_store::Settings;
 use paddock_store_api::BlockStore;
 use paddock_store_conformance::bench;
+use paddock_types::NodeKey;
 
 use crate::conformance::Pages;
+
+/// These tests run on encrypted stores, unless they say otherwise.
+const KEY: Option<NodeKey> = Some(NodeKey::PREDICTABLE);
 
 type Bench = bench::Bench<Pages>;
 

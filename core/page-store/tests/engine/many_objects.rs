@@ -12,7 +12,7 @@ use paddock_store_conformance::model::{SlotModel, build_at, object};
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{BlockRange, Epoch, LayerId, Losses, ObjectId, ReserveAccess, SlotId, Time, Version};
 
-use crate::{Bench, settings};
+use crate::{Bench, KEY, settings};
 
 const SLOTS: [SlotId; 2] = [SlotId(0), SlotId(1)];
 
@@ -146,7 +146,7 @@ impl Run {
 
     fn lose_leaves(&mut self) {
         crate::checkpoint(&mut self.bench);
-        let inspection = Inspection::open(self.bench.device.clone()).unwrap();
+        let inspection = Inspection::open(self.bench.device.clone(), KEY).unwrap();
         let blocks = self.models.iter().flat_map(|model| model.blocks.keys());
         let leaves =
             BTreeSet::from_iter(blocks.filter_map(|&(object, block)| inspection.leaf_offsets(object, block)));

@@ -9,7 +9,7 @@ use paddock_store_conformance::model::object;
 use paddock_types::Content::Zero;
 use paddock_types::SlotId;
 
-use crate::{Bench, settings};
+use crate::{Bench, KEY, settings};
 
 #[test]
 fn objects_that_are_dropped_and_written_again_survive_wherever_the_sweep_is() {
@@ -24,7 +24,7 @@ fn objects_that_are_dropped_and_written_again_survive_wherever_the_sweep_is() {
                 _ => write(id, 0..1, version(sequence, Zero)),
             });
             let expected = [0, 1].into_iter().flat_map(|slot| bench.digests(SlotId(slot)));
-            assert!(Inspection::open(bench.device.clone()).unwrap().objects().eq(expected));
+            assert!(Inspection::open(bench.device.clone(), KEY).unwrap().objects().eq(expected));
         }
     });
 }

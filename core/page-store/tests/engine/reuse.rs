@@ -9,7 +9,7 @@ use paddock_types::Content::{Data, Zero};
 use paddock_types::{Epoch, LayerId, SlotId, Time, Version};
 
 use crate::conformance::Pages;
-use crate::{Bench, checkpoint, settings};
+use crate::{Bench, KEY, checkpoint, settings};
 
 #[test]
 fn a_page_is_not_reused_under_a_slow_read() {
@@ -36,7 +36,8 @@ fn a_start_that_is_cut_short_overwrites_nothing_that_its_root_needs() {
         bench.apply(write(object(0, 0, 0), 0..40, version(1, Data)));
         bench.reopen();
         let data = |device: &MemoryDevice| {
-            let blocks = Inspection::open(device.clone()).unwrap().blocks(object(0, 0, 0), FIRST).unwrap();
+            let blocks =
+                Inspection::open(device.clone(), KEY).unwrap().blocks(object(0, 0, 0), FIRST).unwrap();
             blocks.unwrap()[0].offset
         };
         let first = data(&bench.device).unwrap();
@@ -63,7 +64,7 @@ fn a_search_for_leaked_pages_spares_those_that_a_merge_moves_behind_it() {
     bench.apply(write(last, 0..8, version(1, Data)));
     (0..400).for_each(|index| bench.apply(write(object(1, 5, index), 0..1, version(1, Zero))));
     checkpoint(&mut bench);
-    let leaf = Inspection::open(bench.device.clone()).unwrap().leaf_offsets(lost, 0).unwrap();
+    let leaf = Inspection::open(bench.device.clone(), KEY).unwrap().leaf_offsets(lost, 0).unwrap();
     leaf.iter().for_each(|&page| bench.device.damage(page, &[1]));
 
     for steps in 0..40 {

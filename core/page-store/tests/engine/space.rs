@@ -248,7 +248,8 @@ fn many_coalesces_together_leave_space_for_a_read_s_repair() {
 
 #[test]
 fn no_bytes_of_a_guest_lie_where_a_host_looks_for_signatures() {
-    let mut bench = Bench::on(MemoryDevice::fixed(1, 256 * MIB), settings(u64::MAX));
+    let plain = Settings { encryption: None, ..settings(u64::MAX) };
+    let mut bench = Bench::on(MemoryDevice::fixed(1, 256 * MIB), plain);
     let signature = b"a RAID member's magic";
     let mut block = vec![0; 4096];
     block[100..][..signature.len()].copy_from_slice(signature);

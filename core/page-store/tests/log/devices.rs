@@ -57,12 +57,12 @@ fn a_device_that_ends_before_the_log_does_is_refused() {
 
 #[test]
 fn a_store_opens_only_for_its_own_cluster_and_node() {
-    let (found, keys) = (Superblock::find(&mut Rig::new(1).device).unwrap(), Keys::PREDICTABLE);
-    let other_keys = Keys { digests: DigestKey([9; 16]), ..keys };
-    found.check(IDENTITY, &keys).unwrap();
-    assert!(matches!(found.check(IDENTITY, &other_keys), Err(OpenError::OtherCluster { .. })));
-    let other_cluster = found.check(Identity { cluster: 9, ..IDENTITY }, &keys);
+    let find = |identity, digests| Superblock::find_own(&mut Rig::new(1).device, identity, digests, None);
+    let digests = Keys::PREDICTABLE.digests;
+    find(IDENTITY, digests).unwrap();
+    assert!(matches!(find(IDENTITY, DigestKey([9; 16])), Err(OpenError::OtherCluster { .. })));
+    let other_cluster = find(Identity { cluster: 9, ..IDENTITY }, digests);
     assert!(matches!(other_cluster, Err(OpenError::OtherCluster { .. })));
-    let other_node = found.check(Identity { drive: NodeId(9).drive(1), ..IDENTITY }, &keys);
+    let other_node = find(Identity { drive: NodeId(9).drive(1), ..IDENTITY }, digests);
     assert!(matches!(other_node, Err(OpenError::OtherNode { .. })));
 }

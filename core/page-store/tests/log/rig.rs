@@ -35,7 +35,7 @@ pub(crate) struct Started {
 }
 
 pub(crate) fn superblock(ring_pages: u64) -> Superblock {
-    Superblock { identity: IDENTITY, store: StoreId(3), keys: Keys::PREDICTABLE, ring_pages }
+    Superblock::new(IDENTITY, StoreId(3), Keys::PREDICTABLE, ring_pages, None)
 }
 
 impl Started {
@@ -48,7 +48,7 @@ impl Started {
     }
 
     pub(crate) fn open(device: &mut dyn Device, settings: Settings) -> Result<Self, OpenError> {
-        let (superblock, mut toy) = (Superblock::find(device)?, Toy::default());
+        let (superblock, mut toy) = (Superblock::find(device, None)?, Toy::default());
         let log = Log::recover(device, &superblock, settings, &mut toy)?;
         Ok(Self::start(device, superblock, settings, log, toy)?)
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use paddock_device::{Progress, Timings};
 use paddock_event_loop::{LoopHandle, Stopwatch};
-use paddock_membership::{DriveInfo, StoreReport};
+use paddock_membership::{DriveInfo, Protection, StoreReport};
 use paddock_net::{Accepted, LinkHandle};
 use paddock_process::{Condition, DriveReport, DriveStatus, ToReplica};
 use paddock_replica::{Counters, ScrubProgress};
@@ -34,6 +34,8 @@ pub(super) struct State {
     pub(super) path: PathBuf,
     pub(super) serial: String,
     pub(super) size_bytes: u64,
+    /// As of its last opening.
+    pub(super) is_encrypted: bool,
     /// Why it does not serve.
     pub(super) problem: String,
     /// Its threads must end, and are abandoned if they hang.
@@ -98,6 +100,7 @@ impl Drive {
             path: config.path.clone(),
             serial: config.serial.clone().unwrap_or_default(),
             size_bytes: 0,
+            is_encrypted: false,
             problem: String::new(),
             is_retired: false,
             is_released: false,
@@ -132,9 +135,10 @@ impl Drive {
             Phase::Missing => Condition::Missing,
         };
         let (path, serial) = (state.path.to_string_lossy().into_owned(), state.serial.clone());
+        let protection = if state.is_encrypted { Protection::Encrypted } else { Protection::Plain };
         DriveStatus {
             id: self.id,
-            info: DriveInfo { size_bytes: state.size_bytes, path, serial },
+            info: DriveInfo { size_bytes: state.size_bytes, path, serial, protection },
             report: state.open().map_or(state.last_report, |open| open.report().store()),
             condition,
             problem: state.problem.lines().next().unwrap_or_default().to_owned(),

@@ -6,6 +6,7 @@
 mod changes;
 mod config;
 mod drive;
+mod key;
 mod offer;
 mod polling;
 mod search;
@@ -19,7 +20,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use paddock_credentials::Credential;
-use paddock_membership::View;
+use paddock_membership::{Protection, View};
 use paddock_process::{CLOSE_TIMEOUT, DriveStatus, ToReplica};
 use paddock_replica::Closing;
 use paddock_store_api::Identity;
@@ -31,6 +32,8 @@ pub use self::changes::DriveError;
 pub use self::config::DriveConfig;
 pub(crate) use self::drive::{Drive, DriveInput, Totals};
 use self::drive::{OpenDrive, Phase};
+pub(crate) use self::key::KeyKeeper;
+pub use self::key::node_key_of;
 pub use self::offer::Offer;
 use self::supervisor::Supervisor;
 use crate::displacement::CHECK_INTERVAL;
@@ -65,6 +68,7 @@ pub(crate) struct Host {
     /// As it was at the start.
     pub(crate) config: NodeConfig,
     pub(crate) credential: Arc<Credential>,
+    pub(crate) key: KeyKeeper,
     pub(crate) clock: Clock,
     pub(crate) notes: StoreNotes,
     pub(crate) spawner: Spawner,
@@ -120,6 +124,8 @@ impl Drives {
         self.handle.get_or_init(|| handle.clone());
         tokio::spawn(Arc::clone(self).follow_changes());
         tokio::spawn(Arc::clone(self).log_hangs());
+        let drives = Arc::clone(self);
+        tokio::spawn(async move { drives.host.key.obtain(drives.handle.wait()).await });
     }
 
     async fn log_slow_openings(self: Arc<Self>) {
@@ -168,7 +174,13 @@ impl Drives {
     }
 
     pub(crate) fn statuses(&self, now: Time) -> Vec<DriveStatus> {
-        self.all().iter().map(|drive| drive.status(now)).collect()
+        let mut statuses = Vec::from_iter(self.all().iter().map(|drive| drive.status(now)));
+        if self.host.key.get().is_none() {
+            for status in &mut statuses {
+                status.info.protection = Protection::Keyless;
+            }
+        }
+        statuses
     }
 
     /// What all drives have counted since the process started.

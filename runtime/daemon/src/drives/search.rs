@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use paddock_device::StoreFile;
-use paddock_page_store::format::Superblock;
+use paddock_page_store::format::Label;
 use paddock_store_api::{Identity, OpenError};
 use tracing::warn;
 
@@ -31,8 +31,8 @@ pub(super) enum Contents {
 
 /// `own` is the identity of any of this node's drives. This may hang.
 pub(super) fn peek(path: &Path, own: Identity) -> Contents {
-    match StoreFile::peek(path).map(|mut file| Superblock::find(&mut file)) {
-        Ok(Ok(Superblock { identity: Identity { cluster, drive }, .. }))
+    match StoreFile::peek(path).map(|mut file| Label::find(&mut file)) {
+        Ok(Ok(Label { identity: Identity { cluster, drive }, .. }))
             if cluster == own.cluster && drive.host() == own.drive.host() =>
         {
             Contents::Drive(drive.number())

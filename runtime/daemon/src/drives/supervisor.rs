@@ -12,8 +12,8 @@ use std::{io, mem};
 use paddock_device::{Driver, FileError, StoreFile, serial_of, shows_its_twins};
 use paddock_event_loop::EventLoop;
 use paddock_membership::MemberState;
-use paddock_page_store::format::Superblock;
-use paddock_page_store::{Keys, Secret, Settings, Store};
+use paddock_page_store::format::{Label, Superblock};
+use paddock_page_store::{Encryption, Keys, Salt, Secret, Settings, Store};
 use paddock_process::{ToLiveness, ToReplica};
 use paddock_store_api::{Device, OpenError};
 use paddock_types::StoreId;
@@ -142,11 +142,13 @@ impl Supervisor {
         }
         let may_be_twin = file.fixed_bytes().is_some()
             && !shows_its_twins(&path)
-            && matches!(Superblock::find(&mut file), Err(OpenError::Blank));
+            && matches!(Label::find(&mut file), Err(OpenError::Blank));
         let _turn = may_be_twin.then(|| FORMATTING.lock().expect("a panic ends the process"));
         let settings =
             Settings::new(host.identity(config.number.get()), StoreId(rand::random()), keys, size_bytes);
-        let (driver, store) = Driver::recover::<Store>(file, settings, None)?;
+        let encryption = host.key.get().map(|key| Encryption { key, salt: Salt(rand::random()) });
+        let (driver, store) = Driver::recover::<Store>(file, Settings { encryption, ..settings }, None)?;
+        self.drive.state().is_encrypted = store.is_encrypted();
         Ok(Parts {
             driver,
             store,
@@ -163,11 +165,9 @@ impl Supervisor {
         else {
             return Ok(None);
         };
-        let refusal = match self.timed(|| Superblock::find(&mut device)) {
-            Ok(found) => found.check(self.drives.host.identity(self.drive.id.number()), keys).err(),
-            Err(cause) => matches!(cause, OpenError::Foreign).then_some(cause),
-        };
-        if let Some(cause) = refusal {
+        let (identity, key) = (self.drives.host.identity(self.drive.id.number()), self.drives.host.key.get());
+        let found = self.timed(|| Superblock::find_own(&mut device, identity, keys.digests, key));
+        if let Some(cause) = found.err().filter(is_another_s) {
             return Err(FileError::Refused { path: path.into(), cause }.into());
         }
         while device.read_on_while_blank() {
@@ -325,6 +325,11 @@ impl Drives {
             if state.serial.is_empty() { String::new() } else { format!(", serial {}", state.serial) };
         format!("the drive {name} ({}{serial})", state.path.display())
     }
+}
+
+fn is_another_s(refusal: &OpenError) -> bool {
+    use OpenError::{Foreign, OtherCluster, OtherDrive, OtherNode};
+    matches!(refusal, Foreign | OtherCluster { .. } | OtherNode { .. } | OtherDrive { .. })
 }
 
 fn is_device_error(error: &DaemonError) -> bool {

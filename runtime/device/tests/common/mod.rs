@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::{Events, Poll, Token};
 use paddock_device::{Backend, Driver};
-use paddock_page_store::{Keys, Settings, Store};
+use paddock_page_store::{Encryption, Keys, Settings, Store};
 use paddock_store_api::{BlockStore, Done, Identity, Op, OpError};
 use paddock_types::{
     BlockRange, Blocks, Content, Generation, NodeId, ObjectId, ReserveAccess, Stamp, StoreId, Time, Version,
@@ -23,7 +23,10 @@ pub(crate) struct Loop {
 
 pub(crate) fn settings(capacity_bytes: u64) -> Settings {
     let identity = Identity { cluster: 1, drive: NodeId(1).drive(1) };
-    Settings::new(identity, StoreId(1), Keys::PREDICTABLE, capacity_bytes)
+    Settings {
+        encryption: Some(Encryption::PREDICTABLE),
+        ..Settings::new(identity, StoreId(1), Keys::PREDICTABLE, capacity_bytes)
+    }
 }
 
 /// Zeroes the blocks if there is no data.

@@ -138,7 +138,7 @@ fn damage_is_left_to_the_other_replicas_but_an_unreadable_page_only_at_the_opera
             is_unreadable
         );
         drive.upgrade(&giving_up).unwrap();
-        let mut store = Inspection::open(drive.state().device).unwrap();
+        let mut store = Inspection::open(drive.state().device, None).unwrap();
         let found = store.blocks(object, BlockRange::new(0, 2)).unwrap().unwrap();
         let version = found[0].version;
         assert_eq!(
@@ -180,7 +180,8 @@ fn cut_power(original: &Drive, is_chosen: impl Fn(usize, &[usize]) -> bool) -> (
         let mut staged = drive.prepare(&options).ok();
         staged.iter_mut().for_each(|staged| _ = staged.switch(&drive, &options));
         drive.lose_power();
-        let is_refused = matches!(Inspection::open(drive.state().device), Err(OpenError::OlderFormat { .. }));
+        let is_refused =
+            matches!(Inspection::open(drive.state().device, None), Err(OpenError::OlderFormat { .. }));
         if staged.as_ref().is_some_and(|staged| staged.has_begun(&drive).unwrap()) {
             let old = old::store::Store::open(&mut drive.state().device);
             assert!(matches!(old, Err(OpenError::NewerFormat { .. })));
@@ -341,7 +342,7 @@ impl Medium for Drive {
 }
 
 fn new_contents(device: MemoryDevice) -> Contents {
-    let (mut store, mut contents) = (Inspection::open(device).unwrap(), Contents::new());
+    let (mut store, mut contents) = (Inspection::open(device, None).unwrap(), Contents::new());
     for (object, _) in Vec::from_iter(store.objects()) {
         for block in store.blocks(object, BlockRange::OBJECT).unwrap().unwrap() {
             assert!(block.intact && !block.version.is_damaged());

@@ -120,7 +120,7 @@ pub fn run(bytes: &[u8]) -> Reached {
 
 fn recover(device: &mut MemoryDevice) -> Result<(Log, Records), OpenError> {
     let (superblock, mut records) =
-        (Superblock::find(device)?, Records { claims_data: true, ..Records::without_data() });
+        (Superblock::find(device, None)?, Records { claims_data: true, ..Records::without_data() });
     Ok((Log::recover(device, &superblock, Settings::default(), &mut records)?, records))
 }
 
@@ -128,10 +128,10 @@ impl Forger<'_> {
     fn forge(mut input: Input<'_>) -> MemoryDevice {
         let (identity, ring_pages) =
             (Identity { cluster: 1, drive: NodeId(1).drive(1) }, input.below(12) as u64 + 1);
-        let superblock = Superblock { identity, store: StoreId(1), keys: Keys::PREDICTABLE, ring_pages };
+        let superblock = Superblock::new(identity, StoreId(1), Keys::PREDICTABLE, ring_pages, None);
         let device = MemoryDevice::fixed(0, DEVICE_PAGES * PAGE);
         let mut this = Forger { input, device, superblock, next_page: superblock.first_free_page() };
-        let claimed = Superblock { ring_pages: this.input.mostly(ring_pages), ..superblock };
+        let claimed = (identity, superblock.store, superblock.keys, this.input.mostly(ring_pages));
         let page = Key::SUPERBLOCK.encode(&(this.input.mostly(FORMAT), claimed));
         this.write(SUPERBLOCKS[0], &page);
 

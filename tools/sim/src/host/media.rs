@@ -6,7 +6,9 @@ use paddock_consensus::Write;
 use paddock_membership::Disk;
 use paddock_page_store::{InspectedBlock, Settings, Store};
 use paddock_store_api::{BlockStore, Done, MemoryDevice, Op, OpenError};
-use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BLOCKS, ObjectId, ObjectIndex, Time, Version};
+use paddock_types::{
+    BLOCK_BYTES, BlockRange, Blocks, NodeKey, OBJECT_BLOCKS, ObjectId, ObjectIndex, Time, Version,
+};
 
 use crate::rng::Rng;
 use crate::setup::Setup;
@@ -72,7 +74,7 @@ pub(crate) fn cannot_be_formatted(device: &MemoryDevice) -> bool {
 pub(crate) fn blocks_on(device: &MemoryDevice) -> Option<Vec<(ObjectId, InspectedBlock)>> {
     let mut device = device.clone();
     device.lose_power();
-    let mut store = paddock_page_store::Inspection::open(device).ok()?;
+    let mut store = paddock_page_store::Inspection::open(device, Some(NodeKey::PREDICTABLE)).ok()?;
     let mut found = Vec::new();
     for (object, _) in Vec::from_iter(store.objects()) {
         let blocks = store.blocks(object, BlockRange::OBJECT).ok()??.into_iter();
@@ -126,7 +128,7 @@ impl Inspection {
 /// Leaves the drive as if the power had failed just before its last commit was sealed.
 pub(crate) fn lose_seal(device: &mut MemoryDevice) {
     device.lose_unsynced();
-    let store = paddock_page_store::Inspection::open(device.clone());
+    let store = paddock_page_store::Inspection::open(device.clone(), Some(NodeKey::PREDICTABLE));
     for page in store.iter().flat_map(|store| store.seal_offsets()) {
         device.damage(page, &[0xff; BLOCK_BYTES]);
     }

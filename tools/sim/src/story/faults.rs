@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paddock_store_api::MemoryDevice;
-use paddock_types::{BLOCK_BYTES, ObjectId, Time};
+use paddock_types::{BLOCK_BYTES, NodeKey, ObjectId, Time};
 
 use super::{Block, Cluster, Ending, HostId, Thread, Traffic};
 use crate::host::{Media, blocks_on, locate};
@@ -371,8 +371,10 @@ impl Cluster {
     pub fn await_leaf(&mut self, node: HostId, block: Block) -> [u64; 2] {
         let (object, range) = locate(self.disk(block), block.number);
         let leaf = |cluster: &Self| {
-            let store =
-                paddock_page_store::Inspection::open(cluster.world.device(cluster.drive(node)).clone());
+            let store = paddock_page_store::Inspection::open(
+                cluster.world.device(cluster.drive(node)).clone(),
+                Some(NodeKey::PREDICTABLE),
+            );
             store.expect("the store can be read").leaf_offsets(object, range.start)
         };
         self.wait_until(|cluster| leaf(cluster).is_some());

@@ -1,7 +1,7 @@
 //! The drives of the simulated hosts: opening, stopping, adding and inspecting them.
 
 use paddock_membership::Session;
-use paddock_page_store::{Keys, Settings, Store};
+use paddock_page_store::{Encryption, Keys, Settings, Store};
 use paddock_process::Condition;
 use paddock_replica::Replica;
 use paddock_store_api::{BlockStore, Identity, MemoryDevice, OpenError};
@@ -204,6 +204,7 @@ impl World {
             * self.setup.sizes[(self.host_with(drive).0 + bay_of(drive)) % self.setup.sizes.len()];
         let settings =
             Settings::new(Identity { cluster: 1, drive }, fresh_id, Keys::PREDICTABLE, capacity_bytes);
+        let settings = Settings { encryption: Some(Encryption::PREDICTABLE), ..settings };
         let settings = if self.setup.tiny_stores { settings.tiny() } else { settings };
         // The files stay barely larger than their data, so that a file system that fills is soon felt.
         // Every inspection reads the whole ring.

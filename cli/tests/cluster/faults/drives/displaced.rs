@@ -31,12 +31,12 @@ fn freezes_until_undone(cases: &[(&str, &str)]) {
         let block = format!("written at {offset:5}").repeat(256);
         guest.write(offset, block.as_bytes()).unwrap();
         rig.until_named("n1");
-        rig.shell("n1", &format!("! grep -rq 'written at {offset:5}' ."));
+        assert!(!rig.has_in_any_store("n1", block.as_bytes()));
 
         rig.shell("n1", undo);
         rig.settle();
         assert_eq!(rig.process("n1").pid, pid, "after `{displace}`");
-        rig.shell("n1", &format!("grep -q 'written at {offset:5}' data/store"));
+        assert!(!rig.places_of("n1", block.as_bytes()).is_empty());
     }
     assert!(!rig.run("epochs --node n2").contains("data missing"));
 }

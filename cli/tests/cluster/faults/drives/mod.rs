@@ -71,7 +71,7 @@ fn cut_power_under_load(kind: Kind) {
 fn as_root_a_write_that_the_drive_failed_is_not_acknowledged_from_the_page_cache_after_a_restart() {
     with_private_mounts(|| {
         forbid_io_uring();
-        let rig = three_nodes();
+        let rig = three_plain_nodes();
         let drive = Drive::install(&rig, "n1", Kind::Ext4);
         rig.run("disk create vm 64M");
         let mut guest = rig.client("vm");
@@ -159,7 +159,7 @@ fn as_root_a_page_of_the_event_log_that_no_voter_could_read_for_one_start_is_not
 #[test]
 fn as_root_a_bad_sector_under_recent_data_costs_no_commit() {
     with_private_mounts(|| {
-        let rig = three_nodes();
+        let rig = three_plain_nodes();
         let mut drive = Drive::install(&rig, "n1", Kind::Xfs);
         let mut rng = StdRng::seed_from_u64(1);
         let blocks = write_blocks(&rig, 280, &mut rng);
@@ -238,6 +238,11 @@ impl Rig {
 
 fn three_nodes() -> Rig {
     Rig::with(&Options { nodes: 3, capacity_bytes: 512 << 20, ..options() })
+}
+
+/// For faults that are aimed at a guest's bytes from beneath a file system, where nothing shows a page's number.
+fn three_plain_nodes() -> Rig {
+    Rig::with_plain_drives(&Options { nodes: 3, capacity_bytes: 512 << 20, ..options() })
 }
 
 /// The log on `n1`'s drive has an event with the returned bytes, and pages of later events.

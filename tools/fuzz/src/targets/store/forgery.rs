@@ -17,10 +17,10 @@ pub(super) fn forge(
     input: &mut Input<'_>,
     reached: &mut Reached,
 ) -> Result<(), OpenError> {
-    let (superblock, mut found) = (Superblock::find(device)?, Records::without_data());
+    let (superblock, mut found) = (Superblock::find(device, None)?, Records::without_data());
     Log::recover(device, &superblock, log::Settings::default(), &mut found)?;
     let mut records = Vec::from_iter(found.records.into_iter().map(|(record, _)| record));
-    let leaf = Inspection::open(device.clone())?.leaf_offsets(object(input), 0);
+    let leaf = Inspection::open(device.clone(), None)?.leaf_offsets(object(input), 0);
     if let Some(offsets) = leaf.filter(|_| input.one_in(2)) {
         let mut page = device.page(offsets[0])[0].to_vec();
         let checksum = |page: &[u8]| superblock.key(Kind::Leaf).checksum(page).to_le_bytes();

@@ -81,7 +81,7 @@ fn settings(start: u64) -> Settings {
 }
 
 fn inspect(device: MemoryDevice, object: ObjectId) {
-    if let Ok(mut inspection) = Inspection::open(device) {
+    if let Ok(mut inspection) = Inspection::open(device, None) {
         _ = inspection.blocks(object, BlockRange::new(0, BLOCKS));
     }
 }
