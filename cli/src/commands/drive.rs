@@ -1,4 +1,4 @@
-//! `paddock drive`: listing, adding, removing and replacing the drives of running nodes.
+//! `paddock drive`: listing, adding, removing, replacing and encrypting the drives of running nodes.
 
 use std::path::PathBuf;
 
@@ -18,6 +18,7 @@ Examples:
   paddock drive add n2 /dev/nvme8n1 --wait
   paddock drive replace n2/3 /dev/nvme9n1
   paddock drive remove n2/5 --preview    How much would move
+  paddock drive encrypt n2/1 --wait
 
 Where Paddock's package runs the node, type `add` and `replace` on its host, as root.")]
 pub(crate) enum Command {
@@ -41,7 +42,21 @@ pub(crate) enum Command {
         #[command(flatten)]
         moves: Moves,
     },
-    /// Call off the removal of a drive that is still listed
+    /// Encrypt a drive, or change its key: move its data off, overwrite all of it, and fill it again
+    Encrypt {
+        /// Its node and its number, such as n2/3
+        drive: String,
+        // Off by default, because the drive's data has only two copies for as long as it is erased and rebuilt. It needs
+        // no room on other drives, and copies the data once instead of twice. Use it where no drive can take that data.
+        // See journal/encryption-at-rest.md.
+        /// Do not move its data off first, and do with two copies until it is rebuilt
+        #[arg(long)]
+        force: bool,
+        /// Return only once the drive has its data again, showing progress
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Call off the removal of a drive that is still listed, or its encryption
     Keep { drive: String },
     /// Let a drive rejoin that has returned after accept-loss gave it up; it erases any last copies of lost writes
     Release {
@@ -130,6 +145,7 @@ impl Command {
                     Ok(Goal { whole: None, gone: Some(old.drive) })
                 })
             }
+            Self::Encrypt { drive, force, wait } => encrypt(context, client, &drive, force, wait),
             Self::Keep { drive } => {
                 client.keep_drive(&find(client, &drive)?)?;
                 context.show(&json!({ "name": drive }), format!("{drive} stays in service"));
@@ -149,6 +165,26 @@ impl Command {
             Self::Replace { old, new, moves } => replace(context, client, old, new, &moves),
         }
     }
+}
+
+fn encrypt(context: &Context, client: &Client, name: &str, force: bool, wait: bool) -> Outcome {
+    client.encrypt_drive(&find(client, name)?, force)?;
+    if !wait {
+        let text = format!("{name} is being encrypted; `paddock drive list` shows when it is done");
+        context.show(&json!({ "name": name, "finished": false }), text);
+        return Ok(());
+    }
+    let goal = Goal { whole: Some(name.to_owned()), gone: None };
+    recovery::follow_until(client, |_| {
+        let drive = find(client, name)?;
+        if !drive.encrypted && !drive.being_encrypted {
+            return Err(recovery::unfinished(&format!("the encryption of {name} was called off"))
+                .next("paddock audit"));
+        }
+        Ok(goal.is_reached(std::slice::from_ref(&drive))? && !drive.being_encrypted)
+    })?;
+    context.show(&json!({ "name": name, "finished": true }), format!("{name} is encrypted"));
+    Ok(())
 }
 
 fn replace(context: &Context, client: &Client, old: Old, new: New, moves: &Moves) -> Outcome {
@@ -320,7 +356,8 @@ fn list(context: &Context, client: &Client, node: Option<&str>) -> Outcome {
             return Err(Problem::no_such_node(node));
         }
     }
-    let rows = table(["NAME", "STATE", "SLOTS", "USED", "PATH", "SERIAL"], drives.iter().map(row));
+    let rows =
+        table(["NAME", "STATE", "SLOTS", "USED", "ENCRYPTED", "PATH", "SERIAL"], drives.iter().map(row));
     let problems = drives.iter().filter_map(|it| Some(format!("\n{}: {}", it.name, it.problem.as_ref()?)));
     context.show(&drives, format!("{rows}\n{}", String::from_iter(problems)));
     Ok(())
@@ -334,7 +371,7 @@ fn parse_name(text: &str) -> Result<(String, u16), &'static str> {
     Ok((node.to_owned(), number))
 }
 
-fn row(drive: &Drive) -> [String; 6] {
+fn row(drive: &Drive) -> [String; 7] {
     let state = match drive {
         Drive { awaits_release: true, .. } => "set aside",
         Drive { failed: true, .. } => "failed",
@@ -345,6 +382,12 @@ fn row(drive: &Drive) -> [String; 6] {
         if drive.being_removed { format!("{state}, being removed") } else { state.to_owned() },
         drive.slots.to_string(),
         format!("{} of {}", drive.used_bytes.map_or("-".to_owned(), size), size(drive.size_bytes)),
+        match drive {
+            Drive { being_encrypted: true, .. } => "under way",
+            Drive { encrypted: true, .. } => "yes",
+            _ => "no",
+        }
+        .to_owned(),
         drive.path.clone(),
         drive.serial.clone().unwrap_or_else(|| "-".to_owned()),
     ]

@@ -1,6 +1,7 @@
-//! Encrypted drives: what their bytes show, and where their keys come from.
+//! Encrypted drives: what their bytes show, and where their keys come from, and their conversion.
 
 use std::fs;
+use std::io::Write;
 use std::process::Command;
 
 use paddock_credentials::{Authority, Credential, node_key};
@@ -10,7 +11,7 @@ use paddock_membership::Format;
 use paddock_page_store::format::Label;
 use serde_json::Value;
 
-use crate::rig::{Rig, options, until};
+use crate::rig::{Rig, keeps_writing, options, steady, until};
 
 const MARKER: &str = "a tenant's ledger, page one. ...";
 
@@ -44,6 +45,29 @@ impl Rig {
         let status = grep.args(record.drives.iter().map(|it| &it.path)).env("LC_ALL", "C").status().unwrap();
         assert!(status.code() < Some(2));
         status.success()
+    }
+
+    fn named_as(&self, code: &str) -> Vec<String> {
+        self.status().exceptions.into_iter().filter(|it| it.code == code).flat_map(|it| it.names).collect()
+    }
+
+    fn until_all_have_keys(&self) {
+        for node in self.nodes() {
+            until("the node has its key", || {
+                fs::read_to_string(self.process(&node).log).unwrap().contains("has its key now")
+            });
+        }
+        self.settle();
+    }
+
+    /// A node's key reaches the log a moment after the node.
+    fn encrypt(&self, arguments: &str) {
+        until("the node has its key", || {
+            let output = self.attempt(&format!("drive encrypt {arguments}"));
+            let errors = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.success() || errors.contains("no key yet"), "{errors}");
+            output.status.success()
+        });
     }
 
     fn label(&self, node: &str) -> Label {
@@ -112,12 +136,11 @@ fn drives_are_plain_until_the_format_rises_and_nodes_then_get_their_keys_by_them
     rig.start(&["n2"]).unwrap();
     rig.write_marker();
     assert!(rig.nodes().iter().all(|node| !rig.label(node).is_encrypted()));
-    assert!(rig.shows_marker("n2"));
+    assert!(rig.shows_marker("n2") && rig.named_as("DRIVES_PLAIN").is_empty());
+    assert!(String::from_utf8_lossy(&rig.attempt("drive encrypt n2/1").stderr).contains("format"));
 
     rig.let_the_format_rise();
-    until("n2 has its key", || {
-        fs::read_to_string(rig.process("n2").log).unwrap().contains("has its key now")
-    });
+    rig.until_all_have_keys();
     rig.stop(&["n1", "n2"]).unwrap();
     rig.wipe(&["n2"]).unwrap();
     rig.start(&["n2"]).unwrap();
@@ -125,4 +148,75 @@ fn drives_are_plain_until_the_format_rises_and_nodes_then_get_their_keys_by_them
     rig.settle();
     assert!(rig.label("n2").is_encrypted() && !rig.shows_marker("n2"));
     rig.assert_marker_reads();
+}
+
+/// Each node has two drives, so that one can take the other's copies.
+fn converts_under_load(on_loop_devices: bool) {
+    let rig =
+        Rig::with_plain_drives(&Options { drives: 2.try_into().unwrap(), on_loop_devices, ..three_nodes() });
+    rig.write_marker();
+    let mut disks = rig.filled_disks(2);
+    let load = disks.start(&steady()).unwrap();
+    assert!(rig.shows_marker("n2") && rig.named_as("DRIVES_PLAIN").len() == 6);
+
+    rig.encrypt("n2/1");
+    rig.encrypt("n2/1 --wait");
+    rig.encrypt("n2/2 --wait --force");
+    keeps_writing(&load);
+    assert!(!rig.shows_marker("n2") && rig.shows_marker("n3"));
+    assert_eq!(rig.named_as("DRIVES_PLAIN"), ["n1/1", "n1/2", "n3/1", "n3/2"]);
+    assert_eq!(rig.json::<Value>("drive list n2")[1]["encrypted"], true);
+    load.stop().assert_clean();
+
+    rig.settle();
+    rig.stop(&["n3"]).unwrap();
+    rig.assert_marker_reads();
+    disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn a_conversion_under_load_leaves_no_old_bytes_in_files() {
+    converts_under_load(false);
+}
+
+#[test]
+fn as_root_a_conversion_under_load_leaves_no_old_bytes_on_devices() {
+    converts_under_load(true);
+}
+
+#[test]
+fn a_change_of_key_finishes_although_its_node_is_killed_at_each_step() {
+    let rig = Rig::with(&Options { nodes: 4, zones: 4, ..three_nodes() });
+    rig.write_marker();
+    let mut disks = rig.filled_disks(2);
+    let load = disks.start(&steady()).unwrap();
+    let (old, store) = (rig.label("n2"), rig.dir().join("n2/data/store"));
+
+    rig.run("recovery pause");
+    rig.encrypt("n2/1");
+    rig.kill(&["n2"]).unwrap();
+    rig.start(&["n2"]).unwrap();
+    rig.until_status("n2 is back", |status| status.nodes.up == 4);
+    assert!(rig.label("n2") == old && rig.named_as("DRIVES_CONVERTING") == ["n2/1"]);
+
+    // A file is erased too quickly to aim at, so this leaves it as a kill in the middle would.
+    rig.kill(&["n2"]).unwrap();
+    old.begin_erasing(&mut StoreFile::open_existing(&store).unwrap()).unwrap();
+    fs::File::options().append(true).open(&store).unwrap().write_all(MARKER.repeat(128).as_bytes()).unwrap();
+    rig.start(&["n2"]).unwrap();
+    let label = || Label::find(&mut StoreFile::peek(&store).unwrap());
+    until("the drive is formatted", || label().is_ok_and(|it| it.is_encrypted()));
+    rig.kill(&["n2"]).unwrap();
+    rig.start(&["n2"]).unwrap();
+    rig.run("recovery resume");
+    until("the conversion ends", || rig.named_as("DRIVES_CONVERTING").is_empty());
+    assert!(rig.label("n2").store != old.store && !rig.shows_marker("n2"));
+
+    let second = rig.label("n2");
+    rig.settle();
+    rig.encrypt("n2/1 --wait");
+    assert!(rig.label("n2").store != second.store && rig.json::<Value>("drive list n2")[0]["slots"] != 0);
+    assert_eq!(rig.status().exceptions, []);
+    load.stop().assert_clean();
+    disks.read_back().unwrap().assert_clean();
 }

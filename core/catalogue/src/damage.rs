@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_topology::{BlockId, DriveRemoval, Slot, Standing, can_serve};
+use paddock_topology::{BlockId, Conversion, DriveRemoval, Slot, Standing, can_serve};
 use paddock_types::{BLOCK_BYTES, DriveId, LayerId, Stamp};
 
 use crate::{Catalogue, Disk};
@@ -105,6 +105,21 @@ impl Catalogue {
 
     /// Whether the drive is being removed, and has handed over its last seat.
     pub fn may_retire_drive(&self, drive: DriveId) -> bool {
+        self.is_drained(drive) && self.drive(drive).is_some_and(|record| record.conversion.is_none())
+    }
+
+    /// Whether the drive is to be converted, and the cluster can do without all that is on it.
+    pub fn may_erase_drive(&self, drive: DriveId) -> bool {
+        match self.drive(drive).and_then(|record| record.conversion) {
+            None => false,
+            Some(Conversion::AfterDraining) => self.is_drained(drive),
+            Some(Conversion::InPlace) => {
+                self.unreliable_peer_of(drive).is_none() && !self.backs_damaged_copies(drive)
+            }
+        }
+    }
+
+    fn is_drained(&self, drive: DriveId) -> bool {
         self.drive(drive).is_some_and(|record| record.removal == Some(DriveRemoval::Draining))
             && self.slot_count(drive) == 0
             && self.stand_in_slots(drive).next().is_none()

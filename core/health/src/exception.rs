@@ -6,8 +6,8 @@ use std::fmt;
 
 use paddock_membership::words::{count, list, natural, span};
 use paddock_membership::{
-    BlockId, DISK_SERVICE, Disk, Drive, DriveInfo, Intent, Member, MemberState, Reports, Seat, Service,
-    SpaceEstimate, State, Trouble, store_of,
+    BlockId, DISK_SERVICE, Disk, Drive, DriveInfo, ENCRYPTED_DRIVES, Intent, Member, MemberState, Protection,
+    Reports, Seat, Service, SpaceEstimate, State, Trouble, store_of,
 };
 use paddock_types::{DriveId, NodeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -95,6 +95,8 @@ codes! {
     GatewaysAway = "GATEWAYS_AWAY", Ok, "start that gateway; if its host is dead, paddock gateway evict HOST";
     DisksHeld = "DISKS_HELD", Ok, "nothing if their VMs still run; if their host is dead, paddock gateway evict HOST";
     HostsBarred = "HOSTS_BARRED", Ok, "stop their old VMs, then paddock gateway readmit HOST";
+    DrivesConverting = "DRIVES_CONVERTING", Ok, "nothing; each is emptied, erased and filled again, and paddock drive keep calls that off";
+    DrivesPlain = "DRIVES_PLAIN", Ok, "paddock drive encrypt DRIVE --wait, for each in turn";
 }
 
 impl fmt::Display for Code {
@@ -119,6 +121,7 @@ pub(crate) fn find(
     found.in_unverified_seats();
     found.in_drives(reports);
     found.in_outages();
+    found.in_encryption();
     found.in_culprits(culprits);
     found.in_services(reports);
     found.in_virtual_machines(reports);
@@ -296,9 +299,11 @@ impl ExceptionList<'_> {
             let concerned = state
                 .drives_needing_care()
                 .filter(|(drive, _)| !set_aside.contains(drive))
+                .filter(|&(drive, it)| !it.is_being_erased() || state.slot_count(drive) > 0)
                 .filter(|&(drive, it)| it.is_failed() == is_failed && !state.is_host_out(drive.host()));
             let drives = concerned.filter_map(|(drive, it)| {
                 let trouble = match it.outage.as_ref()?.trouble {
+                    Trouble::Missing if it.is_being_erased() => "being erased",
                     Trouble::Missing => "missing",
                     Trouble::Hung => "hangs",
                     Trouble::Errors => "I/O errors",
@@ -315,6 +320,22 @@ impl ExceptionList<'_> {
                         after the grace period, or at once with paddock drive replace or paddock drive remove";
             self.advise(Code::DrivesFailed, next);
         }
+    }
+
+    fn in_encryption(&mut self) {
+        let state = self.state;
+        let (mut converting, mut plain) = (Vec::new(), Vec::new());
+        for (drive, it) in
+            state.drives().filter(|&(drive, it)| !it.is_removed() && !state.is_host_out(drive.host()))
+        {
+            if it.conversion.is_some() {
+                converting.push(state.drive_label(drive));
+            } else if it.info.protection != Protection::Encrypted && state.has(ENCRYPTED_DRIVES) {
+                plain.push(state.drive_label(drive));
+            }
+        }
+        self.names(Code::DrivesConverting, "being encrypted", converting);
+        self.names(Code::DrivesPlain, "not encrypted", plain);
     }
 
     fn in_culprits(&mut self, culprits: &Culprits) {

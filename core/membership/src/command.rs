@@ -214,6 +214,8 @@ commands! {
     Admit { disk: DiskId, snapshot: Option<String> } => hosts::admit(*disk, snapshot.as_deref()),
     /// [`Self::Recover`], which also takes blocks that may have been written after their layer was sealed (bound rule).
     RecoverDoubtful { disk: DiskId } => catalogue::recover_doubtful(*disk),
+    /// Has the drive's node erase it and format it with a new key, once the cluster can do without its copies.
+    EncryptDrive { drive: DriveId, how: crate::Conversion } => topology::encrypt_drive(*drive, *how),
 }
 
 impl Command {

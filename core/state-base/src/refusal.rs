@@ -233,6 +233,8 @@ pub enum Refusal {
         "the report names no plain disk or runner, or {max} other runners have reported\n  next:  paddock backup forget --runner NAME"
     )]
     BadBackupReport { max: usize },
+    #[error("cannot encrypt {drive}\n  cause: {cause}\n  next:  {next}")]
+    CannotEncrypt { drive: String, cause: String, next: String },
 }
 
 /// Why nodes may not stop now.

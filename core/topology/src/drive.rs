@@ -43,6 +43,9 @@ pub struct Drive {
     /// Its latest ones, oldest first.
     #[serde(default, with = "paddock_types::added")]
     pub unproven_rejoins: Vec<crate::UnprovenRejoin>,
+    /// It is to be erased, and formatted with a new key.
+    #[serde(default, with = "paddock_types::added")]
+    pub conversion: Option<crate::Conversion>,
 }
 
 /// What a node has found out about a drive. The texts are only shown.
@@ -105,7 +108,7 @@ impl Drive {
     /// Whether the operator should replace it.
     pub fn is_failed(&self) -> bool {
         let is_grave = |outage: &Outage| outage.trouble == Trouble::Errors || self.state == MemberState::Out;
-        self.outage.as_ref().is_some_and(is_grave) && !self.is_removed()
+        self.outage.as_ref().is_some_and(is_grave) && !self.is_removed() && !self.is_being_erased()
     }
 
     pub fn is_removed(&self) -> bool {

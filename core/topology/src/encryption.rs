@@ -1,7 +1,15 @@
-//! Which drives are encrypted.
+//! Which drives are encrypted, and the conversion that gives a drive a new, encrypted store.
+//!
+//! The log only records that a drive is to be converted. Its node erases and formats it once the cluster can do without
+//! its copies, and the conversion ends when the new store arrives. So no step depends on the operator's process.
+
+use std::collections::BTreeSet;
 
 use paddock_state_base::{Feature, Format};
+use paddock_types::DriveId;
 use serde::{Deserialize, Serialize};
+
+use crate::{Drive, MemberState, Topology, Trouble};
 
 /// Nodes get their keys, and encrypt the drives that they format.
 pub const ENCRYPTED_DRIVES: Feature = Feature::since(Format::FOURTH);
@@ -13,4 +21,41 @@ pub enum Protection {
     Keyless,
     Plain,
     Encrypted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Conversion {
+    /// The drive drains as one that is being removed does, but does not retire. Every slot keeps three copies.
+    AfterDraining,
+    /// The drive keeps its seats, and they are rebuilt as after a replacement.
+    InPlace,
+}
+
+impl Drive {
+    /// Whether its conversion explains its absence.
+    pub fn is_being_erased(&self) -> bool {
+        self.conversion.is_some() && self.outage.as_ref().is_some_and(|it| it.trouble == Trouble::Missing)
+    }
+}
+
+impl Topology {
+    /// Whether three zones could still store copies while the drive is empty.
+    pub(crate) fn has_somewhere_to_drain(&self, drive: DriveId) -> bool {
+        let others = self.drives().filter(|&(other, _)| other != drive && self.is_target(other));
+        BTreeSet::from_iter(others.map(|(other, _)| &self.host_of(other).zone)).len() >= 3
+    }
+
+    /// A drive that shares a slot with this one, and whose copy of it is in doubt, absent, or about to be absent.
+    pub fn unreliable_peer_of(&self, drive: DriveId) -> Option<DriveId> {
+        let is_steady = |peer| {
+            let record = self.expect_drive(peer);
+            record.state == MemberState::Up
+                && record.conversion != Some(Conversion::InPlace)
+                && self.host_of(peer).maintenance.is_none()
+        };
+        self.slots_of(drive).chain(self.stand_in_slots(drive)).find_map(|slot| {
+            let mut peers = self.slot(slot)?.homes().into_iter().filter(|&peer| peer != drive);
+            peers.find(|&peer| !(is_steady(peer) && self.is_verified(peer, slot)))
+        })
+    }
 }

@@ -51,7 +51,7 @@ pub use busy_disks::{BusyDisks, DiskChart, DiskOrder, DiskTraffic};
 pub use cost::WORK_OF_LEVELLINGS;
 pub use damage::BlockId;
 pub use drive::{Drive, DriveInfo, DriveRemoval, Outage, Trouble};
-pub use encryption::{ENCRYPTED_DRIVES, Protection};
+pub use encryption::{Conversion, ENCRYPTED_DRIVES, Protection};
 pub use epoch::{Causes, EpochRecord};
 pub use era::{Era, EraCause, EraStart, LOST_CHANGES};
 pub use event::{Arrival, Departure, DriveArrival, DriveDeparture, Elapsed, PlannedMove, Rebalance};

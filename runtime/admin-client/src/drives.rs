@@ -56,7 +56,12 @@ impl Client {
         self.send(&Request::new(Method::DELETE, format!("{}?force={force}", path_of(drive))))
     }
 
-    /// Calls its removal off.
+    /// With `force`, its data is not moved off first.
+    pub fn encrypt_drive(&self, drive: &Drive, force: bool) -> Result<()> {
+        self.send(&Request::new(Method::POST, format!("{}/encryption?force={force}", path_of(drive))))
+    }
+
+    /// Calls its removal or its encryption off.
     pub fn keep_drive(&self, drive: &Drive) -> Result<()> {
         self.send(&Request::new(Method::DELETE, path_of(drive) + "/removal"))
     }

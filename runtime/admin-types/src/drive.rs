@@ -29,6 +29,12 @@ super::json! {
         pub slots: u32,
         /// Whether some of its copies have yet to be rebuilt, or verified against the other replicas.
         pub rebuilding: bool,
+        /// Whether its data is encrypted at rest.
+        #[serde(default)]
+        pub encrypted: bool,
+        /// Whether it is being emptied and erased, to be formatted with a new key.
+        #[serde(default)]
+        pub being_encrypted: bool,
     }
 
     /// A blank block device or a folder on the host of the node that is asked. It may also be a drive of that node

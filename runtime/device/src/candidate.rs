@@ -12,11 +12,11 @@ use crate::block_device;
 use crate::direct::{ALIGNMENT, AlignedBuffer};
 
 /// Partition tables, file systems, RAID and volume managers all leave their signatures this near an end.
-const END_BYTES: usize = 1 << 20;
+pub(crate) const END_BYTES: usize = 1 << 20;
 /// Shows that the operator has given the device to a node. Nothing else tells it from one that is blank only at its ends.
-const MARK: &[u8] = b"This device is set aside for a Paddock store.";
+pub(crate) const MARK: &[u8] = b"This device is set aside for a Paddock store.";
 /// Just beyond the part in which a store is looked for.
-const MARK_OFFSET: usize = 128 << 10;
+pub(crate) const MARK_OFFSET: usize = 128 << 10;
 /// A hard disk reads this much in a second or two.
 const STEP_BYTES: u64 = 256 << 20;
 /// Enough for a store's own records and a little data.

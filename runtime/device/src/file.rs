@@ -254,6 +254,10 @@ impl StoreFile {
         self.fixed_bytes.is_some() && block_device::is_write_through(&self.file)
     }
 
+    pub(crate) fn as_file(&self) -> &File {
+        &self.file
+    }
+
     pub(crate) fn path(&self) -> &Path {
         &self.path
     }

@@ -8,6 +8,7 @@ mod block_device;
 mod candidate;
 pub mod direct;
 mod driver;
+mod eraser;
 mod fault;
 mod file;
 mod inline;
@@ -25,6 +26,7 @@ mod twins;
 
 pub use candidate::{Candidate, CandidateError, MIN_DEVICE_BYTES};
 pub use driver::{Backend, Driver};
+pub use eraser::Eraser;
 pub use fault::Fault;
 pub use file::{FileError, StoreFile, is_block_device, is_no_space};
 pub use progress::Progress;

@@ -160,9 +160,9 @@ fn inspection_finds_the_bytes_of_a_block_and_a_read_finds_them_flipped() {
     run(&mut Loop::open(file.path(), settings(CAPACITY), None), [write(object(1), range(1), 1, data(1))]);
     drop(Loop::open(file.path(), settings(CAPACITY), None));
     let offset = locate().offset.unwrap();
-    assert!(bytes_at(offset) == data(1));
+    assert!(inspect().page_at(offset).unwrap() == Some(data(1)) && bytes_at(offset) != data(1));
 
-    file.as_file().write_all_at(&[!data(1)[0]], offset).unwrap();
+    file.as_file().write_all_at(&[!bytes_at(offset)[0]], offset).unwrap();
     assert!(!locate().intact);
     let found = run(&mut Loop::open(file.path(), settings(CAPACITY), None), [read(1)]);
     assert!(matches!(&found[0], Done::Blocks(blocks) if blocks.spans[0].version.content == Content::Damaged));

@@ -141,6 +141,7 @@ fn drive(node: NodeId, old: &old::Member, summaries: &Summaries) -> Drive {
         left_at: old.continuity.left_at,
         lost_at: old.continuity.lost_at,
         unproven_rejoins: Vec::new(),
+        conversion: None,
         last_report: summary.map_or(old.watermark, |it| it.watermark),
         is_earlier_state: false,
     }

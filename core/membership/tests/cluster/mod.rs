@@ -153,7 +153,11 @@ impl Cluster {
                 size_bytes: capacity_bytes,
                 path: format!("/dev/{name}"),
                 serial: "S1".into(),
-                ..DriveInfo::default()
+                protection: if self.state.has(ENCRYPTED_DRIVES) {
+                    Protection::Encrypted
+                } else {
+                    Protection::Keyless
+                },
             },
             opening: Session(self.proposals.try_into().unwrap()),
             previous_rejoin: known.map(|it| it.rejoin_epoch),

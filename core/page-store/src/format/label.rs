@@ -109,7 +109,7 @@ impl Label {
     }
 
     /// Gives the store up, durably, so that it never opens with a part of it overwritten. The device can still be
-    /// found as its drive's. Whoever erases it must leave the first [`HEAD_PAGES`] for last.
+    /// found as its drive's. Whoever erases it must leave the [`SUPERBLOCKS`] for last.
     pub fn begin_erasing(self, device: &mut dyn Device) -> Result<(), OpenError> {
         let label = Self { contents: Contents::BeingErased, ..self }.encode();
         for page in SUPERBLOCKS {

@@ -7,7 +7,7 @@ use paddock_state_base::words::{flag, span};
 use paddock_state_base::{Format, Topic};
 use paddock_types::{DriveId, NodeId};
 
-use crate::{Intent, RECORDED_LOSSES, Settings, Topology};
+use crate::{Conversion, ENCRYPTED_DRIVES, Intent, RECORDED_LOSSES, Settings, Topology};
 
 pub type Rules<'a> = paddock_state_base::Rules<'a, Topology>;
 
@@ -67,6 +67,21 @@ pub fn keep_drive(drive: DriveId) -> Rules<'static> {
         Format::ANY,
         move |state| format!("drive keep {}", state.drive_label(drive)),
         move |change| change.keep_drive(drive),
+    )
+    .sets(removal_of(drive))
+}
+
+pub fn encrypt_drive(drive: DriveId, how: Conversion) -> Rules<'static> {
+    Rules::new(
+        ENCRYPTED_DRIVES.format(),
+        move |state| {
+            format!(
+                "drive encrypt {}{}",
+                state.drive_label(drive),
+                flag("--force", how == Conversion::InPlace)
+            )
+        },
+        move |change| change.encrypt_drive(drive, how),
     )
     .sets(removal_of(drive))
 }

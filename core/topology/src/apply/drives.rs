@@ -75,6 +75,7 @@ impl Change<'_> {
             }
             (record.state, record.outage) = (MemberState::CatchingUp, None);
             record.removal = record.removal.map(|_| DriveRemoval::Draining);
+            record.end_conversion_by(arrival);
             record.count_rejoin();
             record.rejoins = record.rejoins.wrapping_add(1);
             let previous_rejoin = std::mem::replace(&mut record.rejoin_epoch, self.epoch);
@@ -107,6 +108,7 @@ impl Change<'_> {
             last_report: arrival.watermark,
             is_earlier_state: false,
             unproven_rejoins: Vec::new(),
+            conversion: None,
         };
         self.state.members.insert_drive(drive, record);
     }
@@ -214,7 +216,7 @@ impl Change<'_> {
 
     pub(super) fn remove_drive(&mut self, drive: DriveId) -> Outcome {
         let record = self.drive(drive)?;
-        if record.removal.is_some() {
+        if record.removal.is_some() && record.conversion.is_none() {
             return Ok(());
         }
         let stays = |other: &Drive| {
@@ -223,7 +225,9 @@ impl Change<'_> {
         if !self.state.drives_of(drive.host()).any(|(id, other)| id != drive && stays(other)) {
             return Err(Refusal::LastDrive { node: self.state.name_of(drive.host()) });
         }
-        self.state.members.update_drive(drive, |record| record.removal = Some(DriveRemoval::Draining));
+        self.state.members.update_drive(drive, |record| {
+            (record.removal, record.conversion) = (Some(DriveRemoval::Draining), None)
+        });
         if !self.state.is_present(drive) {
             self.take_out(drive, MemberState::Out);
         }
@@ -237,7 +241,7 @@ impl Change<'_> {
             Some(DriveRemoval::Draining) => self.drive_cause(drive, "went back in service"),
             None => {}
         }
-        self.state.members.update_drive(drive, |record| record.removal = None);
+        self.state.members.update_drive(drive, |record| (record.removal, record.conversion) = (None, None));
         Ok(())
     }
 
@@ -250,7 +254,9 @@ impl Change<'_> {
     }
 
     pub(super) fn forget_drive(&mut self, drive: DriveId) {
-        self.state.members.update_drive(drive, |record| record.removal = Some(DriveRemoval::Done));
+        self.state.members.update_drive(drive, |record| {
+            (record.removal, record.conversion) = (Some(DriveRemoval::Done), None)
+        });
         self.take_out(drive, MemberState::Out);
         self.state.list_damage(drive, &[]);
     }
@@ -270,7 +276,7 @@ impl Change<'_> {
         self.state.drive(drive).ok_or(Refusal::NoSuchDrive)
     }
 
-    fn drive_cause(&mut self, drive: DriveId, action: &'static str) {
+    pub(super) fn drive_cause(&mut self, drive: DriveId, action: &'static str) {
         self.scratch.causes.name(self.state.drive_name(drive), action);
     }
 }

@@ -6,6 +6,7 @@
 mod accept_loss;
 pub mod commands;
 mod drives;
+mod encryption;
 mod era;
 mod gateways;
 mod given_up;

@@ -7,7 +7,7 @@ use axum::extract::{Path, Query, State};
 use paddock_admin_types::{Drive, Growth, Kind, Name, NewDrive, Preview, Problem};
 use paddock_daemon::{CandidateError, DriveError};
 use paddock_membership::words::natural;
-use paddock_membership::{self as membership, Command, View, store_of};
+use paddock_membership::{self as membership, Command, Conversion, Protection, View, store_of};
 use paddock_types::{DriveId, NodeId};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -129,7 +129,43 @@ pub(super) async fn remove(
     cluster.command(key, make).await.map(drop)
 }
 
-/// Call off the removal of a drive
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Converting {
+    /// Do not move the drive's data off first. That data has two copies until the drive is rebuilt.
+    #[serde(default)]
+    force: bool,
+}
+
+/// Empty a drive, overwrite all of it, and format it with a new key. While that lasts, a repetition does nothing more
+#[utoipa::path(
+    post, path = "/nodes/{name}/drives/{number}/encryption", operation_id = "encrypt_drive",
+    params(("name" = String, Path), ("number" = u16, Path), Converting, IdempotencyKeyHeader), responses((status = OK))
+)]
+pub(super) async fn encrypt(
+    State(cluster): State<Cluster>,
+    Path((name, number)): Path<(String, u16)>,
+    Query(Converting { force }): Query<Converting>,
+    key: IdempotencyKey,
+) -> Result<(), ApiError> {
+    let ClusterReport { view, reports, .. } = cluster.report(Freshness::default()).await?;
+    let drive = find_drive(&view, &name, number)?;
+    let how = if force { Conversion::InPlace } else { Conversion::AfterDraining };
+    let command = move || Command::EncryptDrive { drive, how };
+    if !force && view.drive(drive).is_some_and(|it| it.conversion.is_none()) {
+        let preview = run_blocking(move || paddock_health::Preview::of(&view, &reports, &command())).await;
+        if preview.is_ok_and(|it| !it.fits) {
+            let problem =
+                Problem::new(Kind::Unsafe, "cannot_encrypt", format!("cannot encrypt {name}/{number}"))
+                    .because("the other drives have no room for its copies")
+                    .next("free some space, or do with two copies meanwhile, with --force");
+            return Err(problem.into());
+        }
+    }
+    cluster.command(key, |_| Ok(command())).await.map(drop)
+}
+
+/// Call off the removal or the encryption of a drive
 #[utoipa::path(
     delete, path = "/nodes/{name}/drives/{number}/removal", operation_id = "keep_drive",
     params(("name" = String, Path), ("number" = u16, Path), IdempotencyKeyHeader), responses((status = OK))
@@ -211,7 +247,7 @@ fn describe(report: &ClusterReport, id: DriveId, drive: &membership::Drive) -> D
             .as_ref()
             .map(|outage| outage.problem.clone())
             .filter(|problem| !problem.is_empty()),
-        being_removed: drive.removal.is_some(),
+        being_removed: drive.removal.is_some() && drive.conversion.is_none(),
         path: drive.info.path.clone(),
         serial: Some(drive.info.serial.clone()).filter(|serial| !serial.is_empty()),
         size_bytes: drive.info.size_bytes,
@@ -220,6 +256,8 @@ fn describe(report: &ClusterReport, id: DriveId, drive: &membership::Drive) -> D
             .map(|store| store.used_bytes),
         slots: view.slot_count(id),
         rebuilding: view.has_incomplete_copies(id),
+        encrypted: drive.info.protection == Protection::Encrypted,
+        being_encrypted: drive.conversion.is_some(),
     }
 }
 

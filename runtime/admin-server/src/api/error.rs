@@ -54,6 +54,7 @@ impl From<Refusal> for ApiError {
             Refusal::NoSuchNode => (Kind::NotFound, "no_such_node"),
             Refusal::NoSuchDrive => (Kind::NotFound, "no_such_drive"),
             Refusal::LastDrive { .. } => (Kind::Conflict, "last_drive"),
+            Refusal::CannotEncrypt { .. } => (Kind::Unsafe, "cannot_encrypt"),
             Refusal::NoSuchDisk => (Kind::NotFound, "no_such_disk"),
             Refusal::BadName { .. } => (Kind::Invalid, "bad_name"),
             Refusal::BadSize { .. } => (Kind::Invalid, "bad_size"),

@@ -193,6 +193,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(drives::preview_growth))
         .routes(routes!(drives::remove))
         .routes(routes!(drives::keep))
+        .routes(routes!(drives::encrypt))
         .routes(routes!(drives::preview_removal))
         .routes(routes!(drives::check_removal))
         .routes(routes!(maintenance::plan))

@@ -5,6 +5,7 @@
 
 mod changes;
 mod config;
+mod conversion;
 mod drive;
 mod key;
 mod offer;

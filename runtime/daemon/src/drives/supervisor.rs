@@ -22,6 +22,7 @@ use tracing::{error, info, warn};
 
 use super::Drives;
 use super::config::capacity_of;
+use super::conversion::Closed;
 use super::drive::{Drive, DriveInput, OpenDrive, Phase};
 use super::search::Search;
 use super::thread::{DriveThread, Parts};
@@ -51,12 +52,14 @@ pub(super) struct Supervisor {
     drives: Arc<Drives>,
     drive: Arc<Drive>,
     search: Search,
+    /// Set from the closing of a store that is to be erased, until the next opening.
+    closed: Option<Closed>,
 }
 
 impl Supervisor {
     pub(super) fn start(drives: &Arc<Drives>, drive: Arc<Drive>) -> Result<(), DaemonError> {
         let search = Search::new(drives.host.identity(drive.id.number()));
-        let mut this = Self { drives: Arc::clone(drives), drive, search };
+        let mut this = Self { drives: Arc::clone(drives), drive, search, closed: None };
         drives.host.spawner.spawn_helper("supervisor", move || {
             this.run();
             this.drive.state().is_released = true;
@@ -137,6 +140,13 @@ impl Supervisor {
         }
         // Only the time counts here. The recovery reports any error, but may take long on a drive that works.
         _ = self.timed(|| file.first_page());
+        if let Some(closed) = self.closed.take() {
+            self.drives.give_up(&self.drive, closed, &mut file)?;
+        }
+        if let Some(label) = self.drives.given_up(&self.drive, &mut file) {
+            self.drives.erase(&self.drive, label, file)?;
+            return self.open();
+        }
         if let Some(seen) = seen {
             file.adopt_blank_part(&seen);
         }
@@ -178,16 +188,12 @@ impl Supervisor {
         Ok(Some(device))
     }
 
-    /// Runs a step that a working drive ends at once, so that one that hangs from the start is known as such.
     fn timed<T>(&self, step: impl FnOnce() -> T) -> T {
-        self.drive.first_reads.start(self.drives.host.clock.now());
-        let outcome = step();
-        self.drive.first_reads.stop();
-        outcome
+        self.drives.timed(&self.drive, step)
     }
 
     /// Returns once the drive's thread has ended, and closed the store.
-    fn serve(&self, parts: Parts) -> Result<(), DaemonError> {
+    fn serve(&mut self, parts: Parts) -> Result<(), DaemonError> {
         let file = Arc::clone(parts.driver.file());
         let open = Arc::new(OpenDrive::new(parts.event_loop.handle(), parts.driver.progress()));
         if !self.drive.state().problem.is_empty() {
@@ -223,7 +229,7 @@ impl Supervisor {
     }
 
     /// Looks at the drive every second, so that even an idle one is missed when it fails, hangs or is taken away.
-    fn watch(&self, file: &StoreFile, open: &OpenDrive) -> io::Result<()> {
+    fn watch(&mut self, file: &StoreFile, open: &OpenDrive) -> io::Result<()> {
         let (mut superblock, mut was_intact, mut was_displaced) = (None, true, None);
         loop {
             open.probe.start(self.drives.host.clock.now());
@@ -262,6 +268,9 @@ impl Supervisor {
                 open.stop();
                 self.drive.set_phase(Phase::Opening, String::new());
             }
+            if displaced.is_none() {
+                self.closed = self.drives.close_for_conversion(&self.drive);
+            }
             (was_intact, was_displaced) = (is_intact, displaced);
             if self.drive.wait_until(CHECK_INTERVAL, |state| state.is_retired || state.open().is_none()) {
                 return Ok(());
@@ -285,6 +294,14 @@ impl Supervisor {
 }
 
 impl Drives {
+    /// Runs a step that a working drive ends at once, so that one that hangs from the start is known as such.
+    pub(super) fn timed<T>(&self, drive: &Drive, step: impl FnOnce() -> T) -> T {
+        drive.first_reads.start(self.host.clock.now());
+        let outcome = step();
+        drive.first_reads.stop();
+        outcome
+    }
+
     /// Records why the drive does not serve, and tells the log and the cluster.
     fn report(&self, drive: &Drive, phase: Phase, error: &DaemonError) {
         let (problem, description) = (error.to_string(), self.describe(drive));
