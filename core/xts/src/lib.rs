@@ -8,10 +8,9 @@
 use std::fmt;
 
 use aes::cipher::consts::U16;
-use aes::cipher::typenum::Unsigned;
 use aes::cipher::{
     Array, BlockCipherDecBackend, BlockCipherDecClosure, BlockCipherDecrypt, BlockCipherEncBackend,
-    BlockCipherEncClosure, BlockCipherEncrypt, BlockSizeUser, KeyInit, ParBlocks, ParBlocksSizeUser,
+    BlockCipherEncClosure, BlockCipherEncrypt, BlockSizeUser, KeyInit, ParBlocks,
 };
 use aes::{Aes256, Aes256Enc, Block};
 
@@ -31,18 +30,19 @@ impl Xts {
         Self { data: Aes256::new(data_key.into()), tweaks: Aes256Enc::new(tweak_key.into()) }
     }
 
-    pub fn encrypt(&self, number: u64, page: &mut Page) {
-        self.data.encrypt_with_backend(self.pass(number, page));
+    /// Appends the encrypted page. A guest's buffer is shared, and to copy it first would take a third longer.
+    pub fn encrypt(&self, number: u64, page: &Page, out: &mut Vec<u8>) {
+        self.data.encrypt_with_backend(Encrypting { first_mask: self.first_mask(number), page, out });
     }
 
     pub fn decrypt(&self, number: u64, page: &mut Page) {
-        self.data.decrypt_with_backend(self.pass(number, page));
+        self.data.decrypt_with_backend(Decrypting { first_mask: self.first_mask(number), page });
     }
 
-    fn pass<'a>(&self, number: u64, page: &'a mut Page) -> Pass<'a> {
+    fn first_mask(&self, number: u64) -> u128 {
         let mut tweak = Block::from(u128::from(number).to_le_bytes());
         self.tweaks.encrypt_block(&mut tweak);
-        Pass { first_mask: u128::from_le_bytes(tweak.0), page }
+        u128::from_le_bytes(tweak.0)
     }
 }
 
@@ -52,62 +52,75 @@ impl fmt::Debug for Xts {
     }
 }
 
-/// One page's way through the cipher. The library calls it from a function that is compiled for the processor's widest
-/// vectors. All below is inlined there, or the masks would take longer than the cipher.
-struct Pass<'a> {
+// The library calls these two from a function that is compiled for the processor's widest vectors. All below is inlined
+// there, or the masks would take longer than the cipher. A batch is as many blocks as that processor takes at once.
+
+struct Encrypting<'a> {
+    first_mask: u128,
+    page: &'a Page,
+    out: &'a mut Vec<u8>,
+}
+
+struct Decrypting<'a> {
     first_mask: u128,
     page: &'a mut Page,
 }
 
-impl Pass<'_> {
-    #[inline(always)]
-    fn run<B: ParBlocksSizeUser<BlockSize = U16>>(
-        self,
-        many: impl Fn(&mut ParBlocks<B>),
-        one: impl Fn(&mut Block),
-    ) {
-        let masks = masks(self.first_mask);
-        let batch_bytes = B::ParBlocksSize::USIZE * size_of::<Block>();
-        let whole = PAGE_BYTES / batch_bytes * batch_bytes;
-        let (batches, rest) = self.page.split_at_mut(whole);
-        let (masks, last_masks) = masks.0.as_flattened().split_at(whole);
-        for (bytes, masks) in batches.chunks_exact_mut(batch_bytes).zip(masks.chunks_exact(batch_bytes)) {
-            xor(bytes, masks);
-            let blocks = Array::slice_as_chunks_mut(bytes).0;
-            many(blocks.try_into().expect("that is one batch"));
-            xor(bytes, masks);
-        }
-        xor(rest, last_masks);
-        Array::slice_as_chunks_mut(rest).0.iter_mut().for_each(one);
-        xor(rest, last_masks);
-    }
-}
-
-impl BlockSizeUser for Pass<'_> {
+impl BlockSizeUser for Encrypting<'_> {
     type BlockSize = U16;
 }
 
-impl BlockCipherEncClosure for Pass<'_> {
+impl BlockSizeUser for Decrypting<'_> {
+    type BlockSize = U16;
+}
+
+impl BlockCipherEncClosure for Encrypting<'_> {
     #[inline(always)]
     fn call<B: BlockCipherEncBackend<BlockSize = U16>>(self, aes: &B) {
-        self.run::<B>(
-            #[inline(always)]
-            |it| aes.encrypt_par_blocks_inplace(it),
-            #[inline(always)]
-            |it| aes.encrypt_block_inplace(it),
-        );
+        let (masks, batch_bytes) = (masks(self.first_mask), size_of::<ParBlocks<B>>());
+        let (batches, masks) =
+            (self.page.chunks_exact(batch_bytes), masks.0.as_flattened().chunks_exact(batch_bytes));
+        let (rest, last_masks) = (batches.remainder(), masks.remainder());
+        for (bytes, masks) in batches.zip(masks) {
+            let mut batch = ParBlocks::<B>::default();
+            for ((masked, byte), mask) in
+                Array::slice_as_flattened_mut(&mut batch).iter_mut().zip(bytes).zip(masks)
+            {
+                *masked = byte ^ mask;
+            }
+            aes.encrypt_par_blocks_inplace(&mut batch);
+            self.out
+                .extend(Array::slice_as_flattened(&batch).iter().zip(masks).map(|(byte, mask)| byte ^ mask));
+        }
+        for (&bytes, mask) in rest.as_chunks().0.iter().zip(last_masks.as_chunks::<16>().0) {
+            let mut block = Block::from(bytes);
+            xor(&mut block, mask);
+            aes.encrypt_block_inplace(&mut block);
+            xor(&mut block, mask);
+            self.out.extend_from_slice(&block);
+        }
     }
 }
 
-impl BlockCipherDecClosure for Pass<'_> {
+impl BlockCipherDecClosure for Decrypting<'_> {
     #[inline(always)]
     fn call<B: BlockCipherDecBackend<BlockSize = U16>>(self, aes: &B) {
-        self.run::<B>(
-            #[inline(always)]
-            |it| aes.decrypt_par_blocks_inplace(it),
-            #[inline(always)]
-            |it| aes.decrypt_block_inplace(it),
-        );
+        let (masks, batch_bytes) = (masks(self.first_mask), size_of::<ParBlocks<B>>());
+        let (batches, rest) = self.page.split_at_mut(PAGE_BYTES / batch_bytes * batch_bytes);
+        let masks = masks.0.as_flattened().chunks_exact(batch_bytes);
+        let last_masks = masks.remainder();
+        for (bytes, masks) in batches.chunks_exact_mut(batch_bytes).zip(masks) {
+            xor(bytes, masks);
+            aes.decrypt_par_blocks_inplace(
+                Array::slice_as_chunks_mut(bytes).0.try_into().expect("it is a batch"),
+            );
+            xor(bytes, masks);
+        }
+        xor(rest, last_masks);
+        for block in Array::slice_as_chunks_mut(rest).0 {
+            aes.decrypt_block_inplace(block);
+        }
+        xor(rest, last_masks);
     }
 }
 

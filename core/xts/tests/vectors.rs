@@ -7,6 +7,12 @@ fn with_key(key: &[u8]) -> Xts {
     Xts::new(key[..32].try_into().unwrap(), key[32..].try_into().unwrap())
 }
 
+fn encrypted(xts: &Xts, number: u64, page: &Page) -> Page {
+    let mut out = Vec::new();
+    xts.encrypt(number, page, &mut out);
+    out.try_into().unwrap()
+}
+
 /// The vectors have two or three blocks. No block depends on a later one, so they are the start of a page.
 #[test]
 fn the_start_of_a_page_is_as_in_nists_vectors() {
@@ -17,7 +23,7 @@ fn the_start_of_a_page_is_as_in_nists_vectors() {
         let [key, plain, cipher] = [key, plain, cipher].map(|text| hex::decode(text).unwrap());
         let (xts, number, mut page) = (with_key(&key), number.parse().unwrap(), [0; PAGE_BYTES]);
         page[..plain.len()].copy_from_slice(&plain);
-        xts.encrypt(number, &mut page);
+        page = encrypted(&xts, number, &page);
         assert_eq!(page[..cipher.len()], cipher);
         xts.decrypt(number, &mut page);
         assert_eq!(page[..plain.len()], plain);
@@ -31,8 +37,7 @@ fn a_thousand_whole_pages_are_as_openssl_encrypts_them() {
     let plain: Page = Vec::from_iter((0..251).cycle().take(PAGE_BYTES)).try_into().unwrap();
     let mut digest = Sha256::new();
     for number in (0..1000_u64).map(|it| it.wrapping_mul(0x9e37_79b9_7f4a_7c15)) {
-        let mut page = plain;
-        xts.encrypt(number, &mut page);
+        let mut page = encrypted(&xts, number, &plain);
         digest.update(page);
         xts.decrypt(number, &mut page);
         assert_eq!(page, plain);

@@ -69,11 +69,11 @@ impl Cipher {
         let mut buffer: Vec<u8> = Vec::with_capacity(length + alignment - 1);
         let start = buffer.as_ptr().addr().wrapping_neg() % alignment;
         buffer.resize(start, 0);
-        // Each page is encrypted while its copy is still in the nearest cache.
         for (number, page) in (offset / PAGE..).zip(parts.iter().flat_map(|part| pages_of(part))) {
-            buffer.extend_from_slice(page);
             if is_encrypted(number) {
-                xts.encrypt(number, buffer.last_chunk_mut().expect("a page was added"));
+                xts.encrypt(number, page, &mut buffer);
+            } else {
+                buffer.extend_from_slice(page);
             }
         }
         Action::Write { offset, parts: [Bytes::from(buffer).slice(start..)].into(), is_durable }
