@@ -95,7 +95,7 @@ codes! {
     GatewaysAway = "GATEWAYS_AWAY", Ok, "start that gateway; if its host is dead, paddock gateway evict HOST";
     DisksHeld = "DISKS_HELD", Ok, "nothing if their VMs still run; if their host is dead, paddock gateway evict HOST";
     HostsBarred = "HOSTS_BARRED", Ok, "stop their old VMs, then paddock gateway readmit HOST";
-    DrivesConverting = "DRIVES_CONVERTING", Ok, "nothing; each is emptied, erased and filled again, and paddock drive keep calls that off";
+    DrivesConverting = "DRIVES_CONVERTING", Ok, "nothing; each is emptied, erased and filled again";
     DrivesPlain = "DRIVES_PLAIN", Ok, "paddock drive encrypt DRIVE --wait, for each in turn";
 }
 

@@ -9,7 +9,6 @@
 use std::io;
 use std::time::Duration;
 
-use paddock_client::Environment;
 use paddock_device::{Eraser, FileError, StoreFile};
 use paddock_page_store::format::{Label, PAGE, SUPERBLOCKS};
 use paddock_store_api::OpenError;
