@@ -16,7 +16,7 @@ scrape_configs:
     static_configs:
       - targets: ["10.0.0.1:7401", "10.0.0.2:7401", "10.0.0.3:7401"]
 
-  # Each disk's size, used bytes and project. It needs a credential, which may be read-only. One node is enough.
+  # Each disk's size, used bytes, project and I/O. It needs a credential, which may be read-only. One node is enough.
   ## - job_name: paddock-disks
   ##   scrape_interval: 1m
   ##   scheme: https

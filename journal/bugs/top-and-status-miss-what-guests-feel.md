@@ -1,5 +1,7 @@
 # `top` omitted the heaviest disk, and status called waiting disks served
 
+Its choice for `top` is superseded by [every disk's figures](../disk-figures.md).
+
 ## How it showed
 
 A trial as a user wrote 100 MiB a second to one disk, beside five that made more and smaller requests. `top` and the web page listed only the five.

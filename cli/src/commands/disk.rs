@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Attachment, Connection, Disk, Kind, Limits, Removal, SnapshotsFate};
+use paddock_admin_types::{Attachment, BusyDisk, Connection, Disk, Kind, Limits, Removal, SnapshotsFate};
 use serde_json::json;
 
 use super::labels::{self, Filter};
@@ -182,15 +182,18 @@ impl Command {
             }
             Self::AcknowledgeLoss { name, all: _ } => acknowledge_loss(context, &client, name.as_deref())?,
             Self::Info { name, socket } => {
-                let info = Connection::new(client.measure_disk(&name)?, &socket_or_default(socket));
-                context.show(&info, describe(&info));
+                let connection = Connection::new(client.measure_disk(&name)?, &socket_or_default(socket));
+                // A node that is not yet upgraded has none.
+                let figures = client.disk_figures(&name).unwrap_or_default();
+                let text = describe(&connection, &figures);
+                context.show(&Info { connection, figures }, text);
             }
             Self::Attach { name, to: gateway, socket } => {
                 let socket =
                     Some(socket.as_deref().unwrap_or(client.socket_of(&gateway)).display().to_string());
                 let to = Attachment { gateway, socket };
                 let info = client.attach_disk(&name, &to)?;
-                context.show(&info, describe(&info));
+                context.show(&info, describe(&info, &[]));
             }
             Self::Detach { name, to_anyone } => {
                 let disk = client.detach_disk(&name, to_anyone)?;
@@ -295,7 +298,15 @@ fn admit(context: &Context, client: &paddock_admin_client::Client, names: &[Stri
     Ok(())
 }
 
-fn describe(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
+#[derive(serde::Serialize)]
+struct Info {
+    #[serde(flatten)]
+    connection: Connection,
+    figures: Vec<BusyDisk>,
+}
+
+fn describe(Connection { disk, uri, qemu, libvirt }: &Connection, figures: &[BusyDisk]) -> String {
+    let figures = String::from_iter(figures.iter().filter_map(super::top::describe).map(|it| it + "\n\n"));
     let (name, size, limits, attached) = (&disk.name, size(disk.size), limits(disk), attachment(disk));
     let notes = [
         (
@@ -323,7 +334,7 @@ fn describe(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
     format!(
         "name         {name}\nsize         {size}\nlimits       {limits}\n\
              attached to  {attached}\n{notes}uri          {uri}\n\n\
-             For QEMU:\n{qemu}\n\nFor libvirt:\n{libvirt}\n\n\
+             {figures}For QEMU:\n{qemu}\n\nFor libvirt:\n{libvirt}\n\n\
              A VM that may be saved needs a token instead. This prints its settings:\n\
              paddock attachment create {name} --host HOST"
     )

@@ -78,6 +78,10 @@ impl Begun {
         _ = self.stream.write_all(self.rest.as_bytes()).and_then(|()| self.stream.read_to_end(&mut answer));
         let answer = String::from_utf8(answer).unwrap();
         let Some((head, body)) = answer.split_once("\r\n\r\n") else { return (0, Value::Null) };
-        (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or_default())
+        (
+            head[9..12].parse().unwrap(),
+            serde_json::from_str(body)
+                .unwrap_or_else(|_| if body.is_empty() { Value::Null } else { body.into() }),
+        )
     }
 }

@@ -98,10 +98,15 @@ fn a_real_prometheus_has_data_for_every_query_of_the_dashboard_while_a_node_is_a
 #[test]
 fn every_series_that_is_asked_for_exists_and_the_cluster_s_follow_its_faults() {
     let rig = Rig::new();
+    let config = rig.dir().join("g1/gateway.toml");
+    fs::write(&config, format!("disk_metrics = true\n{}", fs::read_to_string(&config).unwrap())).unwrap();
+    rig.stop(&["g1"]).and_then(|()| rig.start(&["g1"])).unwrap();
+    rig.await_service().unwrap();
     let _client = rig.filled_disks(1);
     let scrape = |name: &str, path: &str| {
         minreq::get(rig.process(name).metrics + path).send().unwrap().as_str().unwrap().to_owned()
     };
+    until("the disk has figures", || scrape("g1", "").contains(r#"paddock_disk_writes_total{disk="vm-1""#));
     let pages = [scrape("n1", ""), scrape("g1", ""), scrape("n1", "/cluster")].concat();
 
     let asked = [ALERTS, DASHBOARD, GUIDE, RUNBOOKS].concat().replace('\\', "");

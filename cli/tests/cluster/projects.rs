@@ -526,3 +526,23 @@ fn credentials_and_live_tokens_are_listed_with_their_limits() {
     assert!(credentials.iter().any(|it| it.name == "n3"));
     assert_refused(rig.command("token create --role gateway --read-only"), "bad_request");
 }
+
+#[test]
+fn a_project_sees_the_figures_of_its_own_disks_and_of_no_others() {
+    let rig = small();
+    let shop = Limited::join(&rig, "shop", "--project shop");
+    for (disk, project) in [("web", "shop"), ("secret", "bank")] {
+        rig.run(&format!("disk create {disk} 1M --label project={project}"));
+        rig.client(disk).write(0, &[1; 512]).unwrap();
+    }
+    rig::until("both have figures", || {
+        rig.json::<paddock_admin_types::Top>("top --sort stall").disks.len() == 2
+    });
+
+    let top: paddock_admin_types::Top = shop.json("top --sort stall --limit 1");
+
+    assert_eq!((&*top.disks[0].name, top.other_disks, top.drives.len()), ("web", 0, 0));
+    let api = Api::new(&shop.config.with_file_name("admin.pem"), rig.member("n1").address.parse().unwrap());
+    let page = api.call("GET /disk-metrics", &[], "").1.to_string();
+    assert!(page.contains("paddock_disk_writes_total{") && !page.contains("secret"), "{page}");
+}

@@ -136,6 +136,12 @@ impl<T> Scheduler<T> {
         self.by_client.get(&client).copied()
     }
 
+    /// For how long the export's limits have held it back since the last call.
+    pub fn take_time_at_limits(&mut self, now: Time, export: &str) -> Duration {
+        let flow = self.by_export.get(export);
+        flow.map_or(Duration::ZERO, |flow| self.flows[flow.0].rate_limiter.take_time_held(now))
+    }
+
     /// Takes in the disks' current limits.
     pub fn follow(&mut self, now: Time, limits_of: impl Fn(&str) -> Option<Limits>) {
         for (key, flow) in &mut self.flows {

@@ -18,6 +18,8 @@ pub(super) struct RateLimiter {
     /// Flushes and invalid requests get the rate of operations too, but from a bucket of their own, so
     /// that a guest which flushes after every write does not lose half of its rate.
     no_ops: Bucket,
+    /// The time for which requests were told to wait, and the end of the last such wait.
+    held: (Duration, Time),
 }
 
 /// A token bucket, kept as the moment up to which its tokens are spent.
@@ -39,7 +41,7 @@ impl RateLimiter {
     pub(super) fn pass(&mut self, now: Time, bytes: u32) -> Result<(), Time> {
         let ready_at = self.operations.ready_at().max(self.bytes.ready_at());
         if ready_at > now {
-            return Err(ready_at);
+            return Err(self.hold(now, ready_at));
         }
         let burst = self.burst();
         self.operations.spend(now, 1, self.limits.operations_per_second, burst);
@@ -50,10 +52,22 @@ impl RateLimiter {
     /// Like [`Self::pass`], for a request that needs no I/O.
     pub(super) fn pass_no_op(&mut self, now: Time) -> Result<(), Time> {
         if now < self.no_ops.ready_at() {
-            return Err(self.no_ops.ready_at());
+            return Err(self.hold(now, self.no_ops.ready_at()));
         }
         self.no_ops.spend(now, 1, self.limits.operations_per_second, self.burst());
         Ok(())
+    }
+
+    fn hold(&mut self, now: Time, until: Time) -> Time {
+        let (sum, counted_until) = self.held;
+        self.held = (sum + (until.max(counted_until) - now.max(counted_until)), until.max(counted_until));
+        until
+    }
+
+    /// For how long requests have waited since the last call.
+    pub(super) fn take_time_held(&mut self, now: Time) -> Duration {
+        let ahead = self.held.1.max(now) - now;
+        std::mem::replace(&mut self.held.0, ahead).saturating_sub(ahead)
     }
 
     /// Whether all the buckets are full, so that the rate limiter is as good as a new one.

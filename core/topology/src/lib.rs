@@ -7,7 +7,6 @@
 //! - A [`Report`] is what a process says of itself in a heartbeat. It never passes through the log.
 
 mod apply;
-mod busy_disks;
 mod cost;
 mod damage;
 mod drive;
@@ -47,7 +46,6 @@ mod topology;
 mod traffic;
 
 pub use apply::{Change, HostChange, MAX_MOVES_INTO_NODE, NodeCredentials, Scratch, commands};
-pub use busy_disks::{BusyDisks, DiskChart, DiskOrder, DiskTraffic};
 pub use cost::WORK_OF_LEVELLINGS;
 pub use damage::BlockId;
 pub use drive::{Drive, DriveInfo, DriveRemoval, Outage, Trouble};

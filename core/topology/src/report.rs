@@ -137,7 +137,6 @@ impl Report {
         let traffic = self.gateway.traffic.map(|traffic| Traffic {
             busiest: traffic.busiest.iter().filter(is_known).collect(),
             waiting: traffic.waiting.iter().filter(is_known).collect(),
-            disks: traffic.disks.only(&may_know),
             ..traffic
         });
         Self {

@@ -6,8 +6,6 @@ use std::time::Duration;
 use paddock_types::DiskId;
 use serde::{Deserialize, Serialize};
 
-use crate::BusyDisks;
-
 /// A gateway's I/O over the last couple of seconds. It holds rates and not totals, so that a restart of the
 /// gateway makes no jump in a chart.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,12 +13,10 @@ pub struct Traffic {
     pub reads: Rate,
     pub writes: Rate,
     pub latencies: Latencies,
-    /// By operations a second. Only format 3 needs it, whose heartbeats lack `disks`.
+    /// By operations a second. Only format 3 needs it, in which gateways post no figures.
     pub busiest: Ranking,
     /// By the milliseconds that the oldest unanswered request has waited.
     pub waiting: Ranking,
-    #[serde(default, with = "paddock_types::added")]
-    pub disks: BusyDisks,
     /// How many disks wait, of which `waiting` names only a few.
     #[serde(default, with = "paddock_types::added")]
     pub waiting_disks: u32,
@@ -50,14 +46,13 @@ impl Traffic {
             latencies: self.latencies.plus(other.latencies),
             busiest: self.busiest.iter().chain(other.busiest.iter()).collect(),
             waiting: self.waiting.iter().chain(other.waiting.iter()).collect(),
-            disks: self.disks.plus(other.disks),
             waiting_disks: self.waiting_disks.saturating_add(other.waiting_disks),
         }
     }
 }
 
 impl Rate {
-    pub(crate) fn plus(self, other: Self) -> Self {
+    fn plus(self, other: Self) -> Self {
         Self {
             operations_per_second: self.operations_per_second.saturating_add(other.operations_per_second),
             bytes_per_second: self.bytes_per_second.saturating_add(other.bytes_per_second),

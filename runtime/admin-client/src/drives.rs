@@ -16,8 +16,14 @@ impl Client {
             TopOrder::Operations => "&sort=operations",
             TopOrder::Bytes => "&sort=bytes",
             TopOrder::Latency => "&sort=latency",
+            TopOrder::Stall => "&sort=stall",
+            TopOrder::Limited => "&sort=limited",
         };
         self.send(&Request::get(format!("/top?limit={limit}{sort}")))
+    }
+
+    pub fn disk_figures(&self, name: &str) -> Result<Vec<paddock_admin_types::BusyDisk>> {
+        self.send(&Request::get(format!("/disks/{}/figures", escaped(name))))
     }
 
     pub fn drives(&self) -> Result<Vec<Drive>> {

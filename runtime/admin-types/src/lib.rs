@@ -51,7 +51,7 @@ pub use status::{
     Exception, ForceQuorum, Health, NodeCounts, Settings, SettingsChange, SlotCounts, Status, VoterProcess,
     VoterStatus, ZoneSpace,
 };
-pub use top::{BusyDisk, DrivePace, Top, TopOrder};
+pub use top::{BusyDisk, DiskDetails, DrivePace, Top, TopOrder};
 
 /// Where a gateway serves NBD unless it is configured otherwise.
 pub const DEFAULT_SOCKET: &str = "/run/paddock/nbd.sock";

@@ -173,7 +173,7 @@ impl ClientContext<'_> {
     pub(crate) fn finish(&mut self, ticket: usize, succeeded: bool) -> usize {
         let InFlight { tag, kind, bytes, started, .. } = self.take(ticket);
         self.worker.stats.record(kind, bytes, self.now - started, succeeded);
-        self.disk.finished.add(kind, if succeeded { bytes } else { 0 }, self.now - started);
+        self.disk.count(self.core.view(), kind, succeeded.then_some(bytes), self.now - started);
         tag
     }
 

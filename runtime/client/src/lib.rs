@@ -17,6 +17,7 @@
 mod budget;
 mod clients;
 mod context;
+mod disk_metrics;
 mod environment;
 mod exits;
 mod frontend;
@@ -40,6 +41,7 @@ mod traffic;
 mod worker;
 
 pub use context::ClientContext;
+pub use disk_metrics::{DiskSeries, encode_disk_metrics};
 pub use environment::{Environment, Ordered};
 pub use frontend::{Disconnect, Frontend, PendingClient, ReceiveStatus, is_ready, secondary_token};
 pub use guest::{Denial, Guest};

@@ -10,11 +10,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use paddock_event_loop::Mailbox;
+use paddock_figures::{Figures, Ledger};
 use paddock_membership::{NodeJob, NodeJobs, OwnerEvent};
 use paddock_process::{BackgroundJob, ControlRequest, WorkerAssignment};
 use paddock_types::NodeId;
 use prometheus_client::collector::Collector;
 
+use crate::disk_metrics::OwnDisks;
 use crate::stats::Stats;
 use crate::threads::{Delivery, Threads};
 use crate::worker::{Command, Worker, latest_view};
@@ -40,6 +42,7 @@ pub struct WorkerPool {
     environment: Arc<dyn Environment>,
     settings: Settings,
     stats: Arc<Stats>,
+    ledger: Arc<Mutex<Ledger>>,
     threads: Arc<Threads>,
     /// Locked to open a disk, never for I/O.
     table: Mutex<WorkerTable>,
@@ -77,6 +80,7 @@ impl WorkerPool {
             environment,
             settings,
             stats: Arc::new(Stats::new(max_workers)),
+            ledger: Arc::default(),
             table: Mutex::new(table),
         }
     }
@@ -112,6 +116,21 @@ impl WorkerPool {
     /// The workers' metrics, for the caller to register.
     pub fn metrics(&self) -> Box<dyn Collector> {
         Box::new(self.stats.clone())
+    }
+
+    /// The metrics of each disk, for the caller to register. `host` is this gateway's name.
+    pub fn disk_metrics(&self, host: &str) -> Box<dyn Collector> {
+        Box::new(OwnDisks {
+            host: host.to_owned(),
+            clock: self.environment.clock(),
+            ledger: self.ledger.clone(),
+        })
+    }
+
+    /// Of the disks that have had requests within the last hour.
+    pub fn figures(&self) -> Vec<Figures> {
+        let ledger = self.ledger.lock().expect("a panic ends the process");
+        ledger.figures(self.environment.clock().now()).map(|(_, figures)| figures).collect()
     }
 
     /// Releases the disks of clients whose process ends while it has no connection. Never returns, and needs a
@@ -185,6 +204,7 @@ impl WorkerPool {
             self.environment.clone(),
             self.settings,
             self.stats.worker(index).clone(),
+            self.ledger.clone(),
             alive,
         )?;
         let thread = self.threads.packing().add(index);

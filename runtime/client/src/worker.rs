@@ -69,6 +69,7 @@ impl Worker {
         environment: Arc<dyn Environment>,
         settings: Settings,
         stats: Arc<WorkerStats>,
+        ledger: Arc<std::sync::Mutex<paddock_figures::Ledger>>,
         alive: mpsc::Sender<()>,
     ) -> io::Result<(Self, Arc<Mailbox<Command>>)> {
         let poll = Poll::new()?;
@@ -84,7 +85,7 @@ impl Worker {
             clients: Clients::new(poll.registry().try_clone()?, settings.reconnect_on_growth, stats.clone()),
             _alive: alive,
             report_at: Time::NEVER,
-            traffic: TrafficWindow::default(),
+            traffic: TrafficWindow::new(index, ledger),
             poll,
             mailbox: mailbox.clone(),
             environment,
@@ -214,9 +215,8 @@ impl Worker {
 
     fn report(&mut self, now: Time) {
         if now >= self.traffic.deadline() {
-            let view = latest_view(&*self.environment).into();
-            self.traffic.close(now, self.stats.totals(), &self.clients.take_activity(now), &view);
-        } else if self.clients.requests() > 0 {
+            self.traffic.close(now, self.stats.totals(), self.clients.take_activity(now, &mut self.core));
+        } else if self.clients.has_activity() {
             self.traffic.ensure_open(now);
         }
         if now >= self.report_at {

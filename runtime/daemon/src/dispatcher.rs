@@ -91,7 +91,7 @@ impl Dispatcher for NodeDispatcher {
         Box::pin(enrolment::issue(&self.shared, request))
     }
 
-    fn answer(&self, question: Vec<u8>) -> Answering<'_> {
-        Box::pin(questions::answer(self.shared.clone(), question))
+    fn answer(&self, from: paddock_types::Peer, question: Vec<u8>) -> Answering<'_> {
+        Box::pin(questions::answer(self.shared.clone(), from, question))
     }
 }

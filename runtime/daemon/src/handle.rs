@@ -13,6 +13,7 @@ use paddock_consensus::{QuorumStatus, RunningVoter};
 use paddock_control::Unavailable;
 use paddock_credentials::{Authority, Identity, WebTokenVerifier};
 use paddock_event_loop::caller_of;
+use paddock_figures::{Page, Query, Shard};
 use paddock_membership::{EpochRecord, Event, GatewayProcess, Outcome, ProposalId, View};
 use paddock_net::Directory;
 use paddock_process::{ControlRequest, ToNodeControl};
@@ -180,6 +181,11 @@ impl Handle {
     /// For registering metrics. Their names get the prefix `paddock_`.
     pub fn metrics(&self) -> MutexGuard<'_, prometheus_client::registry::Registry> {
         self.0.metrics.lock().expect("a panic ends the process")
+    }
+
+    /// Asks the nodes that collect the figures of these shards' gateways.
+    pub async fn survey_figures(&self, shards: Vec<Shard>, query: &Query) -> Page {
+        crate::figures::survey(&self.0, shards, query).await
     }
 
     /// What a scrape would give.

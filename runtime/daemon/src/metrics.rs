@@ -17,6 +17,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use paddock_event_loop::Exposition;
+use paddock_event_loop::escape_label;
 use paddock_membership::{MemberState, Service, StoreReport, View};
 use paddock_process::{Condition, DriveStatus};
 use paddock_replica::{Counters, ResyncBytes};
@@ -205,11 +206,6 @@ fn encode_drives(out: &mut Exposition<'_>, shared: &Shared, drives: &Drives) -> 
 
 fn current_report(drive: &DriveStatus) -> Option<StoreReport> {
     drive.report.filter(|_| matches!(drive.condition, Condition::Serving { .. }))
-}
-
-/// The encoder writes a label's value as it is.
-pub fn escape_label(text: &str) -> String {
-    text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n")
 }
 
 fn encode_cluster(out: &mut Exposition<'_>, view: Option<&View>) -> fmt::Result {

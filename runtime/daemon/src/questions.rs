@@ -1,16 +1,17 @@
-//! What nodes ask each other on behalf of the admin API.
+//! What nodes ask each other on behalf of the admin API, and what gateways post to them.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_types::NodeId;
+use paddock_figures::{Figures, Query, Shard};
+use paddock_types::{NodeId, Peer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::shared::Shared;
 use crate::usage::SlotsByDrive;
-use crate::{audit, usage};
+use crate::{audit, figures, usage};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
@@ -18,6 +19,10 @@ pub(crate) enum Question {
     AuditLog(u64),
     /// The [`usage::Count`] of each of these drives that could make one.
     Usage(SlotsByDrive),
+    /// The asker's own ledger. A gateway may ask nothing else.
+    PostFigures(Vec<Figures>),
+    /// A page for each of these shards.
+    Figures(Vec<Shard>, Query),
 }
 
 /// Blocks until the node has answered, or has been silent for `patience`.
@@ -31,11 +36,19 @@ pub(crate) fn ask<T: DeserializeOwned>(
     postcard::from_bytes(&answer).map_err(io::Error::other)
 }
 
-pub(crate) async fn answer(shared: Arc<Shared>, question: Vec<u8>) -> Vec<u8> {
-    match postcard::from_bytes(&question) {
-        Ok(Question::AuditLog(segment)) => encode(&audit::own_records(shared, segment).await),
-        Ok(Question::Usage(slots)) => encode(&usage::count_own(&shared, slots).await),
-        Err(_) => Vec::new(),
+pub(crate) async fn answer(shared: Arc<Shared>, from: Peer, question: Vec<u8>) -> Vec<u8> {
+    match (postcard::from_bytes(&question), from) {
+        (Ok(Question::PostFigures(disks)), _) => {
+            figures::collect(&shared, from, disks);
+            Vec::new()
+        }
+        (Err(_), _) | (_, Peer::Gateway(_)) => Vec::new(),
+        (Ok(Question::AuditLog(segment)), _) => encode(&audit::own_records(shared, segment).await),
+        (Ok(Question::Usage(slots)), _) => encode(&usage::count_own(&shared, slots).await),
+        (Ok(Question::Figures(shards, query)), _) => {
+            let pages = tokio::task::spawn_blocking(move || encode(&figures::pages(&shared, shards, &query)));
+            pages.await.unwrap_or_default()
+        }
     }
 }
 

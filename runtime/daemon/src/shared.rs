@@ -32,6 +32,7 @@ pub(crate) struct Shared {
     /// As it was at the start.
     pub(crate) credential: Arc<Credential>,
     pub(crate) web_token_verifier: WebTokenVerifier,
+    pub(crate) figures: Mutex<paddock_figures::Collection>,
     /// As it was at the start. It names files, and has no secret.
     pub(crate) config: crate::Config,
 }

@@ -68,3 +68,8 @@ impl Exposition<'_> {
         })
     }
 }
+
+/// The encoder writes a label's value as it is.
+pub fn escape_label(text: &str) -> String {
+    text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n")
+}

@@ -14,7 +14,7 @@ use rustix::io::Errno;
 
 pub use clock::{Clock, unix_time};
 pub use event_loop::{EventLoop, LoopHandle, Stopwatch, wait};
-pub use exposition::Exposition;
+pub use exposition::{Exposition, escape_label};
 pub use mailbox::Mailbox;
 pub use poller::Poller;
 pub use views::{Subscription, Views, caller_of};

@@ -164,7 +164,7 @@ impl Tls {
             admin: with_protocol(b"http/1.1", admitting(&[Role::Admin])),
             revocations: with_protocol(revocations::PROTOCOL, admitting(&[Role::Node, Role::Gateway])),
             asking: dialing(questions::PROTOCOL),
-            answering: with_protocol(questions::PROTOCOL, admitting(&[Role::Node])),
+            answering: with_protocol(questions::PROTOCOL, admitting(&[Role::Node, Role::Gateway])),
             calling_back: dialing(origin::PROTOCOL),
             called_back: with_protocol(origin::PROTOCOL, admitting(&[Role::Node])),
             enrolling: with_protocol(enrolment::ENROL, credential.open_server_config()),

@@ -59,8 +59,8 @@ pub trait Dispatcher: Send + Sync + 'static {
     fn admin(&self, connection: AdminConnection);
     /// Issues or refuses a credential.
     fn enrol(&self, request: Request) -> Enrolling<'_>;
-    /// Answers another node's question.
-    fn answer(&self, _question: Vec<u8>) -> Answering<'_> {
+    /// Answers a node's or a gateway's question.
+    fn answer(&self, _from: paddock_types::Peer, _question: Vec<u8>) -> Answering<'_> {
         Box::pin(async { Vec::new() })
     }
 }
@@ -237,8 +237,12 @@ async fn authenticate(
         let stream = handshake_here(stream, hello, tls.revocations.clone()).await?;
         revocations::answer(stream, endpoint.directory()).await?;
     } else if offers(questions::PROTOCOL) {
-        questions::answer(handshake_here(stream, hello, tls.answering.clone()).await?, dispatcher.as_ref())
-            .await?;
+        questions::answer(
+            handshake_here(stream, hello, tls.answering.clone()).await?,
+            &endpoint,
+            dispatcher.as_ref(),
+        )
+        .await?;
     } else {
         // A peer that offers a lane of another version ends up here too. TLS then tells it that there is no
         // protocol in common.

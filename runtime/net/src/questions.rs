@@ -1,4 +1,4 @@
-//! One node's question to another, for answers that are too large or too rare for heartbeats. Each has a connection of
+//! A node's or a gateway's question to a node, for what is too large or too rare for heartbeats. Each has a connection of
 //! its own, and this crate decodes neither question nor answer.
 
 use std::io::{self, Read, Write};
@@ -17,6 +17,9 @@ use crate::{Dispatcher, Endpoint, LinkError, socket};
 
 pub(crate) const PROTOCOL: &[u8] = b"paddock/question/1";
 const MAX_QUESTION_BYTES: u64 = 4 << 20;
+/// A gateway is not trusted.
+const MAX_GATEWAY_S_BYTES: u64 = 512 << 10;
+const MAX_GATEWAY_S_TIME: Duration = Duration::from_secs(5);
 const MAX_ANSWER_BYTES: u64 = 128 << 20;
 
 pub type Answering<'a> = Pin<Box<dyn Future<Output = Vec<u8>> + Send + 'a>>;
@@ -42,10 +45,23 @@ pub fn ask(endpoint: &Endpoint, node: NodeId, question: &[u8], patience: Duratio
     Ok(answer)
 }
 
-/// The side of the node that is asked. TLS admits only nodes.
-pub(crate) async fn answer(mut stream: TlsStream, dispatcher: &dyn Dispatcher) -> Result<(), LinkError> {
-    let mut question = Vec::new();
-    (&mut stream).take(MAX_QUESTION_BYTES).read_to_end(&mut question).await?;
-    stream.write_all(&dispatcher.answer(question).await).await?;
+/// The side of the node that is asked.
+pub(crate) async fn answer(
+    mut stream: TlsStream,
+    endpoint: &Endpoint,
+    dispatcher: &dyn Dispatcher,
+) -> Result<(), LinkError> {
+    let (asker, mut question) = (identity_of(stream.get_ref().1)?, Vec::new());
+    let from = asker.peer().filter(|_| !endpoint.directory().is_revoked(&asker));
+    let from = from.ok_or(io::Error::from(io::ErrorKind::PermissionDenied))?;
+    if let Peer::Gateway(_) = from {
+        let mut bounded = (&mut stream).take(MAX_GATEWAY_S_BYTES);
+        tokio::time::timeout(MAX_GATEWAY_S_TIME, bounded.read_to_end(&mut question))
+            .await
+            .map_err(io::Error::from)??;
+    } else {
+        (&mut stream).take(MAX_QUESTION_BYTES).read_to_end(&mut question).await?;
+    }
+    stream.write_all(&dispatcher.answer(from, question).await).await?;
     Ok(stream.shutdown().await?)
 }

@@ -309,6 +309,7 @@ impl Provisioner<'_> {
             credential,
             contacts: contacts.collect::<Result<_, Error>>()?,
             metrics: Some(MetricsAddress::Full((process.address, METRICS_PORT).into())),
+            disk_metrics: false,
             source: Some(process.address.into()),
             hold_format: self.options.hold_format,
             node,

@@ -209,6 +209,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(projects::set_trust))
         .routes(routes!(usage::metrics))
         .routes(routes!(top::show))
+        .routes(routes!(top::of_disk))
         .routes(routes!(audit::show))
         .routes(routes!(local::epochs))
         .routes(routes!(local::boot))

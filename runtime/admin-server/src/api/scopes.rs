@@ -26,6 +26,7 @@ const PROJECTS_ROUTES: &[&str] = &[
     "snapshot-batches",
     "snapshots",
     "status",
+    "top",
     "trash",
     "trusted-gateways",
 ];

@@ -1,6 +1,6 @@
 //! The bytes that disks and snapshots use, and the metrics of each disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use paddock_daemon::{Exposition, Usage, escape_label};
+use paddock_daemon::{Exposition, Usage, encode_disk_metrics, escape_label};
+use paddock_figures::{DISK_FIGURES, Figures, Query, Shard};
 use paddock_membership::{Disk, Snapshot, View};
-use paddock_types::LayerId;
+use paddock_types::{DiskId, GatewayId, LayerId};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, prometheus_text};
 use prometheus_client::metrics::MetricType;
@@ -89,7 +90,7 @@ impl Used {
     }
 }
 
-/// Show each disk's size and used bytes, and the rates of the busiest, as Prometheus metrics
+/// Show each disk's size and used bytes, and its figures, as Prometheus metrics
 #[utoipa::path(
     get, path = "/disk-metrics", operation_id = "show_disk_metrics",
     responses((status = OK, body = String, content_type = "text/plain"))
@@ -97,15 +98,24 @@ impl Used {
 pub(super) async fn metrics(State(cluster): State<Cluster>) -> Result<impl IntoResponse, ApiError> {
     let view = cluster.view().await?;
     let used = cluster.used_by(Vec::from_iter(view.disks())).await;
+    let query = Query { project: cluster.scope().project, ..Query::default() };
+    let shards = Shard::all().filter(|_| view.has(DISK_FIGURES)).collect();
+    let figures = cluster.handle.survey_figures(shards, &query).await.disks;
     let report = cluster.report(Freshness { last_known: true }).await?;
-    let mut busiest = std::collections::BTreeMap::new();
-    for (disk, rate) in super::recent_traffic(&report).flat_map(|(_, it)| it.busiest.iter()) {
-        // A migrating disk, or one whose snapshot is read, has several gateways.
-        busiest.entry(disk).and_modify(|sum: &mut u32| *sum = sum.saturating_add(rate)).or_insert(rate);
+    // A migrating disk, or one whose snapshot is read, has several gateways.
+    let mut rates = BTreeMap::<DiskId, u64>::new();
+    let mut add =
+        |disk, rate| _ = rates.entry(disk).and_modify(|sum| *sum = sum.saturating_add(rate)).or_insert(rate);
+    if view.has(DISK_FIGURES) {
+        figures.iter().for_each(|(_, it)| add(it.disk, it.per_minute.both().operations.div_ceil(60)));
+    } else {
+        super::recent_traffic(&report)
+            .flat_map(|(_, it)| it.busiest.iter())
+            .for_each(|(disk, rate)| add(disk, rate.into()));
     }
     let page = run_blocking(move || {
-        let (mut registry, mut page) = (Registry::with_prefix("paddock_disk"), String::new());
-        registry.register_collector(Box::new(DiskMetrics { view, used, busiest }));
+        let (mut registry, mut page) = (Registry::with_prefix("paddock"), String::new());
+        registry.register_collector(Box::new(DiskMetrics { view, used, rates, figures }));
         prometheus_text::encode(&mut page, &registry).expect("a string takes any text");
         page
     });
@@ -116,7 +126,8 @@ pub(super) async fn metrics(State(cluster): State<Cluster>) -> Result<impl IntoR
 struct DiskMetrics {
     view: Arc<View>,
     used: Used,
-    busiest: std::collections::BTreeMap<paddock_types::DiskId, u32>,
+    rates: BTreeMap<DiskId, u64>,
+    figures: Vec<(GatewayId, Figures)>,
 }
 
 impl Collector for DiskMetrics {
@@ -129,11 +140,17 @@ impl Collector for DiskMetrics {
                 family.encode_family(&[("disk", &*disk.name), ("project", &project)])?.encode_gauge(&value)
             })
         };
-        gauges("size_bytes", "The size that the guest sees", &|disk| Some(disk.size))?;
-        gauges("used_bytes", "One copy of the data of the disk and its snapshots", &|disk| {
+        gauges("disk_size_bytes", "The size that the guest sees", &|disk| Some(disk.size))?;
+        gauges("disk_used_bytes", "One copy of the data of the disk and its snapshots", &|disk| {
             self.used.by_disk(disk)
         })?;
-        let help = "Over the last seconds, for the five disks of each gateway that have the most";
-        gauges("operations_per_second", help, &|disk| self.busiest.get(&disk.id).map(|&rate| rate.into()))
+        gauges("disk_operations_per_second", "Over the last seconds", &|disk| {
+            self.rates.get(&disk.id).copied()
+        })?;
+        let series = self.figures.iter().filter_map(|&(host, figures)| {
+            let (disk, host) = (self.view.listed_disk(figures.disk)?, self.view.gateway(host)?);
+            Some(([&*disk.name, disk.project().unwrap_or_default(), &host.name], figures))
+        });
+        encode_disk_metrics(&mut encoder, &Vec::from_iter(series))
     }
 }

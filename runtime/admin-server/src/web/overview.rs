@@ -4,14 +4,14 @@ use std::time::{Duration, SystemTime};
 
 use paddock_admin_types::{BusyDisk, Drive, Node, Status};
 use paddock_daemon::Handle;
-use paddock_membership::{BusyDisks, DiskOrder, EpochRecord, Ranking, Rate, Traffic, View};
+use paddock_membership::{EpochRecord, Ranking, Rate, Traffic, View};
 use paddock_types::{NodeId, Peer};
 use serde::Serialize;
 
 use crate::api::{self, ClusterReport};
 
 const MAX_EPOCHS: usize = 40;
-const BUSIEST_DISKS: usize = 5;
+pub(super) const BUSIEST_DISKS: usize = 5;
 /// The most names listed for one exception. With 40,000 disks, a full list of the stalled ones would be most
 /// of the response.
 const MAX_NAMES: usize = 20;
@@ -67,7 +67,12 @@ struct Epoch {
 }
 
 impl Overview {
-    pub(super) fn of(handle: &Handle, report: &ClusterReport, epochs: &[EpochRecord]) -> Self {
+    pub(super) fn of(
+        handle: &Handle,
+        report: &ClusterReport,
+        epochs: &[EpochRecord],
+        busiest: Vec<BusyDisk>,
+    ) -> Self {
         let mut status = api::status_in(report, Duration::ZERO, None);
         let stalled =
             status.exceptions.iter().find(|it| it.code == paddock_health::Code::DisksStalled.name());
@@ -88,7 +93,7 @@ impl Overview {
             stalled_disks,
             nodes: api::nodes_in(report).into_iter().map(|node| NodeOverview::of(report, node)).collect(),
             failed_drives: api::drives_in(report, |drive| drive.is_failed()),
-            guests: Guests::of(report),
+            guests: Guests::of(report, busiest),
             epochs: epochs.iter().rev().take(MAX_EPOCHS).map(epoch).collect(),
         }
     }
@@ -106,9 +111,8 @@ impl NodeOverview {
 }
 
 impl Guests {
-    fn of(report: &ClusterReport) -> Self {
-        let traffic =
-            api::recent_traffic(report).map(|(_, it)| Traffic { disks: BusyDisks::default(), ..*it });
+    fn of(report: &ClusterReport, busiest: Vec<BusyDisk>) -> Self {
+        let traffic = api::recent_traffic(report).map(|(_, it)| it.clone());
         let Traffic { reads, writes, latencies, waiting, .. } =
             traffic.reduce(Traffic::plus).unwrap_or_default();
         Self {
@@ -116,7 +120,7 @@ impl Guests {
             writes,
             latency_seconds: [0.5, 0.99, 0.999]
                 .map(|share| latencies.quantile(share).as_ref().map(Duration::as_secs_f64)),
-            busiest: api::busy_disks(report, DiskOrder::Load, BUSIEST_DISKS).0,
+            busiest,
             waiting: named(&report.view, &waiting),
         }
     }

@@ -135,9 +135,11 @@ impl CachedOverview {
     async fn build(handle: Handle) -> Result<Self, ApiError> {
         let report = Cluster::new(handle.clone()).report(Freshness { last_known: true }).await?;
         let epochs = handle.epochs().await?;
+        let first = (paddock_figures::Order::Load, overview::BUSIEST_DISKS);
+        let (busiest, _) = crate::api::busy_disks(&handle, &report, None, first).await;
         Ok(run_blocking(move || {
             let began = Instant::now();
-            let overview = overview::Overview::of(&handle, &report, &epochs);
+            let overview = overview::Overview::of(&handle, &report, &epochs, busiest);
             let (overview, metrics) = (to_json(&overview), gauges::page(overview).into());
             Self {
                 overview,

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::{Registry, Token};
+use paddock_figures::{Activity, Named};
 use paddock_gateway::{Arrival, ClientId, Fate, Gateway};
 use paddock_membership::Uptime;
 use paddock_types::{Generation, Position};
@@ -21,7 +22,6 @@ use crate::frontend::primary_token;
 use crate::open_disks::OpenDisks;
 use crate::run_queue::RunQueue;
 use crate::stats::WorkerStats;
-use crate::traffic::DiskActivity;
 use crate::{
     ClientContext, Disconnect, Ending, Environment, Export, Frontend, Guest, IoError, Key, OpenError,
     Outcome, PendingClient, ReadBarrier, ReceiveStatus, Time, keys,
@@ -415,20 +415,18 @@ impl Clients {
     }
 
     /// What each open disk has done since the last call.
-    pub(crate) fn take_activity(&mut self, now: Time) -> Vec<DiskActivity<'_>> {
+    pub(crate) fn take_activity(&mut self, now: Time, core: &mut Gateway) -> Vec<(Named, Activity)> {
         let mut oldest = vec![now; self.disks.by_key.capacity()];
         for (client, started) in self.resources.requests() {
             let oldest = &mut oldest[self.clients[key_of(client)].usage.disk];
             *oldest = started.min(*oldest);
         }
-        let disks = self.disks.by_key.iter_mut();
-        disks
-            .map(|(key, disk)| DiskActivity {
-                export: &disk.name,
-                finished: mem::take(&mut disk.finished),
-                longest_wait: now - oldest[key],
-            })
-            .collect()
+        self.disks.take_activity(now, core, &oldest)
+    }
+
+    /// Whether the next traffic window has something to count.
+    pub(crate) fn has_activity(&self) -> bool {
+        self.requests() > 0 || self.disks.has_closed()
     }
 
     /// How many requests are in flight.

@@ -23,6 +23,11 @@ pub struct Config {
     // page. It is off because it answers anybody over plain HTTP. Set it where Prometheus scrapes this process. The
     // gain was not measured. See journal/web-page.md.
     pub metrics: Option<MetricsAddress>,
+    // Off by default, because that port answers anybody, and these metrics name tenants' disks. It gains each disk's
+    // figures with no credential, and with no node that gathers them. Set it where only Prometheus reaches the port.
+    // See journal/disk-figures.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disk_metrics: bool,
     // Off by default, because a node uses its own address and the kernel's choice suits most gateways. It gains a
     // fixed address for outgoing connections. Set it on a host with several, if a firewall or a route needs one of
     // them. The gain was not measured. No journal entry covers it.
@@ -91,8 +96,8 @@ impl Config {
     pub const EXAMPLE: &str = include_str!("../../paddock.example.toml");
 
     pub fn new(credential: PathBuf) -> Self {
-        let (contacts, metrics, source, hold_format, node, nbd) = Default::default();
-        Self { credential, contacts, metrics, source, hold_format, node, nbd }
+        let (contacts, metrics, disk_metrics, source, hold_format, node, nbd) = Default::default();
+        Self { credential, contacts, metrics, disk_metrics, source, hold_format, node, nbd }
     }
 
     /// Relative paths in the file are resolved against its folder.

@@ -44,6 +44,9 @@ impl Gateways {
     pub(crate) fn start(config: &GatewayConfig, handle: &Handle) -> Result<Self, GatewayError> {
         let pool = Arc::new(WorkerPool::new(Arc::new(DaemonEnvironment(handle.clone())), config.pool()));
         handle.metrics().register_collector(pool.metrics());
+        if handle.0.config.disk_metrics {
+            handle.metrics().register_collector(pool.disk_metrics(handle.name()));
+        }
         let front_ends = front_end::start_all(config, &pool, &handle.0)?;
         Ok(Self { pool, front_ends })
     }
@@ -51,6 +54,11 @@ impl Gateways {
     /// Runs the background jobs that fall to this process, if it is a node. Never returns.
     pub(crate) async fn start_background_jobs(&self, handle: &Handle) {
         self.pool.run_background_jobs(NodeId::of(handle.name())).await;
+    }
+
+    /// Never returns.
+    pub(crate) async fn post_figures(&self, handle: &Handle) {
+        crate::figures::keep_posting(&handle.0, &self.pool).await;
     }
 
     /// Releases the disks of clients that exit without a connection. Never returns.
