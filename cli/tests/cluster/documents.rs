@@ -27,7 +27,7 @@ fn the_operator_s_guide_can_be_followed_from_top_to_bottom_under_load() {
     rig.settle();
 
     for line in blocks(GUIDE, "sh").chain(blocks(RUNBOOKS, "sh")).flat_map(str::lines) {
-        rig.run(line.strip_prefix("paddock ").unwrap());
+        succeed(rig.command(line.strip_prefix("paddock ").unwrap()).current_dir(rig.dir()));
     }
 
     keeps_writing(&load);
