@@ -25,6 +25,7 @@ mod suite;
 mod system;
 mod trace;
 mod transports;
+mod voters;
 mod wave;
 
 use std::fmt::Display;
@@ -70,6 +71,7 @@ enum Benchmark {
     Transports(transports::Args),
     Drives(drives::Args),
     Recovery(recovery::Args),
+    Voters(voters::Args),
     Month(month::Args),
     Objects(month::objects::Args),
     Host(hosts::Args),
@@ -121,6 +123,7 @@ impl Cli {
             Benchmark::Transports(args) => self.publish(&transports::run(args)?),
             Benchmark::Drives(args) => self.publish(&drives::run(args)?),
             Benchmark::Recovery(args) => self.publish(&recovery::run(args)?),
+            Benchmark::Voters(args) => self.publish(&voters::run(args)?),
             Benchmark::Month(args) => self.publish(&month::run(args)?),
             Benchmark::Objects(args) => self.publish(&month::objects::run(args)?),
             Benchmark::Host(args) => hosts::run(args),
