@@ -29,7 +29,7 @@ const PATIENCE: Duration = Duration::from_millis(200);
 /// Older ones are dropped, as the network might drop them.
 const MAX_HELD_PER_SENDER: usize = 8;
 /// A cluster never has more voters.
-const MAX_NAMED: usize = 21;
+const MAX_NAMED: usize = 9;
 
 /// A node, and the serial of the credential that it has shown.
 type Host = (NodeId, u64);
