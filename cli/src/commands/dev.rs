@@ -52,6 +52,8 @@ pub(crate) enum Command {
     Resume(Targets),
     /// Launch processes that are not running
     Start(Targets),
+    /// Replace processes as an upgrade does; a gateway keeps its connections
+    Restart(Targets),
     /// Empty nodes' data folders, killing the nodes first if they run
     Wipe(Targets),
     /// Make one drive fail, also across restarts of its node
@@ -161,6 +163,7 @@ impl Command {
             Self::Pause(targets) => targets.act(context, "paused", Cluster::pause),
             Self::Resume(targets) => targets.act(context, "resumed", Cluster::resume),
             Self::Start(targets) => targets.act(context, "started", Cluster::start),
+            Self::Restart(targets) => targets.act(context, "restarted", Cluster::restart),
             Self::Wipe(targets) => targets.act(context, "wiped", Cluster::wipe),
             Self::FailDrive { folder, drive, how } => {
                 let (fault, text) = match how {

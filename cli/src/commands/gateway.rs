@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use paddock_admin_types::{Gateway, SettingsChange};
 
-use super::host::{RunGateway, RunKeeper};
+use super::host::{ReconnectClients, RestartGateway, RunGateway, RunKeeper};
 use crate::context::{Confirmation, Context, Outcome};
 use crate::format::{list, parse_time, table};
 
@@ -17,7 +17,11 @@ Examples:
 pub(crate) enum Command {
     /// Run a gateway with no store in the foreground, until SIGTERM
     Run(RunGateway),
-    /// Run the keeper, which lets disks on vhost-user-blk go on while their VMs migrate
+    /// Replace this host's gateway with this program, while its guests stay connected
+    Restart(RestartGateway),
+    /// Hang up on a grown disk's NBD clients on this host, so that they learn its new size
+    Reconnect(ReconnectClients),
+    /// Run the keeper, which holds sockets open while their gateway restarts
     Keep(RunKeeper),
     /// List the gateways, with the disks that each has and is barred from
     #[command(after_help = "Example:\n  paddock gateway list --json")]
@@ -61,6 +65,8 @@ impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
             Self::Run(command) => return command.run(context),
+            Self::Restart(command) => return command.run(context),
+            Self::Reconnect(command) => return command.run(context),
             Self::Keep(command) => return command.run(context),
             Self::List => {
                 let gateways = context.client()?.gateways()?;

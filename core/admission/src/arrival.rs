@@ -8,7 +8,9 @@ use paddock_membership::{
 };
 
 /// What a host can see of a client's process when that opens an export.
-#[derive(Clone, Copy, Debug, Default)]
+///
+/// It is part of [`Admitted`](crate::Admitted), so a new field goes last.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Arrival {
     /// It is a hypervisor that was started to receive or to restore a guest, and has yet to write.
     pub is_loading: bool,

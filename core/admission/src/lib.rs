@@ -9,6 +9,7 @@
 mod arrival;
 mod decision;
 mod report;
+mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +22,7 @@ use paddock_types::{DiskId, Generation, Position, Time};
 pub use self::arrival::Arrival;
 use self::decision::Opening;
 pub use self::decision::{Admission, ExportId};
+pub use self::succession::Admitted;
 use paddock_gateway_types::Context;
 use paddock_gateway_types::Proposals;
 use paddock_gateway_types::{ClientId, Ending, Fate, OpenError};

@@ -15,20 +15,20 @@ pub use handshake::{Handshake, Query, Refusal, Security};
 pub use option::ContextSearch;
 pub use reply::{Answer, Extent, Failure};
 pub use request::Command;
-pub use transmission::{Step, Tag, Transmission};
+pub use transmission::{SavedTransmission, Step, Tag, Transmission};
 
 /// The most that one request may read or write.
 pub const MAX_PAYLOAD_BYTES: u32 = paddock_types::MAX_REQUEST_BYTES;
 
 /// What a client learns of a disk before it sends any request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Export {
     pub size: u64,
     pub read_only: bool,
 }
 
 /// What the handshake has negotiated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Terms {
     pub export: Export,
     pub structured_replies: bool,
@@ -37,7 +37,7 @@ pub struct Terms {
 }
 
 /// What block status describes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Map {
     /// `base:allocation`.
     Allocation,

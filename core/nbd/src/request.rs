@@ -1,6 +1,6 @@
 //! Requests: their headers, which of them are valid, and what each costs.
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use paddock_types::RequestCost;
 
 use crate::numbers::{cmd, cmd_flag, magic};
@@ -79,6 +79,17 @@ impl Header {
             length: bytes.get_u32(),
         };
         Ok((header.kind != cmd::DISC).then_some(header))
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        bytes.put_u32(magic::REQUEST);
+        bytes.put_u16(self.flags);
+        bytes.put_u16(self.kind);
+        bytes.put_u64(self.cookie);
+        bytes.put_u64(self.offset);
+        bytes.put_u32(self.length);
+        bytes
     }
 
     /// How many bytes follow the header, whether or not the request is valid.

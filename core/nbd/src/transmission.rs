@@ -29,6 +29,16 @@ pub struct Transmission {
     begun_bytes: usize,
 }
 
+/// A transmission without commands, for another process to go on with. A new field goes last, with a default.
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+pub struct SavedTransmission {
+    terms: Terms,
+    /// The start of the next request, as it arrived.
+    undecoded: Bytes,
+    unsent: Bytes,
+    begun_bytes: usize,
+}
+
 /// Names a command until it is completed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tag(pub usize);
@@ -85,6 +95,31 @@ impl Transmission {
         let mut transmission = Self::new(terms);
         transmission.outbox.head().put_slice(handshake_tail);
         transmission
+    }
+
+    /// `None` while a command is not completed, and once the client has ended or is sending an invalid write.
+    pub fn save(&self) -> Option<SavedTransmission> {
+        let undecoded = match &self.stage {
+            Stage::Header { bytes, filled } => bytes[..*filled].to_vec(),
+            Stage::Admission(request) => request.header.encode(),
+            Stage::Payload { request, payload } if payload.is_intact() => {
+                [&request.header.encode(), payload.so_far()].concat()
+            }
+            Stage::Payload { .. } | Stage::Skip { .. } | Stage::Ended => return None,
+        };
+        self.in_flight.is_empty().then(|| SavedTransmission {
+            terms: self.terms,
+            undecoded: undecoded.into(),
+            unsent: self.outbox.copy_unsent(),
+            begun_bytes: self.begun_bytes,
+        })
+    }
+
+    /// Also returns the bytes to [`decode`](Self::decode) first.
+    pub fn restore(saved: SavedTransmission) -> (Self, Bytes) {
+        let mut transmission = Self { begun_bytes: saved.begun_bytes, ..Self::new(saved.terms) };
+        transmission.outbox.append(saved.unsent);
+        (transmission, saved.undecoded)
     }
 
     /// Consumes the front of `input`, up to the next command. Requests that need no disk are answered

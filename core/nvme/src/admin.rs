@@ -7,7 +7,10 @@ use std::mem;
 use crate::command::{Command, FABRICS};
 use crate::handshake::CONNECT;
 use crate::transport::Received;
-use crate::{MAX_QUEUE_ENTRIES, NAMESPACE_ID, Namespace, Status, Transport, VERSION, Violation, identify};
+use crate::{
+    MAX_QUEUE_ENTRIES, NAMESPACE_ID, Namespace, SavedTransport, Status, Transport, VERSION, Violation,
+    identify,
+};
 
 const GET_LOG_PAGE: u8 = 0x02;
 const IDENTIFY: u8 = 0x06;
@@ -59,8 +62,22 @@ pub struct AdminQueue {
     change: Change,
 }
 
+/// An admin queue, for another process to go on with. A new field goes last, with a default.
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+pub struct SavedAdminQueue {
+    transport: SavedTransport,
+    pub id: u16,
+    token: String,
+    namespace: Option<Namespace>,
+    configuration: u32,
+    wanted_events: u32,
+    keep_alive_millis: u32,
+    event_request: Option<u16>,
+    change: Change,
+}
+
 /// What the host knows of the latest change of the namespace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 enum Change {
     None,
     Unannounced,
@@ -89,6 +106,34 @@ impl AdminQueue {
             event_request,
             change,
         }
+    }
+
+    pub fn save(&self) -> Option<SavedAdminQueue> {
+        Some(SavedAdminQueue {
+            transport: self.transport.save()?,
+            id: self.id,
+            token: self.token.clone(),
+            namespace: self.namespace,
+            configuration: self.configuration,
+            wanted_events: self.wanted_events,
+            keep_alive_millis: self.keep_alive_millis,
+            event_request: self.event_request,
+            change: self.change,
+        })
+    }
+
+    pub fn restore(saved: SavedAdminQueue) -> Result<Self, Violation> {
+        let (transport, undecoded) = Transport::restore(saved.transport);
+        let mut queue = Self {
+            configuration: saved.configuration,
+            wanted_events: saved.wanted_events,
+            keep_alive_millis: saved.keep_alive_millis,
+            event_request: saved.event_request,
+            change: saved.change,
+            ..Self::new(transport, saved.id, saved.token, saved.namespace)
+        };
+        queue.receive(&undecoded)?;
+        Ok(queue)
     }
 
     /// Answers every command in `input`. Pass no more until the answers have been sent, so that they cannot pile up.

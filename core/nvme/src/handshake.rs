@@ -25,7 +25,7 @@ pub struct Handshake {
 }
 
 /// A host's request for a queue. Answer it with one of [`Handshake`]'s other methods.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Connect {
     pub subsystem: String,
     pub host: String,

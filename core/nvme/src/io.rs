@@ -12,7 +12,8 @@ use smallvec::SmallVec;
 use crate::command::{Command, field};
 use crate::transport::Received;
 use crate::{
-    ALL_NAMESPACES, MAX_ZERO_BYTES, NAMESPACE_ID, Namespace, SECTOR_BYTES, Status, Transport, Violation,
+    ALL_NAMESPACES, MAX_ZERO_BYTES, NAMESPACE_ID, Namespace, SECTOR_BYTES, SavedTransport, Status, Transport,
+    Violation,
 };
 
 const FLUSH: u8 = 0;
@@ -86,6 +87,17 @@ struct InFlight {
 impl IoQueue {
     pub(crate) fn new(transport: Transport, namespace: Option<Namespace>) -> Self {
         Self { transport, namespace, admitted: (Plan::Answer(Status::SUCCESS), 0), in_flight: Slab::new() }
+    }
+
+    /// `None` while a request is not completed.
+    pub fn save(&self) -> Option<SavedTransport> {
+        self.transport.save().filter(|_| self.in_flight.is_empty())
+    }
+
+    /// The queue has no namespace yet. Also returns the bytes to [`decode`](Self::decode) first.
+    pub fn restore(saved: SavedTransport) -> (Self, Bytes) {
+        let (transport, undecoded) = Transport::restore(saved);
+        (Self::new(transport, None), undecoded)
     }
 
     /// Consumes the front of `input`, up to the next request. Commands that need no disk are answered on the way.

@@ -13,11 +13,11 @@ pub mod inquiry;
 mod io;
 mod transport;
 
-pub use admin::AdminQueue;
+pub use admin::{AdminQueue, SavedAdminQueue};
 pub use command::Status;
 pub use handshake::{Connect, Handshake, Refusal};
 pub use io::{IoQueue, Request, Step};
-pub use transport::{Transport, Violation};
+pub use transport::{SavedTransport, Transport, Violation};
 
 pub const SECTOR_BYTES: u32 = 512;
 /// The most that one command may read or write. A write of any size travels in its command's capsule, so the target
@@ -35,7 +35,7 @@ const ALL_NAMESPACES: u32 = u32::MAX;
 const VERSION: u32 = 0x1_04_00;
 
 /// What a host learns of a disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Namespace {
     pub size: u64,
     pub read_only: bool,

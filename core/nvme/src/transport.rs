@@ -41,6 +41,18 @@ pub struct Transport {
     pub(crate) outbox: Outbox,
 }
 
+/// A transport, for another process to go on with. A new field goes last, with a default.
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+pub struct SavedTransport {
+    /// The start of the next PDU, as it arrived.
+    undecoded: Bytes,
+    unsent: Bytes,
+    data_alignment: Option<u8>,
+    queue: u16,
+    entries: u16,
+    head: u16,
+}
+
 #[derive(Debug)]
 enum Stage {
     Header { filled: usize },
@@ -81,6 +93,28 @@ impl Transport {
             head: 0,
             outbox: Outbox::default(),
         }
+    }
+
+    /// `None` once the stream cannot be followed.
+    pub(crate) fn save(&self) -> Option<SavedTransport> {
+        let capsule = &self.header[..CAPSULE_HEADER_BYTES.into()];
+        let undecoded = match &self.stage {
+            Stage::Header { filled } => self.header[..*filled].to_vec(),
+            Stage::Admission { .. } => capsule.to_vec(),
+            Stage::Data(payload) if payload.is_intact() => [capsule, payload.so_far()].concat(),
+            Stage::Data(_) | Stage::Terminated(_) => return None,
+        };
+        let &Self { data_alignment, queue, entries, head, .. } = self;
+        let (undecoded, unsent) = (undecoded.into(), self.outbox.copy_unsent());
+        Some(SavedTransport { undecoded, unsent, data_alignment, queue, entries, head })
+    }
+
+    /// Also returns the bytes to receive first.
+    pub(crate) fn restore(saved: SavedTransport) -> (Self, Bytes) {
+        let SavedTransport { undecoded, unsent, data_alignment, queue, entries, head } = saved;
+        let mut transport = Self { data_alignment, queue, entries, head, ..Self::new() };
+        transport.outbox.append(unsent);
+        (transport, undecoded)
     }
 
     /// The bytes to send, as pieces for a vectored write.

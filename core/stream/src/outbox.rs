@@ -53,6 +53,10 @@ impl Outbox {
         self.pieces.iter().map(|piece| &piece[..]).chain(head)
     }
 
+    pub fn copy_unsent(&self) -> Bytes {
+        Vec::from_iter(self.unsent()).concat().into()
+    }
+
     /// Drops the bytes that were sent, and returns the memory of the replies that are now sent entirely.
     pub fn sent(&mut self, mut bytes: usize) -> usize {
         self.finish_head();

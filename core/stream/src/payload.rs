@@ -30,6 +30,10 @@ impl Payload {
         self.length - self.filled
     }
 
+    pub fn so_far(&self) -> &[u8] {
+        &self.data[..self.filled]
+    }
+
     /// Takes what is missing from the front of `input`. Returns whether the payload is complete.
     pub fn fill(&mut self, input: &mut &[u8]) -> bool {
         let part = take(input, self.missing_bytes());

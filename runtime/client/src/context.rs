@@ -29,6 +29,8 @@ pub(crate) struct WorkerResources {
     pub(crate) poll_until: Time,
     /// A request was not admitted for a reason whose end raises no event.
     pub(crate) must_poll: bool,
+    /// No request is admitted, because the connections are about to go to a successor.
+    pub(crate) is_draining: bool,
     /// The I/O that the core has not answered yet. Its key here is its tag in the core, and is called a ticket
     /// to tell it from the front end's own tag.
     in_flight: Slab<InFlight>,
@@ -63,6 +65,7 @@ impl WorkerResources {
             stats,
             poll_until: Time::ZERO,
             must_poll: false,
+            is_draining: false,
             in_flight: Slab::new(),
         }
     }
@@ -106,7 +109,7 @@ impl ClientContext<'_> {
             self.worker.must_poll = true;
             return false;
         }
-        if self.core.is_backed_up(self.usage.id) || !self.budgets().can_afford() {
+        if self.worker.is_draining || self.core.is_backed_up(self.usage.id) || !self.budgets().can_afford() {
             return false;
         }
         if !cost.needs_disk && !self.core.admit_no_op(self.now, self.usage.id) {

@@ -9,6 +9,7 @@ use std::os::fd::AsFd;
 
 use mio::event::Event;
 use mio::{Registry, Token};
+use paddock_succession::saved;
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use crate::{ClientContext, Ending, Export, Generation, Io, IoError, OpenError, Outcome, Process, Time};
@@ -100,6 +101,17 @@ pub trait Frontend: Send {
     /// Whether the protocol says that the requests of a connection end with it, so that nobody counts on them.
     fn gives_up_at_end(&self) -> bool {
         false
+    }
+
+    /// Whether a request has been admitted, and waits for something other than the client's bytes or the disk.
+    fn holds_request(&self) -> bool {
+        false
+    }
+
+    /// What the process's successor needs to go on with the connection, or `None` if it cannot. It is asked while no I/O
+    /// is in flight, and must change nothing, since this process may go on after all.
+    fn save(&self) -> io::Result<Option<saved::Transport>> {
+        Ok(None)
     }
 
     /// Who ends the connection. The worker drops it right after this call.

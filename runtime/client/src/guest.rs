@@ -56,6 +56,17 @@ impl Guest {
         }
     }
 
+    pub(crate) fn has_written(&self) -> bool {
+        self.has_written.load(Ordering::Relaxed)
+    }
+
+    /// Says that the guest has written through this process's predecessor, which was not denying it.
+    pub(crate) fn note_earlier_write(&self) {
+        if self.process.is_none_or(|it| !Mark::Denied.is_set(it)) {
+            self.has_written.store(true, Ordering::Relaxed);
+        }
+    }
+
     pub fn has_begun_to_leave(&self) -> bool {
         self.has_begun_to_leave.load(Ordering::Relaxed)
     }

@@ -35,6 +35,7 @@ mod read_barrier;
 mod router;
 mod run_queue;
 mod stats;
+mod succession;
 mod thread;
 mod threads;
 mod traffic;
@@ -54,3 +55,4 @@ pub use paddock_membership::{
 pub use paddock_types::{ClusterId, Generation, MAX_REQUEST_BYTES, RequestCost, Time};
 pub use pool::{Settings, WorkerPool};
 pub use read_barrier::ReadBarrier;
+pub use succession::{Hindrance, Inheritance, Pause};

@@ -175,6 +175,19 @@ impl WorkerPool {
         }
     }
 
+    /// Hangs up on the export's clients that could not be told of its growth, so that they reconnect. Returns how many.
+    pub fn reconnect_grown(&self, name: String) -> usize {
+        let (sender, count) = mpsc::channel();
+        self.post(name, |name| Command::ReconnectGrown(name, sender));
+        count.recv().unwrap_or(0)
+    }
+
+    pub(crate) fn tell_all(&self, command: impl Fn() -> Command) {
+        for worker in self.table.lock().expect("nothing panics under this lock").workers.iter().flatten() {
+            worker.mailbox.post(command());
+        }
+    }
+
     pub(crate) fn start_job(&self, job: NodeJob) {
         let job = BackgroundJob(job);
         self.post(job.worker_name().to_owned(), |_| Command::Job(job));
@@ -184,7 +197,7 @@ impl WorkerPool {
         self.post(name, Command::ReviewFates);
     }
 
-    fn post(&self, name: String, command: impl FnOnce(String) -> Command) {
+    pub(crate) fn post(&self, name: String, command: impl FnOnce(String) -> Command) {
         let mut table = self.table.lock().expect("nothing panics under this lock");
         let index = table.assignment.worker_for(&name, |worker| self.stats.worker(worker).open_disks.get());
         let running = match &mut table.workers[index] {

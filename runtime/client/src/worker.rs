@@ -17,7 +17,7 @@ use paddock_process::{BackgroundJob, GatewayEffect};
 use paddock_types::DriveId;
 use paddock_wire::Request;
 
-use crate::clients::Clients;
+use crate::clients::{Clients, InheritedClient, Step};
 use crate::packing::Demand;
 use crate::router::Arrival;
 use crate::stats::WorkerStats;
@@ -55,6 +55,10 @@ pub(crate) enum Command {
         key: Key,
         client: Box<dyn PendingClient>,
     },
+    Inherit(String, Vec<InheritedClient>),
+    Succession(Step),
+    /// The sender gets the number of the export's clients that are hung up on, so that they learn of its growth.
+    ReconnectGrown(String, mpsc::Sender<usize>),
     Job(BackgroundJob),
     /// One of this export's clients may have ended, with no connection whose close would say so.
     ReviewFates(String),
@@ -162,9 +166,15 @@ impl Worker {
         self.clients.send(now, &mut self.core);
         // Sending may have found that a client has left, which starts a detach.
         self.run_core(now, send);
+        self.clients.advance_step(now, &self.core);
         self.report(now);
         self.demand.note(now, self.clients.requests(), self.clients.held_bytes());
-        let deadlines = [self.clients.deadline(now), self.report_at, self.traffic.deadline()];
+        let deadlines = [
+            self.clients.deadline(now),
+            self.clients.step_deadline(),
+            self.report_at,
+            self.traffic.deadline(),
+        ];
         self.due_at = deadlines.into_iter().fold(self.core.deadline(), Time::min);
     }
 
@@ -182,6 +192,11 @@ impl Worker {
             match command {
                 Command::Open { name, key, client } => {
                     self.clients.open(now, &mut self.core, name, key, client)
+                }
+                Command::Inherit(name, all) => self.clients.inherit(now, &mut self.core, &name, all),
+                Command::Succession(step) => self.clients.begin_step(now, &mut self.core, step),
+                Command::ReconnectGrown(name, count) => {
+                    _ = count.send(self.clients.reconnect_grown(now, &mut self.core, &name))
                 }
                 Command::Job(job) => job.start(now, &mut self.core),
                 Command::ReviewFates(name) => self.clients.review_fates(now, &mut self.core, &name),

@@ -68,6 +68,8 @@ pub enum DaemonError {
          next:  correct `metrics` in the configuration; on a node, a port alone follows the node's address"
     )]
     Metrics { address: SocketAddr, source: io::Error },
+    #[error("cannot take over from the gateway's old process: {0}")]
+    Succession(io::Error),
     #[error("cannot listen on {address}: {source}")]
     Listen { address: SocketAddr, source: io::Error },
     #[error(transparent)]

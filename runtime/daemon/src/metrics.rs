@@ -50,13 +50,19 @@ pub(crate) fn registry(shared: Weak<Shared>) -> Registry {
     registry
 }
 
-async fn listen(address: SocketAddr) -> Result<TcpListener, DaemonError> {
-    TcpListener::bind(address).await.map_err(|source| DaemonError::Metrics { address, source })
+async fn listen(address: SocketAddr, shared: &Shared) -> Result<TcpListener, DaemonError> {
+    let listen = async {
+        if shared.metrics_listener.get().is_none() {
+            _ = shared.metrics_listener.set(TcpListener::bind(address).await?.into_std()?);
+        }
+        TcpListener::from_std(shared.metrics_listener.get().expect("it was just set").try_clone()?)
+    };
+    listen.await.map_err(|source| DaemonError::Metrics { address, source })
 }
 
 /// The port needs no credential, so each connection is limited to one request, a small buffer and a short time.
 pub(crate) async fn serve(address: SocketAddr, shared: Arc<Shared>) {
-    let listener = shared.obtain(Service::Metrics, || listen(address)).await;
+    let listener = shared.obtain(Service::Metrics, || listen(address, &shared)).await;
     let scrapes = Arc::new(Semaphore::new(MAX_SCRAPES));
     while let Ok(permit) = Arc::clone(&scrapes).acquire_owned().await {
         let Ok((stream, peer)) = listener.accept().await else {

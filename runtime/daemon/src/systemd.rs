@@ -40,6 +40,11 @@ pub(crate) fn ready(status: &str) {
     notify(&[NotifyState::Ready, NotifyState::Status(status)]);
 }
 
+/// systemd then takes this process's end for no end of the service.
+pub(crate) fn name_main_process(pid: u32) {
+    notify(&[NotifyState::MainPid(pid)]);
+}
+
 pub(crate) fn stopping() {
     notify(&[NotifyState::Stopping, NotifyState::Status("saying goodbye")]);
 }

@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{env, io, thread};
 
+use crate::gateway::succession;
 use crate::shared::Shared;
 use crate::{flush_log, systemd};
 
@@ -39,7 +40,10 @@ fn watch(threads: &Watched) {
     if !systemd::trigger_watchdog() {
         flush_log();
         let mut arguments = env::args_os();
-        let error = Command::new(arguments.next().unwrap_or_default()).args(arguments).exec();
+        let error = Command::new(arguments.next().unwrap_or_default())
+            .args(arguments)
+            .env_remove(succession::VARIABLE)
+            .exec();
         tracing::error!("cannot start the gateway again: {error}");
     }
 }

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
+use paddock_succession::Descriptor;
 use rustix::fs::{MemfdFlags, memfd_create};
 use vm_memory::{FileOffset, MmapRegion, VolatileMemory};
 
@@ -23,6 +24,14 @@ pub struct FlagPlace {
 impl FlagPlace {
     pub fn new(memory: &File) -> io::Result<Self> {
         Ok(Self { memory: memory.try_clone()?, offset: memfd_create("flag", MemfdFlags::CLOEXEC)?.into() })
+    }
+
+    pub fn save(&self) -> io::Result<[Descriptor; 2]> {
+        Ok([Descriptor::copy_of(&self.memory)?, Descriptor::copy_of(&self.offset)?])
+    }
+
+    pub fn restore([memory, offset]: [Descriptor; 2]) -> Self {
+        Self { memory: memory.open(), offset: offset.open() }
     }
 
     pub fn is_in(&self, memory: &File) -> io::Result<bool> {

@@ -14,6 +14,8 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
+use paddock_succession::Descriptor;
+use paddock_succession::saved::KeeperLink;
 use rustix::io::Errno;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
@@ -78,6 +80,22 @@ impl Link {
         files.extend(flag.iter().flat_map(|flag| [flag.memory.as_fd(), flag.offset.as_fd()]));
         send_files(&stream, &[VERSION], &files)?;
         Ok(Self { stream, is_confirmed: false, is_in_use: false })
+    }
+
+    /// The keeper notices nothing for as long as either process has the link.
+    pub fn save(&self, LogId(device, inode): LogId) -> io::Result<KeeperLink> {
+        let &Self { is_confirmed, is_in_use, .. } = self;
+        Ok(KeeperLink {
+            socket: Descriptor::copy_of(&self.stream)?,
+            is_confirmed,
+            is_in_use,
+            log: [device, inode],
+        })
+    }
+
+    pub fn restore(saved: KeeperLink) -> (Self, LogId) {
+        let KeeperLink { socket, is_confirmed, is_in_use, log: [device, inode] } = saved;
+        (Self { stream: socket.open(), is_confirmed, is_in_use }, LogId(device, inode))
     }
 
     /// Says that the log may get marks from now on. Until then, the keeper hangs up as soon as the gateway lets go.

@@ -34,6 +34,11 @@ impl DirtyLog {
         self.is_enabled
     }
 
+    /// Whether the device has been started since logging was enabled, so that all of the memory must be marked.
+    pub fn was_restarted(&self) -> bool {
+        self.was_restarted
+    }
+
     pub fn set_enabled(&mut self, is_enabled: bool) {
         self.is_enabled = is_enabled;
         if !is_enabled {

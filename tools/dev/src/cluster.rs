@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use paddock_admin_client::{AdminConfig, Client};
 use paddock_daemon::notes;
 use paddock_device::Fault;
+use paddock_succession::operator;
 use rustix::process::Signal;
 
 use crate::error::cannot;
@@ -163,6 +164,34 @@ impl Cluster {
             self.update(launch)?;
         }
         Ok(())
+    }
+
+    /// Replaces each process as an upgrade does, and returns once the new ones serve. A gateway keeps its connections. A
+    /// node, or a gateway of an earlier release, is stopped and started.
+    pub fn restart(&self, names: &[impl AsRef<str>]) -> Result<(), Error> {
+        self.all_running(names)?;
+        for name in names.iter().map(AsRef::as_ref) {
+            if !self.pass_to_successor(name)? {
+                self.stop(&[name])?;
+                self.start(&[name])?;
+                self.await_service()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false if the process cannot have a successor.
+    fn pass_to_successor(&self, name: &str) -> Result<bool, Error> {
+        let manifest = self.manifest()?;
+        let Some(gateway) = manifest.gateways.iter().find(|it| it.name == name) else { return Ok(false) };
+        let socket = gateway.socket.with_extension("ctl");
+        match operator::restart(&socket, gateway.command[0].as_ref()) {
+            Err(operator::Error::NotListening(_)) => return Ok(false),
+            outcome => outcome?,
+        };
+        // The new process is found by its arguments, once the old one has gone.
+        await_exits(Vec::from_iter(Run::recorded(gateway)), KILL_TIMEOUT);
+        self.refresh().map(|()| true)
     }
 
     /// Sends SIGTERM, and returns when the processes are gone.

@@ -42,6 +42,8 @@ pub enum Error {
     #[error(transparent)]
     Daemon(#[from] paddock_daemon::DaemonError),
     #[error(transparent)]
+    Restart(#[from] paddock_succession::operator::Error),
+    #[error(transparent)]
     Api(#[from] Problem),
 }
 
@@ -53,6 +55,7 @@ impl From<Error> for Problem {
             Error::Unknown { .. } => (Kind::NotFound, "no_such_process"),
             Error::TooSmall { .. } | Error::TooLarge { .. } => (Kind::Invalid, "bad_shape"),
             Error::NotRunning(_) => (Kind::Failed, "not_running"),
+            Error::Restart(_) => (Kind::Failed, "not_restarted"),
             Error::Exited { .. } => (Kind::Failed, "exited"),
             Error::NotReady { .. } => (Kind::TimedOut, "timed_out"),
             _ => (Kind::Failed, "system"),

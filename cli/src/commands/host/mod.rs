@@ -2,6 +2,7 @@
 
 mod draft;
 mod local_drive;
+mod operator;
 mod prepare;
 mod replace_drive;
 mod rooted;
@@ -13,6 +14,7 @@ mod zone;
 
 use std::path::{Path, PathBuf};
 
+pub(super) use self::operator::{ReconnectClients, RestartGateway};
 pub(super) use local_drive::LocalDrive;
 pub(super) use prepare::{IsDrive, Prepare, UnitSettings};
 pub(super) use replace_drive::ReplaceDrive;

@@ -19,6 +19,10 @@ impl ByteRanges {
         !bytes.is_empty() && last_before.is_some_and(|(_, &end)| end > bytes.start)
     }
 
+    pub(super) fn iter(&self) -> impl Iterator<Item = Range<u64>> {
+        self.ends.iter().map(|(&start, &end)| start..end)
+    }
+
     pub(super) fn insert(&mut self, mut bytes: Range<u64>) {
         if bytes.is_empty() {
             return;

@@ -8,7 +8,7 @@ use paddock_membership::{Key, KeyState, Role, Subject};
 use paddock_types::{Generation, Time};
 
 use super::reconnection::ReconnectGuard;
-use super::{Gateway, limits_of};
+use super::{Gateway, Standing, limits_of};
 
 #[derive(Debug)]
 pub(super) struct Client {
@@ -31,12 +31,27 @@ pub(super) struct Client {
     pub(super) was_drained: bool,
     /// `None` unless the client may write, and may repeat its writes on another connection.
     pub(super) guard: Option<ReconnectGuard>,
+    /// What it was to the host's previous process, if it comes from that.
+    pub(super) inherited: Option<Box<Standing>>,
 }
 
 impl Gateway {
     /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`, and answers with [`Output::Opened`]. A client must
     /// show the same `key` whenever it reconnects. If it wants a dirty bitmap, `base` names that bitmap's snapshot.
     pub fn open(
+        &mut self,
+        now: Time,
+        client: ClientId,
+        export: &str,
+        key: Key,
+        base: Option<&str>,
+        arrival: Arrival,
+    ) {
+        self.add_client(now, client, export, key, base, arrival);
+        self.review_admissions(export);
+    }
+
+    pub(super) fn add_client(
         &mut self,
         now: Time,
         client: ClientId,
@@ -62,10 +77,10 @@ impl Gateway {
                 is_overtaken: false,
                 was_drained: false,
                 guard: None,
+                inherited: None,
             },
         );
         admissions_of(&mut self.admissions, &mut self.cx, export).connect(client, key, base, arrival);
-        self.review_admissions(export);
     }
 
     /// What an admitted client that has named a base must ask [`Io::Changes`](paddock_gateway_types::Io::Changes) for.
@@ -156,7 +171,7 @@ impl Gateway {
             disk.is_some_and(|disk| self.disks.get(&disk.id).is_some_and(|it| it.is_detaching(disk)));
         let disk = disk.map(|disk| disk.id);
         let answers = admissions.answer_openings(&self.cx, is_detaching);
-        let demand = admissions.demand(&self.cx);
+        let demand = if self.is_letting_go { Demand::None } else { admissions.demand(&self.cx) };
         if answers.wants_entries {
             // The voter that pushes entries may have fallen silent, and the next heartbeat would show that too late.
             self.cx.out.push_back(Output::Behind { position: self.cx.view.position().next(), hint: None });
@@ -222,7 +237,7 @@ impl Gateway {
 
     fn answer_open(&mut self, client: ClientId, admission: Result<Admission, OpenError>) {
         let record = self.clients.get_mut(&client).expect("only clients open");
-        let result = admission.map(|Admission { target, role, .. }| {
+        let mut result = admission.map(|Admission { target, role, .. }| {
             let may_write = role != Role::Reader;
             (record.target, record.may_write) = (Some(target), may_write);
             record.held = self.admissions[&record.export].is_local_standby(&self.cx, client).then(Vec::new);
@@ -234,6 +249,11 @@ impl Gateway {
         // A copy reads on one connection what it then writes on another, and fio's jobs overwrite each other.
         if record.may_write && record.key.may_reconnect() {
             self.begin_guarding(client);
+        }
+        if result.is_ok() && !self.restore_standing(client) {
+            let (name, host) =
+                (self.clients[&client].export.clone(), self.cx.view.host_name(self.cx.me.gateway));
+            result = Err(OpenError::Revoked { name, host });
         }
         self.cx.out.push_back(Output::Opened { client, result });
     }

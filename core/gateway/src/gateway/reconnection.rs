@@ -35,10 +35,10 @@ pub(super) struct ReconnectGuard {
     older: Vec<ClientId>,
     newer: Vec<ClientId>,
     /// A newer connection has been opened, although it may have ended since.
-    has_had_newer: bool,
+    pub(super) has_had_newer: bool,
     /// What this connection may no longer write.
-    forbidden: ByteRanges,
-    is_superseded: bool,
+    pub(super) forbidden: ByteRanges,
+    pub(super) is_superseded: bool,
 }
 
 impl Gateway {
@@ -198,7 +198,7 @@ impl Client {
     /// A remote client can give its connection up unseen. It is taken to have done so if it may have reconnected, or
     /// if this gateway was gone for long enough to miss a snapshot. Either alone is too little against any other
     /// client, whose close would have arrived.
-    fn may_be_given_up(&self, seal: Seal) -> bool {
+    pub(super) fn may_be_given_up(&self, seal: Seal) -> bool {
         let has_had_newer = self.guard.as_ref().is_some_and(|guard| guard.has_had_newer);
         let is_missed = seal == Seal::Missed;
         let is_suspect =

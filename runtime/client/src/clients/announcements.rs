@@ -22,24 +22,44 @@ impl Clients {
 
     /// Tells the clients of every disk that has grown.
     pub(crate) fn announce_growth(&mut self, now: Time, core: &mut Gateway, state: &Excerpt) {
-        let mut to_reconnect = Vec::new();
-        for (key, client) in &mut self.clients {
-            let export = Export::of(state, &self.disks.by_key[client.usage.disk].name);
-            if let (Stage::Open(frontend), Some(export)) = (&mut client.stage, export)
-                && export.size > client.size
-            {
-                client.size = export.size;
-                let was_told = frontend.announce_growth(export);
-                // A copy never reconnects, and would fail.
-                if !was_told && self.reconnect_on_growth && !client.shown.is_copy() {
-                    to_reconnect.push(key);
-                }
+        let grown = self.clients.iter().filter_map(|(key, client)| {
+            let export = Export::of(state, &self.disks.by_key[client.usage.disk].name)?;
+            (export.size > client.size).then_some((key, export))
+        });
+        for (key, export) in Vec::from_iter(grown) {
+            self.tell_size(now, core, key, export);
+        }
+    }
+
+    pub(super) fn tell_size(&mut self, now: Time, core: &mut Gateway, key: usize, export: Export) {
+        let client = &mut self.clients[key];
+        if let Stage::Open(frontend) = &mut client.stage
+            && export.size > client.size
+        {
+            client.size = export.size;
+            // A copy never reconnects, and would fail.
+            client.has_missed_growth = !frontend.announce_growth(export) && !client.shown.is_copy();
+            if client.has_missed_growth && self.reconnect_on_growth {
+                self.have_reconnect(now, core, key);
             }
         }
-        for key in to_reconnect {
-            // A request that waits for its slot would otherwise keep the client from all other slots.
-            self.to_hang_up.insert((now + LAST_REPLIES_TIMEOUT, self.clients[key].usage.id));
-            self.dismiss(now, core, key);
+    }
+
+    /// Hangs up on the export's clients that have not been told of its growth, and returns how many they are.
+    pub(crate) fn reconnect_grown(&mut self, now: Time, core: &mut Gateway, name: &str) -> usize {
+        let mut keys = self.disks.clients_of(name).to_vec();
+        keys.retain(|&key| {
+            self.clients[key].has_missed_growth && matches!(self.clients[key].stage, Stage::Open(_))
+        });
+        for &key in &keys {
+            self.have_reconnect(now, core, key);
         }
+        keys.len()
+    }
+
+    fn have_reconnect(&mut self, now: Time, core: &mut Gateway, key: usize) {
+        // A request that waits for its slot would otherwise keep the client from all other slots.
+        self.to_hang_up.insert((now + LAST_REPLIES_TIMEOUT, self.clients[key].usage.id));
+        self.dismiss(now, core, key);
     }
 }

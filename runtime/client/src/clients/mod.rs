@@ -2,10 +2,11 @@
 //! that has stalled or gone.
 
 mod announcements;
+mod succession;
 
 use std::collections::BTreeSet;
 use std::mem;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use mio::event::Event;
@@ -16,6 +17,7 @@ use paddock_membership::Uptime;
 use paddock_types::{Generation, Position};
 use slab::Slab;
 
+pub(crate) use self::succession::{InheritedClient, Step};
 use crate::budget::DiskBudget;
 use crate::context::{ClientUsage, WorkerResources};
 use crate::frontend::primary_token;
@@ -63,6 +65,10 @@ pub(crate) struct Clients {
     /// A client in `to_receive` waits for something that raises no event.
     must_poll: bool,
     stopping: bool,
+    /// The step of a succession that is under way.
+    step: Option<Step>,
+    /// The connections have been saved, so no byte of them may be read or written.
+    stands_still: bool,
     reconnect_on_growth: bool,
 }
 
@@ -73,12 +79,18 @@ struct Client {
     usage: ClientUsage,
     /// The disk's size, as the client was last told it.
     size: u64,
+    /// Its protocol could not tell it that size.
+    has_missed_growth: bool,
     /// The disk's latest seal and drain, as of the last view.
     outside_reads: Option<(Generation, Option<Position>)>,
     /// No further request is received, and the worker hangs up once those in flight have been answered.
     is_dismissed: bool,
     /// Set at a refusal that an old view may have caused, with the time of that.
     recheck: Option<(ReadBarrier, Instant)>,
+    /// A successor may have the connection.
+    is_saved: bool,
+    /// Set while a connection of the predecessor waits to be admitted. See [`InheritedClient::outcome`].
+    inherited: Option<mpsc::Sender<()>>,
 }
 
 enum Stage {
@@ -101,6 +113,8 @@ impl Clients {
             may_receive: false,
             must_poll: false,
             stopping: false,
+            step: None,
+            stands_still: false,
             reconnect_on_growth,
         }
     }
@@ -111,6 +125,9 @@ impl Clients {
 
     /// When the next turn must begin, unless an event comes first.
     pub(crate) fn deadline(&self, now: Time) -> Time {
+        if self.stands_still {
+            return Time::NEVER;
+        }
         if !self.to_send.is_empty() || (self.may_receive && !self.to_receive.is_empty()) {
             return now;
         }
@@ -148,8 +165,6 @@ impl Clients {
         if self.stopping || pending.register(&self.resources.registry, Token(key)).is_err() {
             return;
         }
-        self.arrivals += 1;
-        let id = ClientId((self.arrivals << u32::BITS) | key as u64);
         let started = shown.process().map(|it| Uptime { boot: it.boot, ticks: it.started });
         let runs_guest = pending.is_hypervisor() && shown.process().is_some_and(|it| !keys::is_tool(it));
         let arrival = Arrival {
@@ -158,18 +173,36 @@ impl Clients {
             started,
             address: pending.address(),
         };
-        core.open(now, id, &name, shown, pending.base(), arrival);
-        let usage = ClientUsage::new(id, self.disks.add_client(name, key), guest);
+        let base = pending.base().map(str::to_owned);
+        let id = self.add(name.clone(), shown, arrival, guest, pending);
+        core.open(now, id, &name, shown, base.as_deref(), arrival);
+    }
+
+    fn add(
+        &mut self,
+        name: String,
+        shown: Key,
+        arrival: Arrival,
+        guest: Arc<Guest>,
+        pending: Box<dyn PendingClient>,
+    ) -> ClientId {
+        let key = self.clients.vacant_key();
+        self.arrivals += 1;
+        let id = ClientId((self.arrivals << u32::BITS) | key as u64);
         self.clients.insert(Client {
             shown,
             arrival,
             stage: Stage::Opening(pending),
-            usage,
+            usage: ClientUsage::new(id, self.disks.add_client(name, key), guest),
             size: u64::MAX,
+            has_missed_growth: false,
             outside_reads: None,
             is_dismissed: false,
+            is_saved: false,
             recheck: None,
+            inherited: None,
         });
+        id
     }
 
     /// A connection that has ended must not count towards the disk's limit on clients, nor make the core think
@@ -224,7 +257,7 @@ impl Clients {
         };
         let Stage::Opening(pending) = &client.stage else { return false };
         let name = &self.disks.by_key[client.usage.disk].name;
-        if !error.may_come_of_an_old_view() {
+        if !error.may_come_of_an_old_view() || client.inherited.is_some() {
             return false;
         }
         let (barrier, refused_at) =
@@ -260,7 +293,9 @@ impl Clients {
             Ok(export) => match pending.accept(name, export) {
                 Ok(frontend) => {
                     client.stage = Stage::Open(frontend);
-                    client.size = export.size;
+                    if !self.finish_inheriting(now, core, key, export) {
+                        self.clients[key].size = export.size;
+                    }
                     self.schedule_receive(key);
                 }
                 Err(reason) => {
@@ -296,13 +331,21 @@ impl Clients {
             Some(Stage::Opening(pending)) if pending.has_hung_up() => {
                 self.disconnect(now, core, key, &Disconnect::Left)
             }
-            Some(Stage::Opening(pending)) => pending.on_event(event),
+            Some(Stage::Opening(pending)) => {
+                pending.on_event(event);
+                if event.is_read_closed() {
+                    core.note_hang_up(self.clients[key].usage.id);
+                }
+            }
             Some(Stage::Disconnected(_)) | None => {}
         }
     }
 
     /// Calls [`Frontend::receive`] once for each client that may have requests.
     pub(crate) fn receive(&mut self, now: Time, core: &mut Gateway) {
+        if self.stands_still {
+            return;
+        }
         (self.may_receive, self.must_poll) = (false, false);
         self.resources.budget.begin_turn();
         // The first client in the queue gets whatever capacity its disk has left. Without rotation it would
@@ -348,7 +391,7 @@ impl Clients {
         let Stage::Open(frontend) = stage else { return self.remove_if_finished(now, core, key) };
         if let Some(next) = frontend.complete(tag, result) {
             context.submit(tag, next);
-            if self.stopping {
+            if self.stopping || self.step.is_some() {
                 core.hurry(now, self.clients[key].usage.id);
             }
         }
@@ -376,6 +419,9 @@ impl Clients {
 
     /// Calls [`Frontend::send`] once for each client that may have replies.
     pub(crate) fn send(&mut self, now: Time, core: &mut Gateway) {
+        if self.stands_still {
+            return;
+        }
         let held_before = self.resources.budget.held_bytes();
         for _ in 0..self.to_send.len() {
             let key = self.to_send.pop().expect("serving a client takes no other out of the queue");

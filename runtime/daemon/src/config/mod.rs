@@ -93,6 +93,12 @@ impl Config {
         std::env::var_os("STATE_DIRECTORY").map_or_else(beside, PathBuf::from)
     }
 
+    /// Where the process's gateway listens for commands from its own host.
+    pub fn operator_socket(&self) -> PathBuf {
+        let beside = self.nbd.socket.as_ref().or(self.nbd.vhost_folder.as_ref());
+        beside.map_or_else(|| self.state_folder().join("gateway.ctl"), |it| it.with_extension("ctl"))
+    }
+
     pub const EXAMPLE: &str = include_str!("../../paddock.example.toml");
 
     pub fn new(credential: PathBuf) -> Self {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use paddock_frontend_nbd::Programs;
 use serde::{Deserialize, Serialize};
 
-use super::NbdTls;
+use super::{GatewayError, NbdTls};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -63,6 +63,17 @@ pub struct GatewayConfig {
 impl GatewayConfig {
     pub(crate) fn serves_disks(&self) -> bool {
         self.socket.is_some() || self.listen.is_some() || self.vhost_folder.is_some() || self.nvme.is_some()
+    }
+
+    /// Fails for a mistake that would show only when the gateway listens. A successor must not find it that late.
+    pub(crate) fn check_listeners(&self) -> Result<(), GatewayError> {
+        if let Some(address) = self.listen {
+            paddock_frontend_nbd::Listener::secure(address, self.tls.as_ref())?;
+        }
+        match self.nvme.filter(|it| !it.ip().is_loopback()) {
+            Some(address) => Err(paddock_frontend_nvme::StartError::Exposed(address).into()),
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn keeper_socket(&self) -> &Path {

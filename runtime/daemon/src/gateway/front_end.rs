@@ -1,16 +1,18 @@
 //! Gives each listener a thread. One that cannot listen keeps trying, while the others serve.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
-use paddock_client::WorkerPool;
+use paddock_client::{Inheritance, PendingClient, WorkerPool};
 use paddock_frontend_nbd as nbd;
 use paddock_frontend_nvme as nvme;
 use paddock_frontend_vhost as vhost;
 use paddock_membership::Service;
+use paddock_succession::Suspension;
+use paddock_succession::saved::{self, Transport};
 
 use super::{GatewayConfig, GatewayError};
 use crate::services::RETRY_INTERVAL;
@@ -20,11 +22,16 @@ use crate::shared::Shared;
 /// process's guests, whenever that one restarts. The first tries are for a predecessor that is still ending.
 const MAX_RIVALRIES: u32 = 5;
 
-/// Makes a server that listens, and has yet to run.
-type Bind = Box<dyn Fn() -> Result<Server, GatewayError> + Send>;
-/// Takes the keeper's path.
-type Listen = Box<dyn Fn(&Path) -> Result<nbd::Listener, nbd::StartError> + Send>;
-type Stop = Box<dyn FnOnce() + Send>;
+/// Makes a server that listens, and has yet to run. It takes its own from the servers of the process's predecessor.
+type Bind = Box<dyn Fn(&mut Vec<saved::Server>) -> Result<Server, GatewayError> + Send>;
+/// Also takes the keeper's path.
+type Listen = Box<dyn Fn(&Path, &mut Vec<saved::Server>) -> Result<nbd::Listener, nbd::StartError> + Send>;
+
+enum Stopper {
+    Nbd(nbd::Stopper),
+    Nvme(nvme::Stopper),
+    Vhost(vhost::Stopper),
+}
 
 enum Server {
     Nbd(Box<nbd::Server>),
@@ -35,29 +42,56 @@ enum Server {
 pub(super) struct FrontEnd {
     /// Dropping this ends the attempts to listen.
     keeps_trying: mpsc::Sender<()>,
-    /// Gets what stops the server, once there is one.
-    stop: mpsc::Receiver<Stop>,
+    /// Is set once there is a server.
+    stopper: Arc<OnceLock<Stopper>>,
+    /// Disconnects once there is one, or there will be none.
+    has_tried: mpsc::Receiver<()>,
     thread: JoinHandle<()>,
 }
 
-/// Fails if the configuration would expose disks, or if the process would be of no use: it has no store, and no listener.
+/// Fails if the configuration would expose disks, or if the process would be of no use: it has no store, no listener and
+/// no client. `servers` and `clients` are those of its predecessor.
 pub(super) fn start_all(
     config: &GatewayConfig,
     pool: &Arc<WorkerPool>,
     shared: &Arc<Shared>,
-) -> Result<Vec<FrontEnd>, GatewayError> {
+    mut servers: Vec<saved::Server>,
+    clients: Vec<saved::Client>,
+) -> Result<(Vec<FrontEnd>, Inheritance), GatewayError> {
     let mut attempts =
-        Vec::from_iter(configured(config, pool).map(|(service, bind)| (service, bind(), bind)));
-    let is_useless = shared.drives.is_none() && attempts.iter().all(|(_, first, _)| first.is_err());
+        Vec::from_iter(configured(config, pool).map(|(service, bind)| (service, bind(&mut servers), bind)));
+    let is_useless =
+        shared.drives.is_none() && clients.is_empty() && attempts.iter().all(|(_, first, _)| first.is_err());
     let fatal = attempts
         .extract_if(.., |(_, first, _)| first.as_ref().is_err_and(|it| is_useless || exposes_disks(it)));
     if let Some((_, Err(error), _)) = fatal.last() {
         return Err(error);
     }
-    attempts
-        .into_iter()
-        .map(|(service, first, bind)| FrontEnd::start(service, first, bind, shared.clone()))
-        .collect()
+    // No server runs yet, so the inherited connections are older than any other.
+    let inheritance = pool.inherit(clients, |export, transport| {
+        inherit(attempts.iter_mut().filter_map(|(_, first, _)| first.as_mut().ok()), export, transport)
+    });
+    let start = |(service, first, bind)| FrontEnd::start(service, first, bind, shared.clone());
+    Ok((attempts.into_iter().map(start).collect::<Result<_, _>>()?, inheritance))
+}
+
+fn inherit<'a>(
+    mut servers: impl Iterator<Item = &'a mut Server>,
+    export: &str,
+    transport: Transport,
+) -> io::Result<Box<dyn PendingClient>> {
+    let server = servers.find(|server| {
+        matches!(
+            (server, &transport),
+            (Server::Nvme(_), Transport::Nvme(..)) | (Server::Vhost(_), Transport::Vhost(_))
+        )
+    });
+    match (transport, server) {
+        (Transport::Nbd(stream, saved), _) => nbd::inherit(stream, saved),
+        (Transport::Nvme(stream, id, queue), Some(Server::Nvme(server))) => server.inherit(stream, id, queue),
+        (Transport::Vhost(device), Some(Server::Vhost(server))) => server.inherit(export, device),
+        _ => Err(io::Error::other("this process does not serve its protocol")),
+    }
 }
 
 fn exposes_disks(error: &GatewayError) -> bool {
@@ -81,23 +115,32 @@ fn has_rival(service: Service, error: &GatewayError) -> bool {
 fn configured(config: &GatewayConfig, pool: &Arc<WorkerPool>) -> impl Iterator<Item = (Service, Bind)> {
     let for_nbd = |listen: Listen| -> Bind {
         let (keeper, config, pool) = (config.keeper_socket().to_owned(), config.nbd(), pool.clone());
-        Box::new(move || Ok(Server::Nbd(nbd::Server::new(listen(&keeper)?, &config, pool.clone())?.into())))
+        Box::new(move |inherited| {
+            Ok(Server::Nbd(nbd::Server::new(listen(&keeper, inherited)?, &config, pool.clone())?.into()))
+        })
     };
     let nvme = config.nvme.map(|address| -> Bind {
         let pool = pool.clone();
-        Box::new(move || {
-            Ok(Server::Nvme(nvme::Server::bind(address, paddock_keeper::inherited()?, pool.clone())?.into()))
+        Box::new(move |inherited| {
+            Ok(Server::Nvme(
+                nvme::Server::bind(address, paddock_keeper::inherited()?, inherited, pool.clone())?.into(),
+            ))
         })
     });
     let tls = config.tls.clone();
-    let port = config
-        .listen
-        .map(|address| for_nbd(Box::new(move |keeper| nbd::Listener::tcp(address, tls.as_ref(), keeper))));
-    let socket =
-        config.socket.clone().map(|path| for_nbd(Box::new(move |keeper| nbd::Listener::unix(&path, keeper))));
+    let port = config.listen.map(|address| {
+        for_nbd(Box::new(move |keeper, inherited| {
+            nbd::Listener::tcp(address, tls.as_ref(), keeper, inherited)
+        }))
+    });
+    let socket = config.socket.clone().map(|path| {
+        for_nbd(Box::new(move |keeper, inherited| nbd::Listener::unix(&path, keeper, inherited)))
+    });
     let vhost = config.vhost_folder.clone().map(|folder| -> Bind {
         let (keeper, pool) = (config.keeper_socket().to_owned(), pool.clone());
-        Box::new(move || Ok(Server::Vhost(vhost::Server::bind(&folder, &keeper, pool.clone())?.into())))
+        Box::new(move |inherited| {
+            Ok(Server::Vhost(vhost::Server::bind(&folder, &keeper, inherited, pool.clone())?.into()))
+        })
     });
     let all = [
         (Service::Nvme, nvme),
@@ -115,7 +158,9 @@ impl FrontEnd {
         bind: Bind,
         shared: Arc<Shared>,
     ) -> Result<Self, GatewayError> {
-        let ((keeps_trying, tries), (stopper, stop)) = (mpsc::channel(), mpsc::channel());
+        let ((keeps_trying, tries), (is_trying, has_tried)) = (mpsc::channel(), mpsc::channel());
+        let stopper = Arc::new(OnceLock::new());
+        let its_stopper = stopper.clone();
         let name = match service {
             Service::Nvme => "nvme-server",
             Service::Vhost => "vhost-server",
@@ -125,7 +170,7 @@ impl FrontEnd {
         let thread = super::spawn(name.into(), move || {
             let mut rivalries = 0;
             while server.is_none() && tries.recv_timeout(RETRY_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                let attempt = bind();
+                let attempt = bind(&mut Vec::new());
                 rivalries += u32::from(attempt.as_ref().is_err_and(|it| has_rival(service, it)));
                 server = shared.report(service, attempt);
                 if rivalries == MAX_RIVALRIES {
@@ -136,31 +181,44 @@ impl FrontEnd {
                 }
             }
             if let Some(server) = server {
-                _ = stopper.send(server.stopper());
+                its_stopper.get_or_init(|| server.stopper());
+                drop(is_trying);
                 server.run(|outcome| _ = shared.report(service, outcome));
             }
         })?;
-        Ok(Self { keeps_trying, stop, thread })
+        Ok(Self { keeps_trying, stopper, has_tried, thread })
+    }
+
+    /// `None` while it does not listen.
+    pub(super) fn suspend(&self) -> Option<Suspension> {
+        let (suspension, request) = Suspension::request();
+        match self.stopper.get()? {
+            Stopper::Nbd(it) => it.suspend(request),
+            Stopper::Nvme(it) => it.suspend(request),
+            Stopper::Vhost(it) => it.suspend(request),
+        }
+        Some(suspension)
     }
 
     pub(super) fn stop(self) {
         drop(self.keeps_trying);
-        if let Ok(stop) = self.stop.recv() {
-            stop();
+        _ = self.has_tried.recv();
+        match self.stopper.get() {
+            Some(Stopper::Nbd(it)) => it.stop(),
+            Some(Stopper::Nvme(it)) => it.stop(),
+            Some(Stopper::Vhost(it)) => it.stop(),
+            None => {}
         }
         self.thread.join().expect("a panic stops the process");
     }
 }
 
 impl Server {
-    fn stopper(&self) -> Stop {
-        fn boxed<S: Send + 'static>(stopper: S, stop: fn(S)) -> Stop {
-            Box::new(move || stop(stopper))
-        }
+    fn stopper(&self) -> Stopper {
         match self {
-            Self::Nbd(server) => boxed(server.stopper(), nbd::Stopper::stop),
-            Self::Nvme(server) => boxed(server.stopper(), nvme::Stopper::stop),
-            Self::Vhost(server) => boxed(server.stopper(), vhost::Stopper::stop),
+            Self::Nbd(server) => Stopper::Nbd(server.stopper()),
+            Self::Nvme(server) => Stopper::Nvme(server.stopper()),
+            Self::Vhost(server) => Stopper::Vhost(server.stopper()),
         }
     }
 

@@ -5,27 +5,36 @@
 mod config;
 mod environment;
 mod front_end;
+mod operator;
+pub(crate) mod succession;
 
 use std::io;
 use std::panic::{self, AssertUnwindSafe};
 use std::process;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
 use paddock_client::WorkerPool;
 pub use paddock_frontend_nbd::Tls as NbdTls;
+use paddock_succession::saved;
 use paddock_types::NodeId;
 
 pub use self::config::GatewayConfig;
 use self::environment::DaemonEnvironment;
 use self::front_end::FrontEnd;
-use crate::Handle;
+use self::operator::{OperatorSocket, Restart};
+use crate::{Config, Handle};
 
 /// The running gateway. It has no thread unless it listens, and no worker until a disk is opened.
 pub(crate) struct Gateways {
     pool: Arc<WorkerPool>,
-    front_ends: Vec<FrontEnd>,
+    handle: Handle,
+    /// A succession holds the lock.
+    front_ends: Mutex<Vec<FrontEnd>>,
+    operator: OperatorSocket,
+    is_stopping: AtomicBool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -41,14 +50,37 @@ pub enum GatewayError {
 }
 
 impl Gateways {
-    pub(crate) fn start(config: &GatewayConfig, handle: &Handle) -> Result<Self, GatewayError> {
-        let pool = Arc::new(WorkerPool::new(Arc::new(DaemonEnvironment(handle.clone())), config.pool()));
+    /// `inherited` is what the process's predecessor has passed to it.
+    pub(crate) fn start(
+        config: &Config,
+        handle: &Handle,
+        inherited: Option<saved::Gateway>,
+    ) -> Result<Arc<Self>, GatewayError> {
+        let pool = Arc::new(WorkerPool::new(Arc::new(DaemonEnvironment(handle.clone())), config.nbd.pool()));
         handle.metrics().register_collector(pool.metrics());
         if handle.0.config.disk_metrics {
             handle.metrics().register_collector(pool.disk_metrics(handle.name()));
         }
-        let front_ends = front_end::start_all(config, &pool, &handle.0)?;
-        Ok(Self { pool, front_ends })
+        let (mut servers, mut clients, mut restart) = (Vec::new(), Vec::new(), None);
+        if let Some(saved) = inherited {
+            restart = Some((saved.requester.open(), saved.clients.len() + saved.left_out));
+            (servers, clients) = (saved.servers, saved.clients);
+        }
+        let (front_ends, inheritance) =
+            front_end::start_all(&config.nbd, &pool, &handle.0, servers, clients)?;
+        let restart = restart.map(|(requester, connections)| Restart { requester, inheritance, connections });
+        let gateways = Arc::new(Self {
+            pool,
+            handle: handle.clone(),
+            front_ends: Mutex::new(front_ends),
+            operator: OperatorSocket::new(config.nbd.serves_disks().then(|| config.operator_socket())),
+            is_stopping: AtomicBool::new(false),
+        });
+        if config.nbd.serves_disks() {
+            let gateways = gateways.clone();
+            spawn("operator".into(), move || gateways.serve_operator(restart))?;
+        }
+        Ok(gateways)
     }
 
     /// Runs the background jobs that fall to this process, if it is a node. Never returns.
@@ -68,8 +100,10 @@ impl Gateways {
 
     /// Finishes the I/O in flight, hangs up and detaches every disk. A disk that is still attached at the deadline
     /// is left as a crash would leave it, which costs a consistency check (unclean-disk rule) and nothing else.
-    pub(crate) fn stop(self, deadline: Instant) {
-        self.front_ends.into_iter().for_each(FrontEnd::stop);
+    pub(crate) fn stop(&self, deadline: Instant) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.front_ends.lock().expect("a panic ends the process").drain(..).for_each(FrontEnd::stop);
+        self.operator.close();
         if !self.pool.stop(deadline) {
             tracing::warn!(
                 "stopping with disks still attached: each gets a consistency check when it is next attached"

@@ -14,4 +14,5 @@ mod server;
 pub use config::{Config, StartError, Tls};
 pub use listener::Listener;
 pub use programs::Programs;
+pub use requests::inherit;
 pub use server::{Server, Stopper};

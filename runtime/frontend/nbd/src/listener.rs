@@ -5,7 +5,7 @@
 use std::fs::Metadata;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use mio::{Interest, Registry, Token};
 use paddock_frontend_stream::Socket;
 use paddock_keeper::{Deposit, claim};
 use paddock_socket_file::{SocketFile, remove_if_abandoned};
+use paddock_succession::{Descriptor, saved};
 use rustls::ServerConfig;
 
 use crate::{StartError, Tls};
@@ -37,9 +38,10 @@ enum Kind {
 }
 
 impl Listener {
-    /// `keeper` is the socket of the keeper, which need not run.
-    pub fn unix(path: &Path, keeper: &Path) -> Result<Self, StartError> {
-        let kept = path.symlink_metadata().map_or(Ok(None), |file| claim(keeper, &name_of_file(&file)));
+    /// `keeper` is the socket of the keeper, which need not run. `inherited` are the servers of this process's predecessor.
+    pub fn unix(path: &Path, keeper: &Path, inherited: &mut Vec<saved::Server>) -> Result<Self, StartError> {
+        let kept =
+            path.symlink_metadata().map_or(Ok(None), |file| find(&name_of_file(&file), keeper, inherited));
         if kept.is_err() {
             // A keeper that hangs must not keep this gateway from its path. Binding reports what still stands in the way.
             _ = remove_if_abandoned(path);
@@ -51,16 +53,26 @@ impl Listener {
         Ok(Self::new(Kind::Unix(file.map_err(cannot_listen(path.display()))?.into()), keeper))
     }
 
-    pub fn tcp(address: SocketAddr, tls: Option<&Tls>, keeper: &Path) -> Result<Self, StartError> {
-        if tls.is_none() && !address.ip().is_loopback() {
-            return Err(StartError::Exposed(address));
-        }
-        let tls = tls.map(Tls::load).transpose()?;
-        let listener = match claim(keeper, &address.to_string()) {
+    pub fn tcp(
+        address: SocketAddr,
+        tls: Option<&Tls>,
+        keeper: &Path,
+        inherited: &mut Vec<saved::Server>,
+    ) -> Result<Self, StartError> {
+        let tls = Self::secure(address, tls)?;
+        let listener = match find(&address.to_string(), keeper, inherited) {
             Ok(Some(listener)) => TcpListener::from_std(listener.into()),
             _ => TcpListener::bind(address).map_err(cannot_listen(address))?,
         };
         Ok(Self::new(Kind::Tcp(listener, tls), keeper))
+    }
+
+    /// The TLS that the clients of this address must start.
+    pub fn secure(address: SocketAddr, tls: Option<&Tls>) -> Result<Option<Arc<ServerConfig>>, StartError> {
+        if tls.is_none() && !address.ip().is_loopback() {
+            return Err(StartError::Exposed(address));
+        }
+        tls.map(Tls::load).transpose()
     }
 
     fn new(kind: Kind, keeper: &Path) -> Self {
@@ -85,6 +97,10 @@ impl Listener {
             Kind::Unix(file) => Ok(name_of_file(file.file())),
             Kind::Tcp(listener, _) => Ok(listener.local_addr()?.to_string()),
         }
+    }
+
+    pub(crate) fn save(&self) -> io::Result<saved::Server> {
+        Ok(saved::Server::Nbd(self.name()?, Descriptor::copy_of(self)?))
     }
 
     pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -128,6 +144,14 @@ impl AsFd for Listener {
     }
 }
 
+/// The listener that an earlier process has left under this name.
+fn find(name: &str, keeper: &Path, inherited: &mut Vec<saved::Server>) -> io::Result<Option<OwnedFd>> {
+    match inherited.extract_if(.., |it| matches!(it, saved::Server::Nbd(its, _) if its == name)).next() {
+        Some(saved::Server::Nbd(_, listener)) => Ok(Some(listener.open())),
+        _ => claim(keeper, name),
+    }
+}
+
 /// The path would not show that the file has been replaced.
 fn name_of_file(file: &Metadata) -> String {
     format!("file {} of device {}", file.ino(), file.dev())
@@ -144,7 +168,7 @@ mod tests {
     #[test]
     fn disks_are_never_offered_to_the_network_without_tls() {
         assert!(matches!(
-            Listener::tcp("0.0.0.0:0".parse().unwrap(), None, "".as_ref()),
+            Listener::tcp("0.0.0.0:0".parse().unwrap(), None, "".as_ref(), &mut Vec::new()),
             Err(StartError::Exposed(_))
         ));
     }

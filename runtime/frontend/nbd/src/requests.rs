@@ -1,11 +1,14 @@
 //! Translates between NBD's transmission phase and the client library's I/O.
 
+use std::io;
+
 use paddock_client::{
-    Disconnect, Ending, Export, Generation, Io, IoError, Outcome, Process, RequestCost, keys,
+    Disconnect, Ending, Export, Generation, Io, IoError, Outcome, PendingClient, Process, RequestCost, keys,
 };
-use paddock_frontend_stream::{Protocol, Step};
+use paddock_frontend_stream::{Inherited, Protocol, Step};
 use paddock_nbd::{Answer, Command, Extent, Failure, Tag, Transmission};
 use paddock_stream::Payload;
+use paddock_succession::saved;
 
 pub(crate) struct Requests {
     pub(crate) transmission: Transmission,
@@ -18,6 +21,14 @@ pub(crate) struct Requests {
     pub(crate) is_relayed: bool,
     /// The client shows a token, and is this very process. Its end therefore closes the disk.
     pub(crate) token_s_client: Option<Process>,
+}
+
+/// Goes on with a connection of this process's predecessor.
+pub fn inherit(stream: saved::Stream, saved: saved::Nbd) -> io::Result<Box<dyn PendingClient>> {
+    let saved::Nbd { transmission, since, must_disconnect, is_relayed, token_s_client } = saved;
+    let (transmission, undecoded) = Transmission::restore(transmission);
+    let requests = Requests { transmission, since, must_disconnect, is_relayed, token_s_client };
+    Ok(Box::new(Inherited::new(stream, requests, &undecoded)?))
 }
 
 impl Protocol for Requests {
@@ -67,6 +78,15 @@ impl Protocol for Requests {
     /// NBD states a disk's size only once, in the handshake.
     fn announce_growth(&mut self, _: Export) -> bool {
         false
+    }
+
+    fn save(&self, stream: saved::Stream) -> Option<saved::Transport> {
+        let &Self { since, must_disconnect, is_relayed, token_s_client, .. } = self;
+        let transmission = self.transmission.save()?;
+        Some(saved::Transport::Nbd(
+            stream,
+            saved::Nbd { transmission, since, must_disconnect, is_relayed, token_s_client },
+        ))
     }
 
     fn ending(&self, rest: &[u8]) -> Ending {

@@ -13,6 +13,7 @@ use mio::{Events, Poll, Token};
 use paddock_client::{ReadBarrier, WorkerPool};
 use paddock_event_loop::{Mailbox, Subscription};
 use paddock_socket_file::CHECK_INTERVAL;
+use paddock_succession::SuspensionRequest;
 
 use crate::negotiation::{Negotiation, Progress};
 use crate::{Config, Listener, StartError};
@@ -46,6 +47,8 @@ pub struct Server {
     /// What gets a step after [`RETRY_INTERVAL`].
     to_retry: BTreeSet<Token>,
     long_answers: BTreeSet<Token>,
+    /// While it is set, new clients are left in the listener's backlog.
+    suspension: Option<SuspensionRequest>,
 }
 
 /// Stops a [`Server`] from another thread.
@@ -54,12 +57,18 @@ pub struct Stopper(Arc<Mailbox<ToServer>>);
 pub(crate) enum ToServer {
     /// A worker has refused this client's disk. The handshake goes on, since the client may name another.
     Refused(Box<Negotiation>),
+    Suspend(SuspensionRequest),
     Stop,
 }
 
 impl Stopper {
+    /// Has the server finish its handshakes, and then stand still.
+    pub fn suspend(&self, request: SuspensionRequest) {
+        self.0.post(ToServer::Suspend(request));
+    }
+
     /// Makes [`Server::run`] return. Clients with an open disk are not affected.
-    pub fn stop(self) {
+    pub fn stop(&self) {
         self.0.post(ToServer::Stop);
     }
 }
@@ -83,6 +92,7 @@ impl Server {
             runnable: BTreeSet::new(),
             to_retry: BTreeSet::new(),
             long_answers: BTreeSet::new(),
+            suspension: None,
         })
     }
 
@@ -112,11 +122,13 @@ impl Server {
             }
             for token in mem::take(&mut self.runnable) {
                 match token {
+                    LISTENER if self.suspension.is_some() => {}
                     LISTENER => self.accept(),
                     MAILBOX => {
                         for message in self.mailbox.take() {
                             match message {
                                 ToServer::Refused(negotiation) => self.add(*negotiation),
+                                ToServer::Suspend(request) => self.suspension = Some(request),
                                 ToServer::Stop => return,
                             }
                         }
@@ -125,6 +137,12 @@ impl Server {
                 }
             }
             self.drop_overdue_and_excess(now);
+            if let Some(request) =
+                self.suspension.take_if(|it| self.negotiations.is_empty() || it.is_overdue())
+            {
+                request.stand_still(self.listener.save());
+                self.runnable.insert(LISTENER);
+            }
             if now >= checked + CHECK_INTERVAL {
                 checked = now;
                 report(self.listener.restore(self.poll.registry(), LISTENER));
@@ -135,7 +153,7 @@ impl Server {
     fn timeout(&self) -> Duration {
         if !self.runnable.is_empty() {
             Duration::ZERO
-        } else if !self.to_retry.is_empty() {
+        } else if !self.to_retry.is_empty() || self.suspension.is_some() {
             RETRY_INTERVAL
         } else {
             Duration::MAX

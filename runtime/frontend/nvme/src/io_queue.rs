@@ -9,9 +9,10 @@ use paddock_client::{
     Disconnect, Ending, Export, Frontend, Io, IoError, OpenError, Outcome, PendingClient, RequestCost,
 };
 use paddock_event_loop::Mailbox;
-use paddock_frontend_stream::{Connection, Protocol, Socket, Step};
-use paddock_nvme::{Connect, Handshake, IoQueue, Refusal, Request, Status};
+use paddock_frontend_stream::{Connection, Inherited, Protocol, Socket, Step};
+use paddock_nvme::{Connect, Handshake, IoQueue, Refusal, Request, SavedTransport, Status};
 use paddock_stream::Payload;
+use paddock_succession::saved;
 
 use crate::peer::send;
 use crate::server::ToServer;
@@ -77,6 +78,15 @@ impl PendingClient for Opening {
     }
 }
 
+pub(crate) fn inherit(
+    stream: saved::Stream,
+    queue: SavedTransport,
+    association: Weak<Association>,
+) -> io::Result<Box<dyn PendingClient>> {
+    let (queue, undecoded) = IoQueue::restore(queue);
+    Ok(Box::new(Inherited::new(stream, Open { queue, association, must_reconnect: false }, &undecoded)?))
+}
+
 impl Open {
     /// The admin queue hears of a new size from here, and so never announces one that this worker would refuse.
     fn set_export(&mut self, export: Export) {
@@ -139,6 +149,15 @@ impl Protocol for Open {
     fn announce_growth(&mut self, export: Export) -> bool {
         self.set_export(export);
         true
+    }
+
+    fn save(&self, stream: saved::Stream) -> Option<saved::Transport> {
+        let association = self.association.upgrade().filter(|_| !self.must_reconnect)?;
+        Some(saved::Transport::Nvme(stream, association.controller, self.queue.save()?))
+    }
+
+    fn resume(&mut self, export: Export) {
+        self.set_export(export);
     }
 
     /// A reset looks the same, but a token keeps its disk either way.

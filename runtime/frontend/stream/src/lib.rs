@@ -5,6 +5,6 @@ mod protocol;
 mod socket;
 pub mod tcp_sockets;
 
-pub use connection::Connection;
+pub use connection::{Connection, Inherited};
 pub use protocol::{Protocol, Step};
 pub use socket::Socket;

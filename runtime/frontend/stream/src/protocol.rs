@@ -2,6 +2,7 @@
 
 use paddock_client::{Disconnect, Ending, Export, Io, IoError, Outcome, RequestCost};
 use paddock_stream::Payload;
+use paddock_succession::saved;
 
 pub trait Protocol: Send {
     /// Consumes the front of `input`, up to the next I/O. No request takes memory until `admit` has agreed.
@@ -44,6 +45,12 @@ pub trait Protocol: Send {
     fn gives_up_at_end(&self) -> bool {
         false
     }
+
+    /// See [`Frontend::save`](paddock_client::Frontend::save).
+    fn save(&self, stream: saved::Stream) -> Option<saved::Transport>;
+
+    /// Is called for an inherited connection, once its disk is open again.
+    fn resume(&mut self, _: Export) {}
 
     /// What it means that the other side has ended the connection. `rest` is the start of what was never decoded.
     fn ending(&self, rest: &[u8]) -> Ending;

@@ -91,6 +91,11 @@ impl Socket {
         Some(std::net::SocketAddr::try_from(peer).ok()?.ip().to_canonical())
     }
 
+    /// The keys and counters of TLS cannot be passed to another process.
+    pub(crate) fn has_tls(&self) -> bool {
+        self.tls.is_some()
+    }
+
     pub fn start_tls(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
         self.tls = Some(Box::new(ServerConnection::new(config).map_err(io::Error::other)?));
         Ok(())

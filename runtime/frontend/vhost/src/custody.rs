@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use paddock_client::OpenError;
-use paddock_keeper::{Link, LogId};
+use paddock_keeper::{FlagPlace, Link, LogId};
+use paddock_succession::saved;
+use vm_memory::GuestAddress;
 
 use crate::device::Device;
 use crate::flag::Flag;
@@ -34,6 +36,22 @@ struct Pause {
 impl Custody {
     pub(crate) fn new(disk: &str, keeper: Arc<Path>, flag: Flag) -> Self {
         Self { disk: disk.to_owned(), keeper, link: None, pause: None, flag, has_refused: false }
+    }
+
+    pub(crate) fn save(&self) -> io::Result<saved::VhostCustody> {
+        Ok(saved::VhostCustody {
+            link: self.link.as_ref().map(|(link, log)| link.save(*log)).transpose()?,
+            flag_place: self.flag.place.as_ref().map(FlagPlace::save).transpose()?,
+            flag_set_at: self.flag.set_at.map(|GuestAddress(address)| address),
+            is_hypervisor_new: self.flag.is_hypervisor_new,
+        })
+    }
+
+    pub(crate) fn restore(&mut self, saved: saved::VhostCustody) {
+        self.link = saved.link.map(Link::restore);
+        self.flag.place = saved.flag_place.map(FlagPlace::restore);
+        self.flag.set_at = saved.flag_set_at.map(GuestAddress);
+        self.flag.is_hypervisor_new = saved.is_hypervisor_new;
     }
 
     /// Call it before a log that the hypervisor shares is acknowledged. QEMU then turns the log on, and may abort if its

@@ -23,8 +23,8 @@ const HAS_ARRIVED: u8 = 0xc0;
 
 pub(crate) struct Flag {
     /// What the keeper was given.
-    place: Option<FlagPlace>,
-    set_at: Option<GuestAddress>,
+    pub(crate) place: Option<FlagPlace>,
+    pub(crate) set_at: Option<GuestAddress>,
     /// The hypervisor has just started, so any guest that it has came from another.
     pub(crate) is_hypervisor_new: bool,
     guest: Arc<Guest>,

@@ -21,14 +21,21 @@ pub(crate) struct Folder {
     /// An inotify watch.
     changes: OwnedFd,
     /// Keeps a second gateway from replacing this one's sockets.
-    lock: File,
+    pub(crate) lock: File,
 }
 
 impl Folder {
-    /// `token` gets an event whenever the folder changes.
-    pub(crate) fn open(path: &Path, registry: &Registry, token: Token) -> Result<Self, StartError> {
+    /// `token` gets an event whenever the folder changes. `lock` is the open folder, if a predecessor has locked it.
+    pub(crate) fn open(
+        path: &Path,
+        lock: Option<File>,
+        registry: &Registry,
+        token: Token,
+    ) -> Result<Self, StartError> {
         let cannot = |source| StartError::Listen { path: path.to_owned(), source };
-        let lock = fs::create_dir_all(path).and_then(|()| File::open(path)).map_err(cannot)?;
+        let lock = lock
+            .map_or_else(|| fs::create_dir_all(path).and_then(|()| File::open(path)), Ok)
+            .map_err(cannot)?;
         lock.try_lock().map_err(|_| StartError::FolderInUse(path.to_owned()))?;
         let changes = watch(path).map_err(cannot)?;
         registry.register(&mut SourceFd(&changes.as_raw_fd()), token, Interest::READABLE)?;

@@ -4,10 +4,10 @@
 //! module looks at the socket first, and calls the crate only when the call can finish at once.
 
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSliceMut, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 
@@ -33,7 +33,7 @@ pub(crate) struct Messages {
     pub(crate) stream: Arc<UnixStream>,
     handler: BackendReqHandler<Mutex<Device>>,
     /// The socket on which the device sends requests of its own to the hypervisor.
-    back_channel: Option<File>,
+    pub(crate) back_channel: Option<File>,
 }
 
 /// A whole message that is still in the socket.
@@ -51,6 +51,34 @@ impl Messages {
             stream,
             back_channel: None,
         })
+    }
+
+    /// Goes on with a conversation that another process has begun. The crate keeps the negotiated features to itself, so
+    /// it is told them on a socket of its own, which the hypervisor's then replaces.
+    #[expect(unsafe_code, reason = "the crate gives its socket only as a number")]
+    pub(crate) fn renegotiate(
+        &mut self,
+        device: Arc<Mutex<Device>>,
+        features: u64,
+        protocol_features: u64,
+    ) -> io::Result<()> {
+        let (mut hypervisor, socket) = UnixStream::pair()?;
+        self.handler = BackendReqHandler::from_stream(socket, device);
+        for (request, body) in [
+            (FrontendReq::GET_FEATURES, &[][..]),
+            (FrontendReq::SET_FEATURES, &features.to_ne_bytes()),
+            (FrontendReq::SET_PROTOCOL_FEATURES, &protocol_features.to_ne_bytes()),
+        ] {
+            let length = body.len().try_into().expect("it is short");
+            let header: Header = [request.into(), VERSION, length].map(u32::to_ne_bytes);
+            hypervisor.write_all(&[header.as_flattened(), body].concat())?;
+            self.handler.handle_request().map_err(io::Error::other)?;
+        }
+        // SAFETY: both are open, and the handler's number stays open and its own.
+        if unsafe { libc::dup3(self.stream.as_raw_fd(), self.handler.as_raw_fd(), libc::O_CLOEXEC) } < 0 {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(())
     }
 
     pub(crate) fn has_hung_up(&self) -> bool {

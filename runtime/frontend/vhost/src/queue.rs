@@ -9,8 +9,10 @@ use std::sync::atomic::Ordering;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use paddock_succession::{Descriptor, saved};
 use paddock_virtqueue::{DirtyLog, Memory, QueueError, Ring, start_ring, stop_ring};
 use virtio_queue::QueueT;
+use vm_memory::GuestAddress;
 
 use crate::VhostError;
 
@@ -67,6 +69,49 @@ impl Queue {
             }
         }
         Ok(())
+    }
+
+    /// Every request that was begun must have been handed back, or forgotten at a pause.
+    pub(crate) fn save(&self) -> io::Result<saved::VhostQueue> {
+        let queue = &self.ring.queue;
+        Ok(saved::VhostQueue {
+            size: queue.size(),
+            addresses: [queue.desc_table(), queue.avail_ring(), queue.used_ring()],
+            has_event_indices: queue.event_idx_enabled(),
+            is_alone: self.ring.is_alone,
+            is_enabled: self.ring.enabled,
+            is_logged: self.is_logged,
+            call: self.call.as_ref().map(Descriptor::copy_of).transpose()?,
+            kick: self.kick.as_ref().map(|it| Descriptor::copy_of(&it.file)).transpose()?,
+            next_used: queue.next_used(),
+            stopped_at: self.stopped_at,
+            started_at: [self.started_at.available, self.started_at.used],
+        })
+    }
+
+    /// Its ring is paused, and finds its requests in the guest's memory when it runs.
+    pub(crate) fn restore(
+        saved: saved::VhostQueue,
+        registry: &Arc<Registry>,
+        token: Token,
+    ) -> io::Result<Self> {
+        let (mut ring, [descriptors, available, used]) = (Ring::default(), saved.addresses.map(GuestAddress));
+        (ring.is_alone, ring.enabled) = (saved.is_alone, saved.is_enabled);
+        ring.queue.try_set_size(saved.size).map_err(io::Error::other)?;
+        ring.queue.try_set_desc_table_address(descriptors).map_err(io::Error::other)?;
+        ring.queue.try_set_avail_ring_address(available).map_err(io::Error::other)?;
+        ring.queue.try_set_used_ring_address(used).map_err(io::Error::other)?;
+        ring.queue.set_event_idx(saved.has_event_indices);
+        ring.queue.set_next_used(saved.next_used);
+        Ok(Self {
+            ring,
+            call: saved.call.map(Descriptor::open),
+            kick: saved.kick.map(|it| Kick::watch(it.open(), registry.clone(), token)).transpose()?,
+            is_logged: saved.is_logged,
+            stopped_at: saved.stopped_at,
+            started_at: Indices { available: saved.started_at[0], used: saved.started_at[1] },
+            jump: None,
+        })
     }
 
     pub(crate) fn is_started(&self) -> bool {

@@ -6,6 +6,8 @@
 //! The rings write the guest's memory. They run only once the disk is open, and during a migration only while the
 //! keeper has the socket.
 
+mod succession;
+
 use std::io;
 use std::mem;
 use std::os::fd::AsRawFd;
@@ -21,6 +23,7 @@ use paddock_client::{ClientContext, Disconnect, Export, Guest, Inbox, keys, seco
 use vhost::vhost_user::message::FrontendReq;
 use vm_memory::GuestMemoryBackend;
 
+pub(crate) use self::succession::InheritedControl;
 use crate::VhostError;
 use crate::alarm::Alarm;
 use crate::custody::Custody;

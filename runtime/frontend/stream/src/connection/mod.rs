@@ -2,8 +2,10 @@
 //!
 //! An idle connection holds no buffer, so a host can keep thousands open.
 
+mod succession;
+
 use std::cell::RefCell;
-use std::io::{ErrorKind, IoSlice};
+use std::io::{self, ErrorKind, IoSlice};
 use std::mem;
 
 use bytes::Bytes;
@@ -12,8 +14,10 @@ use paddock_client::{
     ClientContext, Disconnect, Ending, Export, Frontend, Io, IoError, Outcome, ReceiveStatus, Time,
 };
 use paddock_stream::{Cover, Portion};
+use paddock_succession::saved;
 use smallvec::SmallVec;
 
+pub use self::succession::Inherited;
 use crate::{Protocol, Socket, Step};
 
 /// In one turn a connection gets one read of this size, or one of [`MAX_PAYLOAD_READ_BYTES`] for the rest of a
@@ -245,6 +249,14 @@ impl<P: Protocol> Frontend for Connection<P> {
 
     fn gives_up_at_end(&self) -> bool {
         self.protocol.gives_up_at_end()
+    }
+
+    fn holds_request(&self) -> bool {
+        self.held_write.is_some()
+    }
+
+    fn save(&self) -> io::Result<Option<saved::Transport>> {
+        Ok(self.save_stream()?.and_then(|stream| self.protocol.save(stream)))
     }
 
     fn ending(&mut self) -> Ending {

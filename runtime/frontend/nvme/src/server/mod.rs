@@ -1,5 +1,7 @@
 //! The thread that accepts connections, answers their Connect commands, and serves the admin queues.
 
+mod succession;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::mem;
@@ -14,6 +16,7 @@ use paddock_client::{Disconnect, Key, Lookup, ReadBarrier, WorkerPool};
 use paddock_event_loop::Mailbox;
 use paddock_frontend_stream::Socket;
 use paddock_nvme::{Connect, MAX_CONTROLLER_ID, Namespace, Refusal};
+use paddock_succession::{SuspensionRequest, saved};
 
 use crate::io_queue::{Association, Opening};
 use crate::peer::{Controller, Peer, Role};
@@ -43,6 +46,8 @@ pub struct Server {
     runnable: BTreeSet<u16>,
     /// What gets a step within [`RETRY_INTERVAL`].
     to_retry: BTreeSet<u16>,
+    /// While it is set, new peers are left in the listener's backlog.
+    suspension: Option<SuspensionRequest>,
 }
 
 /// Stops a [`Server`] from another thread.
@@ -51,28 +56,42 @@ pub struct Stopper(Arc<Mailbox<ToServer>>);
 pub(crate) enum ToServer {
     /// What a worker knows of the disk of this controller's I/O queue.
     Namespace(Weak<Association>, Namespace),
+    Suspend(SuspensionRequest),
     Stop,
 }
 
 impl Stopper {
+    /// Has the server finish its handshakes, and then stand still.
+    pub fn suspend(&self, request: SuspensionRequest) {
+        self.0.post(ToServer::Suspend(request));
+    }
+
     /// Makes [`Server::run`] return, which ends every controller. Hosts then reconnect.
-    pub fn stop(self) {
+    pub fn stop(&self) {
         self.0.post(ToServer::Stop);
     }
 }
 
 impl Server {
-    /// `inherited` are the sockets that the service manager holds for this process.
+    /// `held` are the sockets that the service manager holds for this process, and `inherited` its predecessor's servers.
     pub fn bind(
         address: SocketAddrV4,
-        inherited: Vec<OwnedFd>,
+        mut held: Vec<OwnedFd>,
+        inherited: &mut Vec<saved::Server>,
         pool: Arc<WorkerPool>,
     ) -> Result<Self, StartError> {
-        let (mut listener, poll) = (listener::bind(address, inherited)?, Poll::new()?);
+        let mut controllers = Vec::new();
+        if let Some(saved::Server::Nvme(server)) =
+            inherited.extract_if(.., |it| matches!(it, saved::Server::Nvme(_))).next()
+        {
+            held.push(server.listener.open());
+            controllers = server.controllers;
+        }
+        let (mut listener, poll) = (listener::bind(address, held)?, Poll::new()?);
         poll.registry().register(&mut listener, Token(LISTENER.into()), Interest::READABLE)?;
         let mailbox = Arc::new(Mailbox::new(poll.registry(), Token(MAILBOX.into()))?);
         let (peers, last_id, runnable, to_retry) = Default::default();
-        Ok(Self {
+        let mut server = Self {
             poll,
             listener,
             barrier: pool.read_barrier(),
@@ -82,7 +101,14 @@ impl Server {
             last_id,
             runnable,
             to_retry,
-        })
+            suspension: None,
+        };
+        for controller in controllers {
+            if let Err(reason) = server.inherit_controller(controller) {
+                reason.log("an NVMe controller");
+            }
+        }
+        Ok(server)
     }
 
     pub fn stopper(&self) -> Stopper {
@@ -93,7 +119,7 @@ impl Server {
     pub fn run(mut self) {
         let mut events = Events::with_capacity(256);
         loop {
-            let retry = (!self.to_retry.is_empty()).then_some(RETRY_INTERVAL);
+            let retry = (!self.to_retry.is_empty() || self.suspension.is_some()).then_some(RETRY_INTERVAL);
             let timeout = if self.runnable.is_empty() { retry } else { Some(Duration::ZERO) };
             paddock_event_loop::wait(&mut self.poll, &mut events, timeout).expect("cannot wait for events");
             for event in &events {
@@ -109,6 +135,7 @@ impl Server {
                     ToServer::Namespace(association, namespace) => {
                         self.set_namespace(&association, namespace)
                     }
+                    ToServer::Suspend(request) => self.suspension = Some(request),
                     ToServer::Stop => return,
                 }
             }
@@ -122,6 +149,7 @@ impl Server {
                     reason.log("an NVMe controller");
                 }
             }
+            self.stand_still_if_due();
         }
     }
 
@@ -135,6 +163,9 @@ impl Server {
     }
 
     fn accept(&mut self) {
+        if self.suspension.is_some() {
+            return;
+        }
         for _ in 0..MAX_ACCEPTS_PER_TURN {
             match self.listener.accept() {
                 // Any user can cause this, and must not be able to fill the log.

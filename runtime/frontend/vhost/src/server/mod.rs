@@ -7,6 +7,8 @@
 //!
 //! Removing a socket withdraws it, unless a hypervisor is connected through it: that one would need it to reconnect.
 
+mod succession;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::fs::{self, Permissions};
@@ -25,6 +27,7 @@ use mio::{Events, Interest, Poll, Token};
 use paddock_client::{Excerpt, Key, TokenId, WorkerPool, keys};
 use paddock_event_loop::{Mailbox, Subscription};
 use paddock_socket_file::CHECK_INTERVAL;
+use paddock_succession::{SuspensionRequest, saved};
 
 use crate::connection::PendingConnection;
 use crate::folder::Folder;
@@ -40,8 +43,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Server {
     folder: Folder,
     poll: Poll,
-    /// An item stops the server, and a mere wake-up means a new view.
-    stop: Arc<Mailbox<()>>,
+    /// A mere wake-up means a new view.
+    mailbox: Arc<Mailbox<ToServer>>,
     views: Subscription,
     sockets: BTreeMap<Token, DiskSocket>,
     last_token: Token,
@@ -52,7 +55,12 @@ pub struct Server {
 }
 
 /// Stops a [`Server`] from another thread.
-pub struct Stopper(Arc<Mailbox<()>>);
+pub struct Stopper(Arc<Mailbox<ToServer>>);
+
+enum ToServer {
+    Suspend(SuspensionRequest),
+    Stop,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -72,33 +80,47 @@ struct DiskSocket {
     /// The key that came last, and whether it was refused.
     last_client: Option<(Key, Arc<AtomicBool>)>,
     clients: Vec<Weak<UnixStream>>,
+    /// The inodes of the connections that a predecessor has accepted here.
+    inherited: Vec<u64>,
 }
 
 impl Stopper {
+    /// Has the server stand still.
+    pub fn suspend(&self, request: SuspensionRequest) {
+        self.0.post(ToServer::Suspend(request));
+    }
+
     /// Makes [`Server::run`] return. Guests that are connected are not affected.
-    pub fn stop(self) {
-        self.0.post(());
+    pub fn stop(&self) {
+        self.0.post(ToServer::Stop);
     }
 }
 
 impl Server {
-    /// `keeper` is the socket of the keeper, which need not run yet.
-    pub fn bind(path: &Path, keeper: &Path, pool: Arc<WorkerPool>) -> Result<Self, StartError> {
+    /// `keeper` is the socket of the keeper, which need not run yet. `inherited` are the servers of this process's predecessor.
+    pub fn bind(
+        path: &Path,
+        keeper: &Path,
+        inherited: &mut Vec<saved::Server>,
+        pool: Arc<WorkerPool>,
+    ) -> Result<Self, StartError> {
         let poll = Poll::new()?;
-        let folder = Folder::open(path, poll.registry(), CHANGES)?;
-        let stop = Arc::new(Mailbox::new(poll.registry(), MAILBOX)?);
-        let waker = stop.clone();
+        let (lock, inherited) = succession::take_server_of(path, inherited).unzip();
+        let folder = Folder::open(path, lock, poll.registry(), CHANGES)?;
+        let mailbox = Arc::new(Mailbox::new(poll.registry(), MAILBOX)?);
+        let waker = mailbox.clone();
         let views = pool.environment().views().subscribe(move || waker.wake());
         let (keeper, (sockets, left_alone)) = (keeper.into(), Default::default());
         let mut server =
-            Self { folder, poll, stop, views, sockets, last_token: CHANGES, pool, keeper, left_alone };
+            Self { folder, poll, mailbox, views, sockets, last_token: CHANGES, pool, keeper, left_alone };
+        server.inherit_sockets(inherited.unwrap_or_default())?;
         // One socket that cannot be made is no reason to serve none. `run` tries again, and reports it.
         _ = server.rescan();
         Ok(server)
     }
 
     pub fn stopper(&self) -> Stopper {
-        Stopper(self.stop.clone())
+        Stopper(self.mailbox.clone())
     }
 
     /// Returns once it has been [stopped](Stopper::stop). It tells `report` whether every socket could be made.
@@ -130,8 +152,13 @@ impl Server {
             paddock_event_loop::wait(&mut self.poll, &mut events, Some(timeout))
                 .expect("cannot wait for events");
             ready.extend(events.iter().map(|event| event.token()));
-            if ready.remove(&MAILBOX) && !self.stop.take().is_empty() {
-                return;
+            if ready.remove(&MAILBOX) {
+                for message in self.mailbox.take() {
+                    match message {
+                        ToServer::Suspend(request) => request.stand_still(self.save()),
+                        ToServer::Stop => return,
+                    }
+                }
             }
         }
     }
@@ -161,7 +188,7 @@ impl Server {
     /// token.
     fn rescan(&mut self) -> Result<(), StartError> {
         if !self.folder.is_in_place() {
-            self.folder = Folder::open(&self.folder.path, self.poll.registry(), CHANGES)?;
+            self.folder = Folder::open(&self.folder.path, None, self.poll.registry(), CHANGES)?;
         }
         let path = self.folder.path.clone();
         let mut found =
@@ -221,7 +248,14 @@ impl Server {
         fs::rename(&scratch, self.folder.path.join(name))?;
         let earlier = self.sockets.extract_if(.., |_, it| it.name == name).next();
         let clients = earlier.map(|(_, it)| it.clients).unwrap_or_default();
-        let socket = DiskSocket { name: name.to_owned(), listener, inode, last_client: None, clients };
+        let socket = DiskSocket {
+            name: name.to_owned(),
+            listener,
+            inode,
+            last_client: None,
+            clients,
+            inherited: Vec::new(),
+        };
         self.sockets.insert(self.last_token, socket);
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! The block device as the hypervisor sets it up through vhost-user messages: its features, memory and queues.
 
+mod succession;
+
 use std::fs::File;
 use std::io;
 use std::mem::offset_of;
@@ -41,6 +43,9 @@ pub(crate) struct Device {
     regions: Vec<VhostUserMemoryRegion>,
     /// The virtio features that the guest has accepted.
     features: u64,
+    protocol_features: u64,
+    /// The log's offset in its file, and its length.
+    log_extent: (u64, u64),
     registry: Arc<Registry>,
     kick_token: Token,
 }
@@ -57,6 +62,8 @@ impl Device {
             has_offered_features: false,
             regions: Vec::new(),
             features: 0,
+            protocol_features: 0,
+            log_extent: (0, 0),
             registry,
             kick_token,
         }
@@ -189,7 +196,8 @@ impl VhostUserBackendReqHandlerMut for Device {
             | Features::LOG_SHMFD)
     }
 
-    fn set_protocol_features(&mut self, _: u64) -> Result<()> {
+    fn set_protocol_features(&mut self, features: u64) -> Result<()> {
+        self.protocol_features = features;
         Ok(())
     }
 
@@ -317,6 +325,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     fn set_log_base(&mut self, log: &VhostUserLog, file: File) -> Result<()> {
         let (copy, id) = (file.try_clone().map_err(unusable)?, LogId::of(&file).map_err(unusable)?);
         self.log.share(mapping::map(file, log.mmap_offset, log.mmap_size).map_err(unusable)?, &self.memory);
+        self.log_extent = (log.mmap_offset, log.mmap_size);
         (self.log_file, self.is_log_wanted) = (Some((copy, id)), true);
         Ok(())
     }

@@ -1,0 +1,179 @@
+//! Replaces a standalone gateway's process while its guests stay connected (succession rule).
+//!
+//! | Step | The old process | Its successor | If the successor fails | If the old process dies |
+//! | --- | --- | --- | --- | --- |
+//! | 1 | starts it, and serves | reads its files, and reaches the cluster | The old one goes on. | It ends: a crash. |
+//! | 2 | stops accepting, and serves | waits | the same | the same |
+//! | 3 | pauses its clients, and sends them | decodes them | the same | the same |
+//! | 4 | detaches its disks, and ends | waits | a crash | It goes on. |
+//! | 5 | | joins the cluster, and serves | a crash | |
+//!
+//! Only one of the two ever uses a connection. The old process does not from step 3 on, unless it has first seen its
+//! successor's end. The successor does not until the old process has said that it is done, or has ended.
+
+use std::env;
+use std::ffi::OsStr;
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::process::{self, Child, Command};
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use paddock_client::Hindrance;
+use paddock_succession::{Channel, Descriptor, saved};
+use tracing::{info, warn};
+
+use super::Gateways;
+use crate::{flush_log, systemd};
+
+/// Tells a new process that its standard input leads to its predecessor.
+pub(crate) const VARIABLE: &str = "PADDOCK_SUCCESSION";
+const START_TIMEOUT: Duration = Duration::from_secs(15);
+/// Guests wait meanwhile.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Why the old process goes on.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Failure {
+    #[error(
+        "a node's gateway cannot outlive the node\n  next:  restart the node, or give its guests a gateway of their own"
+    )]
+    InNode,
+    #[error(
+        "the gateway is its container's first process, whose end would end the new one too\n  next:  restart the container"
+    )]
+    FirstProcess,
+    #[error("the gateway is stopping")]
+    Stopping,
+    #[error("cannot start the new program: {0}")]
+    Spawn(io::Error),
+    #[error("the new program {0}\n  next:  read the gateway's log, correct the cause, and try again")]
+    Successor(String),
+    #[error(
+        "{0}\n  next:  see `paddock status`, and try again; or restart the service, so that its guests reconnect"
+    )]
+    Hindered(#[from] Hindrance),
+}
+
+/// It is killed when this is dropped, before its channel closes.
+struct Successor {
+    child: Child,
+    channel: Channel,
+}
+
+impl Gateways {
+    /// Ends the process, unless the successor cannot take over.
+    pub(super) fn pass_to(
+        &self,
+        program: &OsStr,
+        requester: &Channel,
+    ) -> Result<std::convert::Infallible, Failure> {
+        if self.handle.0.drives.is_some() {
+            return Err(Failure::InNode);
+        }
+        if process::id() == 1 {
+            return Err(Failure::FirstProcess);
+        }
+        let front_ends = self.front_ends.lock().expect("a panic ends the process");
+        let mut successor = Successor::start(program).map_err(Failure::Spawn)?;
+        let name =
+            successor.channel.receive::<String>(Some(START_TIMEOUT)).map_err(|it| successor.failure(&it))?;
+        if name != self.handle.name() {
+            return Err(Failure::Successor(format!("has the credential of another gateway, {name}")));
+        }
+
+        let suspensions = Vec::from_iter(front_ends.iter().filter_map(|it| it.suspend()));
+        let servers =
+            suspensions.iter().map(|it| it.saved()).collect::<io::Result<_>>().map_err(Hindrance::Files)?;
+        self.pool.prepare_to_pause()?;
+        let metrics = self
+            .handle
+            .0
+            .metrics_listener
+            .get()
+            .map(Descriptor::copy_of)
+            .transpose()
+            .map_err(Hindrance::Files)?;
+        let requester = Descriptor::copy_of(requester).map_err(Hindrance::Files)?;
+        if self.is_stopping.load(Ordering::Relaxed) {
+            return Err(Failure::Stopping);
+        }
+
+        let paused = Instant::now();
+        let (pause, clients) = self.pool.pause()?;
+        let left_out = clients.iter().filter(|it| it.is_none()).count();
+        let saved = saved::Gateway {
+            servers,
+            clients: clients.into_iter().flatten().collect(),
+            left_out,
+            metrics,
+            requester,
+        };
+        let sent = successor.channel.send(&saved, TRANSFER_TIMEOUT);
+        if let Err(error) = sent.and_then(|()| successor.channel.receive::<()>(Some(TRANSFER_TIMEOUT))) {
+            // This ends the successor, before the pause ends.
+            return Err(successor.failure(&error));
+        }
+
+        let passed = paused.elapsed();
+        systemd::name_main_process(successor.child.id());
+        if !pause.let_go() {
+            warn!("some disks are still attached: each gets a consistency check in the next process");
+        }
+        let (connections, detached) = (saved.clients.len(), paused.elapsed());
+        info!(connections, left_out, ?passed, ?detached, "process {} takes over", successor.child.id());
+        self.operator.close();
+        _ = successor.channel.send(&(), TRANSFER_TIMEOUT);
+        flush_log();
+        systemd::flush();
+        // No destructor may run, since those close what is now the successor's.
+        process::exit(0)
+    }
+}
+
+impl Successor {
+    fn start(program: &OsStr) -> io::Result<Self> {
+        let (mine, its) = UnixStream::pair()?;
+        let mut command = Command::new(program);
+        command.args(env::args_os().skip(1)).env(VARIABLE, "1").stdin(OwnedFd::from(its));
+        Ok(Self { child: command.spawn()?, channel: Channel::new(mine) })
+    }
+
+    /// Ends the successor.
+    fn failure(&mut self, error: &io::Error) -> Failure {
+        _ = self.child.kill();
+        let status = self.child.wait().map_or_else(|it| it.to_string(), |it| it.to_string());
+        Failure::Successor(match error.kind() {
+            ErrorKind::WouldBlock => "has not answered in time".to_owned(),
+            ErrorKind::InvalidData => format!("cannot be understood: {error}"),
+            _ => format!("has ended ({status})"),
+        })
+    }
+}
+
+impl Drop for Successor {
+    fn drop(&mut self) {
+        _ = self.child.kill();
+        _ = self.child.wait();
+    }
+}
+
+pub(crate) fn has_predecessor() -> bool {
+    env::var_os(VARIABLE).is_some()
+}
+
+/// The successor's side. Call it once this process has done all that could make it fail to start. Returns when the
+/// predecessor is done with the connections.
+pub(crate) fn succeed(name: &str) -> io::Result<saved::Gateway> {
+    let channel = Channel::from(io::stdin().as_fd().try_clone_to_owned()?);
+    channel.send(&name, TRANSFER_TIMEOUT)?;
+    let saved = channel.receive(None)?;
+    channel.send(&(), TRANSFER_TIMEOUT)?;
+    match channel.receive::<()>(None) {
+        Err(error) if !matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset) => {
+            Err(error)
+        }
+        _ => Ok(saved),
+    }
+}
