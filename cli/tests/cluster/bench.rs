@@ -48,6 +48,15 @@ fn each_transport_carries_every_load() {
 }
 
 #[test]
+fn every_kind_of_client_is_timed_through_an_upgrade_and_qemu_through_a_crash() {
+    let results = bench(&Scratch::new(), "restarts --nodes 5 --disks 2 --runs 1 --events upgrade,crash");
+
+    let [upgrade, crash] = &results.as_array().unwrap()[..] else { panic!("{results}") };
+    assert_eq!(upgrade["native_ms"].as_array().unwrap().len(), 3, "{results}");
+    assert!(crash["qemu_ms"].as_f64().unwrap() > 50.0, "{results}");
+}
+
+#[test]
 fn a_small_wave_reports_what_was_missed_and_plots_the_fault() {
     let scratch = Scratch::new();
     let results =

@@ -126,6 +126,31 @@ fn a_host_is_told_each_time_that_its_disk_grows() {
 }
 
 #[test]
+fn both_queues_of_a_controller_outlast_a_restart_in_the_middle_of_a_capsule() {
+    let (rig, issued) = attached();
+    let Controller { mut admin, mut io } = connect(&issued);
+    admin.call(&Command::new(9).with(10, 0xb).with(11, 1 << 8)).unwrap();
+    admin.submit(&Command::new(0xc)).unwrap();
+    admin.send(&[]).unwrap();
+    for (cut, byte) in [(5, 1), (40, 2), (72, 3), (9000, 4)] {
+        let data = [byte; 65536];
+        let capsule = [&Command::write(0, &data).header()[..], &data].concat();
+        io.send(&capsule[..cut]).unwrap();
+
+        rig.restart(&["g1"]).unwrap();
+
+        io.send(&capsule[cut..]).unwrap();
+        io.complete().unwrap();
+        assert!(fetch(&mut io, &Command::read(0, 65536)) == data);
+    }
+    rig.run("disk grow vm 256M");
+    assert_eq!(admin.complete().unwrap().result, 0x04_00_02, "the request for events was forgotten");
+    admin.call(&Command::enable(false)).unwrap();
+    io.submit(&Command::read(0, 512)).unwrap();
+    assert!(io.complete().is_err(), "the I/O queue has outlived its controller");
+}
+
+#[test]
 fn a_token_keeps_its_identity_across_a_restart_and_gives_errors_once_it_is_removed() {
     let (rig, issued) = attached();
     connect(&issued).io.call(&Command::write(0, &[1; 512])).unwrap();

@@ -20,6 +20,7 @@ mod neighbours;
 mod night;
 mod plot;
 mod recovery;
+mod restarts;
 mod snapshots;
 mod suite;
 mod system;
@@ -69,6 +70,7 @@ enum Benchmark {
     Night(night::Args),
     Neighbours(neighbours::Args),
     Transports(transports::Args),
+    Restarts(restarts::Args),
     Drives(drives::Args),
     Recovery(recovery::Args),
     Voters(voters::Args),
@@ -121,6 +123,7 @@ impl Cli {
             Benchmark::Night(args) => self.publish(&night::run(args)?),
             Benchmark::Neighbours(args) => self.publish(&neighbours::run(args)?),
             Benchmark::Transports(args) => self.publish(&transports::run(args)?),
+            Benchmark::Restarts(args) => self.publish(&restarts::run(args)?),
             Benchmark::Drives(args) => self.publish(&drives::run(args)?),
             Benchmark::Recovery(args) => self.publish(&recovery::run(args)?),
             Benchmark::Voters(args) => self.publish(&voters::run(args)?),

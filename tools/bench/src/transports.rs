@@ -79,7 +79,7 @@ enum Job {
 }
 
 #[derive(Clone, Copy)]
-enum Interface {
+pub(crate) enum Interface {
     Nbd,
     Vhost,
     Nvme,
@@ -165,7 +165,7 @@ impl Args {
 }
 
 impl Interface {
-    fn address(self, paddock: &Paddock, disk: &str) -> Result<Address, Error> {
+    pub(crate) fn address(self, paddock: &Paddock, disk: &str) -> Result<Address, Error> {
         let admin = paddock.admin()?;
         // A token stays with a process that has had it over vhost-user-blk, and this one goes on running.
         for token in admin.attachments(Some(disk), None)?.into_iter().filter_map(|it| it.token) {

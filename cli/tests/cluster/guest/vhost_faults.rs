@@ -56,6 +56,41 @@ fn a_migrating_guest_reads_on_soon_after_its_gateway_s_restart() {
     expect_failure("still waits", || assert!(reads_on, "the guest still waits"));
 }
 
+#[test]
+fn a_migrating_guest_reads_on_through_a_succession_at_each_end_and_has_all_that_it_has_read() {
+    migrate(&DISKS, |rig, source| {
+        for gateway in ["g1", "g2", "g1"] {
+            rig.restart(&[gateway]).unwrap();
+            source.keeps_reading();
+        }
+        assert!(!fs::read_to_string(rig.process("keeper").log).unwrap().contains("has let go"));
+    });
+}
+
+#[test]
+fn the_keeper_holds_a_migrating_guest_s_socket_for_a_successor_too() {
+    migrate(&DISKS, |rig, source| {
+        rig.restart(&["g1"]).unwrap();
+        source.keeps_reading();
+        rig.kill(&["g1"]).unwrap();
+    });
+}
+
+#[test]
+fn a_guest_that_is_paused_during_a_succession_goes_on_and_can_be_reset() {
+    let rig = cluster();
+    let mut vm = Vm::start(&rig, "g1", &DISKS, "");
+    vm.reader.keeps_reading();
+    for (before, after) in [("stop", "cont"), ("query-status", "system_reset")] {
+        vm.reader.tell(before);
+        rig.restart(&["g1"]).unwrap();
+        vm.reader.tell(after);
+        // A reset does not clear the count.
+        vm.reader.keeps_reading();
+    }
+    assert_eq!(fs::read_to_string(rig.process("g1").log).unwrap().matches("kept=2 not_kept=0").count(), 2);
+}
+
 /// QEMU stops the guest in the same way at the switch-over. Here no pass can end before that.
 #[test]
 fn a_migrating_guest_has_all_that_it_has_read_although_its_gateway_is_killed_at_the_switch_over() {

@@ -13,6 +13,7 @@ mod remote;
 mod restart;
 pub(crate) mod script;
 mod slow_requests;
+mod succession;
 pub(crate) mod threads;
 mod tools;
 mod transports;

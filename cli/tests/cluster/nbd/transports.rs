@@ -49,6 +49,29 @@ fn with_tls_only_a_client_with_the_right_certificate_gets_in() {
 }
 
 #[test]
+fn a_restart_hangs_up_on_a_client_with_tls_and_qemu_reconnects() {
+    let rig = small_cluster(1);
+    let (host, ours) = (rig.process("g1").address.to_string(), authority("ours"));
+    serve_tls(&rig, &host, &ours);
+    let friend = certify(&rig.dir().join("friend"), "client", "friend", &ours, &ours);
+    rig.run("disk create vm 4M");
+    let mut qemu = tool(&format!(
+        "qemu-io --object tls-creds-x509,id=tls,endpoint=client,dir={} \
+         --image-opts driver=nbd,host={host},export=vm/guest,tls-creds=tls,reconnect-delay=120",
+        friend.display()
+    ));
+    let mut qemu = qemu.stdin(std::process::Stdio::piped()).spawn().unwrap();
+    crate::rig::until("QEMU has the disk", || !rig.admin().attachments(Some("vm"), None).unwrap().is_empty());
+
+    let said = rig.run(&format!("gateway restart {}", rig.process("g1").command.pop().unwrap()));
+
+    assert!(said.contains("1 could not be kept"), "{said}");
+    std::io::Write::write_all(&mut qemu.stdin.take().unwrap(), b"write -P 7 0 1M\n").unwrap();
+    assert!(qemu.wait().unwrap().success());
+    assert_eq!(rig.reader("vm").read(0, 1).unwrap(), [7]);
+}
+
+#[test]
 fn nbd_takes_tls_1_2_and_the_cluster_s_port_does_not() {
     let rig = small_cluster(1);
     let (host, ours) = (rig.process("g1").address.to_string(), authority("ours"));

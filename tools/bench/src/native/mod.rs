@@ -112,7 +112,8 @@ impl Load {
         self.run_while(disks, disk_bytes, |made, _| made < requests)
     }
 
-    fn run_while(
+    /// `goes_on` is given how many requests a disk has had, and for how long.
+    pub(crate) fn run_while(
         self,
         disks: &[Address],
         disk_bytes: u64,

@@ -39,6 +39,8 @@ impl Meters {
             ToGateway::Fates(..)
             | ToGateway::HangUp(_)
             | ToGateway::PrepareToStop
+            | ToGateway::LetGo
+            | ToGateway::Inherit(..)
             | ToGateway::BeginClosing(_)
             | ToGateway::Reply { .. }
             | ToGateway::Disconnected(_) => {}

@@ -65,6 +65,10 @@ pub(crate) enum ToGateway {
     BeginClosing(ClientId),
     Close(ClientId, Ending),
     PrepareToStop,
+    /// A successor has the connections.
+    LetGo,
+    /// The predecessor's connections to one export.
+    Inherit(String, Vec<(ClientId, paddock_gateway::Standing)>),
     /// The gateway asks what has become of the export's clients.
     Fates(String, Processes),
     Reply {

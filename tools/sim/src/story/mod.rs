@@ -20,6 +20,7 @@ mod drives;
 mod faults;
 mod guests;
 mod hostile;
+mod succession;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -40,6 +41,7 @@ use paddock_types::{
 pub use self::faults::{Backup, Interception};
 pub use self::guests::{Guest, Pending};
 pub use self::hostile::Forgery;
+pub use self::succession::SavedGuest;
 use crate::guest::{Sectors, Value};
 pub use crate::host::{HostId, Thread};
 use crate::host::{Input, ToControl, ToNodeControl};

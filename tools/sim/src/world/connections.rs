@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_gateway::{Arrival, ClientId, Ending, Fate};
+use paddock_gateway::{Arrival, ClientId, Ending, Fate, Standing};
 use paddock_membership::{Key, OwnerEvent, Process, Program, Uptime, View};
 
-use paddock_types::Time;
+use paddock_types::{DiskId, Time};
 
 use super::{Observation, World};
 use crate::host::{HostId, Input, ToGateway};
@@ -87,6 +87,25 @@ impl World {
                 Arrival { is_loading, runs_guest: key.process().is_some(), started, address: None },
             )),
         );
+    }
+
+    /// Gives the host's process its predecessor's connections to one disk, and returns their new ids.
+    pub(crate) fn inherit(
+        &mut self,
+        host: HostId,
+        (disk, export): (DiskId, &str),
+        standings: Vec<Standing>,
+    ) -> Vec<ClientId> {
+        let mut connections = Vec::new();
+        for standing in standings {
+            let (key, state) = (standing.key, State::Opening);
+            let id = self.guests.open(host, disk, Some(key));
+            self.connections.by_id.insert(id, Connection { host, export: export.into(), key, state });
+            connections.push((id, standing));
+        }
+        let ids = connections.iter().map(|&(id, _)| id).collect();
+        self.enqueue(host, Input::Gateway(ToGateway::Inherit(export.into(), connections)));
+        ids
     }
 
     /// Says that the key's process is started to load a guest that has run before.

@@ -1,0 +1,203 @@
+//! A gateway's process passes its connections to the next, and each stays what it was (succession rule).
+
+use std::time::Duration;
+
+use paddock_membership::{Command, Key};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, SavedGuest, Sim, Traffic};
+
+use crate::migrating::open_at_destination;
+use crate::ownership::monday_over_tcp;
+use crate::{MOMENT, monday};
+
+/// The old process's steps.
+fn pass_on<const N: usize>(cluster: &mut Cluster, guests: [Guest; N]) -> [SavedGuest; N] {
+    let (saved, gateway) = (guests.map(|it| cluster.save(it)), guests[0].gateway);
+    cluster.let_go(gateway);
+    cluster.wait_until(|cluster| cluster.has_let_go(gateway));
+    cluster.stop(gateway, Ending::Kill);
+    saved
+}
+
+fn take_over<const N: usize>(cluster: &mut Cluster, block: Block, saved: [SavedGuest; N]) -> [Guest; N] {
+    cluster.inherit(block, saved).map(|it| cluster.finish_open(it).unwrap())
+}
+
+fn succeed<const N: usize>(cluster: &mut Cluster, block: Block, guests: [Guest; N]) -> [Guest; N] {
+    let saved = pass_on(cluster, guests);
+    take_over(cluster, block, saved)
+}
+
+/// Lets a write arrive that its client has given up long ago.
+fn deliver_late(cluster: &mut Cluster, given_up: Guest, block: Block) {
+    cluster.abandon(given_up);
+    cluster.begin_write(given_up, block, "late");
+    cluster.run_for(MOMENT);
+}
+
+#[test]
+fn a_successor_goes_on_with_a_clean_disk_in_a_generation_of_its_own() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let generation = cluster.disk(block).generation;
+
+    let [guest] = succeed(&mut cluster, block, [guest]);
+
+    assert!(cluster.is_clean(block) && cluster.disk(block).generation > generation);
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.write(guest, block, "tuesday");
+}
+
+#[test]
+fn no_other_host_gets_the_disk_and_no_write_is_lost_whenever_either_process_dies() {
+    for (old_lives, new_lives) in (0..12).flat_map(|it| [(it, None), (1000, Some(it))]) {
+        let (mut cluster, guest, block) = monday(Sim::new());
+        let (saved, gateway) = (cluster.save(guest), guest.gateway);
+        cluster.let_go(gateway);
+        cluster.run_for(Duration::from_millis(old_lives));
+        cluster.stop(gateway, Ending::Kill);
+        let rival = cluster.begin_open(cluster.gateway(2), block);
+
+        let [mut guest] = cluster.inherit(block, [saved]);
+        if let Some(millis) = new_lives {
+            cluster.run_for(Duration::from_millis(millis));
+            cluster.stop(gateway, Ending::Kill);
+            cluster.launch(gateway);
+            guest = cluster.begin_reconnect(guest, "web-1");
+        }
+
+        cluster.finish_open(guest).unwrap();
+        assert_eq!(cluster.read(guest, block), "monday");
+        cluster.write(guest, block, "tuesday");
+        cluster.finish_open(rival).unwrap_err();
+        assert_eq!(cluster.read(guest, block), "tuesday");
+    }
+}
+
+#[test]
+fn the_old_process_s_last_events_do_not_take_the_disk_from_its_successor() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let saved = cluster.save(guest);
+    let events = cluster.intercept(Traffic::Events, &[guest.gateway], &cluster.nodes());
+    cluster.let_go(guest.gateway);
+    cluster.run_for(MOMENT);
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.release(events);
+
+    let [guest] = take_over(&mut cluster, block, [saved]);
+
+    cluster.write(guest, block, "tuesday");
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_late_write_does_not_land_on_what_a_newer_connection_wrote_before_the_succession() {
+    let (mut cluster, given_up, block) = monday_over_tcp();
+    let newer = cluster.reconnect(given_up, "web-1").unwrap();
+    cluster.write(newer, block, "tuesday");
+    let [given_up, newer] = succeed(&mut cluster, block, [given_up, newer]);
+
+    deliver_late(&mut cluster, given_up, block);
+
+    assert_eq!(cluster.read(newer, block), "tuesday");
+}
+
+#[test]
+fn inherited_connections_keep_their_order_of_age() {
+    let (mut cluster, given_up, block) = monday_over_tcp();
+    let newer = cluster.reconnect(given_up, "web-1").unwrap();
+    let [newer, given_up] = succeed(&mut cluster, block, [newer, given_up]);
+    assert_eq!(cluster.read(newer, block), "monday");
+
+    deliver_late(&mut cluster, given_up, block);
+
+    assert_eq!(cluster.read(newer, block), "monday");
+}
+
+#[test]
+fn a_write_that_was_given_up_does_not_land_after_a_snapshot_between_the_two_processes() {
+    let (mut cluster, given_up, block) = monday_over_tcp();
+    let saved = pass_on(&mut cluster, [given_up]);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    let [given_up] = take_over(&mut cluster, block, saved);
+
+    deliver_late(&mut cluster, given_up, block);
+
+    let guest = cluster.reconnect(given_up, "web-1").unwrap();
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_write_that_was_given_up_does_not_land_after_a_destination_s_read_between_the_two_processes() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    let saved = pass_on(&mut cluster, [source]);
+    assert_eq!(cluster.read(destination, block), "monday");
+    let [source] = take_over(&mut cluster, block, saved);
+
+    cluster.hang_up_on_gateway(source);
+    deliver_late(&mut cluster, source, block);
+
+    assert_eq!(cluster.read(destination, block), "monday");
+}
+
+#[test]
+fn a_migration_goes_on_through_a_succession_at_each_end() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+
+    let [source] = succeed(&mut cluster, block, [source]);
+    let [destination] = succeed(&mut cluster, block, [destination]);
+
+    cluster.write(source, block, "tuesday");
+    assert_eq!(cluster.read(destination, block), "tuesday");
+    cluster.write(destination, block, "wednesday");
+    let write = cluster.begin_write(source, block, "thursday");
+    cluster.finish(write).unwrap_err();
+}
+
+/// Such a key leaves no record when it loses its disk, so a new connection with it would be let in.
+#[test]
+fn a_client_that_never_reconnects_does_not_go_on_after_another_has_had_its_disk() {
+    let mut cluster = Sim::new().start();
+    let block = cluster.create_disk("web-1");
+    let jobs = cluster.open_showing(Key::Shared, cluster.gateway(1), "web-1").unwrap();
+    let [jobs] = succeed(&mut cluster, block, [jobs]);
+    cluster.write(jobs, block, "monday");
+    let saved = pass_on(&mut cluster, [jobs]);
+    let other = cluster.take_over(cluster.gateway(2), block);
+    cluster.write(other, block, "tuesday");
+    cluster.close(other);
+    cluster.readmit(jobs.gateway, block);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
+
+    let [jobs] = cluster.inherit(block, saved);
+
+    cluster.finish_open(jobs).unwrap_err();
+}
+
+#[test]
+fn a_guest_that_closes_its_disk_after_a_succession_gets_a_new_disk_of_that_name() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [guest] = succeed(&mut cluster, block, [guest]);
+    cluster.disconnect(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
+    cluster.command(Command::purge(block.disk, false));
+    cluster.wait_until(|cluster| cluster.state().disk_named("web-1").is_none());
+    cluster.create_disk("web-1");
+
+    cluster.reconnect(guest, "web-1").unwrap();
+}
+
+#[test]
+fn a_client_that_has_lost_one_of_its_connections_in_a_succession_is_not_taken_to_be_done() {
+    let (mut cluster, kept, block) = monday(Sim::new());
+    let left_out = cluster.reconnect(kept, "web-1").unwrap();
+    let [saved, _] = pass_on(&mut cluster, [kept, left_out]);
+    let [kept] = take_over(&mut cluster, block, [saved]);
+
+    cluster.disconnect(kept);
+
+    cluster.try_open(cluster.gateway(2), block).unwrap_err();
+    let guest = cluster.reconnect(left_out, "web-1").unwrap();
+    assert_eq!(cluster.read(guest, block), "monday");
+}
