@@ -10,12 +10,14 @@ use paddock_succession::saved;
 
 use crate::clients::{InheritedClient, Step};
 use crate::worker::Command;
-use crate::{PendingClient, WorkerPool};
+use crate::{Lookup, PendingClient, Subject, WorkerPool};
 
 /// How long the voters, the opens and the earlier requests may take. Guests are served meanwhile.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long every guest may be kept waiting, for the requests in flight and again for the disks' detachment.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a successor waits for its links. One drive that hangs costs all of this, but guests are served meanwhile.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The pool's connections stand still until this is dropped.
 pub struct Pause<'a>(&'a WorkerPool);
@@ -59,6 +61,23 @@ impl WorkerPool {
         self.tell_all(move || Command::Succession(Step::Drain(sender.clone())));
         let saved = collect(&answers, PAUSE_TIMEOUT).map_err(|_| Hindrance::Slow)?;
         Ok((pause, saved.into_iter().collect::<io::Result<_>>()?))
+    }
+
+    /// Has the views cover the exports that this host has attached, for as long as the result is kept.
+    pub fn look_up_own_exports(&self) -> Vec<Lookup> {
+        self.own_exports().iter().filter_map(|it| Subject::of_export(it)).map(|it| self.look_up(it)).collect()
+    }
+
+    /// Opens the links that the predecessor's guests will need, so that they wait for no handshake.
+    pub fn dial_replicas(&self) {
+        let (done, answers) = mpsc::channel();
+        // All workers share one thread, and its links, until that is saturated.
+        self.post(String::new(), |_| Command::Succession(Step::Dial(self.own_exports(), done)));
+        _ = answers.recv_timeout(DIAL_TIMEOUT);
+    }
+
+    fn own_exports(&self) -> Vec<String> {
+        self.view().exports_at(self.environment().attachment().gateway)
     }
 
     /// Goes on with a predecessor's connections, each through the client that `front_end` makes of it. Call this before

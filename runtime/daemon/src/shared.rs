@@ -28,7 +28,7 @@ pub(crate) struct Shared {
     pub(crate) workers: Mutex<Vec<Arc<Stopwatch>>>,
     pub(crate) metrics: Mutex<prometheus_client::registry::Registry>,
     pub(crate) metrics_address: Option<SocketAddr>,
-    /// A copy for the process's successor. If it is set from the start, it is the predecessor's.
+    /// A copy for the process's successor.
     pub(crate) metrics_listener: OnceLock<std::net::TcpListener>,
     pub(crate) pages: OnceLock<PageHandler>,
     /// As it was at the start.

@@ -122,12 +122,15 @@ fn a_client_in_the_middle_of_its_handshake_is_let_in_before_the_restart() {
     rig.run("disk create vm 4M");
     let mut stream = raw::connect(&rig);
     stream.read_exact(&mut [0; 18]).unwrap();
-    let starts = || fs::read_to_string(rig.dir().join("starts")).is_ok();
-    let program = script(&rig, &format!("touch {}/starts; exec {PADDOCK} \"$@\"", rig.dir().display()));
+    let is_greeted = || {
+        let mut next = raw::connect(&rig);
+        next.set_read_timeout(Some(std::time::Duration::from_millis(200))).unwrap();
+        next.read_exact(&mut [0; 18]).is_ok()
+    };
 
     thread::scope(|scope| {
-        let restart = scope.spawn(|| operator::restart(&operator_socket(&rig), &program).unwrap());
-        until("the new program starts", starts);
+        let restart = scope.spawn(|| operator::restart(&operator_socket(&rig), PADDOCK.as_ref()).unwrap());
+        until("the gateway accepts no more", || !is_greeted());
         stream.write_all(&raw::export_name("vm")).unwrap();
         stream.read_exact(&mut [0; 10]).unwrap();
         assert_eq!(restart.join().unwrap().kept, 1);
@@ -139,8 +142,7 @@ fn a_client_in_the_middle_of_its_handshake_is_let_in_before_the_restart() {
 #[test]
 fn the_old_process_goes_on_if_the_new_program_fails_at_any_step() {
     // It greets as a successor does, and ends when the connections have begun to arrive.
-    const ENDS_IN_THE_PAUSE: &str =
-        r"printf '\0\0\0\1\0\0\0\0\0\0\0\3\0\0\0\0\2g1' >&0; head -c 16 >/dev/null; exit 7";
+    const ENDS_IN_THE_PAUSE: &str = r"printf '\0\0\0\1\0\0\0\0\0\0\0\3\0\0\0\0\2g1\0\0\0\1\0\0\0\0\0\0\0\0\0\0\0\0' >&0; head -c 16 >/dev/null; exit 7";
     let rig = small_cluster(1);
     let mut disks = rig.filled_disks(2);
     rig.run("disk create qemu 4M");
@@ -196,7 +198,7 @@ fn a_checked_load_that_reconnects_loses_nothing_whichever_process_is_killed_at_w
     let program = script(&rig, &format!("echo $$ >{}; exec {PADDOCK} \"$@\"", new_pid.display()));
 
     for (kills_old, millis) in
-        [0, 5, 10, 20, 30, 45, 70, 100].into_iter().flat_map(|it| [(true, it), (false, it)])
+        [0, 20, 40, 60, 80, 100, 150, 300].into_iter().flat_map(|it| [(true, it), (false, it)])
     {
         _ = fs::remove_file(&new_pid);
         let old = rig.process("g1").pid.unwrap();

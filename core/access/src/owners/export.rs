@@ -312,6 +312,12 @@ impl AccessControl {
         self.records_at(host).filter_map(|(export, record)| Some((export, record.key.token()?))).chain(moving)
     }
 
+    /// The export of each key that a process of the host has connected.
+    pub fn exports_at(&self, host: GatewayId) -> Vec<String> {
+        let connected = self.records_at(host).filter(|(_, it)| it.state == KeyState::Connected);
+        connected.map(|(export, _)| export.to_owned()).collect()
+    }
+
     fn records_at(&self, host: GatewayId) -> impl Iterator<Item = (&str, &Attachment)> {
         let disks = self.owners.index.of_host(host).filter_map(|disk| self.disk(disk));
         let disks = disks.map(|disk| (disk.name.as_str(), disk.ownership.records()));

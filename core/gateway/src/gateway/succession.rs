@@ -8,8 +8,9 @@ use std::ops::Range;
 
 use paddock_admission::Admitted;
 use paddock_gateway_types::{ClientId, Ending};
-use paddock_membership::Key;
+use paddock_membership::{Disk, Key};
 use paddock_types::{Generation, Time};
+use paddock_wire::Class;
 use serde::{Deserialize, Serialize};
 
 use super::Gateway;
@@ -59,6 +60,22 @@ impl Gateway {
     /// Whether the successor will find every disk clean.
     pub fn has_let_go(&self) -> bool {
         self.disks.values().all(DiskAttachment::is_dispensable) && self.io.tracker.is_quiet()
+    }
+
+    /// Opens the links that these exports will need, while the predecessor still serves them. A drive serves a new link
+    /// only after its next heartbeat, so this asks for that, and hastens none.
+    pub fn dial_replicas(&mut self, now: Time, exports: &[String]) {
+        self.cx.now = now;
+        let view = &self.cx.view;
+        let disks =
+            exports.iter().filter_map(|name| Some(view.export_status(name, self.cx.me.gateway)?.disk));
+        let slots = disks.flat_map(Disk::slots).filter_map(|id| view.slot(id));
+        self.undialled = slots.flat_map(|slot| slot.occupants()).filter(|&it| view.is_present(it)).collect();
+        self.io.heartbeats.ask(&mut self.cx, &self.undialled, Class::Background);
+    }
+
+    pub fn has_dialled(&self) -> bool {
+        self.undialled.is_empty()
     }
 
     /// Like [`open`](Self::open), for all of an export's inherited connections. Call it before anything else is said of

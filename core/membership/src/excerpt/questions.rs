@@ -114,6 +114,7 @@ questions! {
     fn owners() -> &Owners;
     fn tokens_at(host: GatewayId) -> impl Iterator<Item = (&str, Token)>;
     fn unseen_era(host: GatewayId) -> Option<Position>;
+    fn exports_at(host: GatewayId) -> Vec<String>;
     fn watched_keys(process: GatewayProcess) -> Vec<WatchedKey>;
 
     // What it covers.

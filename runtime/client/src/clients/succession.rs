@@ -21,6 +21,8 @@ pub(crate) enum Step {
     LetGo(Sender<()>),
     /// The succession is called off.
     GoOn,
+    /// In the successor, before all those: opens the links for these exports.
+    Dial(Vec<String>, Sender<()>),
 }
 
 /// A connection of the predecessor, with the front end that will go on with it.
@@ -41,12 +43,13 @@ impl Clients {
             match step {
                 Step::Prepare { .. } | Step::Drain(_) => core.hurry(now, client.usage.id),
                 Step::LetGo(_) if !client.is_saved => self.disconnect(now, core, key, &Disconnect::Left),
-                Step::LetGo(_) => {}
+                Step::LetGo(_) | Step::Dial(..) => {}
                 Step::GoOn => self.schedule_receive(key),
             }
         }
-        match step {
+        match &step {
             Step::Prepare { .. } => {}
+            Step::Dial(exports, _) => core.dial_replicas(now, exports),
             Step::Drain(_) => self.resources.is_draining = true,
             Step::LetGo(_) => core.let_go(now),
             Step::GoOn => (self.resources.is_draining, self.stands_still) = (false, false),
@@ -74,6 +77,7 @@ impl Clients {
             Some(Step::Drain(_)) => false,
             Some(Step::LetGo(done)) => core.has_let_go() && done.send(()).is_ok(),
             Some(Step::GoOn) => true,
+            Some(Step::Dial(_, done)) => core.has_dialled() && done.send(()).is_ok(),
         };
         self.step.take_if(|_| is_done);
     }
@@ -113,6 +117,7 @@ impl Clients {
 
     /// Like [`open`](Self::open), for all of an export's inherited connections.
     pub(crate) fn inherit(&mut self, now: Time, core: &mut Gateway, name: &str, all: Vec<InheritedClient>) {
+        self.step = None;
         let mut standings = Vec::new();
         for mut inherited in all {
             let key = self.clients.vacant_key();

@@ -18,13 +18,13 @@ use std::time::Instant;
 
 use paddock_client::WorkerPool;
 pub use paddock_frontend_nbd::Tls as NbdTls;
-use paddock_succession::saved;
 use paddock_types::NodeId;
 
 pub use self::config::GatewayConfig;
 use self::environment::DaemonEnvironment;
 use self::front_end::FrontEnd;
 use self::operator::{OperatorSocket, Restart};
+use self::succession::Inherited;
 use crate::{Config, Handle};
 
 /// The running gateway. It has no thread unless it listens, and no worker until a disk is opened.
@@ -50,25 +50,34 @@ pub enum GatewayError {
 }
 
 impl Gateways {
-    /// `inherited` is what the process's predecessor has passed to it.
-    pub(crate) fn start(
-        config: &Config,
-        handle: &Handle,
-        inherited: Option<saved::Gateway>,
-    ) -> Result<Arc<Self>, GatewayError> {
+    fn pool(config: &Config, handle: &Handle) -> Arc<WorkerPool> {
         let pool = Arc::new(WorkerPool::new(Arc::new(DaemonEnvironment(handle.clone())), config.nbd.pool()));
         handle.metrics().register_collector(pool.metrics());
         if handle.0.config.disk_metrics {
             handle.metrics().register_collector(pool.disk_metrics(handle.name()));
         }
+        pool
+    }
+
+    pub(crate) fn start(
+        config: &Config,
+        handle: &Handle,
+        inherited: Option<Inherited>,
+    ) -> Result<Arc<Self>, GatewayError> {
+        let pool = inherited.as_ref().map_or_else(|| Self::pool(config, handle), |it| it.pool.clone());
         let (mut servers, mut clients, mut restart) = (Vec::new(), Vec::new(), None);
-        if let Some(saved) = inherited {
-            restart = Some((saved.requester.open(), saved.clients.len() + saved.left_out));
+        if let Some(Inherited { saved, lookups, .. }) = inherited {
+            restart = Some((saved.requester.open(), saved.clients.len() + saved.left_out, lookups));
             (servers, clients) = (saved.servers, saved.clients);
         }
         let (front_ends, inheritance) =
             front_end::start_all(&config.nbd, &pool, &handle.0, servers, clients)?;
-        let restart = restart.map(|(requester, connections)| Restart { requester, inheritance, connections });
+        let restart = restart.map(|(requester, connections, _lookups)| Restart {
+            requester,
+            inheritance,
+            connections,
+            _lookups,
+        });
         let gateways = Arc::new(Self {
             pool,
             handle: handle.clone(),

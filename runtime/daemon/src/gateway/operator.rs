@@ -8,7 +8,7 @@ use std::process;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use paddock_client::Inheritance;
+use paddock_client::{Inheritance, Lookup};
 use paddock_socket_file::{CHECK_INTERVAL, SocketFile};
 use paddock_succession::Channel;
 use paddock_succession::operator::{Answer, Request, Restarted};
@@ -40,6 +40,8 @@ pub(super) struct Restart {
     pub(super) inheritance: Inheritance,
     /// How many connections the predecessor had.
     pub(super) connections: usize,
+    /// They keep the exports in the views until the workers hold those themselves.
+    pub(super) _lookups: Vec<Lookup>,
 }
 
 impl OperatorSocket {

@@ -2,7 +2,7 @@
 //!
 //! | Step | The old process | Its successor | If the successor fails | If the old process dies |
 //! | --- | --- | --- | --- | --- |
-//! | 1 | starts it, and serves | reads its files, and reaches the cluster | The old one goes on. | It ends: a crash. |
+//! | 1 | starts it, and serves | reads its files and the state, and dials the drives | The old one goes on. | It ends: a crash. |
 //! | 2 | stops accepting, and serves | waits | the same | the same |
 //! | 3 | pauses its clients, and sends them | decodes them | the same | the same |
 //! | 4 | detaches its disks, and ends | waits | a crash | It goes on. |
@@ -18,20 +18,34 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::{self, Child, Command};
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use paddock_client::Hindrance;
+use paddock_client::{Environment, Hindrance, Lookup, WorkerPool};
+use paddock_membership::Event;
+use paddock_process::ControlRequest;
 use paddock_succession::{Channel, Descriptor, saved};
+use tokio::sync::oneshot;
 use tracing::{info, warn};
 
 use super::Gateways;
-use crate::{flush_log, systemd};
+use crate::{Config, Handle, flush_log, systemd};
 
 /// Tells a new process that its standard input leads to its predecessor.
 pub(crate) const VARIABLE: &str = "PADDOCK_SUCCESSION";
 const START_TIMEOUT: Duration = Duration::from_secs(15);
 /// Guests wait meanwhile.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Opens when a successor's predecessor is done.
+pub(crate) type Gate = Arc<OnceLock<()>>;
+
+/// What a successor starts with.
+pub(crate) struct Inherited {
+    pub(crate) saved: saved::Gateway,
+    pub(super) pool: Arc<WorkerPool>,
+    pub(super) lookups: Vec<Lookup>,
+}
 
 /// Why the old process goes on.
 #[derive(Debug, thiserror::Error)]
@@ -79,9 +93,11 @@ impl Gateways {
         let mut successor = Successor::start(program).map_err(Failure::Spawn)?;
         let name =
             successor.channel.receive::<String>(Some(START_TIMEOUT)).map_err(|it| successor.failure(&it))?;
+        self.handle.0.plane.request(ControlRequest::Resubscribe);
         if name != self.handle.name() {
             return Err(Failure::Successor(format!("has the credential of another gateway, {name}")));
         }
+        successor.channel.receive::<()>(Some(START_TIMEOUT)).map_err(|it| successor.failure(&it))?;
 
         let suspensions = Vec::from_iter(front_ends.iter().filter_map(|it| it.suspend()));
         let servers =
@@ -163,11 +179,40 @@ pub(crate) fn has_predecessor() -> bool {
     env::var_os(VARIABLE).is_some()
 }
 
-/// The successor's side. Call it once this process has done all that could make it fail to start. Returns when the
+/// The successor's side. Call it once this process has done all else that could make it fail to start. Returns when the
 /// predecessor is done with the connections.
-pub(crate) fn succeed(name: &str) -> io::Result<saved::Gateway> {
+///
+/// This process has had a view, but has sent no heartbeat and proposed nothing: its liveness thread waits at the `gate`.
+pub(crate) async fn succeed(config: &Config, handle: &Handle, gate: &Gate) -> io::Result<Inherited> {
+    let pool = Gateways::pool(config, handle);
+    let lookups = pool.look_up_own_exports();
+    let plane = &handle.0.plane;
+    plane.views.until(|view| lookups.iter().all(|it| view.covers(it.subject()))).await;
+    // A voter feeds only that process of a gateway which has asked last, and the predecessor needs its views.
+    let (its_gate, (has_stopped, stopped)) = (gate.clone(), oneshot::channel());
+    plane.call(move |_, _| {
+        _ = has_stopped.send(());
+        its_gate.wait();
+    });
+    _ = stopped.await;
+
+    let (name, its_pool) = (handle.name().to_owned(), pool.clone());
+    let received = tokio::task::spawn_blocking(move || receive(&name, &its_pool));
+    let saved = received.await.expect("a panic ends the process")?;
+
+    plane.request(ControlRequest::Resubscribe);
+    // A hello that came after the attachments would have their slots levelled, as after a crash.
+    let hello = Event::GatewayHello { name: handle.name().to_owned(), session: plane.session };
+    plane.request(ControlRequest::Propose(hello));
+    gate.get_or_init(|| ());
+    Ok(Inherited { saved, pool, lookups })
+}
+
+fn receive(name: &str, pool: &WorkerPool) -> io::Result<saved::Gateway> {
     let channel = Channel::from(io::stdin().as_fd().try_clone_to_owned()?);
     channel.send(&name, TRANSFER_TIMEOUT)?;
+    pool.dial_replicas();
+    channel.send(&(), TRANSFER_TIMEOUT)?;
     let saved = channel.receive(None)?;
     channel.send(&(), TRANSFER_TIMEOUT)?;
     match channel.receive::<()>(None) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Command, Key};
+use paddock_membership::{Command, CopyId, Key};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, SavedGuest, Sim, Traffic};
 
 use crate::migrating::open_at_destination;
@@ -160,19 +160,19 @@ fn a_migration_goes_on_through_a_succession_at_each_end() {
 fn a_client_that_never_reconnects_does_not_go_on_after_another_has_had_its_disk() {
     let mut cluster = Sim::new().start();
     let block = cluster.create_disk("web-1");
-    let jobs = cluster.open_showing(Key::Shared, cluster.gateway(1), "web-1").unwrap();
-    let [jobs] = succeed(&mut cluster, block, [jobs]);
-    cluster.write(jobs, block, "monday");
-    let saved = pass_on(&mut cluster, [jobs]);
+    let copy = cluster.open_showing(Key::Copy(CopyId(1)), cluster.gateway(1), "web-1").unwrap();
+    let [copy] = succeed(&mut cluster, block, [copy]);
+    cluster.write(copy, block, "monday");
+    let saved = pass_on(&mut cluster, [copy]);
     let other = cluster.take_over(cluster.gateway(2), block);
     cluster.write(other, block, "tuesday");
     cluster.close(other);
-    cluster.readmit(jobs.gateway, block);
+    cluster.readmit(copy.gateway, block);
     cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
 
-    let [jobs] = cluster.inherit(block, saved);
+    let [copy] = cluster.inherit(block, saved);
 
-    cluster.finish_open(jobs).unwrap_err();
+    cluster.finish_open(copy).unwrap_err();
 }
 
 #[test]
