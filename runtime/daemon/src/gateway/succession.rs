@@ -182,12 +182,14 @@ pub(crate) fn has_predecessor() -> bool {
 /// The successor's side. Call it once this process has done all else that could make it fail to start. Returns when the
 /// predecessor is done with the connections.
 ///
-/// This process has had a view, but has sent no heartbeat and proposed nothing: its liveness thread waits at the `gate`.
+/// This process has had a view, but has sent no heartbeat and no hello: its liveness thread waits at the `gate`.
 pub(crate) async fn succeed(config: &Config, handle: &Handle, gate: &Gate) -> io::Result<Inherited> {
     let pool = Gateways::pool(config, handle);
     let lookups = pool.look_up_own_exports();
     let plane = &handle.0.plane;
     plane.views.until(|view| lookups.iter().all(|it| view.covers(it.subject()))).await;
+    // This opens the links that its first proposals will take.
+    plane.order(Event::Barrier).await;
     // A voter feeds only that process of a gateway which has asked last, and the predecessor needs its views.
     let (its_gate, (has_stopped, stopped)) = (gate.clone(), oneshot::channel());
     plane.call(move |_, _| {
@@ -201,10 +203,13 @@ pub(crate) async fn succeed(config: &Config, handle: &Handle, gate: &Gate) -> io
     let saved = received.await.expect("a panic ends the process")?;
 
     plane.request(ControlRequest::Resubscribe);
-    // A hello that came after the attachments would have their slots levelled, as after a crash.
+    // The hello goes first. After the attachments it would have their slots levelled, as after a crash. Beside the
+    // reports of the keys it would make those stale.
     let hello = Event::GatewayHello { name: handle.name().to_owned(), session: plane.session };
-    plane.request(ControlRequest::Propose(hello));
+    let is_logged = plane.order(hello);
     gate.get_or_init(|| ());
+    // The connections must not wait here for a quorum: a hypervisor on vhost-user-blk stands still until it is answered.
+    _ = tokio::time::timeout(TRANSFER_TIMEOUT, is_logged).await;
     Ok(Inherited { saved, pool, lookups })
 }
 
