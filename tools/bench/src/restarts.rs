@@ -17,7 +17,7 @@ use crate::transports::Interface;
 use crate::{Error, Findings, interrupt, spread};
 
 const GATEWAY: &str = "g1";
-const DISK_BYTES: u64 = 16 << 20;
+const DISK_BYTES: u64 = 8 << 20;
 const RUN: Duration = Duration::from_secs(3);
 /// Of each disk, but for one on each interface, which has 8 requests in flight at all times.
 const REQUESTS_PER_SECOND: u32 = 50;
@@ -87,27 +87,21 @@ impl Args {
         for name in (0..4).flat_map(names) {
             paddock.run(&format!("disk create {name} {DISK_BYTES}"))?;
         }
-        for name in (0..3).flat_map(names) {
-            native::fill(&[Interface::Nbd.address(&paddock, &name)?], DISK_BYTES)
-                .map_err(Error::Transport)?;
+        let mut natives = Vec::new();
+        for (kind, interface) in [Interface::Nbd, Interface::Vhost, Interface::Nvme].into_iter().enumerate() {
+            let disks =
+                names(kind).map(|it| interface.address(&paddock, &it)).collect::<Result<Vec<_>, _>>()?;
+            native::fill(&disks, DISK_BYTES).map_err(Error::Transport)?;
+            natives.push(disks);
         }
         let socket = paddock.cluster().manifest()?.gateways.remove(0).socket;
         let qemus = names(3).map(|name| Qemu::open(&socket, &name)).collect::<Result<Vec<_>, _>>();
         let (mut qemus, mut runs) = (qemus.map_err(Error::Transport)?, Vec::new());
         let events = if self.events.is_empty() { Event::value_variants() } else { &self.events };
         for &event in events.iter().cycle().take(events.len() * usize::from(self.runs)) {
-            let mut natives = Vec::new();
-            for (kind, interface) in
-                [Interface::Nbd, Interface::Vhost, Interface::Nvme].into_iter().enumerate()
-            {
-                if event != Event::Crash {
-                    natives.push(
-                        names(kind).map(|it| interface.address(&paddock, &it)).collect::<Result<_, _>>()?,
-                    );
-                }
-            }
+            let natives = if event == Event::Crash { &[] } else { &natives[..] };
             paddock.run("wait")?;
-            runs.push(event.measure(&paddock, &mut qemus, &natives)?);
+            runs.push(event.measure(&paddock, &mut qemus, natives)?);
         }
         Ok(Results(runs))
     }
