@@ -1,0 +1,65 @@
+# A gateway's sockets outlive its process
+
+**The problem.** Every release restarted every gateway, and each guest then waited for a second, although the process was back after a fifth of that.
+QEMU's NBD client tries to reconnect at once, is refused, and sleeps for a second. Clients that do not reconnect got errors, and a migrating guest on vhost-user-blk waited for minutes.
+A gateway that hung was ended after a minute, and only under systemd. A disk's growth on NBD needed a restart of the gateway of all disks.
+
+## After a crash
+
+| Option | Result |
+| --- | --- |
+| A socket unit, or systemd's descriptor store. | Nothing for `paddock dev`, for containers or for a changed path. A socket unit also lets clients hang for as long as the service is stopped. |
+| `gateway run` as a supervisor with a child. | The recorded process would not be the one that serves, so a pause or a kill by its id would mean something else. |
+| The keeper holds the listeners. | Chosen. It exists wherever a gateway does, and its links already survive its own kill. |
+
+The keeper lets a listener go after three seconds, so that the clients of a gateway that stays away are refused. It now runs for as long as a gateway does, and the package asks it to end at an upgrade.
+A keeper that hangs would keep the next gateway from its path. So if it does not answer, the gateway replaces a Unix socket whose listening process has ended. A TCP port has no such way out.
+Holding vhost-user's listeners would gain nothing and cost much: QEMU waits for its `reconnect` timer before the first attempt, and stands still with its main lock held while a connection is unanswered.
+
+A watchdog thread counts its own looks at the other threads, so a process that was stopped as a whole does not count as hung. After 3.5 s it triggers systemd's watchdog, or else executes the program again under the same id.
+It also feeds systemd. The main thread did that before, but it syncs files, and a slow system drive would have ended the gateway within four seconds.
+
+## At an upgrade
+
+| Option | Result |
+| --- | --- |
+| The successor keeps the session and the generations. | Not built. It needs no round trip to the voters, and so would cost about the 3 ms of the transfer. But stamps, floors, hints, heartbeats' clocks and open proposals would all become a format between releases, and a mistake would give two writes one stamp. |
+| Both processes run, and disks move one by one. | Not built. A voter feeds one process of a gateway, and a second hello ends the first one's session. |
+| The old process drains and detaches, and the successor attaches. | Chosen. The cluster sees a restart, so no rule of the state changes, and generations keep the two apart. |
+| The operator's command starts the successor. | It would run in the operator's session and not in the service. So the gateway starts it, and the command only asks. |
+
+Nothing is passed while it is in flight. A half-read request goes over as the bytes that have arrived, which the successor decodes again, and a half-sent reply as the bytes that are left.
+A ring needs nothing, since the guest's memory has its state. The `vhost` crate keeps the negotiated features private, so the successor replays three messages to it.
+TLS stays out: rustls exports its secrets only for the kernel's TLS, and such clients reconnect at their first attempt anyway.
+
+The first sketch treated an inherited connection as a reconnection. That is wrong, because a client which reconnects has dropped its old connections, and this one has not. Each of these has a story and a mutant:
+
+- A write that its client gave up long ago may still be in the network. So each connection keeps its age and its forbidden bytes, and all of a disk's connections are admitted in one step.
+- Between the processes the disk is detached, so a snapshot or a migration's destination reads it without asking. The successor judges each connection for those.
+- A copy or fio leaves no record when it loses its disk, and would be admitted as a new client. So a connection goes on only if its attachment's use is the same.
+- A client that has lost no connection is done when it closes. The successor believes that only if all of the key's connections have come along.
+
+The exhaustive model was not extended, since no event or transition of the state is new. The simulator's random runs do not play successions yet.
+
+### Where the time went
+
+These are single runs on eight cores of a busy machine, with a debug build, 15 nodes, 80 disks at the gateway and 1,000 requests a second.
+
+| Version | Drain and transfer | Until detached | From then until attached | Longest stall |
+| --- | --- | --- | --- | --- |
+| The successor joins the cluster after the transfer ("Pass a gateway's connections…"). | 3 ms | 33, 40 ms | 50, 41 ms | 115, 119 ms |
+| It reads the state and dials the drives before the pause. | 2 ms | 28, 28, 43 ms | 35, 48, 70 ms | 70, 81, 130 ms |
+| It also waits for its hello, and opens its links to the voters first. | 2 ms | 38, 35 ms | 54, 50, 40 ms | 97, 102, 70 ms |
+
+The second version removed about 30 ms of handshakes and first heartbeats after the attachment. It sent its hello beside its reports of the keys. The hello changed each disk's hold, which made those reports stale, so a disk took three entries.
+The third takes two, but its gain is lost in this machine's noise. Sending the hello last would take one, but a hello after the attachments has all their slots levelled, as after a crash.
+
+A successor that follows the log early takes the voter's pushes from its predecessor. It therefore stops its control thread once it has a view, and the predecessor subscribes again.
+
+Most of the detachment is the wait until the voters have heard the drives of the last writes (floor rule). A plain close skips that wait. A succession could too, but then three drives that go back at that moment would go unnoticed, so it does not.
+The floor of this design is that heartbeat and three commits. [The benchmarks](../docs/benchmarks.md#a-gateways-restart) have the figures of an idle machine.
+
+## A disk that grows
+
+NBD states a size only in its handshake, so the client must reconnect, and the gateway cannot tell which clients do. A flag of `disk grow` would have needed an event.
+`paddock gateway reconnect DISK` uses the socket that the restart needed anyway, and the operator is on that host for `block_resize` in any case.
