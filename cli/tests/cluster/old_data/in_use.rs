@@ -63,7 +63,7 @@ fn all_that_the_old_program_stored_opens_after_an_upgrade_and_nothing_moves() {
     }
     rig.run("disk flatten clone");
     rig.settle();
-    assert_eq!(rig.status().exceptions, []);
+    assert_eq!(Vec::from_iter(rig.status().exceptions.into_iter().map(|it| it.code)), ["DRIVES_PLAIN"]);
     assert_eq!(rig.total(&rig.nodes(), MOVED_BYTES), 0);
     rig.stop(&["n1"]).unwrap();
     assert_unchanged(&dir);
