@@ -9,6 +9,7 @@ mod compare;
 mod device;
 mod drives;
 mod error;
+mod failures;
 mod fio;
 mod hosts;
 mod interrupt;
@@ -62,6 +63,7 @@ enum Benchmark {
     Load(load::Args),
     Wave(wave::Args),
     Maintenance(maintenance::Args),
+    Failures(failures::Args),
     Suite(suite::Args),
     Compare(compare::Args),
     Snapshots(snapshots::Args),
@@ -115,6 +117,7 @@ impl Cli {
             Benchmark::Load(args) => self.publish(&load::run(args)?),
             Benchmark::Wave(args) => self.publish(&wave::run(args)?),
             Benchmark::Maintenance(args) => self.publish(&maintenance::run(args)?),
+            Benchmark::Failures(args) => self.publish(&failures::run(args)?),
             Benchmark::Suite(args) => self.publish(&suite::run(args)?),
             Benchmark::Compare(args) => self.publish(&compare::run(args)?),
             Benchmark::Snapshots(args) => self.publish(&snapshots::run(args)?),

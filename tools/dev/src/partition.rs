@@ -31,6 +31,11 @@ impl Partition {
         Self::dropping(&[(one, other), (other, one)], "meta length > 1500")
     }
 
+    /// Drops this share of the packets each way, at random.
+    pub fn lossy(one: &[Ipv4Addr], other: &[Ipv4Addr], percent: u8) -> Result<Self, PartitionError> {
+        Self::dropping(&[(one, other), (other, one)], &format!("numgen random mod 100 < {percent}"))
+    }
+
     pub fn one_way(from: &[Ipv4Addr], to: &[Ipv4Addr]) -> Result<Self, PartitionError> {
         Self::dropping(&[(from, to)], "")
     }

@@ -1,0 +1,168 @@
+//! The pairs of faults.
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use paddock_admin_types::Node;
+use paddock_dev::Partition;
+
+use crate::system::{Action, Member, Paddock, Replicated, Role, System};
+use crate::trace::Recorder;
+use crate::{Error, interrupt};
+
+/// The second host dies after this long, even if the first is not covered.
+const LONGEST_WAIT_FOR_COVER: Duration = Duration::from_secs(15);
+const FLAPS: usize = 4;
+/// How long both hosts of a flapping pair are up between two turns.
+const BETWEEN_FLAPS: Duration = Duration::from_millis(300);
+const LOST_PERCENT: u8 = 5;
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub(super) enum Trial {
+    /// Nothing fails
+    Calm,
+    /// A host dies, and another once stand-ins cover the first
+    Host,
+    /// The same with a whole zone first
+    Zone,
+    /// A zone is reserved and rebooted, and a host dies meanwhile
+    Wave,
+    /// Two hosts lose their links in turn
+    Flap,
+    /// A host loses 5% of its packets each way, while another reboots with no reservation
+    Loss,
+}
+
+/// Hosts that have lost power. As on a real network, they have reset no connection.
+struct Dead<'a> {
+    nodes: &'a [Member],
+    silence: Partition,
+}
+
+struct Stage<'a> {
+    paddock: &'a Paddock,
+    members: Vec<Member>,
+}
+
+impl Trial {
+    /// Returns the time to cover, if the trial measures that.
+    pub(super) fn play(
+        self,
+        paddock: &Paddock,
+        away: Duration,
+        recorder: &mut Recorder<'_>,
+    ) -> Result<Option<Duration>, Error> {
+        let stage = Stage { paddock, members: paddock.members()? };
+        let [zone, other_zone] = ["z3", "z2"].map(|name| stage.zone(name));
+        let [first, second] = [&zone, &other_zone].map(|it| &it[it.len() - 1..]);
+        match self {
+            Self::Calm => interrupt::sleep(away)?,
+            Self::Host => return stage.die_in_turn(first, second, away, recorder).map(Some),
+            Self::Zone => return stage.die_in_turn(&zone, second, away, recorder).map(Some),
+            Self::Wave => stage.die_in_wave(&zone, second, away, recorder)?,
+            Self::Flap => {
+                for node in [first, second].into_iter().cycle().take(FLAPS) {
+                    recorder.annotate("a link fails");
+                    let cut = Partition::between(&addresses(node), &stage.addresses_but(node))?;
+                    interrupt::sleep(away)?;
+                    drop(cut);
+                    interrupt::sleep(BETWEEN_FLAPS)?;
+                }
+            }
+            Self::Loss => {
+                recorder.annotate("the loss begins");
+                let _loss = Partition::lossy(&addresses(second), &stage.addresses_but(second), LOST_PERCENT)?;
+                interrupt::sleep(away / 4)?;
+                recorder.annotate("a host stops");
+                paddock.apply(Action::Stop, first)?;
+                interrupt::sleep(away)?;
+                recorder.annotate("it starts");
+                paddock.apply(Action::Start, first)?;
+                paddock.await_catch_up(first)?;
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Stage<'_> {
+    fn die_in_turn(
+        &self,
+        first: &[Member],
+        second: &[Member],
+        away: Duration,
+        recorder: &mut Recorder<'_>,
+    ) -> Result<Duration, Error> {
+        let client = self.paddock.admin()?;
+        let is_covered = |all: Vec<Node>| {
+            let dead = all.iter().filter(|it| first.iter().any(|node| node.name == it.name));
+            all.iter().map(|it| it.stand_in_slots).sum::<usize>() >= dead.map(|it| it.slots as usize).sum()
+        };
+        recorder.annotate("the first death");
+        let began = Instant::now();
+        let first = self.kill(first)?;
+        interrupt::until("stand-ins cover the hosts", || {
+            Ok(client.nodes().is_ok_and(is_covered) || began.elapsed() > LONGEST_WAIT_FOR_COVER)
+        })?;
+        let cover = began.elapsed();
+        recorder.annotate("the second death");
+        let second = self.kill(second)?;
+        interrupt::sleep(away)?;
+        recorder.annotate("they start");
+        self.revive(first)?;
+        self.revive(second).map(|()| cover)
+    }
+
+    fn die_in_wave(
+        &self,
+        wave: &[Member],
+        victim: &[Member],
+        away: Duration,
+        recorder: &mut Recorder<'_>,
+    ) -> Result<(), Error> {
+        let list = names(wave).join(" ");
+        recorder.annotate("begin");
+        self.paddock.run(&format!("maintenance begin {list}"))?;
+        recorder.annotate("the zone stops");
+        self.paddock.apply(Action::Stop, wave)?;
+        interrupt::sleep(away / 2)?;
+        recorder.annotate("a host dies");
+        let dead = self.kill(victim)?;
+        interrupt::sleep(away)?;
+        recorder.annotate("the zone starts");
+        self.paddock.apply(Action::Start, wave)?;
+        self.paddock.await_catch_up(wave)?;
+        self.paddock.run(&format!("maintenance end {list}"))?;
+        recorder.annotate("the host starts");
+        self.revive(dead)
+    }
+
+    fn kill<'a>(&self, nodes: &'a [Member]) -> Result<Dead<'a>, Error> {
+        let silence = Partition::between(&addresses(nodes), &self.addresses_but(nodes))?;
+        self.paddock.cluster().power_off(&names(nodes))?;
+        Ok(Dead { nodes, silence })
+    }
+
+    fn revive(&self, Dead { nodes, silence }: Dead<'_>) -> Result<(), Error> {
+        drop(silence);
+        self.paddock.apply(Action::Start, nodes)
+    }
+
+    fn zone(&self, name: &str) -> Vec<Member> {
+        self.members.iter().filter(|it| it.role == Role::Node { zone: name.into() }).cloned().collect()
+    }
+
+    fn addresses_but(&self, nodes: &[Member]) -> Vec<Ipv4Addr> {
+        let others = self.members.iter().filter(|it| nodes.iter().all(|node| node.name != it.name));
+        others.map(|it| it.address).collect()
+    }
+}
+
+fn addresses(members: &[Member]) -> Vec<Ipv4Addr> {
+    members.iter().map(|it| it.address).collect()
+}
+
+fn names(members: &[Member]) -> Vec<&str> {
+    members.iter().map(|it| it.name.as_str()).collect()
+}
