@@ -10,7 +10,7 @@ use std::mem;
 use paddock_membership::{
     Disk, Event, Levelling, MAX_LEVELLINGS_OPENED, Reports, SpaceEstimate, Spares, State,
 };
-use paddock_types::{Epoch, Position, SlotId, Time};
+use paddock_types::{DriveId, Epoch, NodeId, Position, SlotId, Time};
 
 use crate::Tuning;
 
@@ -92,13 +92,20 @@ impl Leveller {
     ) -> Option<Event> {
         let (mut except, mut opened, mut not_plain) = (Vec::new(), 0, 0);
         let space = SpaceEstimate::of(state, reports);
-        let is_wave = state.drives().any(|(drive, _)| state.is_stopping(drive));
-        let crowded = if is_wave { state.crowded_nodes(reports) } else { Vec::new() };
+        let needs_spares = state.drives().any(|(drive, _)| state.needs_cover(drive));
+        let crowded =
+            if needs_spares { state.crowded_nodes(reports, self.tuning.crowded_percent) } else { Vec::new() };
+        let unreached = BTreeSet::from_iter(state.broken_links(reports).into_iter().map(|(_, to)| to));
         // Beside a lost seat, each read of an unclean disk needs space. The estimate misses a slot that is larger than most.
         let unclean = LazyCell::new(|| {
             BTreeSet::from_iter(state.disks().filter(|disk| disk.unclean).flat_map(Disk::slots))
         });
         for Levelling { slot, seat, is_plain, .. } in state.levellings_due(&Spares::of(state, &crowded)) {
+            if may_be_half_of_a_quorum(state, slot, seat, &unreached) {
+                except.push(slot);
+                self.due = self.due.min(now + self.tuning.tick);
+                continue;
+            }
             let tries = self.tries.entry(slot).or_insert(tries_of(slot));
             if tries.count > 0 && is_being_refilled(state, slot, seat) {
                 let turn = self.tuning.tick * (PATIENCE_TICKS << tries.count.min(MAX_DOUBLINGS));
@@ -138,6 +145,15 @@ impl Leveller {
         }
         (!moves.is_empty()).then_some(Event::MovesFailed { moves })
     }
+}
+
+/// Whether the seat's drive is only a suspect, beside a holder that some process cannot reach. That process may be using
+/// the suspect, and may not reach a stand-in either.
+fn may_be_half_of_a_quorum(state: &State, slot: SlotId, seat: usize, unreached: &BTreeSet<NodeId>) -> bool {
+    state.replicas_of(slot).is_some_and(|homes| {
+        let is_unreached = |other: &DriveId| *other != homes[seat] && unreached.contains(&other.host());
+        state.is_suspect(homes[seat]) && homes.iter().any(is_unreached)
+    })
 }
 
 /// Whether a drive is being filled for the very seat that a levelling would free. That may take hours, and must not

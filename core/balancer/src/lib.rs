@@ -1,6 +1,6 @@
 //! The balancer, which the leader runs. It proposes the events that need a clock or the heartbeats: it times
 //! absences, maintenance reservations, holds and pauses, empties the trash, opens levellings, plans moves, logs
-//! watermarks and broken links, and raises the format.
+//! watermarks, suspicions and broken links, and raises the format.
 //!
 //! The balancer has no authority. All that it yields are proposals, which `apply` checks again, so the
 //! balancer of a deposed leader can waste a little time and nothing more. It keeps nothing that its successor
@@ -17,13 +17,15 @@ mod move_planner;
 mod scan;
 mod stopwatches;
 mod stray_copies;
+mod suspects;
 mod trash;
 mod whole_copies;
 
 use std::time::Duration;
 
 use paddock_membership::{
-    Absence, Catalogue, Drive, Elapsed, Event, GroupId, HoldElapsed, MemberState, Reports, State, store_of,
+    Absence, Catalogue, Drive, Elapsed, Event, GroupId, HoldElapsed, MemberState, Reports, Spares, State,
+    store_of,
 };
 use paddock_types::{DriveId, Epoch, NodeId, Position, Time};
 
@@ -33,6 +35,7 @@ use self::links::LinkJudge;
 use self::move_planner::MovePlanner;
 use self::stopwatches::{Stopwatches, Wait};
 use self::stray_copies::StrayCopies;
+use self::suspects::Suspects;
 use self::trash::TrashKeeper;
 use self::whole_copies::WholeCopies;
 
@@ -49,6 +52,7 @@ pub struct Balancer {
     trash: TrashKeeper,
     stray_copies: StrayCopies,
     whole_copies: WholeCopies,
+    suspects: Suspects,
     leveller: Leveller,
     handovers: Handovers,
     links: LinkJudge,
@@ -79,6 +83,8 @@ pub struct Tuning {
     pub max_moves: usize,
     /// How many slots one call of `poll` looks at.
     pub slots_per_poll: usize,
+    /// A node with a drive that is this full stands in for nobody.
+    pub crowded_percent: u64,
 }
 
 impl Default for Tuning {
@@ -92,6 +98,7 @@ impl Default for Tuning {
             max_moves_into_node: 128,
             max_moves: 2048,
             slots_per_poll: 4096,
+            crowded_percent: Spares::CROWDED_PERCENT,
         }
     }
 }
@@ -108,6 +115,7 @@ impl Balancer {
             trash: TrashKeeper::new(tuning.tick),
             stray_copies: StrayCopies::new(tuning.tick),
             whole_copies: WholeCopies::new(tuning),
+            suspects: Suspects::new(tuning.tick),
             leveller: Leveller::new(tuning),
             handovers: Handovers::new(tuning.tick),
             links: LinkJudge::default(),
@@ -160,7 +168,8 @@ impl Balancer {
             limit: state.settings().hold,
             run: Some(Epoch::default()),
         });
-        let mut events = self.leveller.poll(now, state, reports);
+        let mut events = self.suspects.poll(now, state, reports);
+        events.extend(self.leveller.poll(now, state, reports));
         events.extend(self.handovers.poll(now, state));
         events.extend(self.move_planner.poll(now, state, reports));
         if let Some(readings) =
@@ -207,6 +216,7 @@ impl Balancer {
             .min(self.trash.deadline())
             .min(self.stray_copies.deadline())
             .min(self.whole_copies.deadline())
+            .min(self.suspects.deadline())
             .min(self.leveller.deadline())
             .min(self.handovers.deadline())
             .min(self.move_planner.deadline())

@@ -90,6 +90,7 @@ pub(crate) fn would_begin_epoch(proposal: &Proposal, state: &State) -> bool {
         | Event::MaintenanceElapsed(_)
         | Event::DescribeDrive { .. }
         | Event::ChangeAddress { .. }
+        | Event::Suspect { .. }
         | Event::Reach(_) => true,
         event => event.as_command().is_some_and(|it| it.disks().next().is_none()) && !event.creates_a_disk(),
     };

@@ -23,7 +23,10 @@ impl Cover {
         if stopping.is_empty() {
             return cover;
         }
-        let (roomy, all) = (Spares::of(state, &state.crowded_nodes(reports)), Spares::of(state, &[]));
+        let (roomy, all) = (
+            Spares::of(state, &state.crowded_nodes(reports, Spares::CROWDED_PERCENT)),
+            Spares::of(state, &[]),
+        );
         for (id, homes) in state.slots() {
             let Some(nth) = homes.iter().position(|home| stopping.contains(home)) else { continue };
             let seat = state.slot(id).expect("the slot is in use").seats[nth];

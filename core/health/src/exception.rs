@@ -7,7 +7,7 @@ use std::fmt;
 use paddock_membership::words::{count, list, natural, span};
 use paddock_membership::{
     BlockId, DISK_SERVICE, Disk, Drive, DriveInfo, ENCRYPTED_DRIVES, Intent, Member, MemberState, Protection,
-    Reports, Seat, Service, SpaceEstimate, State, Trouble, store_of,
+    Reports, Seat, Service, SpaceEstimate, State, Suspicion, Trouble, store_of,
 };
 use paddock_types::{DriveId, NodeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -65,10 +65,11 @@ codes! {
     NodesOut = "NODES_OUT", Degraded, "start them if you can; otherwise paddock wait, while their copies are made anew";
     NodesAway = "NODES_AWAY", Degraded, "start them before their grace ends, and nothing is copied";
     DrivesAway = "DRIVES_AWAY", Degraded, "look at their cables and their node's log; if they return before their grace ends, nothing is copied";
+    NodesSilent = "NODES_SILENT", Degraded, "nothing if it passes; if not, look at those hosts' links and load";
     NodesFlapping = "NODES_FLAPPING", Degraded, "look at their logs and drives; their copies are made anew until they catch up";
     Rebuilding = "REBUILDING", Degraded, "paddock wait; stop no node in another zone until then";
     CatchingUp = "CATCHING_UP", Degraded, "paddock wait";
-    StandIns = "STAND_INS", Degraded, "nothing; they end once the reserved nodes have rebooted, or after paddock maintenance end";
+    StandIns = "STAND_INS", Degraded, "nothing; they end once the absent or reserved nodes are back, or after paddock maintenance end";
     WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
     BlocksLost = "BLOCKS_LOST", Degraded, "start any absent replica; otherwise restore the files there from a backup, or see paddock disk recover";
     DisksNeedChecking = "DISKS_NEED_CHECKING", Warning, "check their file systems, or restore them; then paddock disk acknowledge-loss NAME";
@@ -479,6 +480,9 @@ impl ExceptionList<'_> {
             member.intent == Intent::Drain
                 && state.host_slot_count(node) == 0
                 && state.host_stand_in_count(node) == 0
+        });
+        self.nodes(Code::NodesSilent, "silent now, or repeatedly of late", |_, member| {
+            member.suspicion != Suspicion::Clear
         });
         let prefix = format!("standing in for other nodes in {}", count(state.stand_in_count(), "slot"));
         self.nodes(Code::StandIns, &prefix, |node, _| state.host_stand_in_count(node) > 0);

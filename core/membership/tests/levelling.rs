@@ -122,7 +122,10 @@ fn a_node_that_is_away_keeps_its_seats_from_a_newcomer_and_gets_them_back_whatev
     cluster.command(Command::PauseRecovery(true)).unwrap();
     cluster.store("n1").utilization.capacity = 91;
     cluster.start("n1");
-    cluster.order_all(cluster.move_reports());
+    // The newcomer has stood in, so there are two passes.
+    for _ in 0..2 {
+        cluster.order_all(cluster.move_reports());
+    }
     assert_eq!(
         (cluster.state.unheld_slots(id("n1").drive(1)).count(), cluster.state.slot_count(id("n1").drive(1))),
         (0, seats)
@@ -152,6 +155,8 @@ fn a_wave_of_thirty_among_six_hundred_takes_few_and_small_events_and_no_move() {
     let unheld = |cluster: &Cluster| {
         wave.iter().map(|it| cluster.state.unheld_slots(id(it).drive(1)).count()).sum::<usize>()
     };
+    // Nobody has room to stand in.
+    (1..=600).for_each(|i| cluster.store(&format!("n{i}")).utilization.capacity = 94);
     cluster.log.clear();
 
     cluster.order_all(wave.iter().map(|name| cluster.departure(name)).collect());
@@ -162,7 +167,7 @@ fn a_wave_of_thirty_among_six_hundred_takes_few_and_small_events_and_no_move() {
     cluster.run_for(seconds(1));
 
     let proposals = cluster.log.iter().flat_map(|(entry, _)| &entry.proposals);
-    let sizes = Vec::from_iter(proposals.map(|it| postcard::to_stdvec(it).unwrap().len()));
+    let sizes = Vec::from_iter(proposals.map(paddock_types::encoding::size_of));
     let (bytes, largest) = (sizes.iter().sum::<usize>(), sizes.iter().max().unwrap());
     let epochs = cluster.state.epoch().0 - epoch.0;
     assert!(

@@ -62,7 +62,7 @@ fn a_cluster_with_no_zone_to_spare_makes_no_epoch_for_a_reservation() {
 #[test]
 fn a_node_that_is_nearly_full_or_being_drained_does_not_stand_in() {
     let mut cluster = Cluster::new(6, 6).with_disks(20);
-    cluster.store("n5").utilization.capacity = 85;
+    cluster.store("n5").utilization.capacity = 94;
     cluster.command(Command::PauseRecovery(true)).unwrap();
     cluster.command(Command::SetIntent { node: id("n6"), intent: Intent::Drain }).unwrap();
     let cover = begin(&mut cluster, &["n1"]);
@@ -70,11 +70,11 @@ fn a_node_that_is_nearly_full_or_being_drained_does_not_stand_in() {
 }
 
 #[test]
-fn a_crash_appoints_no_stand_in_until_an_operator_reserves_the_node() {
+fn a_crash_appoints_stand_ins_and_a_later_reservation_finds_them() {
     let mut cluster = Cluster::new(5, 5).with_disks(20);
     cluster.stop("n1");
     cluster.run_for(seconds(30));
-    assert_eq!(cluster.state.stand_in_count(), 0);
+    assert_eq!(cluster.state.stand_in_count(), cluster.state.host_slot_count(id("n1")) as usize);
     assert_eq!(begin(&mut cluster, &["n1"]).covered, cluster.state.host_slot_count(id("n1")) as usize);
 }
 
@@ -140,4 +140,16 @@ fn a_report_of_moves_is_spent_once_it_is_applied_and_not_for_a_process_that_lack
         }
     }
     assert_eq!(rounds, 3, "a levelling, and two passes");
+}
+
+#[test]
+fn the_planned_waves_of_six_nodes_in_three_zones_all_get_stand_ins() {
+    let waves = Cluster::new(6, 3).state.waves();
+    assert_eq!(waves.len(), 6);
+    for wave in waves {
+        let mut cluster = Cluster::new(6, 3).with_disks(20);
+        let name = cluster.state.names_of(&wave);
+        let cover = begin(&mut cluster, &[&name]);
+        assert!(cover.covered > 0 && cover.uncovered == 0, "{cover:?}");
+    }
 }

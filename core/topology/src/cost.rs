@@ -1,6 +1,6 @@
 //! About how many slots the events of drives and moves visit, so that the leader can bound each entry.
 
-use paddock_types::{DriveId, Epoch, SlotId};
+use paddock_types::{DriveId, Epoch, NodeId, SlotId};
 
 use crate::rejoin::Verdict;
 use crate::{DriveArrival, MAX_LEVELLINGS_OPENED, Topology};
@@ -30,6 +30,11 @@ impl Topology {
             Some(_) => self.work_of_home_fills(drive),
             None => 0,
         }
+    }
+
+    /// The cost of beginning to give the node its seats back.
+    pub fn work_of_return(&self, node: NodeId) -> usize {
+        self.drives_of(node).map(|(drive, _)| self.work_of_home_fills(drive)).sum()
     }
 
     /// The cost of beginning to give the drive its seats back.

@@ -27,7 +27,7 @@ impl Topology {
         assert!(conflicts.eq(&self.zone_conflicts), "the index of zone conflicts is wrong");
 
         for (id, slot) in self.slots().filter_map(|(id, _)| Some((id, self.slot(id)?))) {
-            let is_back = |&seat: &Seat| self.awaits_home_fill(seat);
+            let is_back = |&seat: &Seat| self.awaits_home_fill(&slot, seat);
             assert!(
                 slot.moving.is_some() || !slot.seats.iter().any(is_back),
                 "no fill returns a seat of slot {id}"

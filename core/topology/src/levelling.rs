@@ -6,10 +6,10 @@
 
 use itertools::Itertools;
 use paddock_state_base::{Feature, Format};
-use paddock_types::{DriveId, Epoch, Seats, SlotId};
+use paddock_types::{DriveId, Epoch, NodeId, Seats, SlotId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Drive, MemberState, Move, Reach, ReplicaSet, Seat, Spares, Standing, Topology};
+use crate::{Drive, Move, Reach, ReplicaSet, Seat, Spares, Standing, Topology, UNPLANNED_STAND_INS};
 
 /// The slot table keeps [plain](Levelling::is_plain) absences apart, where each step is cheap.
 const PLAIN_ABSENCES: Feature = Feature::since(Format::FOURTH);
@@ -111,9 +111,12 @@ impl Topology {
         let facts = [facts_of(slot.seats[0]), facts_of(slot.seats[1]), facts_of(slot.seats[2])];
         let is_plain = slot.moving.is_none() && facts.iter().all(|it| it.is_plain);
         (0..ReplicaSet::COPIES).find_map(|nth| {
+            let blocks_move = |it: &DriveId| self.would_block_move(id, slot.seats[nth].drive, *it);
             let stand_in = facts[nth].wants_stand_in.then(|| spares.pick(id, slot.homes(), nth)).flatten();
-            let is_missed =
-                facts[nth].is_missed || (awaits_survey && is_in_the_way(slot.homes(), slot.seats[nth]));
+            let stand_in = stand_in.filter(|it| !blocks_move(it));
+            let is_missed = facts[nth].is_missed
+                || slot.seats[nth].stand_in.as_ref().is_some_and(blocks_move)
+                || (awaits_survey && is_in_the_way(slot.homes(), slot.seats[nth]));
             let is_due =
                 (stand_in.is_some() || is_missed) && can_do_without(facts.map(|it| it.is_sound), nth);
             is_due.then_some(Levelling { slot: id, seat: nth, stand_in, is_plain })
@@ -138,25 +141,36 @@ impl Topology {
         }
     }
 
-    /// Whether the seat is verified, and held by its home drive, which is present.
+    /// Whether the home drive is to give its seat up, and the stand-in is in a zone to which the slot is to move.
+    fn would_block_move(&self, slot: SlotId, home: DriveId, stand_in: DriveId) -> bool {
+        if !self.has(UNPLANNED_STAND_INS) || self.is_target(home) {
+            return false;
+        }
+        let homes = self.replicas_of(slot);
+        let is_new = |node: &NodeId| homes.into_iter().flatten().all(|it| it.host() != *node);
+        let mut incoming = self.target_nodes(slot, homes).into_iter().flatten().filter(is_new);
+        incoming.any(|node| self.expect_member(node).zone == self.host_of(stand_in).zone)
+    }
+
+    /// Whether the seat is verified, and held by its home drive, which is heard.
     fn is_sound(&self, seat: Seat) -> bool {
-        seat.standing == Standing::Verified && seat.is_at_home() && self.is_present(seat.drive)
+        seat.standing == Standing::Verified && seat.is_at_home() && self.is_heard(seat.drive)
     }
 
     fn may_be_levelled_away(&self, drive: DriveId, record: &Drive) -> bool {
         let unheld = || self.slots.unheld_count(drive);
         (!record.state.is_present() && self.slot_count(drive) as usize > unheld())
             || self.has_lost_data_on(drive)
-            || self.is_stopping(drive)
+            || self.needs_cover(drive)
             || self.is_cut_off(drive)
-            || (record.state == MemberState::Out && unheld() > 0 && self.stand_in_count() > 0)
+            || (self.stand_in_count() > 0 && !self.is_target(drive) && unheld() > 0)
     }
 
     /// The slots whose stand-ins may have to go. No other slot that has one can be levelled.
     fn unsettled_stand_ins(&self, homes: &FxHashSet<DriveId>) -> impl Iterator<Item = SlotId> {
         let is_unfit = |drive, since| self.has_left_since(drive, since) || !self.may_stand_in(drive);
         let unfit = self.slots.stand_ins_where(is_unfit).flat_map(|it| self.stand_in_slots(it));
-        unfit.chain(homes.iter().filter(|&&it| self.is_out(it)).flat_map(|&it| self.unheld_slots(it)))
+        unfit.chain(homes.iter().filter(|&&it| !self.is_target(it)).flat_map(|&it| self.unheld_slots(it)))
     }
 
     fn has_failed_stand_ins(&self) -> bool {

@@ -6,7 +6,7 @@ use paddock_state_base::{Feature, Format};
 use paddock_types::{Epoch, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{HeartbeatId, Reach, Session, Topology};
+use crate::{HeartbeatId, Reach, Session, Suspicion, Topology};
 
 /// Every node names its address when it dials, and the state says when one last changed (address rule). Until then, a link
 /// from another host may be that of a true node whose address is translated.
@@ -57,6 +57,8 @@ pub struct Member {
 
     /// The last heartbeat that was logged, and the process that sent it.
     pub heartbeat: Option<(Session, HeartbeatId)>,
+    #[serde(default, with = "paddock_types::added")]
+    pub suspicion: Suspicion,
 }
 
 /// What placement needs to know of a node's drives.

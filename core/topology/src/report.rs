@@ -117,6 +117,9 @@ pub struct Report {
     /// The default unless the node may grant leases.
     #[serde(default, with = "paddock_types::added")]
     pub settled: Settled,
+    /// Only from a voter: the nodes whose heartbeats are overdue, each with the epoch of its rejoin.
+    #[serde(default, with = "paddock_types::added")]
+    pub quiet: Vec<(NodeId, Epoch)>,
 }
 
 /// What a node in a virtual machine cannot see.
@@ -151,6 +154,7 @@ impl Report {
             services_down: self.services_down,
             blind_spots: BlindSpots::default(),
             settled: Settled::default(),
+            quiet: Vec::new(),
         }
     }
 }

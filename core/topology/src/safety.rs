@@ -10,7 +10,7 @@ use paddock_types::{DriveId, NodeId, Position, Seats, SlotId};
 use rustc_hash::FxHashMap;
 
 use crate::member::host_of;
-use crate::{Intent, Member, MemberState, Move, PlannedMove, Seat, Slot, Topology};
+use crate::{Intent, Member, MemberState, Move, PlannedMove, ReplicaSet, Seat, Slot, Suspicion, Topology};
 
 impl Topology {
     /// The slot's move as a step towards its target. A levelling is none, nor is a fill of a seat by its home drive.
@@ -70,6 +70,7 @@ impl Topology {
     pub fn may_open(&self, step: PlannedMove) -> bool {
         self.is_present(step.incoming_replica)
             && !self.is_cut_off(step.incoming_replica)
+            && !self.is_suspect(step.incoming_replica)
             && self.host_of(step.incoming_replica).maintenance.is_none()
             // A node that is merely away keeps its seats until it is `Out`.
             && (self.is_present(step.outgoing_replica) || !self.is_target(step.outgoing_replica))
@@ -77,7 +78,7 @@ impl Topology {
     }
 
     fn can_bear_move(&self, slot: Slot, step: PlannedMove) -> bool {
-        let is_source = |seat: Seat| seat.holder().is_some_and(|drive| self.is_present(drive));
+        let is_source = |seat: Seat| seat.holder().is_some_and(|drive| self.is_heard(drive));
         let staying = || slot.seats.into_iter().filter(|seat| seat.drive != step.outgoing_replica);
         // The joint quorum needs a holder that stays, so the move would stall a slot that has one absent. But a stand-in
         // for a drive that is out must make way even then, since it may be in the zone of the slot's other target.
@@ -103,13 +104,28 @@ impl Topology {
         self.members.last_reservation()
     }
 
-    /// Splits the cluster into waves that are safe to stop one at a time. They are its zones.
+    /// Splits the cluster into waves that are safe to stop one at a time. They are its zones. But with no zone to spare,
+    /// a wave is half of a zone's hosts, so that the other half can stand in.
     pub fn waves(&self) -> Vec<Vec<NodeId>> {
         let mut zones: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
         for (node, member) in self.members().filter(|(_, member)| member.state != MemberState::Out) {
             zones.entry(natural(&member.zone)).or_default().insert(natural(&member.name), node);
         }
-        zones.into_values().map(|wave| wave.into_values().collect()).collect()
+        let zones = zones.into_values().map(|zone| Vec::from_iter(zone.into_values()));
+        if self.placement().zones() != ReplicaSet::COPIES {
+            return zones.collect();
+        }
+        let (first, second): (Vec<_>, Vec<_>) = zones.map(|zone| self.halves_of(zone)).unzip();
+        first.into_iter().chain(second).filter(|wave| !wave.is_empty()).collect()
+    }
+
+    /// The nodes of one host stay together, since a reboot stops them all.
+    fn halves_of(&self, nodes: Vec<NodeId>) -> (Vec<NodeId>, Vec<NodeId>) {
+        let host = |&node: &NodeId| self.expect_member(node).host();
+        let mut seen = BTreeSet::new();
+        let hosts = Vec::from_iter(nodes.iter().map(host).filter(|&it| seen.insert(it)));
+        let first = &hosts[..hosts.len().div_ceil(2)];
+        nodes.into_iter().partition(|node| first.contains(&host(node)))
     }
 
     /// Checks that every slot keeps a quorum without the wave, the slots of disks yet to be created included.
@@ -124,7 +140,10 @@ impl Topology {
                     return Err(UnsafeToStop::Reserved { node, peer });
                 }
                 MemberState::Away if elsewhere => return Err(UnsafeToStop::PeerAway { node, peer }),
-                MemberState::Up if elsewhere && self.has_only_absent_drives(id) => {
+                MemberState::Up
+                    if elsewhere
+                        && (self.has_only_absent_drives(id) || other.suspicion == Suspicion::Silent) =>
+                {
                     return Err(UnsafeToStop::PeerAway { node, peer });
                 }
                 MemberState::CatchingUp if !wave.contains(&id) => {

@@ -61,7 +61,7 @@ impl Topology {
     /// once it has been levelled away.
     pub fn has_incomplete_copies(&self, drive: DriveId) -> bool {
         let is_being_filled =
-            self.is_present(drive) && !self.is_stopping(drive) && self.unheld_slots(drive).next().is_some();
+            self.is_present(drive) && !self.needs_cover(drive) && self.unheld_slots(drive).next().is_some();
         is_being_filled || self.has_lost_data_on(drive) || self.doubted_at(drive).is_some()
     }
 
@@ -72,17 +72,19 @@ impl Topology {
     }
 
     /// Whether the seat's home drive runs without it, and is to get it back.
-    pub(crate) fn awaits_home_fill(&self, seat: Seat) -> bool {
+    pub(crate) fn awaits_home_fill(&self, slot: &Slot, seat: Seat) -> bool {
+        let is_needed = || !slot.occupants().into_iter().all(|drive| self.is_heard(drive));
+        let stays_covered = || self.is_stopping(seat.drive) || (self.is_suspect(seat.drive) && !is_needed());
         !seat.is_at_home()
-            && self.is_present(seat.drive)
+            && self.is_heard(seat.drive)
             && !self.is_cut_off(seat.drive)
-            && (seat.stand_in.is_none() || !self.is_stopping(seat.drive))
+            && (seat.stand_in.is_none() || !stays_covered())
     }
 
     /// Whether the slot's move is a home drive's fill, and another running drive waits for its own seat meanwhile.
     pub fn holds_up_a_fill(&self, slot: SlotId) -> bool {
-        let is_back = |&&seat: &&Seat| self.awaits_home_fill(seat);
-        self.slot(slot).is_some_and(|it| it.is_home_fill() && it.seats.iter().filter(is_back).count() > 1)
+        let waiting = |slot: Slot| slot.seats.iter().filter(|&&it| self.awaits_home_fill(&slot, it)).count();
+        self.slot(slot).is_some_and(|it| it.is_home_fill() && waiting(it) > 1)
     }
 
     /// Whether too few holders are running for the slot to answer reads.

@@ -1,19 +1,16 @@
 //! Which drives get stand-ins, and how those are chosen (stand-in rule).
 //!
-//! Suppose that A is about to stop. It is levelled away, and S gets its seat. S starts empty, so it is a replica that has
+//! Suppose that A is absent, or about to stop. It is levelled away, and S gets its seat. S starts empty, so it is a replica that has
 //! missed every earlier write. If B then fails, C has every earlier write, and C or S has each later one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use paddock_types::{DriveId, Epoch, NodeId, Seats, SlotId};
+use paddock_types::{DriveId, Epoch, NodeId, ReserveAccess, Seats, SlotId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{MemberState, Move, Reports, Seat, Standing, Topology, store_of};
-
-/// A stand-in's writes stop where a move's do, so a drive that is this full would soon refuse them.
-const CROWDED_PERCENT: u8 = 85;
+use crate::{MemberState, Move, Reports, Seat, Standing, Topology, UNPLANNED_STAND_INS, store_of};
 
 /// The drives that may stand in.
 #[derive(Debug, Default)]
@@ -56,18 +53,23 @@ impl Topology {
         self.stopping_since(drive).is_some()
     }
 
-    /// The nodes that are too full to stand in, in order.
-    pub fn crowded_nodes(&self, reports: &Reports) -> Vec<NodeId> {
+    /// The nodes with a drive that is this full, in order. Those are not to stand in.
+    pub fn crowded_nodes(&self, reports: &Reports, crowded_percent: u64) -> Vec<NodeId> {
         let is_crowded = |&node: &NodeId| {
             let stores = self.drives_of(node).filter_map(|(drive, _)| store_of(reports, drive));
-            stores.flat_map(|store| store.utilization.limits()).any(|(_, percent)| percent >= CROWDED_PERCENT)
+            stores
+                .flat_map(|store| store.utilization.limits())
+                .any(|(_, percent)| u64::from(percent) >= crowded_percent)
         };
         self.members().map(|(node, _)| node).filter(is_crowded).collect()
     }
 
-    /// Whether the seat is to get a stand-in, or another one because that is about to stop too. Only a reservation
-    /// appoints one, so a seat that has become vacant since then stays so.
+    /// Whether the seat is to get a stand-in, or another one because that needs cover too.
     pub fn wants_stand_in(&self, seat: Seat) -> bool {
+        if self.has(UNPLANNED_STAND_INS) {
+            return self.needs_cover(seat.drive) && seat.stand_in.is_none_or(|drive| self.needs_cover(drive));
+        }
+        // In format 3 only a reservation appoints one, so a seat that has become vacant since then stays so.
         self.stopping_since(seat.drive)
             .is_some_and(|epoch| seat.standing != Standing::Vacant || seat.since <= epoch)
             && seat.stand_in.is_none_or(|drive| self.is_stopping(drive))
@@ -90,6 +92,7 @@ impl Topology {
             && self.is_target(drive)
             && record.rejoin_epoch >= self.forced_at()
             && !self.is_cut_off(drive)
+            && !self.is_suspect(drive)
             && self.host_of(drive).maintenance.is_none()
     }
 
@@ -100,6 +103,9 @@ impl Topology {
 }
 
 impl Spares {
+    /// A drive that is this full would soon refuse a stand-in's writes.
+    pub const CROWDED_PERCENT: u64 = ReserveAccess::MAX_STAND_IN_PERCENT - 1;
+
     /// `crowded` is in order.
     pub fn of(state: &Topology, crowded: &[NodeId]) -> Self {
         let mut by_zone = BTreeMap::<_, Vec<_>>::new();

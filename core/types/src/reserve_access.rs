@@ -18,9 +18,13 @@ pub enum ReserveAccess {
     HalfReserveForMetadata,
     /// For the copying of a move, which stops well short of the reserve, at [`Self::MAX_MOVE_PERCENT`].
     Move,
+    /// For a stand-in's writes, which stop at [`Self::MAX_STAND_IN_PERCENT`].
+    StandIn,
 }
 
 impl ReserveAccess {
     /// Moves fill each of a store's limits only this far, which leaves the rest for guests.
     pub const MAX_MOVE_PERCENT: u64 = 90;
+    /// No move takes the space up to here, so a cluster that moves have filled still has stand-ins.
+    pub const MAX_STAND_IN_PERCENT: u64 = 95;
 }

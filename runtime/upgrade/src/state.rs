@@ -122,6 +122,7 @@ fn member(old: &old::Member, weight: u32) -> Member {
         maintenance: None,
         heartbeat: None,
         reach: Default::default(),
+        suspicion: Default::default(),
     }
 }
 

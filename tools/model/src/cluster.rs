@@ -1,6 +1,6 @@
 //! The replicated state of one slot and one disk, and the events that change it.
 
-use paddock_membership::{Move, MoveKind, Pass, ReplicaSet, Seat, SeatChange, Slot, Standing};
+use paddock_membership::{Move, MoveKind, Pass, ReplicaSet, Seat, SeatChange, Slot, Standing, Suspicion};
 use paddock_types::{DriveId, Epoch, Generation, NodeId};
 
 use crate::switch::{Rules, Switch};
@@ -41,15 +41,30 @@ pub(crate) struct Report {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Event {
     Leave(DriveId),
-    Rejoin { node: DriveId, watermark: Watermark, recorded: usize, is_proven: bool },
-    OpenFill { seat: usize, incoming: DriveId },
+    Rejoin {
+        node: DriveId,
+        watermark: Watermark,
+        recorded: usize,
+        is_proven: bool,
+    },
+    OpenFill {
+        seat: usize,
+        incoming: DriveId,
+    },
     Reserve(DriveId),
-    OpenLevelling { seat: usize, stand_in: Option<DriveId> },
+    /// It may be true or false, and says nothing of the node's lease.
+    Suspect(DriveId, Suspicion),
+    OpenLevelling {
+        seat: usize,
+        stand_in: Option<DriveId>,
+    },
     Resynced(Report),
     Verified(Report),
     HandOver,
     CallOff,
-    Attach { is_quiesced: bool },
+    Attach {
+        is_quiesced: bool,
+    },
     Checked(Generation),
     Seal,
     Reopen,
@@ -66,6 +81,7 @@ pub(crate) struct Cluster {
     pub is_present: PerNode<bool>,
     /// The node is reserved for maintenance, and has not rejoined since.
     pub is_stopping: PerNode<bool>,
+    pub suspicion: PerNode<Suspicion>,
     /// When a seat last became vacant, or got a stand-in.
     pub levelled_in: Epoch,
     /// When a fill last took a seat from its holder.
@@ -94,6 +110,7 @@ impl Cluster {
             doubted_at: PerNode::default(),
             is_present: PerNode([true; NODES.len()]),
             is_stopping: PerNode::default(),
+            suspicion: PerNode::default(),
             levelled_in: Epoch(0),
             handed_over_in: Epoch(0),
             watermarks: PerNode::default(),
@@ -183,6 +200,7 @@ impl Cluster {
                 self.slot.moving = Some(Move::fill(self.epoch, seat, incoming));
             }
             Event::Reserve(node) => self.is_stopping[node] = true,
+            Event::Suspect(node, suspicion) => self.suspect(node, suspicion, rules)?,
             Event::OpenLevelling { seat, stand_in } => self.open_levelling(seat, stand_in, rules)?,
             Event::Resynced(report) => self.resynced(report)?,
             Event::Verified(report) => {
@@ -215,7 +233,7 @@ impl Cluster {
 
     fn rejoin(&mut self, node: DriveId, is_behind: bool, is_proven: bool, rules: Rules) {
         (self.is_present[node], self.watermarks[node]) = (true, (self.epoch, 0));
-        self.is_stopping[node] = false;
+        (self.is_stopping[node], self.suspicion[node]) = (false, Suspicion::Clear);
         self.call_off_for(node, rules);
         let Some(seat) = self.slot.seat_of(node) else { return };
         if is_behind && rules.breaks(Switch::LostIsVacant) {
@@ -225,6 +243,32 @@ impl Cluster {
         } else if !is_proven && !rules.breaks(Switch::NoVerification) {
             self.change(seat, SeatChange::Doubted);
         }
+    }
+
+    fn suspect(&mut self, node: DriveId, suspicion: Suspicion, rules: Rules) -> Option<()> {
+        require(
+            self.is_present[node] && std::mem::replace(&mut self.suspicion[node], suspicion) != suspicion,
+        )?;
+        let Some(moving) = self.slot.moving else { return Some(()) };
+        let is_covered = moving.stand_in().is_some() && self.slot.homes()[moving.seat] == node;
+        match suspicion {
+            Suspicion::Silent if moving.successor() == Some(node) => self.slot.moving = None,
+            Suspicion::Silent if is_covered && rules.breaks(Switch::SuspectIsReplacedAtOnce) => {
+                self.slot.moving = None;
+                self.change(moving.seat, SeatChange::StoodIn(moving.stand_in()?, moving.epoch));
+            }
+            Suspicion::Clear if is_covered && !self.needs_cover(node) => self.slot.moving = None,
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn is_heard(&self, node: DriveId) -> bool {
+        self.is_present[node] && self.suspicion[node] != Suspicion::Silent
+    }
+
+    fn needs_cover(&self, node: DriveId) -> bool {
+        self.is_stopping[node] || !self.is_present[node] || self.suspicion[node] != Suspicion::Clear
     }
 
     /// Ends the move if it cannot go on, now that the node has left or rejoined.
@@ -246,7 +290,7 @@ impl Cluster {
         let given_up = self.slot.seats[seat];
         require(match stand_in {
             Some(it) => {
-                self.is_stopping[given_up.drive] && self.is_present[it] && self.slot.seat_of(it).is_none()
+                self.needs_cover(given_up.drive) && self.is_heard(it) && self.slot.seat_of(it).is_none()
             }
             None if given_up.stand_in.is_some() => !self.is_sound(given_up),
             None => {
@@ -270,7 +314,9 @@ impl Cluster {
         let is_busy = self.slot.is_home_fill() || self.slot.moving.is_some_and(|it| it.incoming().is_none());
         let seats = self.slot.seats.into_iter().enumerate();
         let is_back = |seat: &Seat| {
-            self.is_present[seat.drive] && (seat.stand_in.is_none() || !self.is_stopping[seat.drive])
+            let is_needed = !self.slot.occupants().into_iter().all(|it| self.is_heard(it));
+            let stays_covered = self.is_stopping[seat.drive] || (self.needs_cover(seat.drive) && !is_needed);
+            self.is_heard(seat.drive) && (seat.stand_in.is_none() || !stays_covered)
         };
         let due = seats.filter(|(_, seat)| !seat.is_at_home() && is_back(seat));
         if let Some((index, _)) = due.min_by_key(|(_, seat)| seat.standing).filter(|_| !is_busy) {

@@ -3,7 +3,7 @@
 //! The fault model allows anything but this: a drive goes back by less than the log can show, while another has done so
 //! or while the operator vouches for the drives.
 
-use paddock_membership::Standing;
+use paddock_membership::{Standing, Suspicion};
 use paddock_types::{DriveId, Tag, Version};
 
 use crate::checks::{Checked, Violation, ensure};
@@ -143,6 +143,15 @@ impl World {
     pub(crate) fn reserve(&mut self, node: DriveId, stand_in: DriveId) {
         if let Some(seat) = self.latest().slot.seat_of(node) {
             self.order(Event::Reserve(node));
+            self.order(Event::OpenLevelling { seat, stand_in: Some(stand_in) });
+        }
+    }
+
+    /// The leader changes its mind about a node. Another is to stand in if that, or an absence, calls for one.
+    pub(crate) fn suspect(&mut self, node: DriveId, stand_in: DriveId) {
+        let suspicion = [Suspicion::Clear, Suspicion::Silent, Suspicion::Unsteady][self.rng.usize(..3)];
+        self.order(Event::Suspect(node, suspicion));
+        if let Some(seat) = self.latest().slot.seat_of(node) {
             self.order(Event::OpenLevelling { seat, stand_in: Some(stand_in) });
         }
     }

@@ -67,6 +67,8 @@ pub enum Switch {
     StandInKeepsOldCopy,
     /// Stand-in: it gets its seat although it has rejoined during the levelling.
     StandInOutlastsRejoin,
+    /// Stand-in: it gets a silent node's seat before the other two are level.
+    SuspectIsReplacedAtOnce,
     /// Stand-in: the first pass of its home drive's fill ends in the handover.
     OnePass,
     /// Unclean disk: a read ignores a replica that is silent.

@@ -1,5 +1,6 @@
 //! One run: the log, the processes, and the draw of their steps and their faults.
 
+use paddock_membership::Suspicion;
 use paddock_types::{DriveId, Version};
 use strum::VariantArray;
 
@@ -43,6 +44,8 @@ enum Step {
     Reclaim,
     OpenFill,
     Reserve,
+    /// A node is suspected or cleared, whatever it is doing.
+    Suspect,
     WriteAround,
     CallOff,
     ChangeGateway,
@@ -68,7 +71,9 @@ enum Step {
 }
 
 /// Some runs have only the faults of one of these sets, and many of them. That reaches the longest chains of events.
-const AIMS: [&[Step]; 9] = [
+const AIMS: [&[Step]; 11] = [
+    &[Step::Suspect, Step::WriteAround, Step::Leave, Step::LeaveOrphan],
+    &[Step::Suspect, Step::WriteAround, Step::LosePower, Step::RollBack],
     &[Step::Reserve, Step::OrphanOnNewStandIn],
     &[Step::Reserve, Step::WriteAround, Step::Stop, Step::LeaveOrphan],
     &[Step::Reserve, Step::WriteAround, Step::RollBack, Step::Wipe, Step::WipeNewStandIn],
@@ -96,6 +101,7 @@ impl Step {
             | Self::LeaveAhead
             | Self::Resume
             | Self::Reserve
+            | Self::Suspect
             | Self::WriteAround
             | Self::AttachHostile => (2, true),
             _ => (1, true),
@@ -266,6 +272,7 @@ impl World {
                 self.order(Event::OpenFill { seat, incoming: any });
             }
             Step::Reserve => self.reserve(node, any),
+            Step::Suspect => self.suspect(node, any),
             Step::WriteAround => self.write_around(node)?,
             Step::CallOff => _ = self.order(Event::CallOff),
             Step::ChangeGateway => self.change_gateway(false),
@@ -354,6 +361,7 @@ impl World {
                 self.stop(node);
             }
             self.rejoin(node);
+            self.order(Event::Suspect(node, Suspicion::Clear));
         }
         self.review()?;
         self.accept_loss()?;

@@ -166,7 +166,7 @@ impl Goal {
         let lacks_a_copy =
             || cx.view.slot(slot).and_then(|it| it.outgoing()).is_none_or(|it| !cx.view.is_present(it));
         // The view shows a dead holder late, and one that limps never.
-        let answers = |drive| cx.view.is_present(drive) && !sources.seems_down(drive);
+        let answers = |drive| cx.view.is_heard(drive) && !sources.seems_down(drive);
         let seems_stalled =
             || cx.view.slot(slot).is_some_and(|it| !it.replica_set().has_enough_copies(answers));
         let priority = match (scope, reason) {

@@ -201,7 +201,12 @@ impl Hearing {
     fn is_enough(&self, cx: &Context<impl BlockStore>, goal: Goal, slot: Slot, heard: &[DriveId]) -> bool {
         let is_out = |drive| cx.view.drive(drive).is_none_or(|record| record.state == MemberState::Out);
         match &self.audience {
-            Audience::Alike(drives, _) if heard.iter().any(|drive| drives.contains(drive)) => true,
+            // What a stand-in lacks counts as no difference, so it cannot show that only this drive has a block.
+            Audience::Alike(drives, _)
+                if heard.iter().any(|&it| drives.contains(&it) && slot.stand_in() != Some(it)) =>
+            {
+                true
+            }
             // A fill gives up the old copy's versions, so it waits even for a holder that is away.
             Audience::Everyone if goal.reason.is_fill() => {
                 goal.is_enough(cx.me, slot, heard)
@@ -232,7 +237,9 @@ impl Hearing {
             Audience::Enough | Audience::Everyone | Audience::Only(_) => true,
         };
         Rank {
-            is_given_up: has_failed || (is_late && goal.priority == Priority::Request),
+            is_given_up: has_failed
+                || !cx.view.is_heard(drive)
+                || (is_late && goal.priority == Priority::Request),
             is_unasked: !self.asked.contains(&drive),
             is_second_choice: !is_first_choice,
             is_stand_in: cx.view.stand_in_of(goal.scope.slot()) == Some(drive),

@@ -139,6 +139,7 @@ impl Change<'_> {
             record.outage = Some(Outage { trouble, problem: problem.into(), absence });
         });
         self.take_out(drive, MemberState::Away);
+        self.recall_unsteady_nodes();
     }
 
     /// Makes the drive `Away` or `Out`, unless it is `Out` already. One that is being removed gets no grace period.

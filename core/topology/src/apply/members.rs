@@ -9,7 +9,7 @@ use paddock_types::{DriveId, Epoch, GatewayId, NodeId, SEATS};
 use super::{Change, HostChange};
 use crate::{
     Absence, Arrival, Departure, Drive, DriveArrival, Elapsed, HeartbeatId, Intent, Member, MemberState,
-    NAMED_ADDRESSES, Reach, Session, Stock, VoterBoot, Watermarks,
+    NAMED_ADDRESSES, Reach, Session, Stock, Suspicion, VoterBoot, Watermarks,
 };
 
 impl Change<'_> {
@@ -100,6 +100,7 @@ impl Change<'_> {
             reach: Reach::Whole,
 
             heartbeat: None,
+            suspicion: Suspicion::Clear,
         };
         self.credentials.record(&subject_of(&member), arrival.serial);
         self.state.members.insert(node, member);
@@ -125,7 +126,7 @@ impl Change<'_> {
         }
         self.state.members.update(node, |member| {
             (member.state, member.absence) = (MemberState::Up, None);
-            member.is_given_up = false;
+            (member.is_given_up, member.suspicion) = (false, Suspicion::Clear);
             member.rejoin_epoch = self.epoch;
             member.address.clone_from(&arrival.address);
             (member.session, member.serial) = (arrival.session, arrival.serial.max(member.serial));
@@ -318,6 +319,8 @@ impl Change<'_> {
         for drive in self.drives_of(node) {
             self.take_out(drive, self.state.expect_member(node).state);
         }
+        self.state.members.update(node, |member| member.suspicion = Suspicion::Clear);
+        self.recall_unsteady_nodes();
         self.cause(node, action);
     }
 

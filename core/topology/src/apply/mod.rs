@@ -19,6 +19,7 @@ mod move_index;
 mod moves;
 mod seats;
 mod signed_watermarks;
+mod suspicion;
 
 use std::cell::{Cell, OnceCell};
 

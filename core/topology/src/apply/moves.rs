@@ -129,7 +129,7 @@ impl Change<'_> {
         let Some(slot) = self.state.slot(id) else { return };
         let gives_way = |moving: Move| !moving.is_reported() && self.state.planned_move(id).is_some();
         let is_back = |seat: Seat| {
-            self.state.awaits_home_fill(seat)
+            self.state.awaits_home_fill(&slot, seat)
                 && slot.moving.is_none_or(|moving| gives_way(moving) && self.state.is_target(seat.drive))
         };
         // A lost seat comes last, since another's drive has most of the data.

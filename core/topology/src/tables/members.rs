@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::drive_map::DriveMap;
 use super::share;
-use crate::{Drive, Member, MemberState, ReplicaSet, Stock};
+use crate::{Drive, Member, MemberState, ReplicaSet, Stock, Suspicion};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Records", into = "Records")]
@@ -26,6 +26,7 @@ pub struct Members {
     last_changes: Arc<OnceLock<(Epoch, Epoch)>>,
     impaired: OrdSet<NodeId>,
     reserved: OrdSet<NodeId>,
+    suspects: OrdSet<NodeId>,
     needing_care: OrdSet<DriveId>,
     /// How many more drives are catching up than are `Up`.
     excess_catching_up: isize,
@@ -65,6 +66,10 @@ impl Members {
 
     pub(crate) fn last_reservation(&self) -> Option<Position> {
         self.reserved.iter().filter_map(|&node| Some(self.get(node)?.maintenance?.since)).max()
+    }
+
+    pub(crate) fn suspects(&self) -> impl Iterator<Item = NodeId> {
+        self.suspects.iter().copied()
     }
 
     pub(crate) fn are_most_catching_up(&self) -> bool {
@@ -115,6 +120,7 @@ impl Members {
         self.by_first_drive.insert(node.drive(1), Arc::clone(&member));
         include(&mut self.impaired, node, member.stock.is_impaired);
         include(&mut self.reserved, node, member.maintenance.is_some());
+        include(&mut self.suspects, node, member.suspicion != Suspicion::Clear);
         if before.is_none_or(|before| candidate(node, &before) != candidate(node, &member)) {
             self.placement = Arc::default();
         }
@@ -185,8 +191,8 @@ impl Members {
         assert_eq!(self.digest, fresh.digest, "the members' digest is wrong");
         assert_eq!(self.excess_catching_up, fresh.excess_catching_up, "the count of drives' states is wrong");
         assert_eq!(
-            (&self.impaired, &self.reserved, &self.needing_care, self.last_changes()),
-            (&fresh.impaired, &fresh.reserved, &fresh.needing_care, fresh.last_changes()),
+            (&self.impaired, &self.reserved, &self.suspects, &self.needing_care, self.last_changes()),
+            (&fresh.impaired, &fresh.reserved, &fresh.suspects, &fresh.needing_care, fresh.last_changes()),
             "an index of the members is wrong"
         );
         if let Some(placement) = self.placement.get() {

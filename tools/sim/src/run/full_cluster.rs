@@ -90,7 +90,7 @@ fn cannot_catch_up(world: &World, drive: DriveId, id: SlotId) -> bool {
     newest.retain(|place, it| it.has_data() && own.get(place).is_none_or(|own| !own.has_data()));
     let bytes = newest.len() as u64 * BLOCK_BYTES as u64;
     let is_home = world.head().slot(id).is_some_and(|slot| slot.homes().contains(&drive));
-    let reserve_access = if is_home { ReserveAccess::Ordinary } else { ReserveAccess::Move };
+    let reserve_access = if is_home { ReserveAccess::Ordinary } else { ReserveAccess::StandIn };
     free_bytes(world, drive, reserve_access).is_some_and(|free| free < bytes)
 }
 

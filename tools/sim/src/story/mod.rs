@@ -124,6 +124,12 @@ impl Sim {
         self
     }
 
+    /// Every node counts as too full to stand in, so an absence leaves vacant seats.
+    #[must_use]
+    pub fn without_spares(self) -> Self {
+        self.tune(|it| it.consensus.balancer.crowded_percent = 0)
+    }
+
     /// The cluster begins in the format of release 0.3.0.
     #[must_use]
     pub fn in_format_3(mut self) -> Self {

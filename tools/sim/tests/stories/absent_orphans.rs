@@ -317,7 +317,7 @@ enum CoalesceEnds {
 fn an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce() {
     use CoalesceEnds::{AfterAnotherRemoval, AfterIt, BeforeItsReports, BeforeTheLevelling};
     for end in [BeforeTheLevelling, BeforeItsReports, AfterIt, AfterAnotherRemoval] {
-        let mut cluster = seven_nodes().start();
+        let mut cluster = seven_nodes().without_spares().start();
         let block = cluster.create_disk_of("web-1", 16 * OBJECT_BYTES);
         take_snapshot(&mut cluster, block, "weekly");
         let old = cluster.open(cluster.gateway(1), block);
@@ -419,7 +419,7 @@ fn undoing_an_orphan_write_restores_a_sealed_block_that_another_orphan_has_hidde
 
 #[test]
 fn undoing_an_orphan_write_restores_a_sealed_block_that_a_coalesce_frees_during_the_read() {
-    let mut cluster = seven_nodes().gateways(3).start();
+    let mut cluster = seven_nodes().without_spares().gateways(3).start();
     let block = cluster.create_disk_of("web-1", 16 * OBJECT_BYTES);
     let old = cluster.open(cluster.gateway(1), block);
     cluster.write(old, block, "monday");
@@ -456,7 +456,7 @@ fn undoing_an_orphan_write_restores_a_sealed_block_that_a_coalesce_frees_during_
 
 #[test]
 fn an_orphan_write_stays_ruled_out_when_its_drive_returns_unproven_beside_a_wiped_one() {
-    let (mut cluster, old, block) = monday(seven_nodes());
+    let (mut cluster, old, block) = monday(seven_nodes().without_spares());
     let [_, replaced, lucky] = cluster.replicas(block);
     orphan_tuesday(&mut cluster, old, block, &[lucky]);
     cluster.stop(lucky, Ending::PowerLoss);
@@ -497,7 +497,7 @@ fn an_orphan_write_that_is_ruled_out_does_not_show_after_a_roll_back_or_in_a_lat
 
 #[test]
 fn an_orphan_write_that_is_ruled_out_does_not_show_in_a_clone_that_is_flattened_and_migrates() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
     snapshot(&mut cluster, block);
     let clone = cluster.clone_disk(block, "daily", "web-2");
     let old = cluster.open(guest.gateway, clone);
@@ -540,7 +540,8 @@ fn a_write_that_only_the_absent_drive_still_has_is_not_ruled_out() {
     for old_drives in
         [OldDrives::Both, OldDrives::FirstAndLevelling, OldDrives::WipedAndLevelling, OldDrives::First]
     {
-        let sim = seven_nodes().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
+        let sim =
+            seven_nodes().without_spares().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
         let (mut cluster, old, block) = monday(sim);
         let [first, second, absent] = cluster.replicas(block);
         cluster.run_for(cluster.lease() * 2);
@@ -587,7 +588,8 @@ fn a_write_that_only_the_absent_drive_still_has_is_not_ruled_out() {
 
 #[test]
 fn one_dead_drive_beside_an_unverified_and_a_vacant_seat_cuts_no_guest_off() {
-    let sim = seven_nodes().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
+    let sim =
+        seven_nodes().without_spares().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
     let (mut cluster, old, block) = monday(sim);
     let [dead, unverified, absent] = cluster.replicas(block);
     let guest = take_over_without(absent, &mut cluster, old, block);
@@ -607,7 +609,8 @@ fn one_dead_drive_beside_an_unverified_and_a_vacant_seat_cuts_no_guest_off() {
 /// The second drive goes back too, but only to just after the write.
 #[test]
 fn an_accepted_loss_beside_a_vacant_seat_keeps_a_write_that_the_old_drive_still_has() {
-    let sim = seven_nodes().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
+    let sim =
+        seven_nodes().without_spares().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
     let (mut cluster, old, block) = monday(sim);
     let [unverified, old_drive, absent] = cluster.replicas(block);
     let guest = take_over_without(absent, &mut cluster, old, block);
@@ -646,7 +649,8 @@ fn an_accepted_loss_beside_a_vacant_seat_keeps_a_write_that_the_old_drive_still_
 /// The log keeps the levelling, but no drive counts as proven any more.
 #[test]
 fn a_forced_quorum_does_not_hide_drives_that_have_gone_back_to_before_a_levelling() {
-    let sim = seven_nodes().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
+    let sim =
+        seven_nodes().without_spares().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
     let (mut cluster, old, block) = monday(sim);
     let [first, second, absent] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
@@ -705,7 +709,7 @@ fn a_levelling_that_opens_during_a_blackout_does_not_make_the_slot_need_an_opera
 
 #[test]
 fn a_levelling_outlasts_a_blackout_that_follows_it_at_once() {
-    let (mut cluster, old, block) = monday(seven_nodes());
+    let (mut cluster, old, block) = monday(seven_nodes().without_spares());
     let [first, second, lucky] = cluster.replicas(block);
     let new = take_over_without(lucky, &mut cluster, old, block);
     assert_eq!(cluster.read(new, block), "monday");
@@ -724,7 +728,7 @@ fn a_levelling_outlasts_a_blackout_that_follows_it_at_once() {
 
 #[test]
 fn a_replica_that_cannot_record_a_vacancy_answers_no_consistency_check() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
     let [full, _, absent] = cluster.replicas(block);
     let reports = cluster.intercept_all(Traffic::ResyncReports);
     cluster.stop(absent, Ending::Goodbye);
@@ -748,7 +752,7 @@ fn a_replica_that_cannot_record_a_vacancy_answers_no_consistency_check() {
 
 #[test]
 fn a_fill_takes_no_orphan_write_from_a_drive_that_was_levelled_away() {
-    let (mut cluster, old, block) = monday(seven_nodes());
+    let (mut cluster, old, block) = monday(seven_nodes().without_spares());
     let [wiped, drained, lucky] = cluster.replicas(block);
     let new = take_over_without(lucky, &mut cluster, old, block);
     assert_eq!(cluster.read(new, block), "monday");
@@ -766,7 +770,7 @@ fn a_fill_takes_no_orphan_write_from_a_drive_that_was_levelled_away() {
 
 /// Damages the block on these replicas, and drains the one that was levelled away and is back.
 fn drain_returned_replica_beside_damage(damaged: usize) -> (Cluster, Block, HostId, Interception) {
-    let (mut cluster, old, block) = monday(seven_nodes());
+    let (mut cluster, old, block) = monday(seven_nodes().without_spares());
     let replicas @ [first, second, absent] = cluster.replicas(block);
     take_over_without(absent, &mut cluster, old, block.plus(1));
     start_unchecked(&mut cluster, absent, block);
@@ -825,7 +829,7 @@ fn a_drive_that_returns_during_a_coalesce_loses_no_block_to_its_orphan_write() {
 
 #[test]
 fn the_copy_of_a_drive_that_was_levelled_away_is_kept_when_the_loss_of_both_others_is_accepted() {
-    let (mut cluster, old, block) = monday(seven_nodes());
+    let (mut cluster, old, block) = monday(seven_nodes().without_spares());
     let [first, second, last] = cluster.replicas(block);
     let new = take_over_without(last, &mut cluster, old, block.plus(1));
     let fill = start_unfilled(&mut cluster, last, block);
@@ -855,7 +859,7 @@ struct BeforeVacancy {
 
 impl BeforeVacancy {
     fn new() -> Self {
-        let (mut cluster, old, block) = monday(seven_nodes());
+        let (mut cluster, old, block) = monday(seven_nodes().without_spares());
         let replicas @ [.., lucky] = cluster.replicas(block);
         cluster.intercept_all(Traffic::ConsistencyChecks);
         let reports = cluster.intercept_all(Traffic::ResyncReports);
@@ -923,7 +927,7 @@ fn an_orphan_write_stays_ruled_out_although_a_forced_quorum_gives_up_the_levelli
 
 #[test]
 fn an_orphan_write_stays_ruled_out_although_a_forced_quorum_gives_up_the_handover_of_its_seat() {
-    let (mut cluster, old, block) = monday(seven_nodes());
+    let (mut cluster, old, block) = monday(seven_nodes().without_spares());
     let replicas @ [lucky, ..] = cluster.replicas(block);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     let resyncs = cluster.intercept(Traffic::Resyncs, &cluster.nodes_but(&[lucky]), &[lucky]);

@@ -171,7 +171,7 @@ fn a_broken_link_between_any_two_of_many_nodes_is_named() {
 
 #[test]
 fn a_fill_behind_a_silent_link_makes_way_for_another_drive_s() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
     let [returning, wiped, source] = cluster.replicas(block);
     cluster.stop(returning, Ending::Goodbye);
     await_levelling(&mut cluster, block);

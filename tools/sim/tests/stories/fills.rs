@@ -139,7 +139,8 @@ fn a_fill_does_not_count_a_seat_that_has_lost_power_meanwhile() {
 
 #[test]
 fn a_fill_keeps_no_orphan_write_that_its_source_has_lost_since() {
-    let (mut cluster, dead, first) = monday(seven_nodes().tune(|it| it.replica.max_steps_per_task = 1));
+    let (mut cluster, dead, first) =
+        monday(seven_nodes().without_spares().tune(|it| it.replica.max_steps_per_task = 1));
     // The fill takes this block first, and is then held up by the others that its drive has missed.
     let block = first.plus(900);
     cluster.write(dead, block, "monday");
@@ -210,7 +211,7 @@ fn a_full_drive_makes_room_with_the_discards_that_it_has_missed_wherever_they_li
 
 #[test]
 fn a_wiped_drive_is_filled_beside_one_whose_fill_does_not_fit() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
     let [small, wiped, _] = cluster.replicas(block);
     cluster.set_capacity(small, SMALL_BYTES);
     cluster.settle();
@@ -312,7 +313,7 @@ fn a_node_whose_fill_awaits_a_levelling_is_up_once_the_disk_is_removed() {
 
 #[test]
 fn an_old_copy_whose_comparison_does_not_fit_holds_up_no_read() {
-    let (mut cluster, dead, block) = monday(seven_nodes());
+    let (mut cluster, dead, block) = monday(seven_nodes().without_spares());
     for number in 1..=100 {
         cluster.write(dead, block.plus(number), "monday");
         let zeroing = cluster.begin_zero(dead, block.plus(number));

@@ -9,7 +9,9 @@ use crate::{MOMENT, minutes, set_intent};
 
 /// So many grantors, of which four vote. The guest's block is on three of the others, and says "monday".
 fn monday_among(grantors: usize) -> (Cluster, Guest, Block) {
-    monday_apart_from_the_voters(Sim::new().nodes(grantors).tune(|it| it.consensus.most_voters = 4))
+    monday_apart_from_the_voters(
+        Sim::new().nodes(grantors).without_spares().tune(|it| it.consensus.most_voters = 4),
+    )
 }
 
 fn monday_apart_from_the_voters(sim: Sim) -> (Cluster, Guest, Block) {

@@ -839,7 +839,7 @@ fn a_move_does_not_wait_for_a_replica_that_the_operator_has_given_up() {
 
 #[test]
 fn a_node_that_an_acceptance_has_removed_can_bring_back_the_last_good_copy_of_a_slot_that_was_not_covered() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
     let replicas = cluster.replicas(block);
     let partner = (0..).find_map(|number| {
         let other = cluster.create_disk(&format!("other-{number}"));

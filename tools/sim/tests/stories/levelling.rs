@@ -126,7 +126,7 @@ fn three_nodes_flap_through_every_step_of_a_levelling_without_a_move() {
     let stages = [Stage::Opened, Stage::HalfReported, Stage::Vacant, Stage::FillOpened, Stage::Filled];
     for (stage, flapping) in stages.into_iter().flat_map(|stage| [0, 1, 2].map(|seat| (stage, seat))) {
         for ending in [Ending::Goodbye, Ending::Kill, Ending::PowerLoss] {
-            let (mut cluster, guest, block) = monday(seven_nodes());
+            let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
             let replicas = cluster.replicas(block);
             let held = reach(stage, &mut cluster, guest, block);
             cluster.stop(replicas[flapping], ending);
@@ -268,7 +268,7 @@ fn a_lost_seat_whose_fill_does_not_fit_is_levelled_although_the_first_try_has_fa
 
 #[test]
 fn a_full_drive_gets_its_seat_back_while_another_holder_is_away_and_recovery_is_paused() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
     let replicas @ [_, second, rebooting] = cluster.replicas(block);
     for node in replicas {
         cluster.set_capacity(node, SMALL_BYTES);

@@ -198,7 +198,9 @@ fn a_failed_drive_stays_failed_over_a_reboot_and_a_node_with_no_working_drive_st
     cluster.launch(node);
     cluster.wait_until(|it| it.member(node).state == MemberState::Up);
     assert!(cluster.state().is_out(drive));
-    assert!(codes(&mut cluster).starts_with(&[Code::DrivesAway, Code::DrivesFailed]));
+    let mut codes = codes(&mut cluster);
+    codes.retain(|&it| it != Code::StandIns);
+    assert!(codes.starts_with(&[Code::DrivesAway, Code::DrivesFailed]));
 }
 
 #[test]

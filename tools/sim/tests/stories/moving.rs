@@ -173,7 +173,7 @@ fn the_end_of_a_removed_node_s_lease_is_logged() {
 /// Beside the vacant seat, the joint quorum of such a move would need the incoming drive.
 #[test]
 fn the_last_running_holder_of_a_stalled_slot_is_not_moved() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
     let replicas @ [leaving, rebooting, levelled] = cluster.replicas(block);
     cluster.stop(levelled, Ending::Goodbye);
     await_levelling(&mut cluster, block);

@@ -34,7 +34,7 @@ fn the_steps_that_a_node_applies_in_a_wave_do_not_grow_with_the_cluster() {
 
 #[test]
 fn a_block_that_both_running_replicas_have_is_read_although_one_of_them_has_only_just_returned() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
     let [source, failing, returning] = cluster.replicas(block);
     cluster.stop(returning, Ending::Goodbye);
     await_levelling(&mut cluster, block);

@@ -43,7 +43,11 @@ const TRICKS: [Trick; 5] =
 
 impl Scene {
     fn new(trick: Trick) -> Self {
-        let (mut cluster, mut guest, mut block) = monday(seven_nodes());
+        Self::of(seven_nodes().without_spares(), trick)
+    }
+
+    fn of(sim: Sim, trick: Trick) -> Self {
+        let (mut cluster, mut guest, mut block) = monday(sim);
         if let Trick::OverOlderSnapshot | Trick::OverBase = trick {
             take_snapshot(&mut cluster, block, "older");
             finish_transfers(&mut cluster);
@@ -80,8 +84,11 @@ impl Scene {
     #[track_caller]
     fn reads_monday_from_every_quorum(&mut self) {
         let Self { cluster, block, clone, reader, .. } = self;
+        // While its fill is held, the hider answers for the clone's own slot neither.
+        let held = cluster.slot(*block).incoming();
         let has_quorum_without = |&node: &HostId| {
-            cluster.slot(*block).replica_set().is_read_quorum(|it| it != cluster.drive(node))
+            let answers = |it| it != cluster.drive(node) && Some(it) != held;
+            [*block, *clone].into_iter().all(|it| cluster.slot(it).replica_set().is_read_quorum(answers))
         };
         for silent in Vec::from_iter(cluster.replicas(*block).into_iter().filter(has_quorum_without)) {
             assert_eq!(cluster.read_from(&cluster.nodes_but(&[silent]), *reader, *clone), "monday");
@@ -111,8 +118,8 @@ impl Scene {
 
 #[test]
 fn what_a_levelled_drive_hides_shows_neither_before_its_fill_nor_after() {
-    for trick in TRICKS {
-        let mut scene = Scene::new(trick);
+    for (trick, has_stand_in) in TRICKS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut scene = if has_stand_in { Scene::of(seven_nodes(), trick) } else { Scene::new(trick) };
         let fill = hold_fill(&mut scene.cluster, scene.hider);
         scene.cluster.start(scene.hider);
         scene.reads_monday_from_every_quorum();
@@ -889,7 +896,7 @@ fn reconcile_while_other_data_is_on_its_way(fail: impl Fn(&mut Cluster, [HostId;
 /// Forces a quorum whose log ends before a reconciliation, and perhaps before the levelling that it has relied on. Opens
 /// the clone again.
 fn give_up_reconciliation(gives_up_levelling: bool) -> Scene {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
     let replicas @ [hider, others @ ..] = cluster.replicas(block);
     cluster.write_to(&others, guest, block.plus(1), "sunday");
     assert!(cluster.forge(guest.gateway, hider, cluster.forgery(block, "forged")).is_done());

@@ -113,7 +113,7 @@ fn a_wiped_node_regains_no_seat_for_having_restarted_again() {
 
 #[test]
 fn a_discard_waits_while_only_one_seat_is_held() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
     let [_, away, wiped] = cluster.replicas(block);
     cluster.stop(away, Ending::Goodbye);
     cluster.wait_until(|cluster| !holds_seat(cluster, away, block));

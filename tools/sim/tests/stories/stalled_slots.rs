@@ -60,7 +60,8 @@ fn after_a_blackout_during_a_reboot(sim: Sim) -> Scene {
 
 #[test]
 fn a_read_that_waits_for_a_verification_says_so() {
-    let Scene { mut cluster, guest, stalled, partner, .. } = after_a_blackout_during_a_reboot(seven_nodes());
+    let Scene { mut cluster, guest, stalled, partner, .. } =
+        after_a_blackout_during_a_reboot(seven_nodes().without_spares());
     let read = cluster.begin_read(guest, stalled);
     assert!(cluster.stalls(read));
     let (reason, expected) = (cluster.wait_reason(read), Need::Verification(cluster.drive(partner)));

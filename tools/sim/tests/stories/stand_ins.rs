@@ -27,7 +27,11 @@ struct Wave {
 
 impl Wave {
     fn among(nodes: usize) -> Self {
-        let (cluster, guest, block) = monday(Sim::new().nodes(nodes).zones(nodes).grace(minutes(3)));
+        Self::of(Sim::new().nodes(nodes).zones(nodes))
+    }
+
+    fn of(sim: Sim) -> Self {
+        let (cluster, guest, block) = monday(sim.grace(minutes(3)));
         let [home, others @ ..] = cluster.replicas(block);
         Self { cluster, guest, block, home, others }
     }
@@ -332,8 +336,8 @@ fn a_drive_that_is_wiped_before_its_handover_does_not_stand_in() {
 }
 
 #[test]
-fn a_stand_in_that_fails_is_levelled_away_and_not_replaced() {
-    let mut wave = Wave::among(7);
+fn in_format_3_a_stand_in_that_fails_is_levelled_away_and_not_replaced() {
+    let mut wave = Wave::of(Sim::new().nodes(7).in_format_3());
     let stand_in = wave.begin();
     wave.cluster.stop(wave.home, Ending::Goodbye);
     wave.cluster.stop(stand_in, Ending::PowerLoss);
@@ -441,7 +445,7 @@ fn a_stand_in_stops_short_of_filling_its_drive_and_no_write_fails() {
     wave.cluster.run_for(wave.cluster.lease());
     let reports = wave.cluster.reports(spare);
     let store = paddock_membership::store_of(&reports, wave.cluster.drive(spare)).unwrap();
-    assert!((80..=90).contains(&(store.used_bytes * 100 / store.capacity_bytes)), "{store:?}");
+    assert!((91..=95).contains(&(store.used_bytes * 100 / store.capacity_bytes)), "{store:?}");
 }
 
 #[test]

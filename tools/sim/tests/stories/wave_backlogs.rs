@@ -134,7 +134,8 @@ fn at_half_of_their_peak_five_nodes_carry_a_wave_beside_a_host_that_limps() {
 
     load.wave(OtherHosts::OneLimps);
 
-    assert_eq!(load.cluster.state().stand_in_count(), 0);
+    let home = load.cluster.drive(load.cluster.nodes()[0]);
+    assert_eq!(load.cluster.state().unheld_slots(home).count(), 0);
     assert!(load.longest_stall < 300 * MILLISECOND, "{:?}", load.longest_stall);
 }
 

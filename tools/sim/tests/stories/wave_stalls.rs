@@ -331,7 +331,7 @@ fn no_request_waits_for_a_host_that_limps_during_a_wave_s_catch_up() {
 #[test]
 fn two_drives_that_die_in_turn_stall_only_their_common_slots_and_only_until_one_is_filled() {
     // At their pace, the fills would take two seconds for each slot.
-    let sim = Sim::new().nodes(5).tune(|it| it.replica.min_bytes_per_second = 128 << 10);
+    let sim = Sim::new().nodes(5).without_spares().tune(|it| it.replica.min_bytes_per_second = 128 << 10);
     let mut cluster = sim.auditing_one_write_in(1000).start();
     let first = cluster.create_disk_of("vm", 32 << 20);
     let guest = cluster.open(cluster.gateway(1), first);

@@ -148,15 +148,17 @@ impl Limits {
     /// How far a write with data may fill each limit.
     fn usable(self, reserve_access: ReserveAccess) -> Self {
         match reserve_access {
-            ReserveAccess::Move => {
-                let (ordinary, share) =
-                    (self.leaving_quarters(4), |it| it * ReserveAccess::MAX_MOVE_PERCENT / 100);
-                Self { bytes: ordinary.bytes.min(share(self.bytes)), objects: share(self.objects) }
-            }
+            ReserveAccess::Move => self.up_to_percent(ReserveAccess::MAX_MOVE_PERCENT),
+            ReserveAccess::StandIn => self.up_to_percent(ReserveAccess::MAX_STAND_IN_PERCENT),
             ReserveAccess::Ordinary | ReserveAccess::HalfReserveForMetadata => self.leaving_quarters(4),
             ReserveAccess::HalfReserve => self.leaving_quarters(2),
             ReserveAccess::WholeReserve => self,
         }
+    }
+
+    fn up_to_percent(self, percent: u64) -> Self {
+        let share = |it| it * percent / 100;
+        Self { bytes: self.leaving_quarters(4).bytes.min(share(self.bytes)), objects: share(self.objects) }
     }
 
     /// The limits without this many quarters of the reserve, which has at least one block.
