@@ -122,6 +122,46 @@ fn as_root_an_upgrade_starts_no_node_that_was_stopped_and_a_reinstall_does() {
 }
 
 #[test]
+fn as_root_an_upgrade_keeps_a_guest_s_connection_and_a_gateway_that_hangs_is_replaced() {
+    let hosts = with_the_package(4);
+    let [first, nodes @ .., host] = &hosts.all[..] else { unreachable!() };
+    first.run("paddock init --address 10.0.0.1 --capacity 1G");
+    for (node, number) in nodes.iter().zip(2..) {
+        let token = first.run("paddock token create");
+        node.run_with(&format!("paddock join node --address 10.0.0.{number} --capacity 1G"), &token);
+    }
+    host.run_with("paddock join gateway", &first.run("paddock token create --role gateway"));
+    first.run("paddock wait --timeout 100s && paddock disk create vm-1 4M");
+    let property =
+        |name: &str| host.run(&format!("systemctl show --value --property {name} paddock-gateway"));
+    // Without a delay for reconnecting, QEMU fails if the gateway hangs up.
+    host.run(&format!(
+        "mkfifo commands && systemd-run --unit guest --working-directory /srv \
+         sh -c \"qemu-io -f raw {DISK} <commands >answers 2>&1\" && \
+         systemd-run --unit holder --working-directory /srv sh -c 'exec sleep 1000 >commands'"
+    ));
+    let writes = |count: usize| {
+        host.run("echo 'write 0 4k' >commands");
+        until("QEMU answers", || host.run("cat answers").matches("qemu-io>").count() > count);
+        assert_eq!(host.run("cat answers").matches("wrote 4096").count(), count);
+    };
+    writes(1);
+
+    for count in [2, 3] {
+        let before = property("MainPID");
+        host.run("dpkg --install paddock.deb");
+        assert_ne!(property("MainPID"), before);
+        writes(count);
+    }
+
+    assert_eq!(property("NRestarts"), "0\n");
+    assert!(!host.run("journalctl --unit paddock-gateway").contains("going on without"));
+    host.run("systemctl stop guest holder && systemctl kill --signal STOP paddock-gateway");
+    until("systemd has replaced the gateway", || property("NRestarts") == "1\n");
+    host.run(&format!("qemu-io -f raw -c 'write 0 4k' {DISK}"));
+}
+
+#[test]
 fn as_root_a_first_node_that_can_keep_no_notes_founds_its_cluster_as_a_service() {
     let hosts = with_the_package(1);
     let host = &hosts.all[0];
