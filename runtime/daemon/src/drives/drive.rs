@@ -77,8 +77,6 @@ pub(crate) struct OpenDrive {
 pub(crate) enum DriveInput {
     Link(Box<Accepted>),
     Task(ToReplica),
-    /// Another drive's frame for a link that this thread has on behalf of the host.
-    Relay(Box<super::thread::Relayed>),
     Scrub {
         start: bool,
         answer: oneshot::Sender<ScrubProgress>,

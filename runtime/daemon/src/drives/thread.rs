@@ -52,8 +52,6 @@ pub(super) struct DriveThread {
     /// Dropped before the driver, which waits for the device. So peers learn of a failure at once.
     links: Links,
     links_accepted: u64,
-    id: DriveId,
-    drive_count: u32,
     views: Subscription,
     replica: ReplicaTask<Store>,
     driver: Driver,
@@ -69,74 +67,6 @@ pub(super) struct DriveThread {
 enum Outgoing {
     Reply(LinkId, Reply),
     Request(DriveId, Urgency, Request),
-}
-
-/// A resync's frames begin with this, and the numbers of the asking and the answering drive.
-const RELAYED: u8 = 0xff;
-
-pub(crate) enum Relayed {
-    Request { from: u16, to: DriveId, urgency: Urgency, request: Request },
-    Reply { link: u64, from: u16, reply: Reply },
-}
-
-/// A trial: all resyncs between two hosts share one link, which one drive's thread has on each side. It takes every host to
-/// have the same drives, and closes a link only after its idle timeout.
-impl DriveThread {
-    fn carrier_for(&self, host: paddock_types::NodeId) -> u16 {
-        1 + (host.0 % self.drive_count) as u16
-    }
-
-    fn post(&mut self, drive: u16, input: DriveInput) {
-        if drive == self.id.number() {
-            self.handle_input(input);
-        } else if let Some(open) = self.drives.get_open(drive) {
-            open.mailbox().post(input);
-        }
-    }
-
-    fn relay(&mut self, relayed: Relayed) {
-        match relayed {
-            Relayed::Request { from, to, urgency, request } => {
-                let via = to.host().drive(self.carrier_for(self.id.host()));
-                self.links.send_in_turn(via, urgency, |head| {
-                    head.extend([RELAYED, from as u8, to.number() as u8]);
-                    request.encode(head)
-                });
-            }
-            Relayed::Reply { link, from, reply } => {
-                self.links.reply(LinkId(link & ((1 << 48) - 1)), |head| {
-                    head.extend([RELAYED, (link >> 48) as u8, from as u8]);
-                    reply.encode(head)
-                })
-            }
-        }
-    }
-
-    fn take_relayed(&mut self, event: &LinkEvent) -> bool {
-        match event {
-            LinkEvent::Request { link, from, frame, .. } if frame.first() == Some(&RELAYED) => {
-                let link = u64::from(self.id.number()) << 56 | u64::from(frame[1]) << 48 | link.0;
-                let request = Request::decode(frame.slice(3..)).expect("it is a trial");
-                let input = ToReplica::Request(Caller { link, peer: *from }, request);
-                self.post(frame[2].into(), DriveInput::Task(input));
-            }
-            LinkEvent::DriveReply { from, frame } => {
-                let reply = Reply::decode(frame.slice(3..)).expect("it is a trial");
-                let input = ToReplica::Reply(from.host().drive(frame[2].into()), reply);
-                self.post(frame[1].into(), DriveInput::Task(input));
-            }
-            LinkEvent::Down(via) => {
-                let numbers = 1..=self.drive_count as u16;
-                for (own, other) in
-                    numbers.clone().flat_map(|own| numbers.clone().map(move |other| (own, other)))
-                {
-                    self.post(own, DriveInput::Task(ToReplica::Disconnected(via.host().drive(other))));
-                }
-            }
-            _ => return false,
-        }
-        true
-    }
 }
 
 impl DriveThread {
@@ -162,8 +92,6 @@ impl DriveThread {
         let polling =
             Polling::new(Duration::from_micros(drives.host.config.poll_microseconds.unwrap_or(0).into()));
         Ok(Self {
-            id,
-            drive_count: drives.all().len() as u32,
             handle,
             drives,
             open,
@@ -210,11 +138,10 @@ impl DriveThread {
                 self.links.add_accepted(*accepted);
                 self.links_accepted += 1;
                 if self.links_accepted.is_multiple_of(LINKS_PER_REVIEW) {
-                    self.replica.retain_links(|link| link >> 56 != 0 || self.links.is_open(LinkId(link)));
+                    self.replica.retain_links(|link| self.links.is_open(LinkId(link)));
                 }
             }
             DriveInput::Task(input) => self.inputs.push(input),
-            DriveInput::Relay(relayed) => self.relay(*relayed),
             DriveInput::Scrub { start, answer } => {
                 // The answer shows the progress before a pass that this starts has done anything.
                 let input = start.then_some(ToReplica::StartScrub);
@@ -232,9 +159,6 @@ impl DriveThread {
     }
 
     fn handle_link_event(&mut self, now: Time, event: LinkEvent) {
-        if self.take_relayed(&event) {
-            return;
-        }
         match event {
             LinkEvent::Request { link, from, frame, .. } => match Request::decode(frame) {
                 Ok(request) => {
@@ -276,17 +200,11 @@ impl DriveThread {
         }
         self.write_note();
         self.replica.release(&mut self.open.report(), &mut self.unsent, &mut self.sendable);
-        for item in std::mem::take(&mut self.sendable) {
-            let from = self.id.number();
+        for item in self.sendable.drain(..) {
             match item {
-                Outgoing::Reply(LinkId(link), reply) if link >> 56 != 0 => self.post(
-                    (link >> 56) as u16,
-                    DriveInput::Relay(Box::new(Relayed::Reply { link, from, reply })),
-                ),
                 Outgoing::Reply(link, reply) => self.links.reply(link, |head| reply.encode(head)),
                 Outgoing::Request(to, urgency, request) => {
-                    let relayed = Relayed::Request { from, to, urgency, request };
-                    self.post(self.carrier_for(to.host()), DriveInput::Relay(Box::new(relayed)))
+                    self.links.send_in_turn(to, urgency, |head| request.encode(head))
                 }
             }
         }
@@ -322,7 +240,7 @@ impl DriveThread {
                 ReplicaEffect::Request { to, need, request } => {
                     self.unsent.push(Outgoing::Request(to, urgency_of(need), request))
                 }
-                ReplicaEffect::LinksIdle => _ = KEPT_LINKS,
+                ReplicaEffect::LinksIdle => self.links.close_all_but(KEPT_LINKS),
                 ReplicaEffect::ToLiveness(input) => self.handle.0.plane.tell_liveness(input),
                 ReplicaEffect::Closed => {
                     self.write_note();
