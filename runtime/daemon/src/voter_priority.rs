@@ -14,7 +14,7 @@ use tracing::debug;
 use crate::shared::Shared;
 
 /// With fewer, a voter needs little, and should not preempt the drives' threads.
-const MIN_MEMBERS: u32 = 50;
+const MIN_MEMBERS: usize = 50;
 /// The package's `LimitNICE` allows this.
 const NICENESS: i32 = -15;
 
@@ -23,7 +23,7 @@ pub(crate) fn follow(runtime: &tokio::runtime::Handle, shared: &Shared) {
     let (views, me) = (Arc::clone(&shared.plane.views), NodeId::of(&shared.credential.identity().name));
     let thread = rustix::thread::gettid();
     let Ok(ordinary) = getpriority_process(Some(thread)) else { return };
-    let serves_many = move |view: &View| view.is_listener(me) && view.paced_nodes() >= MIN_MEMBERS;
+    let serves_many = move |view: &View| view.is_listener(me) && view.members().len() >= MIN_MEMBERS;
     runtime.spawn(async move {
         for (is_voter, niceness) in [(true, NICENESS.min(ordinary)), (false, ordinary)].into_iter().cycle() {
             views.until(|view| serves_many(view) == is_voter).await;
