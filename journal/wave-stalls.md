@@ -1,5 +1,7 @@
 # What guests waited for during a wave
 
+The allowance of heartbeats and the rates of dials below are superseded by [heartbeats on demand](heartbeats-on-demand.md) and [bounded dials](bounded-dials.md).
+
 With stand-ins, a wave among 30 nodes stalled guests for 88 to 229 ms, against 11 to 38 before. [The first cause](stand-ins.md#writes-made-the-first-pass-break-its-pace) left 70 to 210.
 
 ## How the others were found
