@@ -130,9 +130,11 @@ fn a_write_that_was_given_up_does_not_land_after_a_snapshot_between_the_two_proc
 fn a_write_that_was_given_up_does_not_land_after_a_destination_s_read_between_the_two_processes() {
     let (mut cluster, source, block) = monday(Sim::new());
     let destination = open_at_destination(&mut cluster, block);
-    let saved = pass_on(&mut cluster, [source]);
+    // The old process still confirms the destination's drain, but has saved the connection already.
+    let saved = cluster.save(source);
     assert_eq!(cluster.read(destination, block), "monday");
-    let [source] = take_over(&mut cluster, block, saved);
+    pass_on(&mut cluster, [source]);
+    let [source] = take_over(&mut cluster, block, [saved]);
 
     cluster.hang_up_on_gateway(source);
     deliver_late(&mut cluster, source, block);
