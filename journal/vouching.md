@@ -22,8 +22,15 @@ Every answer carries the store's watermark, so the last covers each write that B
 The seat must have been verified in the boot of that watermark, and B must have come straight from that boot. Otherwise a second loss of power would hide what the first had taken.
 A stand-in that got its seat after the attachment, and has never answered this gateway, has acknowledged nothing.
 
-B waits for the gateways of all the slot's disks, so one that lies harms only its own disk and that disk's clones. B takes no vouch after an operator's override, nor in a slot that has a cheaper way out.
+B waits for the gateways of all the slot's disks, so one that lies harms only its own disk and that disk's clones. B takes no vouch after an operator's override, nor in a slot that running drives can verify.
 No event could verify a stand-in, so `StandInVerified` is new.
+
+## Stalled slots
+
+At first a vouch counted only where the slot's data would otherwise be lost. So after a blackout of the storage hosts alone, one host that stayed off held its slots up until an operator came, although every gateway knew that the other drives were whole.
+The argument above never asks why the third drive is missing, so a vouch now counts in every stalled slot. Stand-ins made that more useful, since a slot with one needs three hosts back.
+
+A slot needs the word of all its disks. So one closed disk keeps the others of its slot waiting, and at 200,000 disks a slot has six. A vouch for single disks would need verification by disk, and was not built.
 
 ## What remains
 

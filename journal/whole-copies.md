@@ -23,3 +23,9 @@ one drive that loses a synced write, together with one host that stays away, the
 The leader waits until every drive in the plan is `Out`. A drive that is back without its data never goes out, so the leader times its grace by itself, and a new leader begins that anew.
 
 The simulator's operator gives the command at random moments among the faults.
+
+## Its own delay
+
+The grace period says when moving a host's data is cheaper than waiting, and is ten minutes. That is too long to leave guests stalled, so `--after` sets a delay for this policy alone.
+It could count from the leader's start, or from each slot's first stall. It counts from the last departure or rejoin among the drives of the waiting slots. So it acts only once hosts have stopped coming back, and a second blackout begins it anew.
+A host that flaps could put that off for ever, so the end of the grace period still acts too. Plain `accept` keeps its meaning, and `init --whole-copies accept` takes 30 s.

@@ -42,8 +42,13 @@ pub(crate) enum Command {
         #[arg(value_parser = |text: &str| if text == "none" { Ok(0) } else { parse_size(text) })]
         rate: u64,
     },
-    /// Set what slots with two whole copies do after a blackout, if the third host is not back within its grace
-    WholeCopies { policy: WholeCopies },
+    /// Set what slots with two whole copies do after a blackout, if the third host is not back
+    WholeCopies {
+        policy: WholeCopies,
+        /// Accept once the two have been running for this long, such as 30s [default: when the grace period ends]
+        #[arg(long, value_name = "TIME", value_parser = parse_time)]
+        after: Option<Duration>,
+    },
     /// Set how long a node may be away before its data is copied elsewhere
     Grace {
         /// Such as 10m or 2h, and no less than the lease
@@ -78,7 +83,15 @@ impl Command {
             Self::Show => client.settings(),
             Self::Pause => change(SettingsChange::RecoveryPaused(true)),
             Self::Resume => change(SettingsChange::RecoveryPaused(false)),
-            Self::WholeCopies { policy } => {
+            Self::WholeCopies { policy: WholeCopies::Wait, after: Some(_) } => {
+                return Err(Problem::new(Kind::Invalid, "bad_request", "only `accept` takes --after")
+                    .because("`wait` waits for the third host or the operator, however long that takes")
+                    .next("leave --after out"));
+            }
+            Self::WholeCopies { after: Some(delay), .. } => change(SettingsChange::TrustsWholeCopiesAfterMs(
+                delay.as_millis().try_into().unwrap_or(u64::MAX),
+            )),
+            Self::WholeCopies { policy, after: None } => {
                 change(SettingsChange::TrustsWholeCopies(policy == WholeCopies::Accept))
             }
             Self::Cap { rate } => {
@@ -241,6 +254,12 @@ fn describe(settings: &Settings) -> String {
     let cap =
         settings.recovery_cap_bytes_per_second.map(|cap| format!("{} a second for each node", size(cap)));
     let grace = humantime::format_duration(Duration::from_millis(settings.grace_ms));
-    let then = if settings.trusts_whole_copies { ", then accept-loss --whole-copies" } else { "" };
+    let then = match settings.whole_copies_after_ms.map(Duration::from_millis) {
+        Some(delay) => {
+            format!("\nblackout  accept-loss --whole-copies after {}", humantime::format_duration(delay))
+        }
+        None if settings.trusts_whole_copies => ", then accept-loss --whole-copies".into(),
+        None => String::new(),
+    };
     format!("recovery  {running}\ncap       {}\ngrace     {grace}{then}", cap.as_deref().unwrap_or("none"))
 }

@@ -1,4 +1,4 @@
-//! Runs `accept-loss --whole-copies` when the grace period ends, if the operator has asked for that.
+//! Runs `accept-loss --whole-copies` after its delay or the grace period, if the operator has asked for that.
 
 use paddock_membership::{Event, State};
 use paddock_types::{DriveId, Epoch, Time};
@@ -15,11 +15,13 @@ pub(crate) struct WholeCopies {
     due: Option<Time>,
     /// The last epoch in which an awaited drive lost its data, and when this leader saw that.
     last_loss: Option<(Epoch, Time)>,
+    /// The same for the last departure or rejoin in the slots that wait. The delay counts from then.
+    last_change: Option<(Epoch, Time)>,
 }
 
 impl WholeCopies {
     pub(crate) fn new(tuning: Tuning) -> Self {
-        Self { tuning, due: None, last_loss: None }
+        Self { tuning, due: None, last_loss: None, last_change: None }
     }
 
     pub(crate) fn deadline(&self) -> Time {
@@ -33,7 +35,7 @@ impl WholeCopies {
         let may_wait = state.settings().recovery.trusts_whole_copies
             && state.drives().any(|(drive, it)| it.state.is_present() && state.doubted_at(drive).is_some());
         self.due = may_wait.then(|| now + self.tuning.tick * REVIEW_TICKS);
-        let earlier = self.last_loss.take();
+        let (earlier, earlier_change) = (self.last_loss.take(), self.last_change.take());
         let plan = may_wait.then(|| state.plan_whole_copies())?;
         // A drive that is back without its data is never out, but its old store may yet be put back.
         let lost_at = plan.given_up.iter().filter_map(|&it| state.drive(it)).map(|it| it.lost_at).max()?;
@@ -42,6 +44,16 @@ impl WholeCopies {
         let has_had_grace = |&drive: &DriveId| {
             state.is_out(drive) || (state.is_present(drive) && now - since >= state.settings().grace)
         };
-        plan.given_up.iter().all(has_had_grace).then(|| Event::command(plan.command(), state.position()))
+        let drives =
+            plan.unverified_slots.iter().filter_map(|&slot| state.slot(slot)).flat_map(|it| it.occupants());
+        let changed_at =
+            drives.map(|it| state.expect_drive(it)).map(|it| it.rejoin_epoch.max(it.left_at)).max()?;
+        let (_, steady_since) = *self
+            .last_change
+            .insert(earlier_change.filter(|it| it.0 >= changed_at).unwrap_or((changed_at, now)));
+        let has_had_delay =
+            state.settings().recovery.whole_copies_after.is_some_and(|it| now - steady_since >= it);
+        (has_had_delay || plan.given_up.iter().all(has_had_grace))
+            .then(|| Event::command(plan.command(), state.position()))
     }
 }

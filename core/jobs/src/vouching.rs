@@ -1,4 +1,4 @@
-//! Vouches for a drive that has come back unverified, in a slot where no other drive can verify it (rejoin rule).
+//! Vouches for a drive that has come back unverified, in a slot where no running drive can verify it (rejoin rule).
 //!
 //! Every answer carries the drive's watermark. So the disk's gateway knows one that covers every write of the disk which
 //! the drive has acknowledged. It sends that to the drive, which knows whether it has come back with as much.
@@ -77,7 +77,7 @@ impl Vouching {
             });
             let token = FencingToken { disk: disk.id, generation: disk.generation };
             for (&(slot, drive), &last_seen) in &self.seats {
-                if cx.view.is_lost(slot) && cx.view.is_present(drive) {
+                if cx.view.is_stalled(slot) && cx.view.is_present(drive) {
                     io.tracker.notify(cx, drive, RequestBody::Vouch { token, slot, last_seen });
                 }
             }

@@ -216,6 +216,8 @@ commands! {
     RecoverDoubtful { disk: DiskId } => catalogue::recover_doubtful(*disk),
     /// Has the drive's node erase it and format it with a new key, once the cluster can do without its copies.
     EncryptDrive { drive: DriveId, how: crate::Conversion } => topology::encrypt_drive(*drive, *how),
+    /// [`Self::TrustWholeCopies`], with a delay of its own.
+    TrustWholeCopiesAfter(delay: Duration) => topology::trust_whole_copies_after(*delay),
 }
 
 impl Command {

@@ -362,3 +362,20 @@ fn whole_copies_are_accepted_without_an_operator_only_if_that_is_set_and_after_t
         assert_eq!(cluster.health().slots.stalled + cluster.health().slots.lost == 0, trusts);
     }
 }
+
+#[test]
+fn whole_copies_are_accepted_after_their_own_delay_which_another_blackout_begins_anew() {
+    let mut cluster = Cluster::new(4, 4).with_disks(1);
+    cluster.command(Command::TrustWholeCopiesAfter(seconds(30))).unwrap();
+    black_out(&mut cluster, &["n2"]);
+    cluster.run_for(seconds(25));
+    cluster.start("n2");
+    black_out(&mut cluster, &["n2"]);
+    cluster.run_for(seconds(25));
+    assert!(cluster.health().slots.stalled > 0);
+    cluster.run_for(seconds(20));
+    assert_eq!(cluster.health().slots.stalled, 0);
+
+    cluster.command(Command::TrustWholeCopies(false)).unwrap();
+    assert_eq!(cluster.state.settings().recovery, paddock_membership::Recovery::default());
+}

@@ -74,10 +74,10 @@ impl Topology {
             || slot.seats.iter().any(|seat| self.may_not_be_whole(seat))
     }
 
-    /// Whether the word of the slot's gateways may verify the drive's seat, since their guests would otherwise be cut off
-    /// (rejoin rule).
+    /// Whether the word of the slot's gateways may verify the drive's seat, since their guests would otherwise wait for
+    /// another drive, or be cut off (rejoin rule).
     pub fn awaits_vouch(&self, drive: DriveId, slot: SlotId) -> bool {
-        self.has_lost_data(slot) && !self.slots.is_doubted_since_override(drive)
+        self.is_stalled(slot) && !self.slots.is_doubted_since_override(drive)
     }
 
     /// How many disks store objects in the slot.

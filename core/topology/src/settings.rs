@@ -79,4 +79,7 @@ pub struct Recovery {
     // protected against loss of power, and never put back from copies. See journal/whole-copies.md.
     /// The balancer carries out the plan for whole copies.
     pub trusts_whole_copies: bool,
+    /// It does so after this delay, unless the grace period ends first.
+    #[serde(default, with = "paddock_types::added")]
+    pub whole_copies_after: Option<Duration>,
 }

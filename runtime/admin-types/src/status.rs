@@ -158,6 +158,9 @@ super::json! {
         /// Whether `accept-loss --whole-copies` runs by itself when the grace period ends.
         #[serde(default)]
         pub trusts_whole_copies: bool,
+        /// It runs after this delay, if that ends first.
+        #[serde(default)]
+        pub whole_copies_after_ms: Option<u64>,
     }
 
     pub enum SettingsChange {
@@ -165,6 +168,7 @@ super::json! {
         HoldMs(u64),
         TrashMs(u64),
         TrustsWholeCopies(bool),
+        TrustsWholeCopiesAfterMs(u64),
         RecoveryPaused(bool),
         RecoveryCapBytesPerSecond(Option<u64>),
     }

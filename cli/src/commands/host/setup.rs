@@ -9,7 +9,7 @@ use paddock_admin_client::{AdminConfig, Client};
 use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::{Authority, Credential, Role, Serial};
 use paddock_daemon::{Config, GatewayConfig, MetricsAddress, NodeConfig};
-use paddock_membership::Settings;
+use paddock_membership::{Recovery, Settings};
 use paddock_net::enrolment::Admission;
 use serde_json::json;
 
@@ -18,10 +18,13 @@ use super::service::Service;
 use super::storage::{Storage, StorageArgs};
 use super::{DEFAULT_FOLDER, absolute, zone};
 use crate::commands::credential::{IssuedCredential, TokenSource};
+use crate::commands::recovery::WholeCopies;
 use crate::context::{Context, Outcome, failed, spinner};
 use crate::format::{DEFAULT_PORT, parse_address, parse_lease, parse_name, parse_time};
 
 const DEFAULT_METRICS_PORT: u16 = 7401;
+/// With the lease and the balancer's reviews, disks are then served within a minute of the last start.
+const WHOLE_COPIES_DELAY: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -43,6 +46,9 @@ pub(crate) struct Init {
     /// How long a node may go unheard before it is reported gone
     #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_lease)]
     lease: Duration,
+    /// What disks do after a blackout, if a host with one of their three copies stays off. `accept` acts after 30s
+    #[arg(long, default_value = "wait", value_name = "POLICY")]
+    whole_copies: WholeCopies,
 }
 
 #[derive(clap::Subcommand)]
@@ -133,7 +139,7 @@ pub(crate) struct NodeArgs {
 
 impl Init {
     pub(crate) fn run(self, context: &Context) -> Outcome {
-        let Self { host, node, grace, hold, lease } = self;
+        let Self { host, node, grace, hold, lease, whole_copies } = self;
         Settings::check_grace(grace, lease)
             .map_err(|refusal| Problem::from_error(Kind::Invalid, "grace_too_short", &refusal))?;
         let NameAndFolder { name, dir, .. } = &host.home;
@@ -152,7 +158,10 @@ impl Init {
             authority.issue_with(Role::Node, name, Serial::FIRST).map_err(failed("credential"))?;
         let zone = zone::choose(name, &node, &Default::default())?;
         let node = NodeConfig { authority: Some("authority.pem".into()), zone, ..node };
-        let settings = Settings { lease, grace, hold, ..Settings::default() };
+        let trusts_whole_copies = whole_copies == WholeCopies::Accept;
+        let whole_copies_after = trusts_whole_copies.then_some(WHOLE_COPIES_DELAY);
+        let recovery = Recovery { trusts_whole_copies, whole_copies_after, ..Recovery::default() };
+        let settings = Settings { lease, grace, hold, recovery, ..Settings::default() };
         host.home.save(&credential)?;
         let draft = Draft::save(&host.config(Role::Node, Vec::new(), Some(node.clone()))?, dir)?;
         paddock_daemon::init(&credential, &node, settings).map_err(failed("cannot_found"))?;
@@ -166,9 +175,15 @@ impl Init {
         let started = host.start(Role::Node, &file)?;
 
         let next = if started { "paddock token create".into() } else { run_by_hand(Role::Node, &file) };
+        let blackout = if trusts_whole_copies {
+            "after a blackout, disks go on with two copies; a drive that has lost writes can then give older data"
+        } else {
+            "after a blackout, disks wait for hosts that stay off; see paddock recovery whole-copies --help"
+        };
         let text = format!(
             "made a cluster, with {name} as its first node{storage_note}\n  \
              keep a copy of {}: it signs every credential\n  \
+             {blackout}\n  \
              next:  {next}",
             authority_file.display(),
         );

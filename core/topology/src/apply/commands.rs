@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use paddock_placement::SLOT_COUNT;
 use paddock_state_base::words::{flag, span};
-use paddock_state_base::{Format, Topic};
+use paddock_state_base::{Feature, Format, Topic};
 use paddock_types::{DriveId, NodeId};
 
 use crate::{Conversion, ENCRYPTED_DRIVES, Intent, RECORDED_LOSSES, Settings, Topology};
@@ -166,16 +166,34 @@ pub fn cap_recovery(cap: Option<u64>) -> Rules<'static> {
     .sets(Topic::new("the cap on recovery"))
 }
 
+/// The acceptance of whole copies need not wait for the grace period.
+const WHOLE_COPIES_DELAY: Feature = Feature::since(Format::FOURTH);
+const TRUST_IN_WHOLE_COPIES: &str = "the trust in whole copies";
+
 pub fn trust_whole_copies(trusts: bool) -> Rules<'static> {
     Rules::new(
         Format::ANY,
         move |_| format!("recovery whole-copies {}", if trusts { "accept" } else { "wait" }),
         move |change| {
-            change.state.settings.recovery.trusts_whole_copies = trusts;
+            let recovery = &mut change.state.settings.recovery;
+            (recovery.trusts_whole_copies, recovery.whole_copies_after) = (trusts, None);
             Ok(())
         },
     )
-    .sets(Topic::new("the trust in whole copies"))
+    .sets(Topic::new(TRUST_IN_WHOLE_COPIES))
+}
+
+pub fn trust_whole_copies_after(delay: Duration) -> Rules<'static> {
+    Rules::new(
+        WHOLE_COPIES_DELAY.format(),
+        move |_| format!("recovery whole-copies accept --after {}", span(delay)),
+        move |change| {
+            let recovery = &mut change.state.settings.recovery;
+            (recovery.trusts_whole_copies, recovery.whole_copies_after) = (true, Some(delay));
+            Ok(())
+        },
+    )
+    .sets(Topic::new(TRUST_IN_WHOLE_COPIES))
 }
 
 fn intent_of(node: NodeId) -> Topic<'static> {

@@ -131,6 +131,9 @@ fn command(change: &SettingsChange) -> Command {
         SettingsChange::HoldMs(hold) => Command::SetHold(Duration::from_millis(hold)),
         SettingsChange::TrashMs(stay) => Command::SetTrash(Duration::from_millis(stay)),
         SettingsChange::TrustsWholeCopies(trusts) => Command::TrustWholeCopies(trusts),
+        SettingsChange::TrustsWholeCopiesAfterMs(delay) => {
+            Command::TrustWholeCopiesAfter(Duration::from_millis(delay))
+        }
         SettingsChange::RecoveryPaused(paused) => Command::PauseRecovery(paused),
         SettingsChange::RecoveryCapBytesPerSecond(cap) => Command::CapRecovery(cap),
     }
@@ -145,6 +148,7 @@ fn settings_in(view: &View) -> Settings {
         trash_ms: milliseconds(trash),
         recovery_paused: recovery.paused,
         trusts_whole_copies: recovery.trusts_whole_copies,
+        whole_copies_after_ms: recovery.whole_copies_after.map(milliseconds),
         recovery_cap_bytes_per_second: recovery.cap_bytes_per_second,
     }
 }

@@ -176,6 +176,7 @@ fn slots_that_wait_for_a_verification_are_not_tried_more_often_for_being_many() 
 #[test]
 fn with_whole_copies_trusted_a_guest_goes_on_without_a_host_that_the_blackout_killed() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(20));
+    cluster.intercept_all(Traffic::Vouches);
     let replicas = cluster.replicas(block);
     let dead = replicas.into_iter().find(|it| !cluster.voters().contains(it)).unwrap();
     let behind = replicas.into_iter().find(|&it| it != dead).unwrap();

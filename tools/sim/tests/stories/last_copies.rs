@@ -823,6 +823,7 @@ fn moves_beside_two_with_damage(sim: Sim) -> bool {
 #[test]
 fn a_move_does_not_wait_for_a_replica_that_the_operator_has_given_up() {
     let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
+    cluster.intercept_all(Traffic::Vouches);
     cluster.settle();
     let [dead, damaged @ ..] = cluster.replicas(block);
     corrupt(&mut cluster, &damaged, block, |cluster| {

@@ -57,6 +57,7 @@ fn a_block_that_both_running_replicas_have_is_read_although_one_of_them_has_only
 fn two_whole_copies_are_read_after_a_blackout_from_which_the_third_does_not_return() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [dead, ..] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::Vouches);
     cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
     let others = cluster.nodes_but(&[dead]);
     for &node in &others {

@@ -339,3 +339,21 @@ fn after_a_blackout_a_slot_waits_for_its_stand_in_as_for_any_holder() {
         assert_eq!(cluster.read(guest, block), "monday");
     }
 }
+
+#[test]
+fn a_cluster_that_was_shut_down_host_by_host_starts_without_any_one_of_them() {
+    for nth in 0..4 {
+        let mut scene = Scene::among(9);
+        let Scene { guest, block, homes: [first, second, third], .. } = scene;
+        scene.cluster.stop(first, Ending::Goodbye);
+        let stand_in = scene.await_cover();
+        let (cluster, off) = (&mut scene.cluster, [first, second, third, stand_in][nth]);
+        cluster.write_to(&[stand_in, second], guest, block, "tuesday");
+        cluster.stop_all(&cluster.nodes_but(&[first]), Ending::Goodbye);
+        cluster.nodes_but(&[off]).into_iter().for_each(|node| cluster.launch(node));
+
+        let read = cluster.begin_read(guest, block);
+        assert!(cluster.comes_within(cluster.lease() * 3, |cluster| cluster.has_ended(read)), "{nth}");
+        assert_eq!(cluster.finish(read), Ok("tuesday"));
+    }
+}

@@ -117,3 +117,33 @@ fn the_last_holder_of_a_slot_needs_no_operator_although_its_gateway_has_lost_pow
     let is_lost = stays_lost(&mut cluster, block);
     expect_failure("counts as lost", || assert!(!is_lost, "the slot's data counts as lost"));
 }
+
+/// One replica has "tuesday" only from the gateway's word, and another stays off.
+fn black_out_the_nodes(loses_write: bool) -> (Cluster, Guest, Block) {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [dead, partner, _] = cluster.replicas(block);
+    cluster.run_for(cluster.lease() * 2);
+    let backup = cluster.back_up(partner);
+    cluster.write_to(&[dead, partner], guest, block, "tuesday");
+    cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
+    if loses_write {
+        cluster.restore(partner, backup);
+    }
+    cluster.nodes_but(&[dead]).into_iter().for_each(|node| cluster.launch(node));
+    (cluster, guest, block)
+}
+
+#[test]
+fn a_blackout_that_spares_the_hypervisors_needs_nobody_although_a_host_stays_off() {
+    let (mut cluster, guest, block) = black_out_the_nodes(false);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.comes_within(cluster.lease() * 3, |cluster| cluster.has_ended(read)));
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn after_such_a_blackout_no_vouch_verifies_a_drive_that_has_lost_a_write() {
+    let (mut cluster, _, block) = black_out_the_nodes(true);
+    cluster.run_for(minutes(1));
+    assert!(cluster.state().is_stalled(cluster.slot_id(block)));
+}

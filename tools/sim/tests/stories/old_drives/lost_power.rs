@@ -82,6 +82,7 @@ fn waits_after_a_blackout_while_two_replicas_cannot_reach_each_other() {
 #[test]
 fn waits_for_a_node_that_leaves_long_after_a_full_one_lost_power() {
     let (mut cluster, guest, block) = monday(seven_nodes());
+    cluster.intercept_all(Traffic::Vouches);
     let [full, leaving, _] = cluster.replicas(block);
     cluster.stop(full, Ending::PowerLoss);
     for number in 1..=100 {
@@ -160,6 +161,7 @@ fn no_wait_when_the_source_has_long_had_a_full_file_system() {
 fn waits_for_an_operator_when_a_drive_dies_beside_a_replica_without_power_that_is_not_yet_levelled_away() {
     for is_levelled in [false, true] {
         let (mut cluster, guest, block) = monday(seven_nodes());
+        cluster.intercept_all(Traffic::Vouches);
         let [unpowered, replaced, _] = cluster.replicas(block);
         cluster.run_for(cluster.lease() * 4);
         let levelling = (!is_levelled).then(|| cluster.intercept_all(Traffic::Resyncs));
@@ -180,6 +182,7 @@ fn waits_for_an_operator_when_a_drive_dies_beside_a_replica_without_power_that_i
 #[test]
 fn waits_for_an_operator_after_a_blackout_that_empties_one_drive() {
     let (mut cluster, guest, block) = monday(seven_nodes());
+    cluster.intercept_all(Traffic::Vouches);
     let [first, replaced, _] = cluster.replicas(block);
     cluster.write_to(&[first, replaced], guest, block, "tuesday");
     cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);

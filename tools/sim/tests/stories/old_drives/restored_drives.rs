@@ -141,6 +141,7 @@ fn a_drive_that_follows_its_own_early_image_brings_no_orphan_write_with_it() {
 #[test]
 fn a_drive_that_is_put_back_before_an_acceptance_that_loses_no_data_brings_no_orphan_write_with_it() {
     let (mut cluster, dead, block) = monday(seven_nodes().without_spares().zones(3).grace(minutes(1)));
+    cluster.intercept_all(Traffic::Vouches);
     let zone_of = |node| {
         let nodes = cluster.nodes_but(&[node]).into_iter();
         Vec::from_iter(nodes.filter(|&it| cluster.member(it).zone == cluster.member(node).zone))
