@@ -66,3 +66,4 @@ The verdicts are the author's, and are model-labelled.
 | --- | --- | --- | --- |
 | V37 | A host whose hold has run out is no longer barred. Its old guests still write nothing. | [One record](one-writer.md) names the clients that have lost a disk, so new guests there need no operator. | **Weaker** in words: a new guest on that host can open a free disk. |
 | V47 | A repeat must carry `Paddock-Seen` beside its `Idempotency-Key`. | The key alone could not show that a command had been forgotten, so a late repeat ran twice. | **Weaker** for a client that sends only the key, which is now refused. Stronger otherwise. |
+| V25 | Running guests need a majority of the grantors, and no longer of the voters. Epochs need both. | [Four hosts stopped every disk](grantors.md). | Stronger: from ten nodes on it takes five to ten hosts. **Weaker** where those are half of the grantors, and at most three of them vote. |
