@@ -52,7 +52,8 @@ impl Upgrade {
         let site = Site { shell, dir: scratch.path().into(), paddock: scratch.path().join("paddock") };
         let _config = shell.push_env("PADDOCK_CONFIG", site.dir.join("cluster/admin.toml"));
         site.install(&old)?;
-        site.dev("up --nodes 9 --gateways 2 --detach")?;
+        // Ten nodes name their grantors once the format has risen.
+        site.dev("up --nodes 10 --gateways 2 --detach")?;
         site.make_disks()?;
         let load =
             |time, disks: &[_]| Load::start(&old, time, disks.iter().map(|&(disk, at)| site.uri(disk, at)));
