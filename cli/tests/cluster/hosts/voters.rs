@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use paddock_admin_client::AdminConfig;
-use paddock_admin_types::{Exception, Status, VoterState};
+use paddock_admin_types::{Exception, Location, Status, VoterState};
 use paddock_consensus::{HeardNote, HeartbeatNote};
 use paddock_daemon::Config;
 use paddock_types::NodeId;
@@ -547,4 +547,60 @@ fn a_node_that_cannot_save_its_heartbeats_at_a_clean_stop_is_verified_after_a_re
     let epochs = site.run("epochs --node n1");
     assert_eq!(epochs.matches("verified").count(), 1, "{epochs}");
     assert!(!epochs.contains("and n3 verified"), "{epochs}");
+}
+
+/// Returns the voters too.
+fn with_ten_grantors_and_a_disk() -> (Site, Vec<String>) {
+    let site = Site::with_nodes(10);
+    site.run("disk create vm 4M");
+    until("all nodes are grantors", || site.status().grantors.len() == 10);
+    let voters = site.status().voters.into_iter().map(|it| it.node).collect();
+    (site, voters)
+}
+
+#[test]
+fn a_running_guest_outlasts_half_of_the_voters_and_status_says_so() {
+    let (mut site, voters) = with_ten_grantors_and_a_disk();
+    let location: Location = serde_json::from_str(&site.run("--json disk locate vm 0")).unwrap();
+    let has_replica = |node: &str| location.replicas.iter().any(|it| it.split('/').next() == Some(node));
+    let mut guest = site.client("n1", "vm");
+    guest.write(0, b"monday").unwrap();
+
+    for node in voters.iter().filter(|&it| it != "n1" && !has_replica(it)).take(4) {
+        site.power_off(node);
+    }
+    let began = Instant::now();
+    until("the voters' last lease would have ended", || {
+        guest.write(0, b"friday").unwrap();
+        began.elapsed() > Duration::from_secs(7)
+    });
+    assert_eq!(guest.read(0, 6).unwrap(), b"friday");
+    let status: Status =
+        serde_json::from_slice(&site.command("status --json").output().unwrap().stdout).unwrap();
+    assert!(!status.quorum && status.verdict.contains("Running guests go on"), "{}", status.verdict);
+}
+
+#[test]
+fn a_new_host_at_another_address_takes_the_place_of_a_lost_grantor_while_nobody_has_a_lease() {
+    let (mut site, voters) = with_ten_grantors_and_a_disk();
+    let (voting, others): (Vec<_>, Vec<_>) =
+        site.status().grantors.into_iter().partition(|it| voters.contains(it));
+    let lost = Vec::from_iter(others.into_iter().chain(voting).filter(|it| it != "n1").take(5));
+    lost.iter().for_each(|node| site.power_off(node));
+    let status = |site: &Site| {
+        serde_json::from_slice::<Status>(&site.command("status --json").output().unwrap().stdout)
+    };
+    until("status names the grantors", || {
+        status(&site).is_ok_and(|it| {
+            it.exceptions.iter().any(|it| it.code == Exception::NO_LEASES && it.names.len() == 5)
+        })
+    });
+
+    let replaced = &lost[0];
+    fs::remove_dir_all(site.path(replaced)).unwrap();
+    site.run(&format!("credential issue node {replaced} new.pem --authority n1/authority.pem"));
+    let (node, contact) = (node_arguments(replaced, free_address()), site.founder);
+    site.run(&format!("join node --credential new.pem --contact {contact} {node}"));
+    site.start("node", replaced);
+    until("the others are reported gone", || status(&site).is_ok_and(|it| it.nodes.away == 4));
 }
