@@ -57,7 +57,15 @@ The third takes two, but its gain is lost in this machine's noise. Sending the h
 A successor that follows the log early takes the voter's pushes from its predecessor. It therefore stops its control thread once it has a view, and the predecessor subscribes again.
 
 Most of the detachment is the wait until the voters have heard the drives of the last writes (floor rule). A plain close skips that wait. A succession could too, but then three drives that go back at that moment would go unnoticed, so it does not.
-The floor of this design is that heartbeat and three commits. [The benchmarks](../docs/benchmarks.md#a-gateways-restart) have the figures of an idle machine.
+
+On an idle machine with an optimised build, 160 disks and about 8,000 paced requests a second beside three full queues, [an upgrade stalled guests for 102 to 119 ms](../docs/benchmarks.md#a-gateways-restart). That misses the goal of 100 ms.
+One QEMU alone waited for 40 ms, with a debug build on a busy machine. In alternating runs, a crash took 161 to 184 ms, against 1,062 to 1,078 ms at d8a110cd. A hung worker cost its QEMU 3.4 to 3.5 s in three trials.
+
+The floor of this design is the transfer, one heartbeat and three commits, which those 40 ms bound from above. The rest grows with the disks and the load, and was not profiled on the idle machine. These were not tried:
+
+- Skip the wait for the heartbeat, or let the successor finish it with the old process's floors.
+- Let the old process log the hello together with its last detachments, which saves a commit.
+- Open links for every thread that the old process had. Only the first thread's are open, so the backlog after the pause may start threads that must dial.
 
 ## A disk that grows
 
