@@ -33,7 +33,7 @@ So some set of hosts must be able to stop everything, and the question is only h
 | Heartbeats a second in all, computed: each listener gets about 560 | 11,200 | 11,800, where eight voters got 4,400 |
 | A command, median of 50 | 142 ms | 99 ms |
 | One that begins an epoch, median of 7 | 239 ms | 233 ms |
-| Code outside tests | 3 lines | about 550 |
+| Code outside tests | 3 lines | about 600 |
 
 The 1,000 processes share 32 cores, so those times are mostly their waking. They had four gateways. With one gateway for each host, a listener's work about doubles in both designs.
 On three busy cores, 20 nodes went without all eight voters for ten minutes at 300 operations a second, and the longest stall was 59 ms. The ten minutes were not run at half of the peak.
@@ -70,5 +70,6 @@ A majority of the voters has every committed entry. A majority of the grantors n
 - The model's first run broke the rules as they were meant. A node that had left held a lease from five grantors. Two quick changes left three, whose majority had granted it nothing, and settled the next barrier. Hence a change also waits for departures.
 - Each new grantor first logged a heartbeat of every node, as a new voter does. While 600 nodes named theirs, one voter sent 78 MB in 5 s. Now only nodes that have written since are logged.
 - The roll call took its attendance before it called the leader itself. With no attendance to report, the thread was due and had nothing to do, which one seed of 295 found.
+- Two mutants survived at first. One story asked a node that was cut off for its epoch, so none was ever due. In the other, the one node with the last epoch was itself a grantor.
 - A node was to ignore grantors that are behind it, so that two sides never serve at once. It was not built. They are at most one epoch apart, so their quorums meet, and a slow grantor would have cost sound nodes their leases.
 - A new host at another address looked like a deadlock, since recording its address is an epoch. It is none: the new host's heartbeats settle the barrier.

@@ -7,10 +7,10 @@ use paddock_types::Position;
 
 use crate::{MOMENT, minutes, set_intent};
 
-/// So many grantors, of which four vote. The guest's block is on three of the others, and says "monday".
-fn monday_among(grantors: usize) -> (Cluster, Guest, Block) {
+/// So many nodes, of which four vote. The guest's block is on three of the others, and says "monday".
+fn monday_among(nodes: usize) -> (Cluster, Guest, Block) {
     monday_apart_from_the_voters(
-        Sim::new().nodes(grantors).without_spares().tune(|it| it.consensus.most_voters = 4),
+        Sim::new().nodes(nodes).without_spares().tune(|it| it.consensus.most_voters = 4),
     )
 }
 
@@ -105,9 +105,10 @@ fn a_guest_goes_on_while_the_voters_have_lost_each_other() {
 }
 
 #[test]
-fn an_epoch_that_only_one_replica_has_when_the_voters_die_reaches_every_node() {
-    let (mut cluster, guest, block) = monday_among(12);
-    let (voters, informed, epoch) = (cluster.voters(), cluster.replicas(block)[0], cluster.state().epoch());
+fn an_epoch_that_no_grantor_has_when_the_voters_die_reaches_every_node() {
+    let (mut cluster, guest, block) = monday_among(13);
+    let (voters, epoch) = (cluster.voters(), cluster.state().epoch());
+    let informed = cluster.nodes_but(&cluster.grantors())[0];
     cluster.ask_for_epoch();
     let (before, nodes) = (cluster.state().position(), cluster.nodes());
     await_barrier(&mut cluster, before, &nodes);
@@ -129,7 +130,7 @@ fn voters_that_are_cut_off_from_most_grantors_begin_no_epoch_and_confirm_no_take
     let (mut cluster, guest, block) = monday_among(12);
     let (epoch, leader) = (cluster.state().epoch(), cluster.leader().unwrap());
     let cut = cut_off_the_voters(&mut cluster);
-    cluster.ask_for_epoch();
+    cluster.command(Command::SetWeight { node: cluster.id(leader), weight: 7 });
     cluster.command(Command::TakeOver { disk: block.disk });
     cluster.run_for(cluster.lease() * 4);
     let reports = cluster.reports(leader);
@@ -292,7 +293,8 @@ fn a_forced_quorum_serves_nothing_until_most_grantors_follow_it() {
     cluster.force_quorum(voters[0]);
     cluster.wait_until(|cluster| cluster.state().era() > era);
     let epoch = cluster.state().epoch();
-    cluster.ask_for_epoch();
+    cluster.run_for(cluster.lease());
+    cluster.command(Command::SetWeight { node: cluster.id(voters[0]), weight: 7 });
     cluster.run_for(cluster.lease() * 4);
     assert!(voters[..3].iter().all(|&node| !cluster.takes_requests(node)));
     assert_eq!(cluster.state().epoch(), epoch);
