@@ -3,6 +3,9 @@
 //! A TLS handshake costs each end a fraction of a millisecond, and one epoch can give every drive work with every other. If
 //! they all dialed at once, the handshakes would outlast their timeouts, and each would be repeated. So a dial takes a
 //! *place*, and the next begins when that is free. The pace then follows the processor time that both ends can spare.
+//!
+//! That would still use all of it, and guests' requests would queue behind handshakes. So once handshakes themselves begin
+//! to queue, the dials that can wait are spaced.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -15,6 +18,14 @@ const CONNECT_HOLD: Duration = Duration::from_millis(2);
 const HANDSHAKE_HOLD_FACTOR: u32 = 4;
 const MIN_HANDSHAKE_HOLD: Duration = Duration::from_millis(20);
 const MAX_HANDSHAKE_HOLD: Duration = Duration::from_secs(2);
+
+/// A handshake that takes longer has queued somewhere.
+const PROMPT_HANDSHAKE: Duration = Duration::from_millis(4);
+/// The gap between two dials that can wait is this many times as long as handshakes have queued.
+const GAP_FACTOR: u32 = 8;
+/// The least gap has a thread begin one dial in each turn, so that it learns of a queue before it has added much to it.
+const MIN_GAP: Duration = Duration::from_micros(200);
+const MAX_GAP: Duration = Duration::from_millis(64);
 
 /// Who waits for a link, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +45,8 @@ pub(super) struct Turns {
     places: BTreeSet<(Instant, LinkId)>,
     /// A moving average.
     handshake_time: Duration,
+    /// When the latest dial that could wait began.
+    last_spaced: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -72,8 +85,11 @@ impl Turns {
         while self.places.first().is_some_and(|&(until, _)| until <= now) {
             self.places.pop_first();
         }
-        if self.places.len() >= urgency.places() {
+        if self.places.len() >= urgency.places() || self.gap_ends(urgency).is_some_and(|at| now < at) {
             return None;
+        }
+        if urgency != Urgency::Now {
+            self.last_spaced = Some(now);
         }
         self.waiting.pop_first();
         self.hold(id, Dial { urgency, since: now, place_until: now + CONNECT_HOLD });
@@ -105,7 +121,14 @@ impl Turns {
     pub(super) fn deadline(&self) -> Option<Instant> {
         let &(urgency, _) = self.waiting.first()?;
         let last_in_the_way = self.places.iter().nth_back(urgency.places() - 1);
-        Some(last_in_the_way.map_or_else(Instant::now, |&(until, _)| until))
+        Some(
+            last_in_the_way.map(|&(until, _)| until).max(self.gap_ends(urgency)).unwrap_or_else(Instant::now),
+        )
+    }
+
+    fn gap_ends(&self, urgency: Urgency) -> Option<Instant> {
+        let gap = self.handshake_time.saturating_sub(PROMPT_HANDSHAKE) * GAP_FACTOR;
+        Some(self.last_spaced.filter(|_| urgency != Urgency::Now)? + gap.clamp(MIN_GAP, MAX_GAP))
     }
 
     fn handshake_hold(&self) -> Duration {
