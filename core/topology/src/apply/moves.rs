@@ -53,6 +53,7 @@ impl Change<'_> {
         watermark: Watermark,
     ) -> Outcome {
         self.reporter(drive, rejoin_epoch)?;
+        self.state.slots.prefetch(moves.iter().map(|&(slot, _)| slot));
         apply_each(moves, |&(slot, epoch)| {
             let moving = self.named_move(slot, epoch)?;
             let reported =

@@ -10,6 +10,7 @@
 mod roster;
 mod seat;
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use itertools::{Itertools, izip};
@@ -95,6 +96,13 @@ impl AbsentSeats {
     #[inline]
     pub(super) fn get(&self, slot: SlotId) -> Option<AbsentSeat<'_>> {
         self.at(self.roster.place_of(slot)?)
+    }
+
+    /// Brings these slots' seats into the processor's cache, many at a time. Each step would otherwise wait for memory.
+    pub(super) fn prefetch(&self, slots: impl Iterator<Item = SlotId>) {
+        for place in slots.filter_map(|slot| self.roster.place_of(slot)) {
+            black_box((*self.roster.plan(place), self.progress.stages[place]));
+        }
     }
 
     /// In order of slot.

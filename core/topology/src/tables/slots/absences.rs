@@ -62,6 +62,11 @@ impl Slots {
         self.absent.move_counts()
     }
 
+    /// Makes the next steps of these slots faster.
+    pub(crate) fn prefetch(&self, slots: impl Iterator<Item = SlotId>) {
+        self.absent.prefetch(slots);
+    }
+
     /// Whether the slot is in this table, where its steps cost little.
     pub(crate) fn is_plain(&self, slot: SlotId) -> bool {
         self.absent.get(slot).is_some()
