@@ -7,8 +7,8 @@ use std::time::Duration;
 use paddock_membership::{Event, HELD_HANDOVERS, State};
 use paddock_types::{Epoch, Time};
 
-/// How many ticks a handover waits for the others.
-const PATIENCE_TICKS: u32 = 2;
+/// How many ticks handovers wait for the others. They wait only one if a slot is short of a copy meanwhile.
+const PATIENCE_TICKS: u32 = 5;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Handovers {
@@ -32,13 +32,20 @@ impl Handovers {
         }
         // Those that are left have been reported since.
         if self.proposed_in.take_if(|epoch| *epoch != state.epoch()).is_some() {
-            self.since = None;
+            (self.since, self.due) = (None, Time::NEVER);
         }
-        if self.proposed_in.is_none() {
-            let patience = self.tick * if state.unreported_plain_moves() > 0 { PATIENCE_TICKS } else { 0 };
-            self.due = *self.since.get_or_insert(now) + patience;
+        let since = *self.since.get_or_insert(now);
+        if self.proposed_in.is_none() && state.awaited_plain_reports() == 0 {
+            self.due = now;
+        } else if self.due == Time::NEVER {
+            self.due = now + self.tick;
         }
         if now < self.due {
+            return None;
+        }
+        let is_patient = state.awaited_plain_reports() > 0 && now < since + self.tick * PATIENCE_TICKS;
+        if is_patient && !state.holds_back_a_copy() {
+            self.due = now + self.tick;
             return None;
         }
         (self.proposed_in, self.due) = (Some(state.epoch()), now + self.tick);

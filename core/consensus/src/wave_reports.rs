@@ -7,23 +7,33 @@ use paddock_types::Time;
 
 use crate::Tuning;
 use crate::epoch_gaps::EpochGaps;
-use crate::queue::ProposalQueue;
+use crate::queue::Waiting;
 
-#[derive(Default)]
-pub(crate) struct WaveReports {
-    not_before: Time,
-}
+/// About what a report takes in an entry. Measuring thousands of them in every turn would take too long.
+const BYTES_PER_EVENT: usize = 40;
+const BYTES_PER_MOVE: usize = 4;
 
-impl WaveReports {
-    /// When the next entry of reports is due.
-    pub(crate) fn due(&self, queue: &ProposalQueue, is_held: impl Fn(&Event) -> bool) -> Time {
-        if queue.iter().any(|it| is_held(&it.proposal.event)) { self.not_before } else { Time::NEVER }
+/// When the next entry of reports is due. Each entry wakes every process, so reports gather for a tick, unless they fill
+/// an entry or are the last.
+pub(crate) fn due<'a>(
+    held: impl Iterator<Item = &'a Waiting>,
+    last_entry: Time,
+    state: &State,
+    tuning: &Tuning,
+) -> Time {
+    let (mut since, mut reports, mut bytes) = (Time::NEVER, 0, 0);
+    for Waiting { since: at, proposal, .. } in held {
+        if let Event::MovesResynced { moves, .. } = &proposal.event {
+            (since, reports) = (since.min(*at), reports + moves.len());
+            bytes += BYTES_PER_EVENT + BYTES_PER_MOVE * moves.len();
+        }
     }
-
-    /// Each entry wakes every process, so reports gather for a while, unless they are too many for one.
-    pub(crate) fn logged(&mut self, now: Time, tuning: &Tuning, are_more_waiting: bool) {
-        self.not_before =
-            now + if are_more_waiting { tuning.epoch_gap } else { tuning.balancer.batch_interval };
+    if since == Time::NEVER {
+        Time::NEVER
+    } else if reports >= state.awaited_plain_reports() || bytes >= tuning.batch_bytes {
+        last_entry + tuning.epoch_gap
+    } else {
+        (last_entry + tuning.epoch_gap).max(since + tuning.balancer.tick)
     }
 }
 

@@ -6,6 +6,7 @@
 
 use paddock_state_base::{Feature, Format};
 use paddock_types::{Epoch, SlotId};
+use rustc_hash::FxHashMap;
 
 use crate::Topology;
 
@@ -17,10 +18,18 @@ impl Topology {
         self.slots.plain_move_counts().0
     }
 
-    /// How many of [those](Self::plain_moves) lack a report.
-    pub fn unreported_plain_moves(&self) -> usize {
-        let (all, reported) = self.slots.plain_move_counts();
-        all - reported
+    /// How many reports [those](Self::plain_moves) still need, counting one for each drive and slot.
+    pub fn awaited_plain_reports(&self) -> usize {
+        self.slots.awaited_plain_reports()
+    }
+
+    /// Whether a [held handover](Self::held_handovers) is of a seat that no running drive holds now.
+    pub fn holds_back_a_copy(&self) -> bool {
+        let mut is_present = FxHashMap::default();
+        self.held_handovers().any(|(slot, _)| {
+            let holder = self.slot(slot).and_then(|it| it.outgoing());
+            holder.is_none_or(|drive| !*is_present.entry(drive).or_insert_with(|| self.is_present(drive)))
+        })
     }
 
     /// The levellings and the home drives' fills that have all their reports, each with its epoch.

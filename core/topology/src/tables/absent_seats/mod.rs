@@ -44,6 +44,8 @@ struct Tally {
     settled: usize,
     moving: usize,
     reported: usize,
+    /// How many reports their moves still need.
+    awaited: usize,
     with_stand_in: usize,
     /// By home drive. None is zero.
     unheld: FxHashMap<DriveId, usize>,
@@ -86,6 +88,10 @@ impl AbsentSeats {
 
     pub(super) fn stand_in_count(&self) -> usize {
         self.progress.tally.with_stand_in
+    }
+
+    pub(super) fn awaited_reports(&self) -> usize {
+        self.progress.tally.awaited
     }
 
     /// How many have a move, and how many of those only await their handover.
@@ -221,6 +227,8 @@ impl Tally {
         for (count, was, is) in izip!(counts, kinds(before), kinds(after)) {
             *count = *count + usize::from(is) - usize::from(was);
         }
+        let awaited = |seat: Option<AbsentSeat>| seat.map_or(0, AbsentSeat::awaited_reports);
+        self.awaited = self.awaited + awaited(after) - awaited(before);
         let is_unheld = |it: &AbsentSeat| !it.is_held_by_home();
         match (before.filter(is_unheld), after.filter(is_unheld)) {
             (None, Some(seat)) => *self.unheld.entry(seat.home()).or_default() += 1,

@@ -118,6 +118,17 @@ impl AbsentSeat<'_> {
         self.moving().is_some_and(Move::is_reported)
     }
 
+    #[inline]
+    pub(super) fn awaited_reports(self) -> usize {
+        match self.stage.step {
+            Some(Step::Levelling { reported }) => {
+                reported.iter().filter(|&&it| !it).count().saturating_sub(1)
+            }
+            Some(Step::HomeFill { is_reported, .. }) => usize::from(!is_reported),
+            None => 0,
+        }
+    }
+
     /// Whether the absence is over, so that a row could say it all.
     #[inline]
     pub(in crate::tables) fn is_settled(self) -> bool {

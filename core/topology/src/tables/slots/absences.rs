@@ -62,6 +62,11 @@ impl Slots {
         self.absent.move_counts()
     }
 
+    /// How many reports those moves still need.
+    pub(crate) fn awaited_plain_reports(&self) -> usize {
+        self.absent.awaited_reports()
+    }
+
     /// Makes the next steps of these slots faster.
     pub(crate) fn prefetch(&self, slots: impl Iterator<Item = SlotId>) {
         self.absent.prefetch(slots);
