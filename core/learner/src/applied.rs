@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use paddock_membership::{
-    AuditRecord, Entry, EpochRecord, NUMBERED_STATE, Outcome, ProposalId, Settings, State, StateWith, View,
+    Applied, AuditRecord, Entry, EpochRecord, Event, NUMBERED_STATE, Outcome, ProposalId, Settings, State,
+    StateWith, View,
 };
 use paddock_types::{Epoch, encoding};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,15 @@ pub struct AppliedState {
     history: VecDeque<Arc<EpochRecord>>,
     history_epochs: usize,
     audited: Vec<AuditRecord>,
+    rehearsed: Option<Rehearsed>,
+}
+
+/// The entry that is expected next, and what comes of it.
+#[derive(Debug)]
+struct Rehearsed {
+    entry: Arc<Entry>,
+    view: Arc<View>,
+    applied: Applied,
 }
 
 /// All that the entries up to one position imply. Taking a snapshot is cheap, because the state's collections
@@ -88,7 +98,14 @@ impl Snapshot {
 
 impl AppliedState {
     pub fn new(Snapshot { state, term, history }: Snapshot, history_epochs: usize) -> Self {
-        Self { view: Arc::new(View::new(state)), term, history, history_epochs, audited: Vec::new() }
+        Self {
+            view: Arc::new(View::new(state)),
+            term,
+            history,
+            history_epochs,
+            audited: Vec::new(),
+            rehearsed: None,
+        }
     }
 
     pub fn view(&self) -> &Arc<View> {
@@ -110,11 +127,36 @@ impl AppliedState {
 
     pub fn apply(&mut self, entry: Arc<Entry>) -> AppliedEntry {
         self.term = entry.term;
-        let applied = Arc::make_mut(&mut self.view).apply(entry.clone());
+        let applied = match self.rehearsed.take().filter(|it| it.entry == entry) {
+            Some(Rehearsed { view, applied, .. }) => {
+                self.view = view;
+                applied
+            }
+            None => Arc::make_mut(&mut self.view).apply(entry.clone()),
+        };
         self.history.extend(applied.epoch.map(Arc::new));
         self.history.drain(..self.history.len().saturating_sub(self.history_epochs));
         self.audited.extend(applied.audited);
         AppliedEntry { entry, outcomes: applied.outcomes }
+    }
+
+    /// Applies the entry that `last` announces to a copy of the state, which nobody sees unless that very entry follows.
+    ///
+    /// Requests wait from when the first process has installed an epoch until the last of theirs has. So a node does the
+    /// work of a large one before it confirms the barrier, and the epoch itself then takes no time to apply.
+    pub fn rehearse(&mut self, last: &Entry) {
+        let announced = last.proposals.iter().find_map(|it| match &it.event {
+            Event::Rehearsal(bytes) => encoding::decode(bytes),
+            _ => None,
+        });
+        self.rehearsed = announced.map(|proposals| {
+            let entry =
+                Arc::new(Entry { position: self.state().position().next(), term: self.term, proposals });
+            let mut view = View::clone(&self.view);
+            let applied = view.apply(Arc::clone(&entry));
+            view.slots.make_indexes();
+            Rehearsed { entry, view: Arc::new(view), applied }
+        });
     }
 
     /// The records of the commands that were applied since the last call.

@@ -23,9 +23,11 @@ impl Event {
     /// An event that is not listed here is a node's, so a new one gives gateways no power by oversight.
     fn proposer(&self) -> Proposer {
         match *self {
-            Self::AddVoter(_) | Self::RemoveVoter(_) | Self::HoldHandovers | Self::SetGrantor { .. } => {
-                Proposer::Leader
-            }
+            Self::AddVoter(_)
+            | Self::RemoveVoter(_)
+            | Self::HoldHandovers
+            | Self::Rehearsal(_)
+            | Self::SetGrantor { .. } => Proposer::Leader,
 
             Self::GatewayHello { ref name, .. } => Proposer::Gateway(GatewayId::of(name)),
             Self::GatewayGone { gateway, .. } | Self::LateWatermarks { by: gateway, .. } => {

@@ -67,6 +67,11 @@ impl Slots {
         self.absent.awaited_reports()
     }
 
+    /// Spares the first thread that asks for a drive's slots the making of an index.
+    pub fn make_indexes(&self) {
+        _ = self.absent.near(DriveId::default());
+    }
+
     /// Makes the next steps of these slots faster.
     pub(crate) fn prefetch(&self, slots: impl Iterator<Item = SlotId>) {
         self.absent.prefetch(slots);
