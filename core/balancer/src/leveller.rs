@@ -33,6 +33,8 @@ pub(crate) struct Leveller {
     /// The epoch in which the last review proposed levellings. Until they open, the next would have to list them all.
     proposed_in: Option<Epoch>,
     cold_start: Option<Time>,
+    /// How many reports the plain absences needed at the last poll, and when some last came.
+    progress: (usize, Time),
     due: Time,
 }
 
@@ -46,8 +48,17 @@ struct Tries {
 
 impl Leveller {
     pub(crate) fn new(tuning: Tuning) -> Self {
-        let (tries, reviewed, reviewed_at, proposed_in) = Default::default();
-        Self { tuning, tries, reviewed, reviewed_at, proposed_in, cold_start: None, due: Time::NEVER }
+        let (tries, reviewed, reviewed_at, proposed_in, progress) = Default::default();
+        Self {
+            tuning,
+            tries,
+            reviewed,
+            reviewed_at,
+            proposed_in,
+            cold_start: None,
+            progress,
+            due: Time::NEVER,
+        }
     }
 
     pub(crate) fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Vec<Event> {
@@ -56,6 +67,9 @@ impl Leveller {
             self.due = now;
         }
         self.proposed_in.take_if(|epoch| *epoch != state.epoch());
+        if mem::replace(&mut self.progress.0, state.awaited_plain_reports()) > self.progress.0 {
+            self.progress.1 = now;
+        }
         let is_cold = state.are_most_catching_up() && state.paced_drives() >= MANY_DRIVES;
         self.cold_start = is_cold.then(|| self.cold_start.unwrap_or(now));
         if now < self.deadline() {
@@ -138,7 +152,11 @@ impl Leveller {
             let tries = self.tries.entry(slot).or_insert(tries_of(slot));
             tries.count = tries.count.max(1);
             if state.replicas_of(slot).is_some_and(|homes| state.is_present(homes[moving.seat])) {
-                let limit = tries.next + self.tuning.tick * PATIENCE_TICKS;
+                // A wave's levellings queue behind each other, and no fill waits for a drive that is about to stop.
+                let is_queued =
+                    state.replicas_of(slot).is_some_and(|homes| state.is_stopping(homes[moving.seat]));
+                let since = if is_queued { tries.next.max(self.progress.1) } else { tries.next };
+                let limit = since + self.tuning.tick * PATIENCE_TICKS;
                 moves.extend((limit <= now && !moving.is_reported()).then_some((slot, moving.epoch)));
                 self.due = self.due.min(limit.max(now + self.tuning.tick));
             }
