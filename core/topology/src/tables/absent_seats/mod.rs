@@ -184,6 +184,15 @@ impl AbsentSeats {
         }
     }
 
+    pub(super) fn remove_settled(&mut self) {
+        if self.progress.tally.settled == self.progress.tally.all {
+            return *self = Self::default();
+        }
+        for slot in Vec::from_iter(self.iter().filter(|it| it.is_settled()).map(AbsentSeat::slot)) {
+            self.remove(slot);
+        }
+    }
+
     pub(super) fn check_invariants(&self) {
         assert_eq!(
             self.progress.tally,

@@ -52,16 +52,16 @@ impl<T: Copy + Eq> Layered<T> {
     pub(in crate::tables) fn change_each(
         &mut self,
         slots: &[SlotId],
-        change: impl Fn(&mut T) -> bool,
+        mut change: impl FnMut(&mut T) -> bool,
     ) -> Vec<SlotId> {
         let mut others = Vec::new();
         for slots in slots.chunk_by(|&a, &b| page_of(a) == page_of(b)) {
             // A few disks with so many slots in one page would have it copied anyway.
             if slots.len() > MAX_RECENT / 8 {
                 self.settle(slots[0]);
-                others.extend(self.settled.change_each(slots, &change));
+                others.extend(self.settled.change_each(slots, &mut change));
             } else {
-                others.extend(slots.iter().filter(|&&slot| !self.get_mut(slot).is_some_and(&change)));
+                others.extend(slots.iter().filter(|&&slot| !self.get_mut(slot).is_some_and(&mut change)));
             }
         }
         others

@@ -100,7 +100,7 @@ impl<T: Copy + PartialEq> SlotMap<T> {
     /// `change` returns false.
     ///
     /// The largest disk has 16,384 slots, so each page is made writable once for all of its own.
-    fn change_each(&mut self, slots: &[SlotId], change: impl Fn(&mut T) -> bool) -> Vec<SlotId> {
+    fn change_each(&mut self, slots: &[SlotId], mut change: impl FnMut(&mut T) -> bool) -> Vec<SlotId> {
         let mut others = Vec::new();
         for slots in slots.chunk_by(|&a, &b| page_of(a) == page_of(b)) {
             let Some(Page { used, before, values }) = self.page_mut(slots[0]) else {

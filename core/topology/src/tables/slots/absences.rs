@@ -9,6 +9,7 @@ use crate::slot::Handover;
 use crate::tables::absent_seats::{AbsentSeat, Plan};
 use crate::tables::open_move::OpenMove;
 use crate::tables::rows::Row;
+use crate::tables::short_epoch::ShortEpoch;
 use crate::tables::stand_ins::share_of_stand_in;
 use crate::{Move, Seat, SeatChange};
 
@@ -101,12 +102,19 @@ impl Slots {
     /// Writes the seats whose absence is over into their rows. That changes no answer, and copies most rows after a wave.
     /// So it is left to an entry that makes no epoch, for which no request waits.
     pub fn settle_absences(&mut self) {
-        if self.absent.has_settled() {
-            for slot in Vec::from_iter(self.absent.iter().filter(|it| it.is_settled()).map(AbsentSeat::slot))
-            {
-                self.spill(slot);
-            }
+        if !self.absent.has_settled() {
+            return;
         }
+        let returned =
+            || self.absent.iter().filter(|it| it.is_settled() && it.in_row() != it.original(it.nth()));
+        let mut seats = returned();
+        self.rows.change_each(&Vec::from_iter(returned().map(AbsentSeat::slot)), |row| {
+            let seat = seats.next().expect("each of the slots has a row");
+            row.assignments[seat.nth()] = ShortEpoch::new(seat.in_row().since);
+            true
+        });
+        drop(seats);
+        self.absent.remove_settled();
     }
 
     /// Keeps every slot in the ordinary tables from now on, until further levellings open. That changes no answer either.
