@@ -6,17 +6,28 @@
 use std::mem;
 
 use paddock_types::{Epoch, SlotId};
+use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 type Runs = Vec<(Epoch, Vec<u32>)>;
 
+/// Moves of one epoch. Each process measures and encodes an entry several times, so this allocates nothing.
+struct Distances<'a>(&'a [(SlotId, Epoch)]);
+
+impl Serialize for Distances<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut last = 0;
+        serializer.collect_seq(
+            self.0.iter().map(|&(SlotId(slot), _)| slot.wrapping_sub(mem::replace(&mut last, slot))),
+        )
+    }
+}
+
 pub(crate) fn serialize<S: Serializer>(moves: &[(SlotId, Epoch)], serializer: S) -> Result<S::Ok, S::Error> {
-    let encode = |run: &[(SlotId, Epoch)]| {
-        let distances =
-            run.iter().scan(0, |last, &(SlotId(slot), _)| Some(slot.wrapping_sub(mem::replace(last, slot))));
-        (run[0].1, distances.collect())
-    };
-    Runs::from_iter(moves.chunk_by(|a, b| a.1 == b.1).map(encode)).serialize(serializer)
+    let runs = || moves.chunk_by(|a, b| a.1 == b.1);
+    let mut list = serializer.serialize_seq(Some(runs().count()))?;
+    runs().try_for_each(|run| list.serialize_element(&(run[0].1, Distances(run))))?;
+    list.end()
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
@@ -28,5 +39,8 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
             Some((SlotId(*slot), epoch))
         })
     };
-    Ok(Runs::deserialize(deserializer)?.into_iter().flat_map(decode).collect())
+    let runs = Runs::deserialize(deserializer)?;
+    let mut moves = Vec::with_capacity(runs.iter().map(|(_, distances)| distances.len()).sum());
+    moves.extend(runs.into_iter().flat_map(decode));
+    Ok(moves)
 }
