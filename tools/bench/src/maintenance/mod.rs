@@ -59,6 +59,9 @@ struct Plan {
     /// The size of each disk, which is filled beforehand
     #[arg(long, default_value = "192M", value_parser = parse_size)]
     disk_size: u64,
+    /// Further objects on each node, which have only a stamp. 10 TB are 2500000
+    #[arg(long, default_value_t = 0)]
+    objects: u32,
     /// How long the zone is down
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
@@ -101,6 +104,7 @@ impl Args {
         disks.options = plan.guests.options(plan.disk_size);
         // Without a zone to spare, a stall can outlast the wave.
         disks.options.timeout += plan.away;
+        paddock.add_objects(u64::from(plan.objects) * plan.nodes as u64 / 3)?;
         trace::prepare("filling", disks.start_fill()?)?;
         paddock.settle()?;
         let rate = match plan.rate {

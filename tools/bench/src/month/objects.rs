@@ -3,19 +3,20 @@
 use std::time::{Duration, Instant};
 
 use paddock_admin_types::NewDisk;
-use paddock_load::{Client, Disks, Mix, Pace, Uri, Workload};
+use paddock_load::{Disks, Mix, Pace, Workload};
 
 use super::Plan;
 use super::results::{MIB, Results};
 use super::testbed::Testbed;
-use crate::system::{Environment, LARGE_DISK_BYTES, OBJECT_BYTES, disk_name, in_parallel, process};
+use crate::system::{
+    Environment, LARGE_DISK_BYTES, OBJECT_BYTES, disk_name, in_parallel, process, zero_large_disk,
+};
 use crate::{Error, interrupt, trace};
 
 const RATE: u32 = 2000;
 /// Long enough for the load to fill every cache.
 const CACHE_WARM_UP: Duration = Duration::from_secs(15);
 const AWAY: Duration = Duration::from_secs(7);
-const ZEROING_BYTES: u32 = 256 << 20;
 
 /// Give three nodes as many objects as 10 TB would be, kill one, and measure its rejoin
 #[derive(Debug, clap::Args)]
@@ -50,20 +51,11 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
         results.begin("many objects");
         let disk = |number| NewDisk::new(disk_name(number), LARGE_DISK_BYTES);
         testbed.admin.create_disks(&Vec::from_iter((0..disks).map(disk)))?;
-        in_parallel(&testbed.loaded_uris()?, zero)?;
+        in_parallel(&testbed.loaded_uris()?, zero_large_disk)?;
         results.note("on each node", (disks as u64 * LARGE_DISK_BYTES / OBJECT_BYTES) as f64, "", None);
         kill_and_rejoin(&testbed, &mut results)?;
         Ok(results)
     })
-}
-
-fn zero(uri: &Uri) -> Result<(), Error> {
-    let mut disk = Client::open(uri, interrupt::CLUSTER_TIMEOUT)?;
-    for offset in (0..LARGE_DISK_BYTES).step_by(ZEROING_BYTES as usize) {
-        interrupt::sleep(Duration::ZERO)?;
-        disk.zero(offset, u32::try_from(LARGE_DISK_BYTES - offset).unwrap_or(u32::MAX).min(ZEROING_BYTES))?;
-    }
-    Ok(())
 }
 
 fn kill_and_rejoin(testbed: &Testbed, results: &mut Results) -> Result<(), Error> {

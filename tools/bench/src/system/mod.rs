@@ -12,9 +12,10 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use paddock_dev::Options;
-use paddock_load::Uri;
+use paddock_load::{Client, Uri};
 use serde::Serialize;
 
 pub(crate) use self::ceph::Ceph;
@@ -23,6 +24,7 @@ pub(crate) use self::loop_device::WriteThrough;
 pub(crate) use self::paddock::{Paddock, gauge, scrape};
 pub(crate) use self::vitastor::Vitastor;
 use crate::error::{Error, cannot};
+use crate::interrupt;
 
 pub(crate) const BLOCK_BYTES: u64 = 4 << 10;
 pub(crate) const OBJECT_BYTES: u64 = 4 << 20;
@@ -214,4 +216,15 @@ pub(crate) fn in_parallel<T: Sync, R: Send>(
         let parts = threads.into_iter().map(|thread| thread.join().expect("no command's thread panics"));
         Ok(parts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
     })
+}
+
+/// Gives each object of a disk of [`LARGE_DISK_BYTES`] a stamp, and no data.
+pub(crate) fn zero_large_disk(uri: &Uri) -> Result<(), Error> {
+    const ZEROING_BYTES: u32 = 256 << 20;
+    let mut disk = Client::open(uri, interrupt::CLUSTER_TIMEOUT)?;
+    for offset in (0..LARGE_DISK_BYTES).step_by(ZEROING_BYTES as usize) {
+        interrupt::sleep(Duration::ZERO)?;
+        disk.zero(offset, u32::try_from(LARGE_DISK_BYTES - offset).unwrap_or(u32::MAX).min(ZEROING_BYTES))?;
+    }
+    Ok(())
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -14,8 +15,8 @@ use serde::Deserialize;
 
 use super::loop_device::LoopDevice;
 use super::{
-    Action, Block, Copied, Environment, Member, OBJECT_BYTES, Program, Replicated, Role, Shape, System,
-    disk_name, in_parallel, process,
+    Action, Block, Copied, Environment, LARGE_DISK_BYTES, Member, OBJECT_BYTES, Program, Replicated, Role,
+    Shape, System, disk_name, in_parallel, process, zero_large_disk,
 };
 use crate::error::cannot;
 use crate::fio::Disks;
@@ -124,6 +125,26 @@ impl Paddock {
         let paths = drives.map(|it| it.path).chain(self.devices.iter().map(|it| it.path.clone()));
         let loops = BTreeSet::from_iter(paths.filter(|path| path.to_string_lossy().starts_with("/dev/loop")));
         Ok(Vec::from_iter(loops))
+    }
+
+    /// Adds idle disks with this many objects in all, which have only a stamp.
+    pub(crate) fn add_objects(&self, objects: u64) -> Result<(), Error> {
+        let disks =
+            usize::try_from(objects.div_ceil(LARGE_DISK_BYTES / OBJECT_BYTES)).expect("they fit in memory");
+        let uris = self.create(self.shape.disks..self.shape.disks + disks, LARGE_DISK_BYTES)?;
+        in_parallel(&uris, zero_large_disk).map(drop)
+    }
+
+    fn create(&self, numbers: Range<usize>, bytes: u64) -> Result<Vec<Uri>, Error> {
+        let names: Vec<_> = numbers.map(disk_name).collect();
+        in_parallel(&names, |name| self.run(&format!("disk create {name} {bytes}")))?;
+        let gateways = self.cluster.manifest()?.gateways;
+        Ok(gateways
+            .iter()
+            .cycle()
+            .zip(names)
+            .map(|(gateway, name)| Uri::unix(&gateway.socket, name))
+            .collect())
     }
 
     pub(crate) fn cluster(&self) -> &Cluster {
@@ -289,15 +310,7 @@ impl Paddock {
 
 impl System for Paddock {
     fn create_disks(&mut self) -> Result<Vec<Uri>, Error> {
-        let names: Vec<_> = (0..self.shape.disks).map(disk_name).collect();
-        in_parallel(&names, |name| self.run(&format!("disk create {name} {}", self.shape.disk_bytes)))?;
-        let gateways = self.cluster.manifest()?.gateways;
-        Ok(gateways
-            .iter()
-            .cycle()
-            .zip(names)
-            .map(|(gateway, name)| Uri::unix(&gateway.socket, name))
-            .collect())
+        self.create(0..self.shape.disks, self.shape.disk_bytes)
     }
 
     fn members(&self) -> Result<Vec<Member>, Error> {
