@@ -23,8 +23,6 @@ const MAX_HANDSHAKE_HOLD: Duration = Duration::from_secs(2);
 const PROMPT_HANDSHAKE: Duration = Duration::from_millis(4);
 /// The gap between two dials that can wait is this many times as long as handshakes have queued.
 const GAP_FACTOR: u32 = 12;
-/// The least gap has a thread begin one dial in each turn, so that it learns of a queue before it has added much to it.
-const MIN_GAP: Duration = Duration::from_micros(200);
 const MAX_GAP: Duration = Duration::from_millis(250);
 
 /// Who waits for a link, the most urgent first.
@@ -45,6 +43,7 @@ pub(super) struct Turns {
     places: BTreeSet<(Instant, LinkId)>,
     /// A moving average.
     handshake_time: Duration,
+    last_handshake_time: Duration,
     /// When the latest dial that could wait began.
     last_spaced: Option<Instant>,
 }
@@ -106,6 +105,7 @@ impl Turns {
 
     pub(super) fn opened(&mut self, now: Instant, id: LinkId) {
         if let Some(dial) = self.release(id) {
+            self.last_handshake_time = now - dial.since;
             // One process that was paused must not lengthen the hold by much.
             let took = (now - dial.since).min(self.handshake_hold());
             self.handshake_time = (self.handshake_time * 3 + took) / 4;
@@ -127,8 +127,9 @@ impl Turns {
     }
 
     fn gap_ends(&self, urgency: Urgency) -> Option<Instant> {
-        let gap = self.handshake_time.saturating_sub(PROMPT_HANDSHAKE) * GAP_FACTOR;
-        Some(self.last_spaced.filter(|_| urgency != Urgency::Now)? + gap.clamp(MIN_GAP, MAX_GAP))
+        let gap =
+            self.handshake_time.max(self.last_handshake_time).saturating_sub(PROMPT_HANDSHAKE) * GAP_FACTOR;
+        Some(self.last_spaced.filter(|_| urgency != Urgency::Now)? + gap.min(MAX_GAP))
     }
 
     fn handshake_hold(&self) -> Duration {
@@ -182,6 +183,20 @@ mod tests {
         assert_eq!(turns.deadline(), Some(now + CONNECT_HOLD));
         assert_eq!(begin(&mut turns, now + CONNECT_HOLD), [2, 3]);
         assert_eq!(begin(&mut turns, now + CONNECT_HOLD + MIN_HANDSHAKE_HOLD), [4, 5]);
+    }
+
+    #[test]
+    fn after_a_handshake_has_queued_only_a_guest_s_dial_begins_at_once() {
+        let (mut turns, began) = (with_background_dials(10), Instant::now());
+        let (opened, gap) = (began + PROMPT_HANDSHAKE * 2, PROMPT_HANDSHAKE * GAP_FACTOR);
+        for id in begin(&mut turns, began) {
+            turns.opened(opened, LinkId(id));
+        }
+        turns.wait(LinkId(10), Urgency::Now);
+
+        assert_eq!(begin(&mut turns, opened), [10]);
+        assert_eq!(turns.deadline(), Some(began + gap));
+        assert_eq!(begin(&mut turns, began + gap), [2]);
     }
 
     #[test]
