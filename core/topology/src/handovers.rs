@@ -23,12 +23,12 @@ impl Topology {
         self.slots.awaited_plain_reports()
     }
 
-    /// Whether a [held handover](Self::held_handovers) is of a seat that no running drive holds now.
+    /// Whether a [held handover](Self::held_handovers) is of a seat whose holder is not heard, or that has none.
     pub fn holds_back_a_copy(&self) -> bool {
-        let mut is_present = FxHashMap::default();
+        let mut is_heard = FxHashMap::default();
         self.held_handovers().any(|(slot, _)| {
             let holder = self.slot(slot).and_then(|it| it.outgoing());
-            holder.is_none_or(|drive| !*is_present.entry(drive).or_insert_with(|| self.is_present(drive)))
+            holder.is_none_or(|drive| !*is_heard.entry(drive).or_insert_with(|| self.is_heard(drive)))
         })
     }
 
