@@ -22,8 +22,8 @@ const MAX_HANDSHAKE_HOLD: Duration = Duration::from_secs(2);
 /// A handshake that takes longer has queued somewhere.
 const PROMPT_HANDSHAKE: Duration = Duration::from_millis(4);
 /// The gap between two dials that can wait is this many times as long as handshakes have queued.
-const GAP_FACTOR: u32 = 12;
-const MAX_GAP: Duration = Duration::from_millis(250);
+const GAP_FACTOR: u32 = 8;
+const MAX_GAP: Duration = Duration::from_millis(64);
 
 /// Who waits for a link, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
