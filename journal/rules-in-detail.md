@@ -256,6 +256,7 @@ One that leads to the slot's target is also called off if the target changes, or
 - **It is called off** when A rejoins, and when B or C leaves or rejoins. Otherwise the joint quorum could stall guests beside two sound replicas.
 - **It fails** if B or C cannot copy a version, because that is damaged or does not fit. The pause before the next try doubles, from a second to eight and a half minutes. Until one succeeds, checks and verifications wait for A.
 - **It gives way** to a fill of A's seat: after ten seconds if A is running, and at once to a step towards the slot's target. It displaces that fill again only if the incoming drive is full, and ever more seldom.
+- **Its handover may wait.** While over 2,048 levellings and fills of absences are open, reports hand nothing over. One event then does so for all that are complete. Until then, whatever calls a move off still does. [The journal](cost-of-a-wave.md) has the reasons.
 - **B and C record the vacancy** before they answer a check, or a read of an unclean disk. So a forced quorum cannot bring A's orphans back unnoticed.
 
 When A is back, a fill returns its seat, even while B is absent. That fill opens with the rejoin, whatever the slot's target, and no limit of moves applies to it.
