@@ -61,7 +61,7 @@ fn verify_slowly_while_the_log_stands_still(rate: u64, warm_up: Duration) -> Clu
         [(); 3].map(|()| growth(&mut cluster, |cluster| cluster.control_bytes(node) as u64));
 
     assert!(cluster.counters(node).resync_received_bytes.total() > 2 * received, "the catch-up went on");
-    assert!(last < first * 3 / 2, "the node sent {first} bytes at first, and then {last}");
+    assert!(last < first * 5 / 4, "the node sent {first} bytes at first, and then {last}");
     cluster.lose(ordering);
     cluster
 }
