@@ -39,7 +39,7 @@ These are single cold starts of 15 nodes with 8 drives and 40,000 disks, on six 
 | [heartbeats on demand](heartbeats-on-demand.md) and bounded dials, under `perf` | 14.0 | 30.2 | 7.0 | 14,523 |
 | and no scans | 8.6 | 21.8 | 4.5 | 14,414 |
 
-**The bound alone gained nothing here, and it cost something elsewhere.** It lets handshakes take every core that is free. With 120 nodes on eight cores, a wave's levellings stalled guests for 3.6 s. Dials that can wait must also be spaced while handshakes queue.
+**The bound alone gained nothing here, and it cost something elsewhere.** It lets handshakes take every core that is free. With 120 nodes on eight cores, a wave's levellings stalled guests for 3.6 s. So dials that can wait are now also spaced while handshakes queue.
 
 ## One link for each pair of hosts
 
@@ -58,3 +58,29 @@ The commit "Try one link for all resyncs between two hosts" has one drive's thre
 Among 1,000 hosts, a drive has 130 peers. A host's 1,560 links would become about 790, which saves it 0.4 s of one core in a cold start, and next to nothing in a wave, whose 80 links go to different hosts.
 Against that, every copied page would cross two more threads, a drive that hangs would take its neighbours' resyncs along, and a cluster that is being upgraded would need both kinds of link. We did not time a fill.
 For a few dozen hosts with many drives and few cores, the trial is the better design.
+
+## At full size
+
+**The collapse is gone, but overload still keeps guests waiting.** We gave 15 nodes of 9 drives a single busy core, with 3,000 disks, and stopped each cold start after 60 s. This was before dials were spaced.
+
+| | Connections, for about 17,000 links | Epochs | Guests |
+| --- | --- | --- | --- |
+| before | 151,562 | 3 | Some got no answer at all. |
+| after | 17,562 | 6 | The longest wait was 47 s, and they were still behind. |
+
+Catch-ups take whatever processor time there is, and only their dials give way to guests.
+
+**The cold start of 32 nodes with 12 drives has no verdict.** It ran once, with every change, on ten idle cores. We had allowed the run too little time, and cut it off 100 s after the restart, with the nodes' cores still full.
+
+**The month of 600 nodes failed in its first wave,** in one run on 32 idle cores. `maintenance begin` gave up with 27,789 slots not yet levelled.
+
+| | Before | Now |
+| --- | --- | --- |
+| the median node at rest | | 4.4% of a core, so 26 of the 32 for all; 100 MiB |
+| the busiest voter at rest | 5 to 7% | 44% |
+| the longest stall in calm | | 1.3 s |
+
+That run was not profiled, and its time at rest came just after the disks were made. Several changes since the earlier runs add heartbeats: twenty nodes now grant leases, and nodes send pulses in between.
+One is ours. Each visit of anti-entropy opens a link, whose heartbeat used to be rationed, and now goes to all twenty at once. That is six a second for a host of 12 drives. Letting those visits wait for a regular heartbeat is the next thing to try.
+
+**A node's memory** peaked at 69 MiB of heap in a restart and a wave of 12 nodes with 40,000 disks. Of that, 26 were the catalogue, 15 the tasks of a drive with 46,000 slots, 8 the slots' rows, and 10 the log's entries. We cut none of these.
