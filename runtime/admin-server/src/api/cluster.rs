@@ -415,7 +415,7 @@ pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + S
 
 pub(super) fn no_quorum() -> Problem {
     Problem::new(Kind::Unreachable, "no_quorum", "the cluster has no quorum")
-        .because("no node that answered can reach a majority of the voters")
+        .because("no node that answered can reach a majority of the voters, or of the grantors")
         .next("paddock status")
 }
 
