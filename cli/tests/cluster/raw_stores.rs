@@ -7,6 +7,7 @@ use paddock_credentials::Authority;
 use paddock_dev::Options;
 use paddock_device::StoreFile;
 use paddock_membership::Format;
+use paddock_page_store::Inspection;
 use paddock_page_store::format::Superblock;
 use paddock_store_api::{Action, Device, Outcome, PAGE_BYTES};
 
@@ -38,6 +39,13 @@ impl Rig {
     /// The offsets at which the node's only store has this block.
     pub(crate) fn places_of(&self, node: &str, block: &[u8]) -> Vec<u64> {
         self.search(node, &self.dir().join(node).join("data/store"), block)
+    }
+
+    /// Whether the node's only store has each block on its own page and nowhere else, as it soon does when idle.
+    pub(crate) fn has_only_records_in_ring(&self, node: &str) -> bool {
+        let key = Authority::load(&self.dir().join("authority.pem")).unwrap().node_key(node);
+        let file = StoreFile::peek(&self.dir().join(node).join("data/store")).unwrap();
+        Inspection::open(file, Some(key)).is_ok_and(|store| !store.has_data_in_ring())
     }
 
     /// Whether any file in the node's folder is a store with this block.

@@ -484,6 +484,7 @@ impl Rig {
 
     /// Flips a byte wherever the node keeps one of these blocks. It is stopped meanwhile, so no cache hides it.
     pub(crate) fn damage(&self, node: &str, blocks: &[&[u8]]) {
+        until("the ring has no copy to repair from", || self.has_only_records_in_ring(node));
         self.stop(&[node]).unwrap();
         self.flip(node, blocks);
         self.start(&[node]).unwrap();

@@ -75,9 +75,18 @@ impl<D: Device> Inspection<D> {
             .map(|(id, object)| (id, object.digest))
     }
 
+    /// Whether the ring has a copy of some blocks, from which a start would repair them.
+    pub fn has_data_in_ring(&self) -> bool {
+        self.log.has_data_in_ring()
+    }
+
     /// Where the frame lies that seals the last commit, if one does.
     pub fn seal_offsets(&self) -> Vec<u64> {
-        self.log.last_seal().iter().map(|page| page * PAGE).collect()
+        if self.log.last_frame().only_seals { self.last_frame_offsets() } else { Vec::new() }
+    }
+
+    pub fn last_frame_offsets(&self) -> Vec<u64> {
+        self.log.last_frame().pages.iter().map(|page| page * PAGE).collect()
     }
 
     /// Where the two copies of the leaf lie that has the block's group. `None` if the group has a delta.
@@ -124,6 +133,9 @@ impl<D: Device> Inspection<D> {
     }
 
     fn read(&mut self, offset: u64) -> io::Result<Outcome> {
+        if let Some(bytes) = self.log.repair_of(offset / PAGE) {
+            return Ok(Outcome::Read(bytes.clone()));
+        }
         self.cipher.over(&mut self.device).perform(&Action::Read { offset, length: PAGE_BYTES })
     }
 }

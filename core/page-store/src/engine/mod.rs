@@ -177,7 +177,7 @@ impl BlockStore for Store {
     fn open(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
         let (state, checkpoints) = open::open(device, &settings)?;
         let mut replies = Replies::default();
-        replies.catch_up(state.log.sealed());
+        replies.catch_up(state.log.safe());
         let space = Space::new(&state, &settings, open::usable_pages(device));
         Ok(Self {
             upkeep: Upkeep::new(
@@ -375,13 +375,13 @@ impl BlockStore for Store {
         assert!(is_growth || !matches!(outcome, Outcome::NoSpace), "the file system took granted space back");
         match purpose {
             Purpose::Log(job) => {
-                let before = self.state.log.sealed();
+                let before = self.state.log.safe();
                 self.state.log.complete(job);
-                let sealed = self.state.log.sealed();
-                if sealed > before {
+                let safe = self.state.log.safe();
+                if safe > before {
                     self.state.catch_up();
-                    self.replies.catch_up(sealed);
-                    self.reads.catch_up(sealed).into_iter().for_each(|read| self.answer(read));
+                    self.replies.catch_up(safe);
+                    self.reads.catch_up(&self.state.log).into_iter().for_each(|read| self.answer(read));
                 }
             }
             Purpose::Data(piece) => self.reads.complete(piece, outcome),

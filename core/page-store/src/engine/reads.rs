@@ -19,7 +19,7 @@ use super::state::State;
 use crate::format::{PAGE, Page};
 use crate::index::cache::Obstacle;
 use crate::index::group::Entry;
-use crate::log::Position;
+use crate::log::{Log, Position};
 
 /// Stands in for a page that cannot be read.
 static NOTHING: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
@@ -184,21 +184,21 @@ impl Reads {
             pages: Bytes::new(),
             has_unreadable: false,
         });
-        if commit <= state.log.sealed() {
-            return self.fetch(id, read);
+        if commit <= state.log.safe() {
+            return self.fetch(&state.log, id, read);
         }
         self.waiting.insert((commit, id));
         self.open.insert(id, read);
         None
     }
 
-    /// Goes on with the reads whose commits are sealed.
-    pub(super) fn catch_up(&mut self, sealed: u64) -> Vec<Finished> {
+    /// Goes on with the reads whose commits are safe.
+    pub(super) fn catch_up(&mut self, log: &Log) -> Vec<Finished> {
         let mut finished = Vec::new();
-        while self.waiting.first().is_some_and(|&(commit, _)| commit <= sealed) {
+        while self.waiting.first().is_some_and(|&(commit, _)| commit <= log.safe()) {
             let (_, id) = self.waiting.pop_first().expect("a read waits");
             let read = self.open.remove(&id).expect("a read that waits is open");
-            finished.extend(self.fetch(id, read));
+            finished.extend(self.fetch(log, id, read));
         }
         finished
     }
@@ -233,12 +233,7 @@ impl Reads {
         read.pieces.push((piece.pages_before, bytes));
         read.missing_pages -= piece.count;
         if read.missing_pages == 0 {
-            read.pieces.sort_unstable_by_key(|&(pages_before, _)| pages_before);
-            read.pages = match &mem::take(&mut read.pieces)[..] {
-                [(_, only)] => only.clone(),
-                pieces => Vec::from_iter(pieces.iter().map(|(_, bytes)| &bytes[..])).concat().into(),
-            };
-            self.unchecked.extend(self.open.remove(&piece.read).map(|read| *read));
+            self.unchecked.extend(self.open.remove(&piece.read).map(|read| read.joined()));
         }
     }
 
@@ -260,22 +255,41 @@ impl Reads {
         finished
     }
 
-    fn fetch(&mut self, id: ReadId, read: Box<Read>) -> Option<Finished> {
+    fn fetch(&mut self, log: &Log, id: ReadId, mut read: Box<Read>) -> Option<Finished> {
         if read.missing_pages == 0 {
             return Some(read.finish(&Voucher::None, iter::empty()));
         }
         let (pages, mut pages_before) = (SmallVec::<[_; 4]>::from_iter(read.resolved.pages()), 0);
-        for run in pages.chunk_by(|a, b| a + 1 == *b) {
-            let piece = Piece { read: id, pages_before, page: run[0], count: run.len() };
-            self.queue.push(read.reader, piece, piece.count, self.depth_pages);
+        for run in pages.chunk_by(|&a, &b| a + 1 == b && log.carried(a).or(log.carried(b)).is_none()) {
+            if let Some(bytes) = log.carried(run[0]) {
+                read.pieces.push((pages_before, bytes.clone()));
+                read.missing_pages -= 1;
+            } else {
+                let piece = Piece { read: id, pages_before, page: run[0], count: run.len() };
+                self.queue.push(read.reader, piece, piece.count, self.depth_pages);
+            }
             pages_before += run.len();
         }
-        self.open.insert(id, read);
+        if read.missing_pages == 0 {
+            self.unchecked.push(read.joined());
+        } else {
+            self.open.insert(id, read);
+        }
         None
     }
 }
 
 impl Read {
+    /// Puts the pieces end to end.
+    fn joined(mut self) -> Self {
+        self.pieces.sort_unstable_by_key(|&(pages_before, _)| pages_before);
+        self.pages = match &mem::take(&mut self.pieces)[..] {
+            [(_, only)] => only.clone(),
+            pieces => Vec::from_iter(pieces.iter().map(|(_, bytes)| &bytes[..])).concat().into(),
+        };
+        self
+    }
+
     /// The place, stamp and bytes of each block that has been fetched.
     fn fetched(&self) -> impl Iterator<Item = (ObjectIndex, u16, Stamp, &[u8])> {
         let blocks = self.resolved.range.iter().zip(&self.resolved.winners);

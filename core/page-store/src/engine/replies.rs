@@ -1,4 +1,4 @@
-//! Holds each result back until the commit that it depends on is sealed. Until then, a crash and one bad page could make
+//! Holds each result back until the commit that it depends on is safe. Until then, a crash and one bad page could make
 //! that commit look torn, and a start would drop it.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,22 +12,22 @@ pub(super) type Reply = (u64, Result<Done, OpError>);
 pub(super) struct Replies {
     ready: VecDeque<Reply>,
     waiting: BTreeMap<u64, Vec<Reply>>,
-    sealed: u64,
+    safe: u64,
 }
 
 impl Replies {
     /// Zero stands for no commit.
     pub(super) fn push(&mut self, commit: u64, reply: Reply) {
-        if commit <= self.sealed {
+        if commit <= self.safe {
             self.ready.push_back(reply);
         } else {
             self.waiting.entry(commit).or_default().push(reply);
         }
     }
 
-    pub(super) fn catch_up(&mut self, sealed: u64) {
-        self.sealed = sealed;
-        self.ready.extend(self.waiting.extract_if(..=sealed, |_, _| true).flat_map(|(_, replies)| replies));
+    pub(super) fn catch_up(&mut self, safe: u64) {
+        self.safe = safe;
+        self.ready.extend(self.waiting.extract_if(..=safe, |_, _| true).flat_map(|(_, replies)| replies));
     }
 
     pub(super) fn pop(&mut self) -> Option<Reply> {

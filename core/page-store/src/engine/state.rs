@@ -157,11 +157,11 @@ impl State {
         self.apply(position, changes);
     }
 
-    /// Reveals what the log has sealed.
+    /// Reveals the commits that have become safe.
     pub(super) fn catch_up(&mut self) {
-        let sealed = self.log.sealed();
-        self.uncommitted.forget_sealed(sealed);
-        while let Some((_, watermark)) = self.next_watermarks.pop_front_if(|(commit, _)| *commit <= sealed) {
+        let safe = self.log.safe();
+        self.uncommitted.forget_safe(safe);
+        while let Some((_, watermark)) = self.next_watermarks.pop_front_if(|(commit, _)| *commit <= safe) {
             self.watermark = watermark;
         }
     }
@@ -175,12 +175,12 @@ impl State {
         self.awaited
     }
 
-    /// The commit that must be sealed before anything is revealed about these blocks.
+    /// The commit that must be safe before anything is revealed about these blocks.
     pub(super) fn last_change(&self, object: ObjectId, range: BlockRange) -> u64 {
         self.uncommitted.last_change(object, range)
     }
 
-    /// The objects and their digests, as of the sealed commits.
+    /// The objects and their digests, as of the safe commits.
     pub(super) fn objects(&self, ids: RangeInclusive<ObjectId>) -> impl Iterator<Item = (ObjectId, Digest)> {
         let mut present =
             self.map.index.objects(ids.clone()).map(|(id, it)| (id, it.live_digest())).peekable();
@@ -204,7 +204,7 @@ impl State {
 
     pub(super) fn check_invariants(&self) {
         self.log.check_invariants();
-        self.uncommitted.check_invariants(self.log.sealed(), self.log.latest());
+        self.uncommitted.check_invariants(self.log.safe(), self.log.latest());
         assert_eq!(self.allocator.pages(), self.status().pages);
         assert!(self.allocator.free_pages() >= self.log.checkpoint_pages(), "no checkpoint could begin");
         // A search for leaks may free what an object that has not been added up again still counts.

@@ -1,4 +1,4 @@
-//! The changes that are not sealed yet. No reply or digest may reveal them, because a crash could undo them
+//! The changes that are not safe yet. No reply or digest may reveal them, because a crash could undo them
 //! (quorum-read and write-barrier rules).
 
 use std::collections::BTreeMap;
@@ -32,14 +32,14 @@ impl Uncommitted {
         self.writes.retain(|object, _| !objects.contains(object));
     }
 
-    /// The commit that must be sealed before anything is revealed about these blocks, or zero if there is none.
+    /// The commit that must be safe before anything is revealed about these blocks, or zero if there is none.
     pub(super) fn last_change(&self, object: ObjectId, range: BlockRange) -> u64 {
         let writes =
             self.writes.get(&object).into_iter().flatten().filter(|write| write.range.overlaps(range));
         writes.map(|write| write.commit).chain(self.drops.get(&object.slot).copied()).max().unwrap_or(0)
     }
 
-    /// What must be subtracted from the digest of each of these objects to get its digest as of the sealed commits.
+    /// What must be subtracted from the digest of each of these objects to get its digest as of the safe commits.
     pub(super) fn differences(
         &self,
         objects: RangeInclusive<ObjectId>,
@@ -48,19 +48,19 @@ impl Uncommitted {
         writes.map(|(&object, writes)| (object, writes.iter().map(|write| write.difference).sum()))
     }
 
-    pub(super) fn forget_sealed(&mut self, sealed: u64) {
-        self.drops.retain(|_, commit| *commit > sealed);
+    pub(super) fn forget_safe(&mut self, safe: u64) {
+        self.drops.retain(|_, commit| *commit > safe);
         self.writes.retain(|_, writes| {
-            writes.retain(|write| write.commit > sealed);
+            writes.retain(|write| write.commit > safe);
             !writes.is_empty()
         });
     }
 
-    /// Every change belongs to a commit after `sealed`, and no later than `latest`.
-    pub(super) fn check_invariants(&self, sealed: u64, latest: u64) {
+    /// Every change belongs to a commit after `safe`, and no later than `latest`.
+    pub(super) fn check_invariants(&self, safe: u64, latest: u64) {
         let writes = self.writes.values().flatten().map(|write| write.commit);
         for commit in writes.chain(self.drops.values().copied()) {
-            assert!(sealed < commit && commit <= latest, "commit {commit} is not pending");
+            assert!(safe < commit && commit <= latest, "commit {commit} is not pending");
         }
     }
 }

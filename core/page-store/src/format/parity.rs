@@ -1,13 +1,14 @@
-//! One extra sector from which any one other can be rebuilt.
+//! One extra sector or page, from which any one other can be rebuilt.
 
 use paddock_store_api::SECTOR_BYTES;
 
 pub(crate) type Sector = [u8; SECTOR_BYTES];
 
-/// Adds each sector of `bytes` to the sum. Adding a sector twice takes it out again.
-pub(crate) fn add(sum: &mut Sector, bytes: &[u8]) {
-    for sector in bytes.as_chunks::<SECTOR_BYTES>().0 {
-        for (sum, byte) in sum.iter_mut().zip(sector) {
+/// Adds each stretch of `bytes` that is as long as the sum, and what is left. Adding one twice takes it out again.
+#[inline]
+pub(crate) fn add(sum: &mut [u8], bytes: &[u8]) {
+    for stretch in bytes.chunks(sum.len()) {
+        for (sum, byte) in sum.iter_mut().zip(stretch) {
             *sum ^= byte;
         }
     }
@@ -19,15 +20,15 @@ pub(crate) fn of(bytes: &[u8]) -> Sector {
     sum
 }
 
-/// `error` is the sum of all sectors and their parity. Tries it on each sector of the suspect in turn, and returns
+/// `error` is the sum of all stretches and their parity. Tries it on each stretch of the suspect in turn, and returns
 /// the result that passes the check.
-pub(crate) fn repair(suspect: &[u8], error: &Sector, is_intact: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
-    if *error == [0; SECTOR_BYTES] {
+pub(crate) fn repair(suspect: &[u8], error: &[u8], is_intact: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
+    if error.iter().all(|&byte| byte == 0) {
         return None;
     }
-    (0..suspect.len() / SECTOR_BYTES).find_map(|sector| {
+    (0..suspect.len()).step_by(error.len()).find_map(|start| {
         let mut repaired = suspect.to_vec();
-        add(&mut repaired.as_chunks_mut().0[sector], error);
+        add(&mut repaired[start..][..error.len()], error);
         is_intact(&repaired).then_some(repaired)
     })
 }

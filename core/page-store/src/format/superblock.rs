@@ -64,6 +64,12 @@ impl Superblock {
         Cipher::new(self.encryption, self.store)
     }
 
+    /// Whether a commit survives a bad page before it is sealed. Release 0.3.0 could not rebuild that page, and must be
+    /// able to open a plain store.
+    pub fn has_page_parity(&self) -> bool {
+        self.encryption.is_some()
+    }
+
     pub fn key(&self, kind: Kind) -> Key {
         Key::new(self.keys.checksums, self.store, kind)
     }

@@ -1,4 +1,4 @@
-//! A checkpoint writes the journal's new pages, syncs, and then writes both roots.
+//! A checkpoint writes the journal's new pages and the data that frames have carried, syncs, and then writes both roots.
 
 use std::collections::VecDeque;
 
@@ -34,6 +34,8 @@ impl Checkpoint {
     pub(super) fn poll(&mut self, superblock: &Superblock, commits: &Commits) -> Option<Action> {
         if self.is_stage_over() {
             match self.stage {
+                // The ring has the only durable copy of what its frames have carried.
+                Stage::Journal if !commits.carried.has_written(self.cut.next_carried) => {}
                 Stage::Journal => (self.stage, self.waiting) = (Stage::Sync, [Action::Sync].into()),
                 // A root seals its commits, so none of their data may still be torn.
                 Stage::Sync if commits.has_written(self.cut) => {

@@ -2,13 +2,16 @@
 //!
 //! A commit's data and frame are durable writes that go out together, and several commits may be in flight. A commit
 //! counts as durable only when all before it do, because recovery stops at the first that is torn.
+//!
+//! With page parity, the frame of a small commit [carries](super::carried) its data, so the commit is a single write.
 
 use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
-use paddock_store_api::Action;
+use paddock_store_api::{Action, PAGE_BYTES};
 
+use super::carried::{Carried, WriteId};
 use super::frame::{Commit, Frame, PIECE_BYTES, Ring};
 use super::records;
 use super::root::Root;
@@ -28,6 +31,8 @@ pub(super) type FlightId = u64;
 pub(super) struct Commits {
     ring: Ring,
     parity_mask: Box<Sector>,
+    max_carried_pages: u64,
+    pub(super) carried: Carried,
     /// How many pages the run has written to the ring, and how many of those both roots have passed.
     ring_end: u64,
     ring_start: u64,
@@ -36,6 +41,8 @@ pub(super) struct Commits {
     closed: u64,
     durable: u64,
     sealed: u64,
+    /// The last commit whose frame has carried data.
+    pub(super) last_carrier: u64,
     /// The records of each closed commit that is not sealed.
     unsealed: VecDeque<Bytes>,
     flights: VecDeque<Flight>,
@@ -50,7 +57,6 @@ struct Open {
     data: Vec<(Page, Bytes)>,
     data_pages: u64,
     record_count: u64,
-    parity: Option<Box<Sector>>,
 }
 
 /// The writes of one commit, or of one frame that only seals.
@@ -69,16 +75,20 @@ pub(super) struct Cut {
     pub(super) commit: u64,
     pub(super) ring_end: u64,
     next_flight: FlightId,
+    pub(super) next_carried: WriteId,
 }
 
 impl Commits {
     /// Begins a run, behind a commit that is durable.
-    pub(super) fn new(ring: Ring, commit: u64) -> Self {
+    pub(super) fn new(ring: Ring, commit: u64, max_carried_pages: u64) -> Self {
         let (open, unsealed, flights, writes) = Default::default();
         let (closed, durable, sealed) = (commit, commit, commit);
         let (ring_end, ring_start, first_flight) = (0, 0, 0);
         Self {
             parity_mask: Box::new(ring.parity_mask()),
+            max_carried_pages: if ring.has_page_parity { max_carried_pages } else { 0 },
+            carried: Carried::default(),
+            last_carrier: 0,
             ring,
             ring_end,
             ring_start,
@@ -112,6 +122,16 @@ impl Commits {
         self.sealed
     }
 
+    pub(super) fn safe(&self) -> u64 {
+        if self.ring.has_page_parity { self.durable } else { self.sealed }
+    }
+
+    /// Whether the durable commits should be sealed even if no other follows. A last one that lies wholly in the ring
+    /// need not be: it takes two bad pages to hide it, just as for a frame and its seal.
+    pub(super) fn wants_seal(&self) -> bool {
+        self.sealed + u64::from(self.last_carrier == self.durable) < self.durable
+    }
+
     pub(super) fn is_gathering(&self) -> bool {
         !self.open.records.is_empty()
     }
@@ -131,12 +151,14 @@ impl Commits {
 
     /// Whether half the ring is taken, or the next frame does not fit.
     pub(super) fn is_short_of_ring(&self) -> bool {
-        let needs_frame = self.is_gathering() || self.sealed < self.durable;
+        let needs_frame = self.is_gathering() || self.wants_seal();
         2 * (self.ring_end - self.ring_start) > self.ring.pages || needs_frame && !self.frame_fits()
     }
 
     pub(super) fn frame_fits(&self) -> bool {
-        let pages = Frame::max_pages(self.repeated().map(Bytes::len).chain([self.open.records.len()]));
+        let lengths = self.repeated().map(Bytes::len).chain([self.open.records.len()]);
+        let data_pages = if self.is_small() { self.open.data_pages } else { 1 };
+        let pages = self.ring.max_pages(lengths, usize::try_from(data_pages).expect("they are few"));
         self.ring_end + pages - self.ring_start <= self.ring.pages
     }
 
@@ -146,24 +168,23 @@ impl Commits {
     }
 
     pub(super) fn write(&mut self, page: Page, data: Bytes) {
-        parity::add(self.open.parity.get_or_insert_with(|| self.parity_mask.clone()), &data);
         self.open.data_pages += data.len() as u64 / PAGE;
         self.open.data.push((page, data));
     }
 
     /// Sends the open commit on its way, or else a frame that only seals.
     pub(super) fn close(&mut self) {
-        let has_frame = self.frame_fits();
-        let Open { records, data: mut runs, parity, .. } = mem::take(&mut self.open);
+        let (has_frame, is_small) = (self.frame_fits(), self.is_small());
+        let Open { records, data: mut runs, .. } = mem::take(&mut self.open);
         assert!(!records.is_empty() || runs.is_empty(), "data was written without a record");
         let mut frame =
             Frame { durable: self.durable, repeated: self.repeated().cloned().collect(), commit: None };
         if !records.is_empty() {
             let records = Bytes::from(records);
-            let parity = parity.map_or_else(Bytes::new, |parity| Bytes::from(parity as Box<[u8]>));
             self.closed += 1;
             self.unsealed.push_back(records.clone());
-            frame.commit = Some(Commit { number: self.closed, records, parity });
+            let carried = if has_frame && is_small { self.carry(mem::take(&mut runs)) } else { Vec::new() };
+            frame.commit = Some(Commit { number: self.closed, records, parity: self.parity(&runs), carried });
         }
         if has_frame {
             let pages = self.ring.encode(self.ring_end, &frame);
@@ -192,7 +213,8 @@ impl Commits {
         if self.is_gathering() {
             self.close();
         }
-        Cut { commit: self.closed, ring_end: self.ring_end, next_flight: self.next_flight() }
+        let next_carried = self.carried.send();
+        Cut { commit: self.closed, ring_end: self.ring_end, next_flight: self.next_flight(), next_carried }
     }
 
     /// Whether every write that began before the cut has finished.
@@ -208,6 +230,34 @@ impl Commits {
         }
         self.end_flights();
         self.seal(root.commit);
+    }
+
+    fn is_small(&self) -> bool {
+        self.open.data_pages <= self.max_carried_pages
+    }
+
+    /// Copies each page, which may otherwise keep a connection's whole buffer in memory.
+    fn carry(&mut self, runs: Vec<(Page, Bytes)>) -> Vec<(Page, Bytes)> {
+        let mut carried = Vec::new();
+        for (first, bytes) in runs {
+            for (page, bytes) in (first..).zip(bytes.chunks(PAGE_BYTES).map(Bytes::copy_from_slice)) {
+                self.carried.push(page, bytes.clone());
+                self.last_carrier = self.closed;
+                carried.push((page, bytes));
+            }
+        }
+        carried
+    }
+
+    fn parity(&self, runs: &[(Page, Bytes)]) -> Bytes {
+        if runs.is_empty() {
+            return Bytes::new();
+        }
+        let mut sum = if self.ring.has_page_parity { vec![0; PAGE_BYTES] } else { self.parity_mask.to_vec() };
+        for (_, bytes) in runs {
+            parity::add(&mut sum, bytes);
+        }
+        sum.into()
     }
 
     fn repeated(&self) -> impl Iterator<Item = &Bytes> {

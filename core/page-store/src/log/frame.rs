@@ -6,13 +6,16 @@
 //!
 //! The count says how many pages the run had written to the ring before this one, so a page of an earlier lap is
 //! invalid. The parity repairs a bad sector in the last commit, which could otherwise not be told from a torn write.
+//!
+//! In a store with [page parity](Superblock::has_page_parity), one more page follows the frame of a commit. Its piece
+//! is the sum of the others, and its index is their number. Each page says where its frame begins, so any may be lost.
 
 use bytes::{Buf, BufMut, Bytes};
 use paddock_store_api::{OpenError, PAGE_BYTES, SECTOR_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::format::parity::Sector;
-use crate::format::{Key, Kind, Page, Superblock, parity};
+use crate::format::{Key, Kind, MAX_PAGES, Page, Superblock, parity};
 
 const CHECKSUM_BYTES: usize = 8;
 const CHECKED_END: usize = PAGE_BYTES - SECTOR_BYTES;
@@ -36,7 +39,12 @@ pub(super) struct Commit {
     pub(super) number: u64,
     pub(super) records: Bytes,
     /// The sum of all sectors of the commit's data, and of [a mask](Ring::parity_mask). Empty if there is no data.
+    /// With page parity it is the sum of all pages instead, and empty too if the frame carries them.
     pub(super) parity: Bytes,
+    /// The commit's data, if that has yet to be written to its own pages. It follows the rest of the frame, and only
+    /// with page parity. The store is then encrypted, so these bytes need no mask.
+    #[serde(skip)]
+    pub(super) carried: Vec<(Page, Bytes)>,
 }
 
 /// One intact page of a frame.
@@ -53,34 +61,14 @@ pub(super) struct Ring {
     key: Key,
     first_page: Page,
     pub(super) pages: u64,
-}
-
-impl Frame {
-    /// The most pages that a frame takes if it has the records of commits of these lengths.
-    pub(super) fn max_pages(lengths: impl Iterator<Item = usize>) -> u64 {
-        let records: usize = lengths.map(|length| NUMBER_BYTES + length).sum();
-        (5 * NUMBER_BYTES + SECTOR_BYTES + records).div_ceil(PIECE_BYTES) as u64
-    }
-
-    /// The frame that begins with the first of these pages, and its length, if all of it is there.
-    pub(super) fn assemble(pieces: &[Option<Piece>]) -> Result<Option<(Self, usize)>, OpenError> {
-        let Some(Some(Piece { index: 0, pages, .. })) = pieces.first() else { return Ok(None) };
-        let mut body = Vec::new();
-        for index in 0..*pages {
-            match pieces.get(index) {
-                Some(Some(piece)) if piece.index == index => body.extend_from_slice(&piece.bytes),
-                _ => return Ok(None),
-            }
-        }
-        let frame = postcard::from_bytes(&body).map_err(|_| OpenError::Inconsistent)?;
-        Ok(Some((frame, *pages)))
-    }
+    pub(super) has_page_parity: bool,
 }
 
 impl Ring {
     pub(super) fn new(superblock: &Superblock, run: u64) -> Self {
         let key = superblock.key(Kind::Ring).and(run);
-        Self { key, first_page: superblock.ring().start, pages: superblock.ring_pages }
+        let has_page_parity = superblock.has_page_parity();
+        Self { key, first_page: superblock.ring().start, pages: superblock.ring_pages, has_page_parity }
     }
 
     /// What the sum of a commit's data begins with. Without it a guest could choose a sector's worth of a frame, and put
@@ -98,9 +86,28 @@ impl Ring {
         self.first_page + count % self.pages
     }
 
+    /// The most pages that a frame takes if it has the records of commits of these lengths, and this many pages of
+    /// data or of their parity.
+    pub(super) fn max_pages(&self, lengths: impl Iterator<Item = usize>, data_pages: usize) -> u64 {
+        let records: usize = lengths.map(|length| NUMBER_BYTES + length).sum();
+        let data =
+            if self.has_page_parity { data_pages * (2 * NUMBER_BYTES + PAGE_BYTES) } else { SECTOR_BYTES };
+        (5 * NUMBER_BYTES + data + records).div_ceil(PIECE_BYTES) as u64 + u64::from(self.has_page_parity)
+    }
+
     pub(super) fn encode(&self, count: u64, frame: &Frame) -> Vec<(Page, Bytes)> {
-        let body = postcard::to_stdvec(frame).expect("encoding into memory cannot fail");
+        let protected = frame.commit.as_ref().filter(|_| self.has_page_parity);
+        let mut body = Vec::with_capacity(2 * PIECE_BYTES);
+        postcard::to_io(frame, &mut body).expect("encoding into memory cannot fail");
+        if let Some(commit) = protected {
+            postcard::to_io(&commit.carried, &mut body).expect("encoding into memory cannot fail");
+        }
         let pages = u32::try_from(body.len().div_ceil(PIECE_BYTES)).expect("a frame fits the ring");
+        let sum = protected.map(|_| {
+            let mut sum = [0; PIECE_BYTES];
+            parity::add(&mut sum, &body);
+            sum
+        });
         let encode_piece = |(index, piece): (u32, &[u8])| {
             let (count, mut page) = (count + u64::from(index), Vec::with_capacity(PAGE_BYTES));
             page.put_bytes(0, CHECKSUM_BYTES);
@@ -115,7 +122,38 @@ impl Ring {
             page.put_slice(&parity);
             (self.page(count), page.into())
         };
-        (0..).zip(body.chunks(PIECE_BYTES)).map(encode_piece).collect()
+        (0..).zip(body.chunks(PIECE_BYTES).chain(sum.as_ref().map(|it| &it[..]))).map(encode_piece).collect()
+    }
+
+    /// The frame that begins with the first of these pages, and its length, if all of it is there or can be rebuilt.
+    pub(super) fn assemble(&self, pieces: &[Option<Piece>]) -> Result<Option<(Frame, usize)>, OpenError> {
+        let piece = |index: usize| pieces.get(index)?.as_ref().filter(|piece| piece.index == index);
+        let Some(&Piece { pages, .. }) = piece(0).or(piece(1)) else { return Ok(None) };
+        let (mut body, mut missing) = (Vec::new(), None);
+        for index in 0..pages {
+            match piece(index) {
+                Some(piece) => body.extend_from_slice(&piece.bytes),
+                None if missing.replace(body.len()).is_none() => body.put_bytes(0, PIECE_BYTES),
+                None => return Ok(None),
+            }
+        }
+        if let Some(missing) = missing {
+            let Some(sum) = piece(pages) else { return Ok(None) };
+            let mut rebuilt = sum.bytes.to_vec();
+            parity::add(&mut rebuilt, &body);
+            body[missing..][..PIECE_BYTES].copy_from_slice(&rebuilt);
+        }
+        let (mut frame, rest): (Frame, _) =
+            postcard::take_from_bytes(&body).map_err(|_| OpenError::Inconsistent)?;
+        let Some(commit) = frame.commit.as_mut().filter(|_| self.has_page_parity) else {
+            return Ok(Some((frame, pages)));
+        };
+        commit.carried = postcard::from_bytes(rest).map_err(|_| OpenError::Inconsistent)?;
+        let allocated = self.first_page + self.pages..MAX_PAGES;
+        if !commit.carried.iter().all(|(page, bytes)| allocated.contains(page) && bytes.len() == PAGE_BYTES) {
+            return Err(OpenError::Inconsistent);
+        }
+        Ok(Some((frame, pages + 1)))
     }
 
     /// Reads the page that followed `count` others, if need be with one sector repaired.

@@ -2,18 +2,19 @@
 //!
 //! Records and the data that they describe gather into *commits*. A commit's data goes straight to its own pages, and
 //! its records go to the *ring*, in a *frame*. A *checkpoint* later packs the records into the *journal*, and names the
-//! result in the *root*. That frees the ring.
+//! result in the *root*. That frees the ring. A small commit's data may travel in the frame, and reach its pages later.
 //!
 //! The log promises that:
 //!
 //! - A commit survives whole or not at all, and only together with all commits before it.
 //! - A commit that was [durable](Log::durable) survives any loss of power, and any one bad sector beside it.
-//! - A commit that was [sealed](Log::sealed) also survives any one bad page. A bad page of data costs only itself.
+//! - A commit that was [safe](Log::safe) also survives any one bad page. A bad page of data costs only itself.
 //! - A commit that a start has dropped never returns.
 //!
 //! In return, its user writes only to pages that no root needs. A page that a record frees is needed until a
 //! checkpoint has [covered](Covered) that record.
 
+mod carried;
 mod checkpoint;
 mod chunk;
 mod commits;
@@ -28,11 +29,13 @@ use std::{io, mem};
 use bytes::Bytes;
 use paddock_store_api::{Action, Device, OpenError};
 
+use self::carried::WriteId;
 use self::checkpoint::Checkpoint;
 use self::chunk::ChunkReader;
 use self::commits::{Commits, FlightId};
 use self::frame::Ring;
 use self::journal::Journal;
+pub use self::recovery::LastFrame;
 use self::root::Root;
 use crate::format::{Kind, Page, Reader, SUPERBLOCKS, Superblock, joined_writes};
 
@@ -54,18 +57,20 @@ pub struct Log {
     /// What the start must write before anything else. `None` once it has.
     repairs: Option<Vec<(Page, Bytes)>>,
     has_lost_commits: bool,
-    last_seal: Vec<Page>,
+    last_frame: LastFrame,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     /// At least one. The beginning of a checkpoint may add another.
     pub commits_in_flight: usize,
+    /// With page parity, a frame carries its commit's data if that has at most this many pages.
+    pub carried_pages: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { commits_in_flight: 4 }
+        Self { commits_in_flight: 4, carried_pages: 4 }
     }
 }
 
@@ -94,7 +99,14 @@ pub struct Covered {
 
 /// Names a device operation of the log, for [`Log::complete`].
 #[derive(Clone, Copy, Debug)]
-pub struct Job(Option<FlightId>);
+pub struct Job(Work);
+
+#[derive(Clone, Copy, Debug)]
+enum Work {
+    Commit(FlightId),
+    Carried(WriteId),
+    Checkpoint,
+}
 
 impl Log {
     /// An empty log, whose start formats the device.
@@ -104,13 +116,13 @@ impl Log {
             settings,
             root: Root::default(),
             journal: Journal::default(),
-            commits: Commits::new(Ring::new(superblock, 0), 0),
+            commits: Commits::new(Ring::new(superblock, 0), 0, 0),
             checkpoint: None,
             covered: None,
             rewrites_superblocks: false,
             repairs: Some(SUPERBLOCKS.map(|page| (page, superblock.encode())).into()),
             has_lost_commits: false,
-            last_seal: Vec::new(),
+            last_frame: LastFrame::default(),
         }
     }
 
@@ -129,8 +141,9 @@ impl Log {
             Journal::load(&mut ChunkReader::new(reader, superblock, repairs), log.root.journal, replay)?;
         let replayed =
             recovery::replay_ring(reader, superblock, &log.root, &mut log.journal, repairs, replay)?;
-        log.commits = Commits::new(Ring::new(superblock, log.root.run), replayed.commit);
-        (log.has_lost_commits, log.last_seal) = (replayed.has_lost_commits, replayed.last_seal);
+        log.commits = Commits::new(Ring::new(superblock, log.root.run), replayed.commit, 0);
+        log.commits.last_carrier = replayed.last_carrier;
+        (log.has_lost_commits, log.last_frame) = (replayed.has_lost_commits, replayed.last_frame);
         Ok(log)
     }
 
@@ -140,10 +153,14 @@ impl Log {
         self.has_lost_commits
     }
 
-    /// The pages of the last frame that recovery has found, if it only seals. Nothing else shows that the last commit
-    /// was whole.
-    pub fn last_seal(&self) -> &[Page] {
-        &self.last_seal
+    /// What the start will write to this page, because recovery has found it missing or damaged.
+    pub fn repair_of(&self, page: Page) -> Option<&Bytes> {
+        self.repairs.iter().flatten().find(|repair| repair.0 == page).map(|(_, bytes)| bytes)
+    }
+
+    /// As recovery has found it.
+    pub fn last_frame(&self) -> &LastFrame {
+        &self.last_frame
     }
 
     /// Repairs what recovery found damaged, and begins a new run with a checkpoint. Draw `entropy` at random. The other
@@ -162,7 +179,8 @@ impl Log {
         device.perform(&Action::Sync)?;
         self.root.run =
             self.superblock.key(Kind::Root).and(self.root.number).checksum(&entropy.to_le_bytes());
-        self.commits = Commits::new(Ring::new(&self.superblock, self.root.run), self.commits.durable());
+        let ring = Ring::new(&self.superblock, self.root.run);
+        self.commits = Commits::new(ring, self.commits.durable(), self.settings.carried_pages);
         self.begin_checkpoint(keep_from, allocate);
         while let Some((job, action)) = self.poll_background_io() {
             device.perform(&action)?;
@@ -188,6 +206,16 @@ impl Log {
     /// Adds whole pages of data to the open commit. One of its records must name them to [`Replay::data`].
     pub fn write(&mut self, page: Page, data: Bytes) {
         self.commits.write(page, data);
+    }
+
+    /// The data of a closed commit that has not reached this page yet. Ask before reading any page of data.
+    pub fn carried(&self, page: Page) -> Option<&Bytes> {
+        self.commits.carried.get(page)
+    }
+
+    /// Whether some data is not known to be durable on its own pages. A checkpoint ends that.
+    pub fn has_data_in_ring(&self) -> bool {
+        self.commits.last_carrier > self.root.commit
     }
 
     /// Adds a record to the journal alone. A crash loses it unless a checkpoint has covered it, and later commits are
@@ -216,8 +244,14 @@ impl Log {
         self.commits.durable()
     }
 
-    /// The last commit of which the device says that it was durable. Rot in a later one can look like a torn write, so
-    /// nobody may be told of those. The next commit seals them, or else a frame of their own as soon as the log is idle.
+    /// The last commit that survives a bad page. Rot in a later one can look like a torn write, so nobody may be told
+    /// of those. With page parity a commit is safe once it is durable, and otherwise once it is sealed.
+    pub fn safe(&self) -> u64 {
+        self.commits.safe()
+    }
+
+    /// The last commit of which the device says that it was durable. The next commit seals it, or else a frame of its
+    /// own as soon as the log is idle.
     pub fn sealed(&self) -> u64 {
         self.commits.sealed()
     }
@@ -278,18 +312,23 @@ impl Log {
         if is_wanted && commits.in_flight() < self.settings.commits_in_flight && commits.frame_fits() {
             self.commits.close();
         }
-        self.commits.poll_write().map(|(flight, write)| (Job(Some(flight)), write))
+        self.commits.poll_write().map(|(flight, write)| (Job(Work::Commit(flight)), write))
     }
 
-    /// The next operation of a checkpoint.
+    /// The next write of carried data, or the next operation of a checkpoint.
     pub fn poll_background_io(&mut self) -> Option<(Job, Action)> {
-        Some((Job(None), self.checkpoint.as_mut()?.poll(&self.superblock, &self.commits)?))
+        if let Some((id, write)) = self.commits.carried.poll() {
+            return Some((Job(Work::Carried(id)), write));
+        }
+        Some((Job(Work::Checkpoint), self.checkpoint.as_mut()?.poll(&self.superblock, &self.commits)?))
     }
 
     /// Reports that an operation has succeeded. After one that has failed, the log must be dropped.
-    pub fn complete(&mut self, Job(flight): Job) {
-        if let Some(flight) = flight {
+    pub fn complete(&mut self, Job(work): Job) {
+        if let Work::Commit(flight) = work {
             self.commits.complete(flight);
+        } else if let Work::Carried(id) = work {
+            self.commits.carried.complete(id);
         } else if let Some(Checkpoint { root, .. }) = self.checkpoint.take_if(Checkpoint::complete) {
             self.root = root;
             self.commits.cover(&root);
@@ -304,6 +343,6 @@ impl Log {
 
     /// Whether nothing that is under way will seal the last commit.
     fn awaits_seal(&self) -> bool {
-        self.commits.in_flight() == 0 && self.commits.sealed() < self.commits.durable()
+        self.commits.in_flight() == 0 && self.commits.wants_seal()
     }
 }

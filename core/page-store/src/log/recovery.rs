@@ -1,9 +1,10 @@
 //! Finds the commits in the ring that a root does not cover, and tells the torn ones from the rotten ones.
 
 use std::collections::BTreeMap;
+use std::iter;
 
 use bytes::Bytes;
-use paddock_store_api::OpenError;
+use paddock_store_api::{OpenError, PAGE_BYTES};
 
 use super::frame::{Commit, Frame, Ring};
 use super::journal::Journal;
@@ -15,19 +16,29 @@ use crate::format::{PAGE, Page, Reader, Superblock, parity};
 #[derive(Default)]
 struct Found {
     commits: BTreeMap<u64, Commit>,
+    /// The records that later frames have repeated.
+    repeated: BTreeMap<u64, Bytes>,
     sealed: u64,
     /// The first page of the ring that could not be read.
     unreadable: Option<Page>,
-    last_seal: Vec<Page>,
+    last_frame: LastFrame,
+}
+
+/// Where the last whole frame lies. Nothing else shows that the last commit was whole.
+#[derive(Clone, Debug, Default)]
+pub struct LastFrame {
+    pub pages: Vec<Page>,
+    pub only_seals: bool,
 }
 
 /// How far the replay of the ring has come.
 pub(super) struct Replayed {
     pub(super) commit: u64,
+    /// The last of those commits whose frame has carried data, or zero.
+    pub(super) last_carrier: u64,
     /// A later commit is known to have been durable, and both its frames are gone.
     pub(super) has_lost_commits: bool,
-    /// The pages of the last whole frame, if it only seals.
-    pub(super) last_seal: Vec<Page>,
+    pub(super) last_frame: LastFrame,
 }
 
 /// Gives the records of each commit that counts to `replay` and to the journal. Those are all the sealed commits, and
@@ -42,23 +53,40 @@ pub(super) fn replay_ring(
 ) -> Result<Replayed, OpenError> {
     let ring = Ring::new(superblock, root.run);
     let found = Found::read(reader, ring, root)?;
-    let mut last = root.commit;
-    while let Some(commit) = found.commits.get(&(last + 1)) {
-        let records = records::split(&commit.records)?;
-        if commit.number > found.sealed
-            && !has_its_data(reader, ring, &records, &commit.parity, repairs, replay)?
-        {
-            break;
+    let (mut last, mut last_carrier, mut carried) = (root.commit, 0, Vec::new());
+    while let Some(records) = found.records(last + 1) {
+        let records = records::split(records)?;
+        match (found.commits.get(&(last + 1)), found.unreadable) {
+            (Some(commit), _) if !commit.carried.is_empty() => {
+                carried.extend_from_slice(&commit.carried);
+                last_carrier = commit.number;
+            }
+            (Some(commit), _) => {
+                if commit.number > found.sealed
+                    && !has_its_data(reader, ring, &records, &commit.parity, repairs, replay)?
+                {
+                    break;
+                }
+            }
+            // Its own frame may have the only copy of its data, and may be read at the next start.
+            (None, Some(page)) if ring.has_page_parity => {
+                return Err(OpenError::Unreadable { offset: page * PAGE });
+            }
+            (None, _) => {}
         }
         for record in records {
             replay.apply(journal.push(record), record, true)?;
         }
-        last = commit.number;
+        last += 1;
     }
+    // Most of it has reached its pages. A start reads side by side, but writes one request at a time.
+    let stored = reader.pages(carried.iter().map(|&(page, _)| page))?;
+    let missing = iter::zip(carried, stored).filter(|((_, bytes), stored)| stored.as_ref() != Some(bytes));
+    repairs.extend(missing.map(|(repair, _)| repair));
     let has_lost_commits = last < found.sealed;
     match found.unreadable {
         Some(page) if has_lost_commits => Err(OpenError::Unreadable { offset: page * PAGE }),
-        _ => Ok(Replayed { commit: last, has_lost_commits, last_seal: found.last_seal }),
+        _ => Ok(Replayed { commit: last, last_carrier, has_lost_commits, last_frame: found.last_frame }),
     }
 }
 
@@ -74,13 +102,14 @@ impl Found {
         // The end of the last frame that a later commit cannot precede.
         let (mut end, mut last) = (0, root.commit);
         for start in 0..pieces.len() {
-            let Some((frame, pages)) = Frame::assemble(&pieces[start..])? else { continue };
+            let Some((frame, pages)) = ring.assemble(&pieces[start..])? else { continue };
             let newest = frame.commit.as_ref().map_or(frame.durable, |commit| commit.number);
-            let pages_of_seal = if frame.commit.is_none() { pages } else { 0 };
+            found.last_frame = LastFrame {
+                pages: (start..start + pages).map(|at| ring.page(root.ring_start + at as u64)).collect(),
+                only_seals: frame.commit.is_none(),
+            };
             found.add(frame)?;
-            found.last_seal =
-                (start..start + pages_of_seal).map(|at| ring.page(root.ring_start + at as u64)).collect();
-            while found.commits.contains_key(&(last + 1)) {
+            while found.records(last + 1).is_some() {
                 last += 1;
             }
             if newest <= last {
@@ -95,20 +124,23 @@ impl Found {
         }
     }
 
+    fn records(&self, commit: u64) -> Option<&Bytes> {
+        self.commits.get(&commit).map(|it| &it.records).or(self.repeated.get(&commit))
+    }
+
     fn add(&mut self, Frame { durable, repeated, commit }: Frame) -> Result<(), OpenError> {
         if durable > MAX_COUNT || repeated.len() as u64 > durable {
             return Err(OpenError::Inconsistent);
         }
         self.sealed = self.sealed.max(durable);
-        let repeated = (1..=durable).rev().zip(repeated.into_iter().rev());
-        let repeated = repeated.map(|(number, records)| Commit { number, records, parity: Bytes::new() });
-        self.commits.extend(repeated.chain(commit).map(|commit| (commit.number, commit)));
+        self.repeated.extend((1..=durable).rev().zip(repeated.into_iter().rev()));
+        self.commits.extend(commit.map(|commit| (commit.number, commit)));
         Ok(())
     }
 }
 
-/// Whether a commit that may have been torn has all its data, if need be with one sector repaired. A page that cannot
-/// be read is no sign of tearing. It costs its own block, and not the whole commit.
+/// Whether a commit that may have been torn has all its data, if need be with one sector or page rebuilt. A page
+/// that cannot be read is no sign of tearing. It costs its own block, and not the whole commit.
 fn has_its_data<R: Replay>(
     reader: &mut Reader,
     ring: Ring,
@@ -121,7 +153,8 @@ fn has_its_data<R: Replay>(
     for record in records {
         data.extend(replay.data(record)?);
     }
-    let (mut error, mut bad) = (ring.parity_mask(), Vec::new());
+    let mut error = if ring.has_page_parity { vec![0; PAGE_BYTES] } else { ring.parity_mask().to_vec() };
+    let mut bad = Vec::new();
     parity::add(&mut error, parity);
     for ((page, tag), bytes) in data.iter().zip(reader.pages(data.iter().map(|&(page, _)| page))?) {
         let Some(bytes) = bytes else { continue };

@@ -23,13 +23,15 @@ impl Engine for Pages {
     const MAX_COMMITS_IN_FLIGHT: u64 = 10;
 
     fn commit_marker_offsets(device: &MemoryDevice) -> Vec<u64> {
-        Inspection::open(device.clone(), KEY).unwrap().seal_offsets()
+        Inspection::open(device.clone(), KEY).unwrap().last_frame_offsets()
     }
 
     fn settings(identity: Identity, fresh_id: StoreId, capacity_bytes: u64) -> Settings {
         let keys = Keys { digests: DIGEST_KEY, ..Keys::PREDICTABLE };
         Settings {
             encryption: Some(Encryption::PREDICTABLE),
+            // Many tests damage a block's page right after its write. A copy in the ring would hide that.
+            log: log::Settings { carried_pages: 0, ..log::Settings::default() },
             ..Settings::new(identity, fresh_id, keys, capacity_bytes)
         }
     }
@@ -43,7 +45,7 @@ impl Engine for Pages {
     }
 
     fn vary_bounds(settings: Settings, random: &mut Rng) -> Settings {
-        let log = log::Settings { commits_in_flight: random.usize(1..=4) };
+        let log = log::Settings { commits_in_flight: random.usize(1..=4), carried_pages: random.u64(..=4) };
         let settings = Settings { log, is_thin: random.bool(), ..settings };
         match random.u8(..4) {
             0 => settings,

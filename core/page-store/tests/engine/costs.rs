@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use fastrand::Rng;
-use paddock_page_store::{Settings, Store, write_dummy};
+use paddock_page_store::{Settings, Store, log, write_dummy};
 use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, Outcome};
 use paddock_store_conformance::bench::{MIB, read, version, write};
 use paddock_store_conformance::model::{build_at, object};
@@ -55,14 +55,17 @@ fn filled(settings: Settings) -> Bench {
 
 #[test]
 fn a_block_is_written_once() {
+    let encrypted = Settings { log: log::Settings::default(), ..settings(64 << 30) };
     let jobs = [
-        ("4 KiB, one after another", 1, 1, 13.0),
-        ("4 KiB, 32 at a time", 1, 32, 5.0),
-        ("64 KiB, 16 at a time", 16, 16, 70.0),
+        ("4 KiB, one after another, plain", Settings { encryption: None, ..encrypted }, 1, 1, 13.0),
+        // Its frame carries it too, and has a page of parity.
+        ("4 KiB, one after another", encrypted, 1, 1, 17.0),
+        ("4 KiB, 32 at a time", encrypted, 1, 32, 5.0),
+        ("64 KiB, 16 at a time", encrypted, 16, 16, 70.0),
     ];
-    for (job, blocks, depth, most) in jobs {
+    for (job, settings, blocks, depth, most) in jobs {
         let (mut bench, mut random, count) =
-            (filled(settings(64 << 30)), Rng::with_seed(1), 40_000 / u32::from(blocks));
+            (filled(settings), Rng::with_seed(1), 40_000 / u32::from(blocks));
         let ops = (0..count).map(|number| {
             let (index, start) = (random.u32(..32), random.u16(..1024 / blocks) * blocks);
             write(object(index % 8, 0, index), start..start + blocks, version(2 + u64::from(number), Data))

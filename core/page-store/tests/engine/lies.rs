@@ -36,8 +36,8 @@ fn apply_without(bench: &mut Bench, op: Op, data: &[u8], stops_there: bool) {
 
 /// Every page that the next write may get has old data of another guest. The suite's data is chosen so that all
 /// blocks have the same CRC-32C.
-fn with_old_data_everywhere() -> Bench {
-    let mut bench = Bench::new(settings(8 * MIB));
+fn with_old_data_everywhere(settings: Settings) -> Bench {
+    let mut bench = Bench::new(settings);
     bench.apply(write(object(0, 0, 0), 0..1, version(1, Data)));
     (2..12).for_each(|sequence| bench.apply(write(object(1, 0, 0), 0..1024, version(sequence, Data))));
     checkpoint(&mut bench);
@@ -46,16 +46,22 @@ fn with_old_data_everywhere() -> Bench {
 
 #[test]
 fn a_torn_commit_does_not_pass_off_another_guest_s_data_as_its_own() {
-    let (mut bench, new) = (with_old_data_everywhere(), version(20, Data));
-    apply_without(&mut bench, write(object(0, 0, 0), 0..1, new), &data_of(new.stamp, 0), true);
-    assert!(!bench.store.has_done());
-    bench.lose_power();
-    assert!(bench.read(object(0, 0, 0), FIRST) == Ok(build(FIRST, true, |_| version(1, Data))));
+    let (encrypted, new) = (settings(8 * MIB), version(20, Data));
+    let plain = Settings { encryption: None, ..encrypted };
+    // Page parity makes up for one missing page.
+    for (settings, blocks, found) in [(plain, 1, 1), (encrypted, 1, 20), (encrypted, 2, 1)] {
+        let mut bench = with_old_data_everywhere(settings);
+        let data = Vec::from_iter((0..blocks).flat_map(|block| data_of(new.stamp, block)));
+        apply_without(&mut bench, write(object(0, 0, 0), 0..blocks, new), &data, true);
+        assert!(!bench.store.has_done());
+        bench.lose_power();
+        assert!(bench.read(object(0, 0, 0), FIRST) == Ok(build(FIRST, true, |_| version(found, Data))));
+    }
 }
 
 #[test]
 fn a_write_of_data_that_the_drive_drops_is_found_damaged() {
-    let (mut bench, new) = (with_old_data_everywhere(), version(20, Data));
+    let (mut bench, new) = (with_old_data_everywhere(settings(8 * MIB)), version(20, Data));
     apply_without(&mut bench, write(object(0, 0, 0), 0..1, new), &data_of(new.stamp, 0), false);
     assert!(bench.store.poll_done().is_some());
     assert!(bench.read(object(0, 0, 0), FIRST) == Ok(build(FIRST, true, |_| version(20, Damaged))));

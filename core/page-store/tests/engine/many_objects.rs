@@ -61,7 +61,7 @@ impl Run {
             delta_bytes: random.choice([0, 2 << 10, 32 << 10]).unwrap(),
             image_bytes: random.choice([64, 1000, 16 << 10]).unwrap(),
             checkpoint_bytes: random.choice([16 << 10, 64 * MIB]).unwrap(),
-            log: log::Settings { commits_in_flight: random.usize(1..=4) },
+            log: log::Settings { commits_in_flight: random.usize(1..=4), ..log::Settings::default() },
             ..usual
         };
         let device =

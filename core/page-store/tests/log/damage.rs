@@ -50,12 +50,12 @@ fn a_crash_and_a_bad_sector_lose_no_durable_commit() {
 
 #[test]
 fn a_crash_and_a_corrupt_or_misplaced_page_lose_no_sealed_commit() {
-    crash_with(corrupt_page, |store| store.log.sealed());
+    crash_with(corrupt_page, |store| store.log.safe());
 }
 
 #[test]
 fn a_crash_and_an_unreadable_page_lose_no_sealed_commit() {
-    crash_with(|device, offset, _| device.fail_reads_of(offset), |store| store.log.sealed());
+    crash_with(|device, offset, _| device.fail_reads_of(offset), |store| store.log.safe());
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn a_start_between_two_roots_can_be_cut_short_and_then_lose_either_root() {
             device.lose_power();
             device.damage(root * PAGE, &[0xFF; 64]);
             let store = Started::open(&mut device, rig.store.settings).unwrap();
-            assert_eq!(rig.check(&store, &mut device, rig.store.log.sealed()), 0);
+            assert_eq!(rig.check(&store, &mut device, rig.store.log.safe()), 0);
         }
     });
 }

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::io;
 
 use fastrand::Rng;
-use paddock_page_store::format::{Keys, PAGE, Page, Superblock};
+use paddock_page_store::format::{Encryption, Keys, PAGE, Page, Superblock};
 use paddock_page_store::log::{Covered, Job, Log, Replay, Settings};
 use paddock_store_api::{Action, Device, Identity, Io, IoId, MemoryDevice, OpenError};
-use paddock_types::{NodeId, StoreId, Time};
+use paddock_types::{NodeId, NodeKey, StoreId, Time};
 use slab::Slab;
 
+use crate::PARITY_SEEDS;
 use crate::toy::{Record, State, Toy, data_of};
 
 pub(crate) const IDENTITY: Identity = Identity { cluster: 1, drive: NodeId(2).drive(1) };
@@ -21,6 +22,7 @@ pub(crate) struct Rig {
     /// The state after each commit, beginning with the empty one.
     states: Vec<State>,
     pub(crate) written_pages: u64,
+    pub(crate) requests: u64,
 }
 
 /// All that a crash erases.
@@ -48,7 +50,7 @@ impl Started {
     }
 
     pub(crate) fn open(device: &mut dyn Device, settings: Settings) -> Result<Self, OpenError> {
-        let (superblock, mut toy) = (Superblock::find(device, None)?, Toy::default());
+        let (superblock, mut toy) = (Superblock::find(device, Some(NodeKey::PREDICTABLE))?, Toy::default());
         let log = Log::recover(device, &superblock, settings, &mut toy)?;
         Ok(Self::start(device, superblock, settings, log, toy)?)
     }
@@ -92,18 +94,35 @@ fn take_two(free: &mut impl Iterator<Item = Page>, taken: &mut BTreeSet<Page>) -
 }
 
 impl Rig {
-    /// A rig whose ring and depth depend on the seed.
+    /// A rig whose ring, depth and parity depend on the seed.
     pub(crate) fn new(seed: u64) -> Self {
         let mut random = Rng::with_seed(seed);
-        let settings = Settings { commits_in_flight: random.usize(1..=4) };
-        Self::with(seed, random.choice([1, 4, 12, 40]).unwrap(), settings)
+        let commits_in_flight = random.usize(1..=4);
+        let ring_pages = random.choice([1, 4, 12, 40]).unwrap();
+        let settings = Settings { commits_in_flight, carried_pages: random.u64(..=4) };
+        let with = if seed < PARITY_SEEDS { Self::with } else { Self::with_page_parity };
+        with(seed, ring_pages, settings)
+    }
+
+    /// The log itself encrypts nothing.
+    pub(crate) fn with_page_parity(seed: u64, ring_pages: u64, settings: Settings) -> Self {
+        let encryption = Some(Encryption::PREDICTABLE);
+        Self::on(
+            seed,
+            Superblock::new(IDENTITY, StoreId(3), Keys::PREDICTABLE, ring_pages, encryption),
+            settings,
+        )
     }
 
     pub(crate) fn with(seed: u64, ring_pages: u64, settings: Settings) -> Self {
+        Self::on(seed, superblock(ring_pages), settings)
+    }
+
+    fn on(seed: u64, superblock: Superblock, settings: Settings) -> Self {
         let mut device = MemoryDevice::new(seed);
-        let store = Started::format(&mut device, superblock(ring_pages), settings).unwrap();
+        let store = Started::format(&mut device, superblock, settings).unwrap();
         let (random, states) = (Rng::with_seed(!seed), vec![State::default()]);
-        Self { random, device, store, states, written_pages: 0 }
+        Self { random, device, store, states, written_pages: 0, requests: 0 }
     }
 
     /// Appends a record with this many blocks of data, and this many bytes besides.
@@ -152,6 +171,7 @@ impl Rig {
             if let Action::Write { parts, .. } = &action {
                 self.written_pages += parts.iter().map(|part| part.len() as u64 / PAGE).sum::<u64>();
             }
+            self.requests += 1;
             self.device.start(Time::ZERO, Io { id: IoId(jobs.insert(job)), action });
         }
         log.check_invariants();
@@ -202,7 +222,7 @@ impl Rig {
         while self.finish_one().unwrap() {
             self.poll();
         }
-        assert_eq!(self.store.log.sealed(), self.store.log.latest(), "an idle log does not seal");
+        assert_eq!(self.store.log.safe(), self.store.log.latest(), "an idle log is not safe");
     }
 
     /// Checks that the store is as one of the commits from `at_least` on left it. Returns how many of its blocks are

@@ -322,6 +322,15 @@ impl Cluster {
         self.world.put_corrupt(self.drive(node), device, page);
     }
 
+    /// Corrupts more of the last frame in a stopped node's store than its parity makes up for.
+    pub fn corrupt_last_frame(&mut self, node: HostId) {
+        let device = self.world.device_mut(self.drive(node));
+        let store = paddock_page_store::Inspection::open(device.clone(), Some(NodeKey::PREDICTABLE));
+        for page in store.expect("the store can be read").last_frame_offsets() {
+            device.damage(page, &[0xff; BLOCK_BYTES]);
+        }
+    }
+
     /// Tells the checker that reads of the block may fail, also in clones.
     pub fn allow_errors(&mut self, block: Block) {
         self.world.note_destroyed(block.disk, block.number);

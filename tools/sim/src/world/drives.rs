@@ -209,7 +209,10 @@ impl World {
         // The files stay barely larger than their data, so that a file system that fills is soon felt.
         // Every inspection reads the whole ring.
         let ring_bytes = settings.ring_bytes.min(256 << 10);
-        let settings = Settings { is_thin: true, growth_bytes: 16 << 10, ring_bytes, ..settings };
+        let mut settings = Settings { is_thin: true, growth_bytes: 16 << 10, ring_bytes, ..settings };
+        if !self.setup.carries_data {
+            settings.log.carried_pages = 0;
+        }
         if self.setup.eager_leaves {
             Settings { delta_bytes: 0, first_leaf_bytes: 0, ..settings }
         } else {

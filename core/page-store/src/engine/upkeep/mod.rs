@@ -98,11 +98,14 @@ impl Upkeep {
             || self.discards.as_ref().is_some_and(Discards::is_running)
     }
 
-    /// Called now and then, so that even in an idle store a crash does not undo a flush, and a block device soon hears
-    /// of freed space.
+    /// Called now and then, so that even in an idle store a crash does not undo a flush, no data depends on the ring
+    /// for long, and a block device soon hears of freed space.
     pub(super) fn tick(&mut self, state: &State) {
         self.discards.iter_mut().for_each(|discards| discards.review(&state.allocator));
-        if state.has_notes || self.discards.is_some() && state.retired_pages >= Discards::MIN_PAGES {
+        if state.has_notes
+            || state.log.has_data_in_ring()
+            || self.discards.is_some() && state.retired_pages >= Discards::MIN_PAGES
+        {
             self.checkpoints.request();
         }
     }
