@@ -3,6 +3,7 @@
 //! A disk's name keeps its worker for the life of the pool. [`WorkerAssignment`] explains why stamps would otherwise not
 //! be unique.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -11,9 +12,9 @@ use std::time::Instant;
 
 use paddock_event_loop::Mailbox;
 use paddock_figures::{Figures, Ledger};
-use paddock_membership::{NodeJob, NodeJobs, OwnerEvent};
+use paddock_membership::{NodeJob, NodeJobs, OwnerEvent, Uptime};
 use paddock_process::{BackgroundJob, ControlRequest, WorkerAssignment};
-use paddock_types::NodeId;
+use paddock_types::{NodeId, Position};
 use prometheus_client::collector::Collector;
 
 use crate::disk_metrics::OwnDisks;
@@ -46,6 +47,8 @@ pub struct WorkerPool {
     threads: Arc<Threads>,
     /// Locked to open a disk, never for I/O.
     table: Mutex<WorkerTable>,
+    /// When each era was first seen. A repeated report may overtake the first, and must not name a later moment.
+    eras_seen: Mutex<BTreeMap<Position, Uptime>>,
 }
 
 struct WorkerTable {
@@ -82,6 +85,7 @@ impl WorkerPool {
             stats: Arc::new(Stats::new(max_workers)),
             ledger: Arc::default(),
             table: Mutex::new(table),
+            eras_seen: Mutex::default(),
         }
     }
 
@@ -170,7 +174,9 @@ impl WorkerPool {
     pub(crate) fn report_era(&self, view: &Excerpt) {
         let host = self.environment.attachment().gateway;
         if let Some(era) = view.unseen_era(host) {
-            let event = OwnerEvent::EraSeen { host, era, at: keys::uptime() };
+            let at =
+                *self.eras_seen.lock().expect("nothing panics here").entry(era).or_insert_with(keys::uptime);
+            let event = OwnerEvent::EraSeen { host, era, at };
             self.environment.request(ControlRequest::Propose(event.into()));
         }
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use paddock_gateway::{Arrival, ClientId, Ending, Fate, Standing};
 use paddock_membership::{Key, OwnerEvent, Process, Program, Uptime, View};
 
-use paddock_types::{DiskId, Time};
+use paddock_types::{DiskId, Position, Time};
 
 use super::{Observation, World};
 use crate::host::{HostId, Input, ToGateway};
@@ -16,6 +16,8 @@ pub(crate) struct Connections {
     processes: Processes,
     /// The hypervisors that were started to receive or to restore a guest.
     loaders: BTreeSet<Process>,
+    /// When each host first saw each era.
+    eras_seen: BTreeMap<(HostId, Position), Uptime>,
 }
 
 /// What the hosts can tell of their clients' processes at one moment.
@@ -195,10 +197,9 @@ impl World {
     pub(super) fn report_era(&mut self, host: HostId, view: &View) {
         let gateway = self.host(host).gateway();
         if let Some(era) = view.unseen_era(gateway) {
-            self.enqueue(
-                host,
-                Input::propose(OwnerEvent::EraSeen { host: gateway, era, at: self.uptime() }.into()),
-            );
+            let now = self.uptime();
+            let at = *self.connections.eras_seen.entry((host, era)).or_insert(now);
+            self.enqueue(host, Input::propose(OwnerEvent::EraSeen { host: gateway, era, at }.into()));
         }
     }
 
