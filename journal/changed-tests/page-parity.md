@@ -10,3 +10,4 @@
 | the conformance suite's tests with seeds | | Their settings draw one more number, for how much a frame carries. So each seed has another workload. |
 | stories and the other tests of the engine | Many damage a block's page right after its write, which the copy in the ring would hide. | Their frames have parity and carry no data. The simulator's seeds, real processes and the tests in `carried` use the default. |
 | those with real processes that call `damage` | A start repairs a block of which the ring has a copy. | The helper first waits until the ring has none. |
+| `freezes_until_undone`, for two tests of `faults::drives::displaced` | It looked for a new block on its own page alone. | It looks in the ring too, both where the block must be and where it must not. |

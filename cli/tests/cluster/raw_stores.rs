@@ -50,7 +50,15 @@ impl Rig {
 
     /// Whether any file in the node's folder is a store with this block.
     pub(crate) fn has_in_any_store(&self, node: &str, block: &[u8]) -> bool {
-        files_in(&self.dir().join(node)).iter().any(|file| !self.search(node, file, block).is_empty())
+        files_in(&self.dir().join(node)).iter().any(|file| self.has_in(node, file, block))
+    }
+
+    /// Whether the file is a store with this block, on a page of its own or still only in the ring.
+    pub(crate) fn has_in(&self, node: &str, path: &Path, block: &[u8]) -> bool {
+        let key = Authority::load(&self.dir().join("authority.pem")).unwrap().node_key(node);
+        let store = StoreFile::peek(path).ok().and_then(|file| Inspection::open(file, Some(key)).ok());
+        store.is_some_and(|store| store.repairs().any(|page| page.starts_with(block)))
+            || !self.search(node, path, block).is_empty()
     }
 
     fn search(&self, node: &str, path: &Path, block: &[u8]) -> Vec<u64> {

@@ -80,6 +80,11 @@ impl<D: Device> Inspection<D> {
         self.log.has_data_in_ring()
     }
 
+    /// The contents of the pages that a start would repair.
+    pub fn repairs(&self) -> impl Iterator<Item = &Bytes> {
+        self.log.repairs().iter().map(|(_, bytes)| bytes)
+    }
+
     /// Where the frame lies that seals the last commit, if one does.
     pub fn seal_offsets(&self) -> Vec<u64> {
         if self.log.last_frame().only_seals { self.last_frame_offsets() } else { Vec::new() }
@@ -133,7 +138,7 @@ impl<D: Device> Inspection<D> {
     }
 
     fn read(&mut self, offset: u64) -> io::Result<Outcome> {
-        if let Some(bytes) = self.log.repair_of(offset / PAGE) {
+        if let Some((_, bytes)) = self.log.repairs().iter().find(|&&(page, _)| page == offset / PAGE) {
             return Ok(Outcome::Read(bytes.clone()));
         }
         self.cipher.over(&mut self.device).perform(&Action::Read { offset, length: PAGE_BYTES })

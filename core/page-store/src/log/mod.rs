@@ -153,9 +153,9 @@ impl Log {
         self.has_lost_commits
     }
 
-    /// What the start will write to this page, because recovery has found it missing or damaged.
-    pub fn repair_of(&self, page: Page) -> Option<&Bytes> {
-        self.repairs.iter().flatten().find(|repair| repair.0 == page).map(|(_, bytes)| bytes)
+    /// What the start will write, because recovery has found these pages missing or damaged.
+    pub fn repairs(&self) -> &[(Page, Bytes)] {
+        self.repairs.as_deref().unwrap_or_default()
     }
 
     /// As recovery has found it.

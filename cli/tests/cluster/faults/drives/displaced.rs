@@ -36,7 +36,7 @@ fn freezes_until_undone(cases: &[(&str, &str)]) {
         rig.shell("n1", undo);
         rig.settle();
         assert_eq!(rig.process("n1").pid, pid, "after `{displace}`");
-        assert!(!rig.places_of("n1", block.as_bytes()).is_empty());
+        assert!(rig.has_in("n1", &rig.dir().join("n1/data/store"), block.as_bytes()));
     }
     assert!(!rig.run("epochs --node n2").contains("data missing"));
 }
