@@ -5,12 +5,15 @@ use std::sync::Arc;
 
 use mio::Registry;
 use paddock_gateway::{ClientId, Gateway};
+use paddock_membership::{Feature, Format};
 use slab::Slab;
 
 use crate::budget::{Budgets, ClientBudget, WorkerBudget};
 use crate::open_disks::OpenDisk;
 use crate::stats::{IoKind, WorkerStats};
 use crate::{Guest, Io, OpenError, RequestCost, Time};
+
+const ANSWERS_OUT_OF_ORDER: Feature = Feature::since(Format::FOURTH);
 
 /// The worker, as one client's [`Frontend`](crate::Frontend) sees it during one call.
 pub struct ClientContext<'a> {
@@ -153,6 +156,11 @@ impl ClientContext<'_> {
     /// See [`Gateway::objection_to_loaded_guest`].
     pub fn objection_to_loaded_guest(&self, is_first: bool) -> Option<OpenError> {
         self.core.objection_to_loaded_guest(self.usage.id, is_first)
+    }
+
+    /// Whether every gateway of the cluster can take over a virtqueue that has been answered out of order.
+    pub fn may_answer_out_of_order(&self) -> bool {
+        self.core.has(ANSWERS_OUT_OF_ORDER)
     }
 
     /// See [`Gateway::is_migrating`].

@@ -9,6 +9,7 @@ mod notes;
 mod overlaps;
 mod request;
 mod ring;
+mod unfinished;
 
 use std::sync::Arc;
 

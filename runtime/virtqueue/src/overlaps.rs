@@ -11,7 +11,7 @@
 //! waits form no cycle.
 
 use std::borrow::{Borrow, BorrowMut};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use paddock_gateway::Export;
@@ -31,8 +31,8 @@ pub struct Access {
 pub struct Overlaps {
     /// The end of each write that has been begun and not handed back, by its start. No two of them overlap.
     writes: BTreeMap<u64, u64>,
-    /// For each ring, the [number](Ring::begin) and the start of each of those, oldest first.
-    by_ring: Vec<VecDeque<(u64, u64)>>,
+    /// For each ring, the [number](Ring::begin) and the start of each of those.
+    by_ring: Vec<Vec<(u64, u64)>>,
     /// The rings whose next request waits, with its bytes, longest waiting first. Later writes wait behind it, or a
     /// stream of them could starve it.
     waiting: Vec<(usize, Range<u64>)>,
@@ -89,16 +89,16 @@ impl Overlaps {
     pub fn begin(&mut self, ring: usize, number: u64, Access { bytes, writes }: Access) {
         self.waiting.retain(|&(other, _)| other != ring);
         if writes {
-            self.by_ring.resize_with(self.by_ring.len().max(ring + 1), VecDeque::new);
-            self.by_ring[ring].push_back((number, bytes.start));
+            self.by_ring.resize_with(self.by_ring.len().max(ring + 1), Vec::new);
+            self.by_ring[ring].push((number, bytes.start));
             self.writes.insert(bytes.start, bytes.end);
         }
     }
 
-    /// Forgets the ring's writes below this number, which it has handed back, or will repeat after its stop.
-    pub fn forget_before(&mut self, ring: usize, number: u64) {
-        let Some(writes) = self.by_ring.get_mut(ring) else { return };
-        while let Some((_, start)) = writes.pop_front_if(|&mut (it, _)| it < number) {
+    /// Forgets the ring's writes that it has handed back, or will repeat after its stop.
+    pub fn forget_finished(&mut self, index: usize, ring: &Ring) {
+        let Some(writes) = self.by_ring.get_mut(index) else { return };
+        for (_, start) in writes.extract_if(.., |&mut (number, _)| !ring.holds(number)) {
             self.writes.remove(&start);
         }
     }

@@ -83,6 +83,8 @@ struct Scene {
     has_event_indices: bool,
     /// The guest uses only its first queue.
     has_one_queue: bool,
+    /// The next ring that is started may answer out of order.
+    may_have_list: bool,
     gateway: Gateway,
 }
 
@@ -109,8 +111,14 @@ impl Scene {
         let ranges = [(GuestAddress(0), 2 * QUEUE_BYTES as usize)];
         let memory = Arc::new(GuestMemoryMmap::from_ranges(&ranges).unwrap());
         let queues = [0, QUEUE_BYTES].map(|base| GuestQueue { memory: memory.clone(), base, queued: 0 });
-        let mut scene =
-            Self { queues, history: vec![0], has_event_indices, has_one_queue, gateway: Gateway::default() };
+        let mut scene = Self {
+            queues,
+            history: vec![0],
+            has_event_indices,
+            has_one_queue,
+            may_have_list: false,
+            gateway: Gateway::default(),
+        };
         scene.restart_gateway();
         scene
     }
@@ -130,7 +138,7 @@ impl Scene {
         ring.queue.set_avail_ring_address(Some(base + AVAILABLE), None);
         ring.queue.set_used_ring_address(Some(base + USED), None);
         ring.queue.set_event_idx(self.has_event_indices);
-        (ring.enabled, ring.is_alone) = (true, self.has_one_queue);
+        (ring.enabled, ring.is_alone, ring.may_have_list) = (true, self.has_one_queue, self.may_have_list);
         start_ring(&mut self.gateway.rings, queue, memory, &DirtyLog::default()).unwrap();
     }
 
@@ -170,7 +178,7 @@ impl Scene {
     fn publish(&mut self) {
         for (index, ring) in self.gateway.rings.iter_mut().enumerate() {
             ring.publish(&self.queues[index].memory, &DirtyLog::default(), usize::MAX).unwrap();
-            self.gateway.overlaps.forget_before(index, ring.first_number());
+            self.gateway.overlaps.forget_finished(index, ring);
         }
     }
 
@@ -351,7 +359,8 @@ fn a_request_that_waits_for_a_write_is_not_overtaken_by_the_next() {
 
 #[test]
 fn a_read_is_answered_although_an_earlier_one_of_another_block_still_waits() {
-    let mut scene = Scene::new();
+    let mut scene = Scene { may_have_list: true, ..Scene::new() };
+    scene.restart_gateway();
     scene.queues[0].read(TARGET, 512);
     scene.queues[0].read(0, 512);
     let (waiting, next) = (scene.begin(0), scene.begin(0));
@@ -359,8 +368,7 @@ fn a_read_is_answered_although_an_earlier_one_of_another_block_still_waits() {
 
     scene.finish(next);
 
-    let answered = scene.queues[0].answered();
-    paddock_known_issue::expect_failure("it is held up", || assert_eq!(answered, 1, "it is held up"));
+    assert_eq!(scene.queues[0].answered(), 1);
 }
 
 #[test]
@@ -377,7 +385,12 @@ fn try_random_orders(queues: usize) {
     for seed in 0..4000 {
         let (rng, mut running) = (&mut StdRng::seed_from_u64(seed), Vec::new());
         let mut scene = Scene::with(rng.random(), queues == 1);
+        let upgraded_at = rng.random_range(1..30);
         for step in 1..60 {
+            if step == upgraded_at && seed % 4 > 0 {
+                scene.may_have_list = true;
+                scene.gateway.rings.iter_mut().for_each(|ring| ring.may_have_list = true);
+            }
             let queue = rng.random_range(0..queues);
             let has_space = usize::from(scene.queues[queue].queued) < BUFFERS.len();
             match rng.random_range(0..16) {
