@@ -5,8 +5,7 @@
 //! checked and admitted.
 
 use smallvec::SmallVec;
-use virtio_queue::desc::split::Descriptor;
-use virtio_queue::{Error, Queue, QueueT};
+use virtio_queue::DescriptorChain;
 use vm_memory::{Bytes, GuestAddress, GuestMemory, Permissions};
 
 use crate::{Memory, QueueError};
@@ -28,43 +27,24 @@ pub(crate) struct Buffers {
 }
 
 impl Chain {
-    /// `virtio-queue` can follow only the chains of the available ring, and a repeat may no longer be there.
     pub(crate) fn copy(
-        queue: &Queue,
-        head: u16,
+        chain: DescriptorChain<Memory>,
         memory: &Memory,
         max_descriptors: usize,
     ) -> Result<Self, QueueError> {
-        const DESCRIPTOR_BYTES: u32 = 16;
-        let (mut readable, mut writable) = (Buffers::new(memory), Buffers::new(memory));
-        let (mut table, mut entries, mut index) = (queue.desc_table(), u32::from(queue.size()), head);
-        let (mut is_indirect, mut left) = (false, max_descriptors);
-        while left > 0 {
-            if u32::from(index) >= entries {
-                return Err(Error::InvalidDescriptorIndex.into());
-            }
-            let at = table.saturating_add((u32::from(index) * DESCRIPTOR_BYTES).into());
-            let descriptor: Descriptor =
-                memory.read_obj(GuestAddress(at)).map_err(|_| QueueError::OutsideMemory)?;
-            if descriptor.refers_to_indirect_table() {
-                if is_indirect || !descriptor.len().is_multiple_of(DESCRIPTOR_BYTES) {
-                    return Err(Error::InvalidIndirectDescriptor.into());
-                }
-                (table, entries, index, is_indirect) =
-                    (descriptor.addr().0, descriptor.len() / DESCRIPTOR_BYTES, 0, true);
-                continue;
-            }
+        let (head, mut readable, mut writable) =
+            (chain.head_index(), Buffers::new(memory), Buffers::new(memory));
+        // `virtio-queue` silently ends a chain that loops or leads nowhere. Only the last descriptor's flag shows it.
+        let mut is_complete = false;
+        for descriptor in chain.take(max_descriptors) {
             let buffers = if descriptor.is_write_only() { &mut writable } else { &mut readable };
             buffers.push(descriptor.addr(), descriptor.len())?;
-            if readable.bytes + writable.bytes > u32::MAX.into() {
-                return Err(Error::DescriptorChainOverflow.into());
-            }
-            if !descriptor.has_next() {
-                return Ok(Self { head, readable, writable });
-            }
-            (index, left) = (descriptor.next(), left - 1);
+            is_complete = !descriptor.has_next();
         }
-        Err(QueueError::EndlessChain { max_descriptors })
+        if !is_complete {
+            return Err(QueueError::EndlessChain { max_descriptors });
+        }
+        Ok(Self { head, readable, writable })
     }
 
     pub(crate) fn descriptors(&self) -> usize {

@@ -9,7 +9,7 @@ mod notes;
 mod overlaps;
 mod request;
 mod ring;
-mod unfinished;
+mod trade;
 
 use std::sync::Arc;
 

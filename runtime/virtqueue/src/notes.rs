@@ -8,8 +8,6 @@
 //! | The first request that has not been begun | `avail_event` | `avail_event`'s low byte, modulo 256 |
 //! | How many other rings the guest uses | the high byte of `flags` | `avail_event`'s high byte |
 //!
-//! With event indices it may also hold [a list of the unfinished requests](crate::unfinished).
-//!
 //! Firmware that declines event indices may use the bytes of `avail_event` for something else. It has one ring, and
 //! [that needs no notes](crate::Ring::is_alone).
 

@@ -118,6 +118,7 @@ pub fn start_ring(
     log: &DirtyLog,
 ) -> Result<(), QueueError> {
     rings[index].borrow_mut().start(memory)?;
+    rings[index].borrow_mut().finish_trade(memory, log)?;
     let started = rings.iter().filter_map(|ring| ring.borrow().siblings()).count();
     let siblings = u8::try_from(started - 1).expect("a device has at most 256 rings");
     rings.iter_mut().try_for_each(|ring| ring.borrow_mut().record_siblings(siblings, memory, log))

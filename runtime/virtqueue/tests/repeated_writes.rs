@@ -84,7 +84,7 @@ struct Scene {
     /// The guest uses only its first queue.
     has_one_queue: bool,
     /// The next ring that is started may answer out of order.
-    may_have_list: bool,
+    may_trade: bool,
     gateway: Gateway,
 }
 
@@ -116,7 +116,7 @@ impl Scene {
             history: vec![0],
             has_event_indices,
             has_one_queue,
-            may_have_list: false,
+            may_trade: false,
             gateway: Gateway::default(),
         };
         scene.restart_gateway();
@@ -138,7 +138,7 @@ impl Scene {
         ring.queue.set_avail_ring_address(Some(base + AVAILABLE), None);
         ring.queue.set_used_ring_address(Some(base + USED), None);
         ring.queue.set_event_idx(self.has_event_indices);
-        (ring.enabled, ring.is_alone, ring.may_have_list) = (true, self.has_one_queue, self.may_have_list);
+        (ring.enabled, ring.is_alone, ring.may_trade) = (true, self.has_one_queue, self.may_trade);
         start_ring(&mut self.gateway.rings, queue, memory, &DirtyLog::default()).unwrap();
     }
 
@@ -359,7 +359,7 @@ fn a_request_that_waits_for_a_write_is_not_overtaken_by_the_next() {
 
 #[test]
 fn a_read_is_answered_although_an_earlier_one_of_another_block_still_waits() {
-    let mut scene = Scene { may_have_list: true, ..Scene::new() };
+    let mut scene = Scene { may_trade: true, ..Scene::new() };
     scene.restart_gateway();
     scene.queues[0].read(TARGET, 512);
     scene.queues[0].read(0, 512);
@@ -388,8 +388,8 @@ fn try_random_orders(queues: usize) {
         let upgraded_at = rng.random_range(1..30);
         for step in 1..60 {
             if step == upgraded_at && seed % 4 > 0 {
-                scene.may_have_list = true;
-                scene.gateway.rings.iter_mut().for_each(|ring| ring.may_have_list = true);
+                scene.may_trade = true;
+                scene.gateway.rings.iter_mut().for_each(|ring| ring.may_trade = true);
             }
             let queue = rng.random_range(0..queues);
             let has_space = usize::from(scene.queues[queue].queued) < BUFFERS.len();

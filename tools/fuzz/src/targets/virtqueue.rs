@@ -43,7 +43,7 @@ pub fn run(bytes: &[u8]) -> Reached {
     ring.queue.set_avail_ring_address(Some(AVAILABLE), None);
     ring.queue.set_used_ring_address(Some(USED), None);
     ring.queue.set_event_idx(input.one_in(2));
-    (ring.enabled, ring.may_have_list) = (true, true);
+    (ring.enabled, ring.may_trade) = (true, true);
     ring.start(&memory).expect("the hypervisor is honest");
     // Each I/O with its request's number and admitted memory, and how many requests the guest is owed.
     let (mut in_flight, mut owed) = (Vec::new(), 0);
