@@ -164,7 +164,8 @@ impl Thread {
     fn report(&mut self, now: Time) {
         let Period { began, worked } =
             mem::replace(&mut self.period, Period { began: now, worked: Duration::ZERO });
-        let cpu = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap();
+        let cpu =
+            Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap();
         let used = cpu - mem::replace(&mut self.cpu, cpu);
         let worked = if paddock_types::is_tried(16) { worked.min(used) } else { worked };
         let percent = (100 * worked.as_micros() / (now - began).as_micros()).min(100) as u32;

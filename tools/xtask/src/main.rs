@@ -2,6 +2,7 @@
 
 mod ci;
 mod fuzz;
+mod guided;
 mod known_issues;
 mod lint;
 mod platforms;
@@ -34,7 +35,13 @@ enum Task {
     /// Make the lists of open bugs anew, from the files in docs/known-issues
     KnownIssues,
     /// Build the Debian package, into target/debian
-    Deb,
+    Deb {
+        // Off by default, because it builds twice and needs micromamba. Use it for every release. journal/short-path.md
+        // says what it gains.
+        /// Optimise the programs by a profile of running clusters
+        #[arg(long)]
+        guided: bool,
+    },
     /// Roll a loaded cluster from an earlier commit's program to this tree's
     UpgradeFrom(upgrade::Upgrade),
 }
@@ -55,7 +62,7 @@ fn run(task: &Task) -> Result<(), Box<dyn Error>> {
     match task {
         Task::Ci => return ci::everything(&shell),
         Task::Install => tools::install_missing(&shell),
-        Task::Deb => deb(&shell),
+        Task::Deb { guided } => deb(&shell, *guided),
         Task::Fuzz(fuzz) => return fuzz.run(&shell),
         Task::KnownIssues => return known_issues::write_lists(&shell),
         Task::Lint => {
@@ -69,8 +76,12 @@ fn run(task: &Task) -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn deb(shell: &Shell) -> xshell::Result<()> {
+fn deb(shell: &Shell, is_guided: bool) -> xshell::Result<()> {
     let target = shell.var("CARGO_TARGET_DIR").unwrap_or_else(|_| "target".into());
-    cmd!(shell, "cargo build --release --locked --bins").run()?;
+    if is_guided {
+        guided::build(shell, &target)?;
+    } else {
+        cmd!(shell, "cargo build --release --locked --bins").run()?;
+    }
     cmd!(shell, "packaging/build-deb {target}/release/paddock {target}/debian").run()
 }
