@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::huge_pages;
 use crate::shared::Shared;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -19,18 +20,27 @@ const CHECKS_BETWEEN_RELEASES: u64 = 20;
 /// such a check trims too.
 const LARGE_STATE_BYTES: usize = 1 << 20;
 
+/// A process that serves so many between two checks gets huge pages.
+const BUSY_OPERATIONS: u64 = 200;
+const CHECKS_BETWEEN_JOINS: u64 = 5;
+
 pub(crate) async fn run(shared: Arc<Shared>) {
     let served = || {
         let counters = shared.drives.as_ref().map(|drives| drives.totals().counters).unwrap_or_default();
-        (counters.reads, counters.writes, shared.plane.reports().gateway().operations)
+        counters.reads + counters.writes + shared.plane.reports().gateway().operations
     };
     let (mut last, mut idle_checks, mut keeps_spare) = (served(), 0, false);
-    let mut trimmed_in = None;
+    let (mut trimmed_in, mut joins_at) = (None, 0);
     heap::keep_spare(false);
     for check in 1.. {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let before = std::mem::replace(&mut last, served());
         idle_checks = if before == last { idle_checks + 1 } else { 0 };
+        if last.saturating_sub(before) >= BUSY_OPERATIONS && check >= joins_at && paddock_types::is_tried(64)
+        {
+            joins_at = check + CHECKS_BETWEEN_JOINS;
+            tokio::task::spawn_blocking(huge_pages::join);
+        }
         if keeps_spare && check % CHECKS_BETWEEN_RELEASES == 0 {
             keeps_spare = false;
             heap::keep_spare(false);
