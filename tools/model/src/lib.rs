@@ -8,6 +8,7 @@
 //! `layers.rs` has more than one layer.
 
 mod block;
+pub mod cheap_reads;
 mod checks;
 mod cluster;
 mod drive;
