@@ -10,7 +10,7 @@
 use std::iter;
 
 use paddock_membership::{Bound, Excerpt};
-use paddock_types::{BLOCK_BYTES, BlocksBuilder, Content, DiskId, Generation, Stamp, Tag, Version};
+use paddock_types::{BLOCK_BYTES, Blocks, BlocksBuilder, Content, DiskId, Generation, Stamp, Tag, Version};
 use smallvec::SmallVec;
 
 use crate::floors::{Floors, Place};
@@ -44,13 +44,15 @@ pub(crate) struct Filter {
 }
 
 impl Filter {
-    pub(crate) fn of(view: &Excerpt, floors: &Floors, place: Place, reader: DiskId) -> Self {
+    /// It leaves out the floors that none of the versions which were `found` is below.
+    pub(crate) fn of(view: &Excerpt, floors: &Floors, place: Place, reader: DiskId, found: &Blocks) -> Self {
+        let lowest = found.spans.iter().map(|span| span.version.stamp).min().unwrap_or_default();
         let (mut filter, numbers) = (Self::of_bounds(view, place, reader), place.numbers());
         let offset = |number: u64| {
             usize::try_from(number.clamp(numbers.start, numbers.end) - numbers.start)
                 .expect("it is within an object")
         };
-        for (run, stamp) in floors.at(view, place) {
+        for (run, stamp) in floors.above(view, place, lowest) {
             filter.floors.resize(place.range.count().into(), Stamp::default());
             for floor in &mut filter.floors[offset(run.start)..offset(run.end)] {
                 *floor = stamp.max(*floor);

@@ -20,6 +20,8 @@ pub(super) struct Batch {
     pub counted: u64,
     /// By the block's number on its disk.
     pub stamps: RangeMap<u64, Stamp>,
+    /// None of those is higher.
+    pub highest: Stamp,
     pub written_at: Time,
     pub check: Check,
     pub trace: Trace,
@@ -59,6 +61,11 @@ pub(super) struct Origin {
 }
 
 impl Batch {
+    pub(super) fn insert(&mut self, run: Range<u64>, stamp: Stamp) {
+        self.highest = self.highest.max(stamp);
+        self.stamps.insert(run, stamp);
+    }
+
     /// Whether the voters would notice the loss of any of its writes.
     pub(super) fn is_watched(&self, view: &Excerpt, progress: &Progress) -> bool {
         self.origin.holders.are_watched(view, self.origin.slot, |it| progress.is_heard_after(it, self.round))

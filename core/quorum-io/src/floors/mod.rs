@@ -60,8 +60,9 @@ impl Floors {
         if let Some(batch) = self.open_batch(view, now, (layer, index), |slot| Holders::of(view, slot)) {
             (batch.check, batch.trace) = (Check::Open, Trace::None);
             (batch.round, batch.written_at) = (round, now);
-            let written = runs(index, blocks).filter(|&(_, version)| version != Version::UNWRITTEN);
-            batch.stamps.extend(written.map(|(run, version)| (run, version.stamp)));
+            for (run, version) in runs(index, blocks).filter(|&(_, version)| version != Version::UNWRITTEN) {
+                batch.insert(run, version.stamp);
+            }
         }
     }
 
@@ -75,34 +76,43 @@ impl Floors {
         index: ObjectIndex,
         blocks: &Blocks,
     ) -> bool {
-        let Some(Batch { stamps, .. }) = self.open_batch(view, now, (layer, index), |_| Holders::default())
-        else {
+        let Some(batch) = self.open_batch(view, now, (layer, index), |_| Holders::default()) else {
             return false;
         };
         let mut is_news = false;
         for (run, version) in runs(index, blocks).filter(|(_, version)| version.is_damaged()) {
-            is_news |= stamps.get(&run.start) != Some(&version.stamp);
-            stamps.insert(run, version.stamp);
+            is_news |= batch.stamps.get(&run.start) != Some(&version.stamp);
+            batch.insert(run, version.stamp);
         }
         is_news
     }
 
-    /// The floors at the place, whether this gateway remembers them or the log has them. They may reach beyond it.
-    pub(crate) fn at(&self, view: &Excerpt, place: Place) -> impl Iterator<Item = (Range<u64>, Stamp)> {
+    /// The floors at the place that are higher than `stamp`, whether this gateway remembers them or the log has them. They may
+    /// reach beyond it.
+    pub(crate) fn above(
+        &self,
+        view: &Excerpt,
+        place: Place,
+        stamp: Stamp,
+    ) -> impl Iterator<Item = (Range<u64>, Stamp)> {
         let Place { layer, index, since, .. } = place;
         let batches =
             view.disk_of_layer(layer).and_then(|disk| self.batches.get(&(disk.id, disk.slot_of(index))));
-        let logged = view.logged_floors(layer).filter(move |it| it.overlaps(&place.numbers()));
+        let logged =
+            view.logged_floors(layer).filter(move |it| it.stamp > stamp && it.overlaps(&place.numbers()));
         (batches.into_iter().flatten())
-            .filter(move |it| it.stamps.overlaps(&place.numbers()) && it.shows_in(view, layer))
-            .flat_map(move |it| it.stamps.overlapping(place.numbers()))
+            .filter(move |it| it.highest > stamp)
+            .flat_map(move |it| {
+                let here = it.stamps.overlapping(place.numbers());
+                here.filter(move |&(_, &floor)| floor > stamp && it.shows_in(view, layer))
+            })
             .map(|(run, &stamp)| (run.clone(), stamp))
             .chain(logged.map(|it| (it.blocks.clone(), it.stamp)))
             .filter(move |(_, stamp)| since.is_none_or(|since| stamp.generation >= since))
     }
 
     pub(crate) fn has_any(&self, view: &Excerpt, place: Place) -> bool {
-        self.at(view, place).next().is_some()
+        self.above(view, place, Stamp::default()).next().is_some()
     }
 
     /// The objects in which a read of this layer has floors. A drive lists no object whose only write it has lost.
@@ -255,12 +265,13 @@ impl Floors {
         {
             batches.remove(oldest);
         }
-        let (stamps, check, trace, round) = Default::default();
+        let (stamps, highest, check, trace, round) = Default::default();
         batches.push(Batch {
             origin,
             began: self.sweeps,
             counted: self.counted.0,
             stamps,
+            highest,
             written_at: now,
             check,
             trace,

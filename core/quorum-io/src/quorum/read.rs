@@ -230,7 +230,7 @@ impl QuorumRead {
             let place = Place { layer: self.layer, index, range, since };
             let filter = match wanted {
                 Wanted::Beneath => Filter::for_recovery(&cx.view, place, disk),
-                _ => Filter::of(&cx.view, &io.floors, place, disk),
+                _ => Filter::of(&cx.view, &io.floors, place, disk, &found.blocks),
             };
             filter.apply(found);
         }
