@@ -160,7 +160,7 @@ impl ClientContext<'_> {
 
     /// Whether every gateway of the cluster can take over a virtqueue that has been answered out of order.
     pub fn may_answer_out_of_order(&self) -> bool {
-        self.core.has(ANSWERS_OUT_OF_ORDER) && !paddock_types::is_tried(8)
+        self.core.has(ANSWERS_OUT_OF_ORDER)
     }
 
     /// See [`Gateway::is_migrating`].

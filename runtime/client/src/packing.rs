@@ -89,8 +89,7 @@ impl Demand {
         (self.held_bytes, self.held_since) = (held_bytes, now);
         if held_bytes > 0 {
             self.active_until = now + ACTIVE_FOR;
-            self.has_large_requests =
-                held_bytes >= requests.max(1) * LARGE_BYTES || paddock_types::is_tried(128);
+            self.has_large_requests = held_bytes >= requests.max(1) * LARGE_BYTES;
         }
         let length = now - self.period_began;
         if length >= PERIOD {

@@ -35,7 +35,6 @@ pub(crate) struct Thread {
     period: Period,
     poller: Poller,
     has_ended: bool,
-    cpu: Duration,
 }
 
 /// What is needed to tell the thread's load since its last report.
@@ -62,7 +61,6 @@ impl Thread {
             period: Period { began: clock.now(), worked: Duration::ZERO },
             poller: Poller::default(),
             has_ended: false,
-            cpu: Duration::ZERO,
             threads,
         };
         Ok((thread, mailbox))
@@ -164,10 +162,6 @@ impl Thread {
     fn report(&mut self, now: Time) {
         let Period { began, worked } =
             mem::replace(&mut self.period, Period { began: now, worked: Duration::ZERO });
-        let cpu =
-            Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap();
-        let used = cpu - mem::replace(&mut self.cpu, cpu);
-        let worked = if paddock_types::is_tried(16) { worked.min(used) } else { worked };
         let percent = (100 * worked.as_micros() / (now - began).as_micros()).min(100) as u32;
 
         let demands = Vec::from_iter(self.workers.iter().flatten().map(|it| (it.index, it.demand)));

@@ -36,8 +36,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let before = std::mem::replace(&mut last, served());
         idle_checks = if before == last { idle_checks + 1 } else { 0 };
-        if last.saturating_sub(before) >= BUSY_OPERATIONS && check >= joins_at && paddock_types::is_tried(64)
-        {
+        if last.saturating_sub(before) >= BUSY_OPERATIONS && check >= joins_at {
             joins_at = check + CHECKS_BETWEEN_JOINS;
             tokio::task::spawn_blocking(huge_pages::join);
         }

@@ -32,7 +32,7 @@
 
 use paddock_gateway_types::{Context, IoError, Need};
 use paddock_membership::MemberState;
-use paddock_types::{Blocks, DriveId, LayerId, is_tried};
+use paddock_types::{Blocks, DriveId, LayerId};
 use paddock_wire::{Reply, ReplyBody, RequestBody, Target};
 use smallvec::SmallVec;
 
@@ -45,12 +45,6 @@ use crate::quorum::resolver::{DamagePolicy, ReadPolicy, ReadRepair, ReadResolver
 use crate::quorum::spec::{ReadLevel, ReadSpec, Wanted, doubts_sealed_layers, target_now};
 use crate::quorum::state::QuorumIo;
 use crate::quorum::tracker::{Promptness, ReplicaTracker};
-
-/// Unsafe: a replaced gateway reads old data.
-const ONE_REPLICA: u8 = 1;
-/// The least that a safe form could cost: a second holder gets one request for each batch, which needs no look-up.
-/// Nothing waits for its answer, and nothing checks that the first holder has every write, so this is unsafe too.
-const CONFIRMED: u8 = 2;
 
 #[derive(Debug)]
 pub struct QuorumRead {
@@ -172,7 +166,7 @@ impl QuorumRead {
         if needs_all && !self.has_heard_every_copy(cx) {
             return false;
         }
-        if self.suffice(|drive| self.has_current_answer(drive)) {
+        if replicas.is_read_quorum(|drive| self.has_current_answer(drive)) {
             return true;
         }
         let has_heard = |drive| self.resolver.has_heard(drive);
@@ -317,7 +311,7 @@ impl QuorumRead {
         };
         let asks_all = self.wants_every_replica();
         let enough = |read: &Self, tracker: &ReplicaTracker| {
-            !asks_all && read.suffice(|drive| is_expected(read, tracker, drive))
+            !asks_all && read.call.replicas().is_read_quorum(|drive| is_expected(read, tracker, drive))
         };
         if enough(self, tracker) {
             return;
@@ -331,23 +325,9 @@ impl QuorumRead {
             let is_for_data = !data_is_coming && !slot.stands_in(drive);
             self.ask(cx, tracker, drive, self.spec.wanted != Wanted::Versions && is_for_data);
             if enough(self, tracker) {
-                let others = || slot.holders().filter(|&other| other != drive);
-                if is_tried(CONFIRMED)
-                    && !others().any(|other| tracker.has_batch(cx.now, other))
-                    && let Some(other) = others().next()
-                {
-                    tracker.notify(cx, other, RequestBody::Hint { slots: Vec::new() });
-                }
                 break;
             }
         }
-    }
-
-    fn suffice(&self, has_answered: impl Fn(DriveId) -> bool) -> bool {
-        if is_tried(ONE_REPLICA | CONFIRMED) && !self.wants_every_replica() {
-            return self.call.slot.holders().any(has_answered);
-        }
-        self.call.replicas().is_read_quorum(has_answered)
     }
 
     /// Asks the replicas that have not answered. Now and then it also asks the others again, because a resync

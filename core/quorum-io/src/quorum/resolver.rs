@@ -121,7 +121,10 @@ impl ReadResolver {
 
     /// Must not be called before a read quorum has answered.
     pub(crate) fn resolve(&self, policy: ReadPolicy) -> Resolution {
-        assert!(!self.answers.is_empty(), "resolved a read without a quorum");
+        assert!(
+            policy.slot.replica_set().is_read_quorum(|drive| self.has_heard(drive)),
+            "resolved a read without a quorum"
+        );
         match self.unanimous(policy) {
             Some(blocks) => Resolution::Decided(ReadResult::plain(blocks.clone())),
             None => self.resolve_each_block(policy),

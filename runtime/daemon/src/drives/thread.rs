@@ -121,7 +121,6 @@ impl DriveThread {
             let deadline = self.run_background()?.min(if is_finished { Time::NEVER } else { Time::ZERO });
             let is_awaited = self.replica.machine().is_guest_waiting();
             let poll_until = self.polling.until(self.handle.now(), is_awaited);
-            let poll_until = if paddock_types::is_tried(32) { Time::ZERO } else { poll_until };
             let (now, inputs) = self.event_loop.poll_then_wait(&mut self.links, poll_until, deadline)?;
             for input in inputs {
                 self.handle_input(input);
