@@ -1,5 +1,7 @@
 # vhost-user-blk
 
+**Superseded in one point:** queues now [answer out of order](answers-out-of-order.md).
+
 **The problem.** Over NBD every request crosses QEMU and a socket, and QEMU keeps only 16 in flight.
 
 ## On the worker's own loop
