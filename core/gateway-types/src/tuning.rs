@@ -45,6 +45,8 @@ pub struct Tuning {
     pub reconciliation_help_delay: Duration,
     /// A block status or a discard that is longer than this lists its slots, so as to skip the objects that do not exist.
     pub unlisted_bytes: u32,
+    /// A larger read is cut into pieces, which overlap on the drives and the links, and use several replicas.
+    pub read_piece_blocks: u16,
     /// A read asks a clone and its base together if so many of the clone's last eight reads have needed the base.
     pub base_reads_for_head_start: u32,
     /// A request that has waited this long is logged, with what it waits for. `None` turns that off.
@@ -74,6 +76,7 @@ impl Default for Tuning {
             transfer_bytes_per_second: 256 << 20,
             reconciliation_help_delay: Duration::from_secs(10),
             unlisted_bytes: 64 << 20,
+            read_piece_blocks: 64,
             base_reads_for_head_start: 6,
             slow_request: Some(Duration::from_secs(5)),
             fairness: Fairness::default(),

@@ -32,9 +32,19 @@ fn reads_in_the_queue_of_a_slow_replica_are_not_sent_again() {
 
 #[test]
 fn reads_are_not_sent_again_to_a_replica_that_needs_longer_for_each_than_the_gap_between_repeats() {
+    read_from_replicas_that_need_long_for_each(1);
+}
+
+#[test]
+fn nor_are_the_pieces_of_such_reads() {
+    read_from_replicas_that_need_long_for_each(4);
+}
+
+fn read_from_replicas_that_need_long_for_each(pieces: u16) {
     const READS: u64 = 20;
     const BLOCKS: u64 = 256;
     let sim = Sim::new().tiny_stores().drive_delay(Duration::from_millis(20));
+    let sim = sim.tune(|it| it.gateway.read_piece_blocks = 256 / pieces);
     let (mut cluster, guest, block) = monday(sim.tune(|it| it.gateway.resend = Duration::from_millis(50)));
     // In this order no two neighbours lie in a row on a drive, so each takes a read of its own.
     for number in (0..BLOCKS).rev() {
@@ -51,7 +61,7 @@ fn reads_are_not_sent_again_to_a_replica_that_needs_longer_for_each_than_the_gap
     cluster.run_for(minutes(1));
     // A read may ask each replica for the versions first, and for the data later.
     let served = served(&cluster).iter().sum::<u64>() - before;
-    assert!(served <= 6 * READS, "the replicas have served {served} reads");
+    assert!(served <= 6 * READS * u64::from(pieces), "the replicas have served {served} reads");
 }
 
 #[test]
