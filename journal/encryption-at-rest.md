@@ -9,7 +9,7 @@ So the store encrypts, in the two functions through which its I/O passes. Checks
 
 - **Nothing is sealed in the superblock.** The first design wrapped the store's secrets with AES-GCM. Deriving the checksums' secret, a mask for the digest key and a check value with HKDF needs no second cipher and no nonce.
 - **A sector of zeroes gets no rule of its own.** We expected holes to need one. Only the search for a label looks for zeroes, and it reads the raw device.
-- **The key is also the permission.** A joining node formats its drives before it knows the cluster's format, so the issuer withholds the key until format 4. `credential issue` cannot know the format while no node answers, and then gives the key.
+- **The key is also the permission.** A joining node formats its drives before it knows the cluster's format, so the issuer withholds the key until format 4. `credential issue` cannot know the format while no node answers, and then gives the key, so [a node that holds format 3 does not use it](bugs/key-before-format-4.md).
 - **Upgraded nodes ask for their keys.** To derive one from the digest key would need no asking, but that key lies on every plain drive.
 
 ## The mode

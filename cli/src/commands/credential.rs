@@ -14,6 +14,7 @@ use paddock_admin_types::{Kind, ListedCredential, ListedToken, NewToken, Problem
 use paddock_credentials::{Authority, Credential, Role, Scope, Serial, Token, secret};
 use paddock_membership::ENCRYPTED_DRIVES;
 use paddock_net::enrolment::{self, Admission, EnrolError, Zones};
+use paddock_types::ClusterId;
 use serde_json::json;
 
 use crate::context::{Confirmation, Context, Outcome, failed};
@@ -243,7 +244,9 @@ impl Command {
             Self::List => list(context)?,
             Self::Show { file } => show(context, &load(&file)?),
             Self::Renew { file, issuer } => {
-                save(context, &enrolment::renew(&load(&file)?, issuer).map_err(not_enrolled)?, &file)?;
+                let old = load(&file)?;
+                let new = enrolment::renew(&old, issuer).map_err(not_enrolled)?;
+                save(context, &new.or_node_key_of(&old), &file)?;
             }
             Self::Replace { file, token } => {
                 let old = load(&file)?;
@@ -265,7 +268,7 @@ impl Command {
                     .because("revoking the old key would revoke the new one too")
                     .next("paddock token create"));
                 }
-                save(context, &new, &file)?;
+                save(context, &new.or_node_key_of(&old), &file)?;
                 let old = old.identity();
                 remark!("  next:  paddock credential revoke {old} --through {}", old.serial.0);
             }
@@ -335,10 +338,17 @@ impl TokenSource {
         enrolment::enrol(&self.token(role)?, name, replaces).map_err(not_enrolled)
     }
 
-    /// As [`enrol`](Self::enrol). The address is checked first, since a token admits a node's name only once.
-    pub(super) fn enrol_node(&self, name: &str, address: SocketAddr) -> Outcome<Admission> {
+    /// As [`enrol`](Self::enrol). The address and the cluster are checked first, since a token admits a node's name only
+    /// once.
+    pub(super) fn enrol_node(
+        &self,
+        name: &str,
+        address: SocketAddr,
+        check_cluster: &dyn Fn(ClusterId) -> Outcome,
+    ) -> Outcome<Admission> {
         let token = self.token(Role::Node)?;
         check_reachable(address, &[token.invitation.issuer])?;
+        check_cluster(token.authority.cluster())?;
         enrolment::enrol(&token, name, None).map_err(not_enrolled)
     }
 

@@ -168,7 +168,8 @@ impl Command {
 }
 
 fn encrypt(context: &Context, client: &Client, name: &str, force: bool, wait: bool) -> Outcome {
-    client.encrypt_drive(&find(client, name)?, force)?;
+    let old = find(client, name)?;
+    client.encrypt_drive(&old, force)?;
     if !wait {
         let text = format!("{name} is being encrypted; `paddock drive list` shows when it is done");
         context.show(&json!({ "name": name, "finished": false }), text);
@@ -177,7 +178,7 @@ fn encrypt(context: &Context, client: &Client, name: &str, force: bool, wait: bo
     let goal = Goal { whole: Some(name.to_owned()), gone: None };
     recovery::follow_until(client, |_| {
         let drive = find(client, name)?;
-        if !drive.encrypted && !drive.being_encrypted {
+        if !drive.being_encrypted && (!drive.encrypted || drive.store_id == old.store_id) {
             return Err(recovery::unfinished(&format!("the encryption of {name} was called off"))
                 .next("paddock audit"));
         }

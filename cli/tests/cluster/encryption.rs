@@ -3,9 +3,10 @@
 use std::fs;
 use std::io::Write;
 use std::process::Command;
+use std::thread;
 
 use paddock_credentials::{Authority, Credential, node_key};
-use paddock_dev::Options;
+use paddock_dev::{Fault, Options};
 use paddock_device::StoreFile;
 use paddock_membership::Format;
 use paddock_page_store::format::Label;
@@ -219,4 +220,76 @@ fn a_change_of_key_finishes_although_its_node_is_killed_at_each_step() {
     assert_eq!(rig.status().exceptions, []);
     load.stop().assert_clean();
     disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn a_change_of_key_that_is_called_off_is_not_reported_as_done() {
+    let rig = Rig::with(&Options { nodes: 4, zones: 4, ..three_nodes() });
+    rig.write_marker();
+    rig.run("recovery pause");
+    let old = rig.label("n2");
+
+    let waited = thread::scope(|scope| {
+        let waiting = scope.spawn(|| rig.attempt("drive encrypt n2/1 --wait"));
+        until("the conversion has begun", || rig.named_as("DRIVES_CONVERTING") == ["n2/1"]);
+        rig.run("drive keep n2/1");
+        rig.run("recovery resume");
+        waiting.join().unwrap()
+    });
+
+    assert!(rig.label("n2") == old);
+    assert!(!waited.status.success() && String::from_utf8_lossy(&waited.stderr).contains("called off"));
+}
+
+#[test]
+fn a_node_that_holds_format_3_formats_plain_drives_although_it_has_its_key() {
+    let rig = Rig::with(&Options { hold_format: Some(Format::THIRD), ..three_nodes() });
+    let [file, authority] = ["n2/node.pem", "authority.pem"].map(|it| rig.dir().join(it));
+    let nodes = rig.nodes();
+    rig.stop(&nodes).unwrap();
+    rig.run(&format!("credential issue node n2 {} --authority {}", file.display(), authority.display()));
+    rig.wipe(&["n2"]).unwrap();
+    rig.start(&nodes).unwrap();
+    rig.settle();
+    assert!(!rig.label("n2").is_encrypted());
+
+    // Without the hold it may have encrypted a drive, and the issuer gives no key yet.
+    let key = node_key::load(&file).unwrap();
+    rig.run(&format!("credential renew {} --issuer {}", file.display(), rig.process("n1").address));
+    assert_eq!(node_key::load(&file).ok(), Some(key));
+}
+
+/// For a while the state still has such a node as up, as it has one that is full or cut off from a gateway.
+#[test]
+fn no_drive_is_erased_in_place_while_another_copy_takes_no_writes() {
+    let rig = Rig::with(&three_nodes());
+    rig.write_marker();
+    rig.pause(&["n3"]).unwrap();
+
+    let output = rig.attempt("drive encrypt n2/1 --force");
+
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("n3"));
+    assert!(rig.named_as("DRIVES_CONVERTING").is_empty());
+}
+
+/// The drive is large and slow, so that its erasing lasts for seconds.
+#[test]
+fn as_root_a_drive_that_is_removed_while_its_erasing_is_interrupted_stays_removed() {
+    let drives = 2.try_into().unwrap();
+    let rig = Rig::with(&Options { drives, on_loop_devices: true, capacity_bytes: 4 << 30, ..three_nodes() });
+    let log = || fs::read_to_string(rig.process("n2").log).unwrap();
+    let listed = || rig.json::<Vec<Value>>("drive list n2").len();
+    rig.fail_drive("n2/2", Some(Fault::Slow)).unwrap();
+    rig.encrypt("n2/2");
+    until("the erasing has begun", || log().contains("is being erased"));
+    rig.kill(&["n2"]).unwrap();
+    rig.run("drive remove n2/2 --yes");
+    until("the drive has left", || listed() == 1);
+
+    rig.start(&["n2"]).unwrap();
+
+    until("its node lets it go", || {
+        assert_eq!(listed(), 1, "the drive has joined again");
+        log().contains("is removed, and can be pulled")
+    });
 }

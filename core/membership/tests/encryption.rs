@@ -67,3 +67,12 @@ fn keeping_a_drive_calls_its_conversion_off() {
     cluster.command(Command::KeepDrive { drive: drive("n1/1") }).unwrap();
     assert!(!cluster.state.may_erase_drive(drive("n1/1")) && cluster.drive("n1/1").is_in_service());
 }
+
+#[test]
+fn a_drive_is_not_erased_in_place_while_a_node_with_another_copy_is_silent() {
+    let mut cluster = Cluster::new(3, 3).with_disks(4);
+    encrypt(&mut cluster, "n1/1", InPlace).unwrap();
+    let rejoin_epoch = cluster.member("n3").rejoin_epoch;
+    cluster.order(Event::Suspect { node: id("n3"), rejoin_epoch, suspicion: Suspicion::Silent }).unwrap();
+    assert!(!cluster.state.may_erase_drive(drive("n1/1")));
+}

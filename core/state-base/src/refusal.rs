@@ -68,7 +68,7 @@ pub enum Refusal {
     )]
     OtherHistory { name: String },
     #[error(
-        "{name} was removed from the cluster\n  next:  to use its host again, empty its folders and join with a new token"
+        "{name} was removed from the cluster\n  next:  to use its host again, empty its folders, and join with a new token and, for devices, --erase"
     )]
     Removed { name: String },
     #[error("a disk named {name} already exists\n  next:  choose another name")]

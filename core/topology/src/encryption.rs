@@ -50,6 +50,7 @@ impl Topology {
         let is_steady = |peer| {
             let record = self.expect_drive(peer);
             record.state == MemberState::Up
+                && self.is_heard(peer)
                 && record.conversion != Some(Conversion::InPlace)
                 && self.host_of(peer).maintenance.is_none()
         };

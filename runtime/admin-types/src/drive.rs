@@ -35,6 +35,9 @@ super::json! {
         /// Whether it is being emptied and erased, to be formatted with a new key.
         #[serde(default)]
         pub being_encrypted: bool,
+        /// Changes whenever it is formatted anew, as for a change of its key.
+        #[serde(default)]
+        pub store_id: String,
     }
 
     /// A blank block device or a folder on the host of the node that is asked. It may also be a drive of that node

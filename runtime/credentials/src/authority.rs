@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use paddock_types::{DigestKey, NodeKey, Scope};
+use paddock_types::{ClusterId, DigestKey, NodeKey, Scope};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
     KeyPair, KeyUsagePurpose, SerialNumber, SubjectPublicKeyInfo,
@@ -177,6 +177,11 @@ impl fmt::Debug for Authority {
 }
 
 impl Fingerprint {
+    /// The cluster whose authority has this fingerprint.
+    pub fn cluster(&self) -> ClusterId {
+        ClusterId(u64::from_le_bytes(*self.0.first_chunk().expect("it has 32 bytes")))
+    }
+
     pub(crate) fn of(certificate: &[u8]) -> Self {
         Self(digest::digest(&digest::SHA256, certificate).as_ref().try_into().expect("SHA-256 has 32 bytes"))
     }

@@ -88,7 +88,7 @@ impl Credential {
         self.digest_key
     }
 
-    /// The key of a node's drives. A node that has it encrypts every drive that it formats.
+    /// The key of a node's drives. A node that has it encrypts the drives that it formats, unless it holds format 3.
     pub fn node_key(&self) -> Option<NodeKey> {
         self.node_key
     }
@@ -97,6 +97,12 @@ impl Credential {
     #[must_use]
     pub fn without_node_key(self) -> Self {
         Self { node_key: None, ..self }
+    }
+
+    /// An issuer gives no key before format 4, but the node may have encrypted a drive with the one that it has.
+    #[must_use]
+    pub fn or_node_key_of(self, earlier: &Self) -> Self {
+        Self { node_key: self.node_key.or(earlier.node_key), ..self }
     }
 
     pub fn identity(&self) -> &Identity {
@@ -110,7 +116,7 @@ impl Credential {
 
     /// The short form of [`Self::authority`], by which a store and an event log name their cluster.
     pub fn cluster(&self) -> ClusterId {
-        ClusterId(u64::from_le_bytes(*self.authority().0.first_chunk().expect("it has 32 bytes")))
+        self.authority().cluster()
     }
 }
 

@@ -72,7 +72,7 @@ impl ReplaceDrive {
             .next("paddock drive replace; for a new data folder, stop the node and set `data` in its configuration"));
         }
         let data = self.new_folder(old)?;
-        let storage = self.storage.check()?;
+        let storage = self.storage.check(None)?;
 
         let cluster = match Cluster::ask(context, &credential) {
             Ok(cluster) => Some(cluster),

@@ -11,6 +11,7 @@ use paddock_credentials::{Authority, Credential, Role, Serial};
 use paddock_daemon::{Config, GatewayConfig, MetricsAddress, NodeConfig};
 use paddock_membership::{Recovery, Settings};
 use paddock_net::enrolment::Admission;
+use paddock_types::{ClusterId, NodeId};
 use serde_json::json;
 
 use super::draft::Draft;
@@ -152,7 +153,7 @@ impl Init {
         let authority_file = host.home.unused_file("authority.pem")?;
         host.home.unused_file("admin.toml")?;
         host.check_socket()?;
-        let (node, storage) = node.check(&host.home)?;
+        let (node, storage) = node.check(&host.home, None)?;
         let authority = Authority::generate().map_err(failed("credential"))?;
         let credential =
             authority.issue_with(Role::Node, name, Serial::FIRST).map_err(failed("credential"))?;
@@ -200,12 +201,13 @@ impl Join {
         match self {
             Self::Node { host, node, token, issued } => {
                 let address = node.address;
-                host.join(context, Some(node), |name| {
-                    issued.load(name, address)?.map_or_else(|| token.enrol_node(name, address), Ok)
+                host.join(context, Some(node), |name, check_cluster| match issued.load(name, address)? {
+                    Some(admission) => check_cluster(admission.credential.cluster()).map(|()| admission),
+                    None => token.enrol_node(name, address, check_cluster),
                 })
             }
             Self::Gateway { host, token } => {
-                host.join(context, None, |name| token.enrol(Role::Gateway, name, None))
+                host.join(context, None, |name, _| token.enrol(Role::Gateway, name, None))
             }
             Self::Admin { home, token } => {
                 if home.is_done(Role::Admin, None)? {
@@ -295,12 +297,13 @@ impl NameAndFolder {
 }
 
 impl Host {
-    /// `enrol` gets a credential for a name, and the addresses of some nodes.
+    /// `enrol` gets a credential for a name, and the addresses of some nodes. First it lets the function that it is given
+    /// refuse the cluster.
     fn join(
         &self,
         context: &Context,
         node: Option<NodeArgs>,
-        enrol: impl FnOnce(&str) -> Outcome<Admission>,
+        enrol: impl FnOnce(&str, &dyn Fn(ClusterId) -> Outcome) -> Outcome<Admission>,
     ) -> Outcome {
         let role = if node.is_some() { Role::Node } else { Role::Gateway };
         if self.home.is_done(role, node.as_ref().map(|it| it.address))? {
@@ -308,8 +311,10 @@ impl Host {
         }
         Draft::discard(&self.home.dir)?;
         let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
-        let (node, storage) = node.map(|node| node.check(&self.home)).transpose()?.unzip();
-        let Admission { credential, contacts, zones } = enrol(name)?;
+        let (node, storage) =
+            node.map(|node| node.check(&self.home, Some(NodeId::of(name)))).transpose()?.unzip();
+        let Admission { credential, contacts, zones } =
+            enrol(name, &|cluster| storage.iter().try_for_each(|it| it.check_cluster(cluster)))?;
         self.check_socket()?;
         self.home.save(&credential)?;
         let with_zone = |node| zone::choose(name, &node, &zones).map(|zone| NodeConfig { zone, ..node });
@@ -390,7 +395,7 @@ impl Host {
 }
 
 impl NodeArgs {
-    fn check(self, home: &NameAndFolder) -> Outcome<(NodeConfig, Storage)> {
+    fn check(self, home: &NameAndFolder, joining: Option<NodeId>) -> Outcome<(NodeConfig, Storage)> {
         let ip = self.address.ip();
         if ip.is_unspecified() || UdpSocket::bind((ip, 0)).is_err() {
             let problem =
@@ -398,7 +403,7 @@ impl NodeArgs {
             return Err(problem.next("ip -brief address"));
         }
         let data = absolute(&self.data)?;
-        let storage = self.storage.check()?;
+        let storage = self.storage.check(joining)?;
         let notes = Some(home.new_notes_folder());
         let node = NodeConfig::new(self.address, data, storage.capacity_bytes);
         paddock_daemon::check_unused(&node)

@@ -2,13 +2,14 @@
 //!
 //! A device that holds anything is never erased unless the operator says so.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
 use paddock_admin_server::drive_problem;
 use paddock_admin_types::{Kind, Problem};
 use paddock_daemon::{DriveConfig, DriveError, Offer};
+use paddock_types::{ClusterId, NodeId};
 
 use super::absolute;
 use crate::context::Outcome;
@@ -34,10 +35,13 @@ pub(super) struct Storage {
     /// `None` if each drive holds as much as it can.
     pub(super) capacity_bytes: Option<u64>,
     offers: Vec<Offer>,
+    /// By their places in `offers`, those that have a store of the joining node, with its cluster and its number.
+    kept: BTreeMap<usize, (ClusterId, u16)>,
 }
 
 impl StorageArgs {
-    pub(super) fn check(&self) -> Outcome<Storage> {
+    /// A node that is `joining` keeps the drives that it had before its host was installed anew.
+    pub(super) fn check(&self, joining: Option<NodeId>) -> Outcome<Storage> {
         if self.devices.len() > DriveConfig::MAX_NUMBER.into() {
             return Err(drive_problem(DriveError::NoNumber));
         }
@@ -51,27 +55,52 @@ impl StorageArgs {
                 format!("{} is named twice", path.display()),
             ));
         }
-        let check =
-            |path: &PathBuf| Offer::check(&absolute(path)?, self.capacity, self.erase).map_err(drive_problem);
-        let offers: Vec<_> = self.devices.iter().map(check).collect::<Outcome<_>>()?;
+        let (mut offers, mut kept) = (Vec::new(), BTreeMap::new());
+        for (place, path) in self.devices.iter().enumerate() {
+            let path = absolute(path)?;
+            let owner = joining.filter(|_| !self.erase).and_then(|_| Offer::owner_of(&path));
+            // A second store with one number is a copy.
+            let is_first = |number| kept.values().all(|&(_, other)| other != number);
+            let offer =
+                match owner.filter(|it| Some(it.drive.host()) == joining && is_first(it.drive.number())) {
+                    Some(owner) => {
+                        kept.insert(place, (ClusterId(owner.cluster), owner.drive.number()));
+                        Offer::with_its_store(&path, self.capacity)
+                    }
+                    None => Offer::check(&path, self.capacity, self.erase),
+                };
+            offers.push(offer.map_err(drive_problem)?);
+        }
         for (index, offer) in offers.iter().enumerate() {
             offers[..index]
                 .iter()
                 .try_for_each(|other| offer.check_beside(other.path()))
                 .map_err(drive_problem)?;
         }
-        Ok(Storage { capacity_bytes: self.capacity, offers })
+        Ok(Storage { capacity_bytes: self.capacity, offers, kept })
     }
 }
 
 impl Storage {
     /// Empty for a store in the data folder.
     pub(super) fn drives(&self) -> Vec<DriveConfig> {
-        (1..)
-            .filter_map(NonZeroU16::new)
-            .zip(&self.offers)
-            .map(|(number, offer)| offer.as_drive(number))
-            .collect()
+        let mut unused = (1..).filter(|&number| self.kept.values().all(|&(_, kept)| kept != number));
+        let drives = self.offers.iter().enumerate().map(|(place, offer)| {
+            let number = self.kept.get(&place).map(|&(_, number)| number).or_else(|| unused.next());
+            offer.as_drive(number.and_then(NonZeroU16::new).expect("drives are numbered from 1"))
+        });
+        drives.collect()
+    }
+
+    /// Refuses the stores of a node that had this one's name in another cluster.
+    pub(super) fn check_cluster(&self, cluster: ClusterId) -> Outcome {
+        let Some((&place, _)) = self.kept.iter().find(|(_, (of, _))| *of != cluster) else { return Ok(()) };
+        let path = self.offers[place].path().to_owned();
+        Err(drive_problem(if path.is_file() {
+            DriveError::FileExists(path)
+        } else {
+            DriveError::NotBlank { path, contents: "a store of another cluster".into() }
+        }))
     }
 
     /// A line for each drive.
@@ -96,6 +125,7 @@ impl Storage {
 
     /// See [`Offer::set_aside`].
     pub(super) fn set_aside(self) -> Outcome {
-        self.offers.into_iter().try_for_each(Offer::set_aside).map_err(drive_problem)
+        let mut new = self.offers.into_iter().enumerate().filter(|(place, _)| !self.kept.contains_key(place));
+        new.try_for_each(|(_, offer)| offer.set_aside()).map_err(drive_problem)
     }
 }

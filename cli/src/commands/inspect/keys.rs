@@ -41,7 +41,9 @@ impl KeyFiles {
         keys.find(|&key| label.unlock(Some(key)).is_ok()).map(Some).ok_or_else(|| {
             Problem::new(Kind::Failed, "bad_store", format!("cannot read {}", store.display()))
                 .because(format!("it is encrypted, and the key of {node} was not found"))
-                .next("name that node's node.pem, or the cluster's authority.pem, with --key-file")
+                .next(
+                    "with --key-file, name the cluster's authority.pem, or that node's node.pem or key-*.pem",
+                )
         })
     }
 }

@@ -5,6 +5,7 @@ mod daemon;
 mod playbooks;
 mod reboots;
 mod rehearsals;
+mod reinstalls;
 mod requests;
 mod revocation;
 mod rogue;

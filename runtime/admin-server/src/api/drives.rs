@@ -4,7 +4,7 @@ use std::num::NonZeroU16;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use paddock_admin_types::{Drive, Growth, Kind, Name, NewDrive, Preview, Problem};
+use paddock_admin_types::{Drive, Growth, Kind, MaintenanceReservation, Name, NewDrive, Preview, Problem};
 use paddock_daemon::{CandidateError, DriveError};
 use paddock_membership::words::natural;
 use paddock_membership::{self as membership, Command, Conversion, Protection, View, store_of};
@@ -13,6 +13,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
+use super::maintenance::await_other_zones;
 use super::nodes::{describe_preview, describe_state, find_node};
 use super::{ApiError, JsonResult};
 
@@ -152,13 +153,24 @@ pub(super) async fn encrypt(
     let drive = find_drive(&view, &name, number)?;
     let how = if force { Conversion::InPlace } else { Conversion::AfterDraining };
     let command = move || Command::EncryptDrive { drive, how };
-    if !force && view.drive(drive).is_some_and(|it| it.conversion.is_none()) {
+    let refusal = || Problem::new(Kind::Unsafe, "cannot_encrypt", format!("cannot encrypt {name}/{number}"));
+    let begun = view.drive(drive).and_then(|it| it.conversion);
+    // The state does not show a replica that is up and yet misses writes. Those would be left with one copy.
+    if force && begun != Some(Conversion::InPlace) {
+        let node = MaintenanceReservation { nodes: vec![name.clone()], ..MaintenanceReservation::default() };
+        match await_other_zones(&cluster, &node).await {
+            Err(ApiError(Problem { kind: Kind::Unsafe, cause: Some(cause), .. })) => {
+                return Err(refusal().because(cause).next("paddock status").into());
+            }
+            verdict => verdict?,
+        }
+    }
+    if !force && begun.is_none() {
         let preview = run_blocking(move || paddock_health::Preview::of(&view, &reports, &command())).await;
         if preview.is_ok_and(|it| !it.fits) {
-            let problem =
-                Problem::new(Kind::Unsafe, "cannot_encrypt", format!("cannot encrypt {name}/{number}"))
-                    .because("the other drives have no room for its copies")
-                    .next("free some space, or do with two copies meanwhile, with --force");
+            let problem = refusal()
+                .because("the other drives have no room for its copies")
+                .next("free some space, or do with two copies meanwhile, with --force");
             return Err(problem.into());
         }
     }
@@ -258,6 +270,7 @@ fn describe(report: &ClusterReport, id: DriveId, drive: &membership::Drive) -> D
         rebuilding: view.has_incomplete_copies(id),
         encrypted: drive.info.protection == Protection::Encrypted,
         being_encrypted: drive.conversion.is_some(),
+        store_id: format!("{:016x}", drive.watermark.store.0),
     }
 }
 

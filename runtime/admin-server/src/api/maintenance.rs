@@ -119,7 +119,10 @@ async fn await_stand_ins(
 /// The state lists a node as `Up` for a lease after it has died, and for as long as it is full or cut off from a
 /// gateway. Stopping another zone then would leave some slots with one replica. Their voters must also have
 /// written an entry since, or too few might be left to order events.
-async fn await_other_zones(cluster: &Cluster, request: &MaintenanceReservation) -> Result<(), ApiError> {
+pub(super) async fn await_other_zones(
+    cluster: &Cluster,
+    request: &MaintenanceReservation,
+) -> Result<(), ApiError> {
     let began = Instant::now();
     let view = cluster.view().await?;
     let (barrier, wave) = (view.position(), find_nodes(&view, &request.nodes)?);

@@ -200,10 +200,12 @@ impl Drives {
         drive.state().config = config;
     }
 
-    /// A new drive may have been given the number of a removed one, and have yet to join.
+    /// A new drive may have been given the number of a removed one, and have yet to join. But one that is being erased
+    /// is the removed one, and would join once it had been formatted.
     fn may_be_newcomer(&self, drive: &Drive, removed: &paddock_membership::Drive) -> bool {
         let status = drive.status(self.host.clock.now());
         matches!(status.condition, Condition::Opening | Condition::Serving { .. })
+            && status.problem != super::conversion::BEING_ERASED
             && status.report.is_none_or(|it| it.watermark.store != removed.watermark.store)
     }
 

@@ -19,7 +19,7 @@ use super::Drives;
 use super::drive::{Drive, Phase};
 use crate::DaemonError;
 
-const BEING_ERASED: &str = "it is being erased, to be encrypted";
+pub(super) const BEING_ERASED: &str = "it is being erased, to be encrypted";
 /// How long a closed drive waits for the log to record that. Then it serves again.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

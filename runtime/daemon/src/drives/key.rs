@@ -24,6 +24,8 @@ const MAX_RETRY: Duration = Duration::from_secs(60);
 pub(crate) struct KeyKeeper {
     /// Set only once a cold start would find the key.
     key: OnceLock<NodeKey>,
+    /// The configuration keeps the way back to a release that cannot open encrypted drives.
+    is_held_back: bool,
     credential_file: PathBuf,
     own_file: PathBuf,
     contacts: Vec<SocketAddr>,
@@ -45,6 +47,7 @@ impl KeyKeeper {
         let folder = state_folder(&config.credential);
         Self {
             key: node_key_of(credential, &folder).map(OnceLock::from).unwrap_or_default(),
+            is_held_back: config.format() < ENCRYPTED_DRIVES.format(),
             credential_file: config.credential.clone(),
             own_file: own_file(credential, &folder),
             contacts: config.contacts.clone(),
@@ -53,6 +56,12 @@ impl KeyKeeper {
 
     pub(super) fn get(&self) -> Option<NodeKey> {
         self.key.get().copied()
+    }
+
+    /// Whether a new store is to be encrypted. To have the key is not enough, since `credential issue` gives it whenever
+    /// it cannot learn the cluster's format. A starting node has no `handle` yet.
+    pub(super) fn encrypts_new_stores(&self, handle: Option<&Handle>) -> bool {
+        !self.is_held_back || handle.is_some_and(|it| it.view().has(ENCRYPTED_DRIVES))
     }
 
     /// Returns once the node has its key.

@@ -6,7 +6,9 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use paddock_device::{Candidate, CandidateError, is_block_device, serial_of};
+use paddock_device::{Candidate, CandidateError, StoreFile, is_block_device, serial_of};
+use paddock_page_store::format::Label;
+use paddock_store_api::Identity;
 
 use super::config::capacity_of;
 use super::{DriveConfig, DriveError};
@@ -26,7 +28,7 @@ impl Offer {
     /// With `may_erase`, a device need not be blank.
     pub fn check(path: &Path, capacity_bytes: Option<u64>, may_erase: bool) -> Result<Self, DriveError> {
         let store = Self::store_path(path);
-        let device = if is_folder(path) { None } else { Some(Candidate::open(path)?) };
+        let device = Self::claim(path)?;
         match &device {
             Some(device) if !device.is_blank()? && !may_erase => {
                 return Err(DriveError::NotBlank { path: store, contents: contents_of(path) });
@@ -36,6 +38,34 @@ impl Offer {
             }
             _ => {}
         }
+        Self::measure(path, capacity_bytes, device)
+    }
+
+    /// A drive that the node has had before, and that is not to be [set aside](Self::set_aside).
+    pub fn with_its_store(path: &Path, capacity_bytes: Option<u64>) -> Result<Self, DriveError> {
+        Self::measure(path, capacity_bytes, Self::claim(path)?)
+    }
+
+    /// Whose store is on the device or in the folder, if any.
+    pub fn owner_of(path: &Path) -> Option<Identity> {
+        let store = Self::store_path(path);
+        // To open a pipe would hang.
+        if !store.is_file() && !is_block_device(&store) {
+            return None;
+        }
+        Some(Label::find(&mut StoreFile::peek(&store).ok()?).ok()?.identity)
+    }
+
+    fn claim(path: &Path) -> Result<Option<Candidate>, CandidateError> {
+        if is_folder(path) { Ok(None) } else { Candidate::open(path).map(Some) }
+    }
+
+    fn measure(
+        path: &Path,
+        capacity_bytes: Option<u64>,
+        device: Option<Candidate>,
+    ) -> Result<Self, DriveError> {
+        let store = Self::store_path(path);
         let bytes = capacity_of(capacity_bytes, path, device.as_ref().map(Candidate::bytes))
             .map_err(|cause| CandidateError::Io { path: path.into(), cause })?;
         let serial = device.as_ref().and_then(|_| serial_of(path));

@@ -156,7 +156,10 @@ impl Supervisor {
         let _turn = may_be_twin.then(|| FORMATTING.lock().expect("a panic ends the process"));
         let settings =
             Settings::new(host.identity(config.number.get()), StoreId(rand::random()), keys, size_bytes);
-        let encryption = host.key.get().map(|key| Encryption { key, salt: Salt(rand::random()) });
+        let needs_key = host.key.encrypts_new_stores(self.drives.handle.get())
+            || Label::find(&mut file).is_ok_and(|it| it.is_encrypted());
+        let encryption =
+            host.key.get().filter(|_| needs_key).map(|key| Encryption { key, salt: Salt(rand::random()) });
         let (driver, store) = Driver::recover::<Store>(file, Settings { encryption, ..settings }, None)?;
         self.drive.state().is_encrypted = store.is_encrypted();
         Ok(Parts {
