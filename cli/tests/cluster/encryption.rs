@@ -131,6 +131,7 @@ fn drives_are_plain_until_the_format_rises_and_nodes_then_get_their_keys_by_them
         ["n2/node.pem", "authority.pem"].map(|it| rig.dir().join(it).display().to_string());
     rig.run(&format!("credential issue node n2 {file} --authority {authority}"));
     rig.run(&format!("credential renew {file} --issuer {}", rig.process("n1").address));
+    assert!(node_key::load(file.as_ref()).is_err(), "the key has come too early");
     rig.add(1).unwrap();
     rig.stop(&["n2"]).unwrap();
     rig.wipe(&["n2"]).unwrap();

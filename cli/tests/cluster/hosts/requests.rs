@@ -176,6 +176,7 @@ fn the_api_s_description_has_the_body_of_every_request_that_takes_one() {
         "post /v1/gateways/{name}/evict",
         "post /v1/gateways/{name}/readmit",
         "post /v1/loss/acknowledgement",
+        "post /v1/nodes/{name}/drives/{number}/encryption",
         "post /v1/nodes/{name}/drives/{number}/release",
         "post /v1/self/scrub",
     ];
