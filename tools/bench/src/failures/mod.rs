@@ -60,6 +60,9 @@ struct Plan {
     /// Add idle disks until the drives are this full
     #[arg(long, default_value_t = 0, value_name = "PERCENT", value_parser = clap::value_parser!(u64).range(..=95))]
     full: u64,
+    /// Add so many empty disks of 8 TiB, each of which brings 1,024 slots into use
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    large_disks: u16,
     /// How long two faults overlap, and how long each host of a flapping pair is down
     #[arg(long, default_value = "7s", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
@@ -119,6 +122,8 @@ impl Args {
         let mut disks = Disks::blank(paddock.create_disks()?);
         disks.options = guests.options(self.plan.disk_size);
         disks.options.timeout += away;
+        let create = |nth: &u16| paddock.run(&format!("disk create large-{nth} 8T"));
+        in_parallel(&Vec::from_iter(0..self.plan.large_disks), create)?;
         trace::prepare("filling", disks.start_fill()?)?;
         paddock.settle()?;
         let rate = match self.plan.rate {
