@@ -45,3 +45,17 @@ fn a_cluster_with_no_zone_to_spare_says_so() {
     let said = rig.run("maintenance begin n1");
     assert!(said.contains("none in 1 of 1 slot, since there is no zone to spare"), "{said}");
 }
+
+#[test]
+fn a_node_that_is_told_to_stop_gets_its_stand_ins_before_its_goodbye() {
+    let rig = Rig::with(&Options { nodes: 5, zones: 5, ..rig::options() });
+    rig.run("disk create web-1 4M");
+    rig.settle();
+    let home = rig.replicas("web-1", 0).remove(0);
+    rig.stop(&[&home]).unwrap();
+    until("the node is away", || rig.member(&home).state == NodeState::Away);
+
+    let epochs: Vec<serde_json::Value> = rig.json("epochs");
+    let first = |words| epochs.iter().position(|it| it["cause"].as_str().unwrap().contains(words));
+    assert!(first("levelling opened").is_some_and(|it| Some(it) < first("said goodbye")), "{epochs:?}");
+}

@@ -73,7 +73,7 @@ impl Alarms {
             self.heard_since.take_if(|_| logged == Suspicion::Silent);
             return Suspicion::Silent;
         }
-        if logged == Suspicion::Clear {
+        if matches!(logged, Suspicion::Clear | Suspicion::Stopping) {
             return logged;
         }
         self.false_ones += u32::from(self.heard_since.is_none());

@@ -482,7 +482,7 @@ impl ExceptionList<'_> {
                 && state.host_stand_in_count(node) == 0
         });
         self.nodes(Code::NodesSilent, "silent now, or repeatedly of late", |_, member| {
-            member.suspicion != Suspicion::Clear
+            matches!(member.suspicion, Suspicion::Silent | Suspicion::Unsteady)
         });
         let prefix = format!("standing in for other nodes in {}", count(state.stand_in_count(), "slot"));
         self.nodes(Code::StandIns, &prefix, |node, _| state.host_stand_in_count(node) > 0);

@@ -153,7 +153,7 @@ impl Topology {
     }
 
     /// Whether the seat is verified, and held by its home drive, which is heard.
-    fn is_sound(&self, seat: Seat) -> bool {
+    pub(crate) fn is_sound(&self, seat: Seat) -> bool {
         seat.standing == Standing::Verified && seat.is_at_home() && self.is_heard(seat.drive)
     }
 

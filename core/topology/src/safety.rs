@@ -142,7 +142,8 @@ impl Topology {
                 MemberState::Away if elsewhere => return Err(UnsafeToStop::PeerAway { node, peer }),
                 MemberState::Up
                     if elsewhere
-                        && (self.has_only_absent_drives(id) || other.suspicion == Suspicion::Silent) =>
+                        && (self.has_only_absent_drives(id)
+                            || matches!(other.suspicion, Suspicion::Silent | Suspicion::Stopping)) =>
                 {
                     return Err(UnsafeToStop::PeerAway { node, peer });
                 }

@@ -3,7 +3,7 @@
 use paddock_types::{DriveId, Epoch, SlotId};
 use rustc_hash::FxHashSet;
 
-use crate::{Seat, Slot, Standing, Topology};
+use crate::{Seat, Slot, Standing, Suspicion, Topology};
 
 impl Topology {
     /// Whether the drive holds a seat of the slot, verified or not.
@@ -74,7 +74,11 @@ impl Topology {
     /// Whether the seat's home drive runs without it, and is to get it back.
     pub(crate) fn awaits_home_fill(&self, slot: &Slot, seat: Seat) -> bool {
         let is_needed = || !slot.occupants().into_iter().all(|drive| self.is_heard(drive));
-        let stays_covered = || self.is_stopping(seat.drive) || (self.is_suspect(seat.drive) && !is_needed());
+        let stays_covered = || match self.host_of(seat.drive).suspicion {
+            Suspicion::Stopping => true,
+            Suspicion::Unsteady if !is_needed() => true,
+            _ => self.is_stopping(seat.drive),
+        };
         !seat.is_at_home()
             && self.is_heard(seat.drive)
             && !self.is_cut_off(seat.drive)

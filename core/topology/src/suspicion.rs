@@ -7,7 +7,7 @@ use paddock_state_base::{Feature, Format};
 use paddock_types::{DriveId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{MemberState, Topology};
+use crate::{MemberState, Spares, Topology};
 
 /// Every absent drive gets stand-ins, and not only one that is reserved for maintenance.
 pub const UNPLANNED_STAND_INS: Feature = Feature::since(Format::FOURTH);
@@ -21,6 +21,8 @@ pub enum Suspicion {
     Silent,
     /// It is heard again, but has been silent repeatedly. It takes back only the seats whose slots need it.
     Unsteady,
+    /// By its own word it is about to say goodbye, and serves until stand-ins have its seats.
+    Stopping,
 }
 
 impl Topology {
@@ -36,6 +38,29 @@ impl Topology {
     /// Whether the drive is present, and its node is not silent.
     pub fn is_heard(&self, drive: DriveId) -> bool {
         self.is_present(drive) && self.host_of(drive).suspicion != Suspicion::Silent
+    }
+
+    /// Whether the node still holds a seat that a stand-in could take. If another zone stops too, so may the whole
+    /// cluster. This visits every slot in use.
+    pub fn gains_by_waiting_to_stop(&self, node: NodeId) -> bool {
+        let stops_elsewhere = |other: NodeId| {
+            let member = self.expect_member(other);
+            member.suspicion == Suspicion::Stopping && member.zone != self.expect_member(node).zone
+        };
+        if !self.has(UNPLANNED_STAND_INS)
+            || !self.is_host_present(node)
+            || self.suspects().any(stops_elsewhere)
+        {
+            return false;
+        }
+        let spares = Spares::of(self, &[]);
+        let drives = self.drives_of(node).map(|(drive, _)| drive).collect();
+        self.slots.of_drives(&drives).into_iter().any(|id| {
+            let slot = self.slot(id).expect("the slot is in use");
+            let seat = slot.homes().iter().position(|home| home.host() == node).expect("the node has a seat");
+            let has_spare = spares.pick(id, slot.homes(), seat).is_some_and(|it| it.host() != node);
+            has_spare && slot.seats.into_iter().all(|it| self.is_sound(it))
+        })
     }
 
     /// Whether stand-ins are to take the drive's writes: it is about to stop, under suspicion, or `Away`.

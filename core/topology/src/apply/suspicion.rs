@@ -15,6 +15,7 @@ impl Change<'_> {
             match suspicion {
                 Suspicion::Silent => self.call_off_handovers_to(drive),
                 Suspicion::Unsteady => {}
+                Suspicion::Stopping => self.open_home_fills_of(drive),
                 Suspicion::Clear => self.call_off_cover_of(drive),
             }
         }

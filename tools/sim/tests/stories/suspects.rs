@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paddock_health::Code;
-use paddock_membership::{MemberState, Standing, Suspicion};
+use paddock_membership::{Event, MemberState, Standing, Suspicion};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Thread, Traffic};
 use paddock_types::BLOCK_BYTES;
 
@@ -356,4 +356,23 @@ fn a_cluster_that_was_shut_down_host_by_host_starts_without_any_one_of_them() {
         assert!(cluster.comes_within(cluster.lease() * 3, |cluster| cluster.has_ended(read)), "{nth}");
         assert_eq!(cluster.finish(read), Ok("tuesday"));
     }
+}
+
+#[test]
+fn a_node_that_announces_its_stop_is_covered_before_any_quorum_needs_both_others() {
+    let mut scene = Scene::among(7);
+    let [stopping, lossy, _] = scene.homes;
+    let (node, rejoin_epoch) = (scene.cluster.id(stopping), scene.cluster.member(stopping).rejoin_epoch);
+    scene.cluster.intercept(Traffic::Io, &[scene.guest.gateway], &[lossy]);
+    assert!(scene.cluster.state().gains_by_waiting_to_stop(node));
+    scene
+        .cluster
+        .propose_as_node(stopping, Event::Suspect { node, rejoin_epoch, suspicion: Suspicion::Stopping });
+    assert!(scene.longest_stall_in(PROMPTLY * 10) < PROMPTLY);
+    assert!(!scene.cluster.state().gains_by_waiting_to_stop(node));
+
+    scene.cluster.stop(stopping, Ending::Goodbye);
+    scene.cluster.launch(stopping);
+    assert!(scene.longest_stall_in(TIME_TO_COVER) < PROMPTLY);
+    assert_eq!((scene.suspicion(stopping), scene.stand_in()), (Suspicion::Clear, None));
 }
