@@ -16,3 +16,5 @@ An absence [now gets stand-ins](../unplanned-stand-ins.md), so it leaves a vacan
 | `a_node_that_is_away_keeps_its_seats_from_a_newcomer_and_gets_them_back_whatever_the_limits` | The newcomer now stands in. | It delivers the reports of both passes. |
 | `a_wave_of_thirty_among_six_hundred_takes_few_and_small_events_and_no_move` | With stand-ins the wave logged 324 kB, against its limit of 300. The second pass has reports too. | Its nodes are too full to stand in. The limits are unchanged. |
 | `put_old_logs_back`, in the tests of forks | The stopped voter's suspicion was logged just before the blackout, and only the two voters whose logs then go back had it. | Its second for the log to spread begins after that entry. |
+| `a_suspect_is_no_spare_and_no_source_of_a_levelling` | Its mutant survived, since it also passed if no levelling opened. | `a_suspect_is_no_spare` and `a_silent_node_is_no_source_of_a_levelling`. |
+| Three tests of `roll` that need a wave of two nodes | Six nodes in three zones now reboot one at a time. | They have eight nodes in four zones. |

@@ -74,7 +74,7 @@ fn a_roll_does_not_take_a_hang_for_a_reboot() {
 
 #[test]
 fn resuming_a_roll_neither_ends_the_longer_grace_of_its_wave_nor_reboots_it_again() {
-    let rig = Rig::with(&Options { nodes: 6, grace: Duration::from_secs(4), ..rig::options() });
+    let rig = Rig::with(&Options { nodes: 8, zones: 4, grace: Duration::from_secs(4), ..rig::options() });
     let first = Background::spawn(&mut roll(&rig, "--grace 1h", ""));
     await_command(&rig.admin_config(), "n1");
     await_command(&rig.admin_config(), "n2");
@@ -88,7 +88,7 @@ fn resuming_a_roll_neither_ends_the_longer_grace_of_its_wave_nor_reboots_it_agai
     assert_eq!(roll(&rig, "--grace 1h --timeout 1s", "").status().unwrap().code(), Some(3));
     assert!(grace_left() > Some(3000), "n1 has lost its longer grace");
     rig.resume(&["n3"]).unwrap();
-    rig.until_status("only n1 is absent", |status| status.nodes.up == 5);
+    rig.until_status("only n1 is absent", |status| status.nodes.up == 7);
 
     assert_waits_for("n1 and n2", &mut roll(&rig, "--grace 1h --timeout 1s", ""));
     assert!(grace_left() > Some(3000), "n1 has lost its longer grace");
@@ -123,7 +123,7 @@ fn a_resumed_roll_does_not_repeat_a_command_whose_reboot_is_still_queued() {
 
 #[test]
 fn a_command_that_hangs_does_not_make_a_resumed_roll_repeat_the_others_of_its_wave() {
-    let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
+    let rig = Rig::with(&Options { nodes: 8, zones: 4, ..rig::options() });
     let hang = "while test {} = n1 && kill -0 $PPID; do sleep 0.1; done";
     let first = Background::spawn(&mut roll(&rig, "", hang));
     await_command(&rig.admin_config(), "n2");
@@ -208,7 +208,7 @@ fn maintenance_is_refused_while_a_node_is_silent_that_shares_the_zone_and_still_
 
 #[test]
 fn a_roll_goes_on_without_a_node_that_died_in_its_reboot_and_was_removed() {
-    let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
+    let rig = Rig::with(&Options { nodes: 8, zones: 4, ..rig::options() });
     let mut disks = rig.filled_disks(1);
     let dev = |verb| format!("{PADDOCK} dev {verb} --dir {} {{}}", rig.dir().display());
     let reboot = format!("{} && {{ test {{}} = n4 || {}; }}", dev("stop"), dev("start"));

@@ -51,11 +51,11 @@ fn a_node_that_is_told_to_stop_gets_its_stand_ins_before_its_goodbye() {
     let rig = Rig::with(&Options { nodes: 5, zones: 5, ..rig::options() });
     rig.run("disk create web-1 4M");
     rig.settle();
-    let home = rig.replicas("web-1", 0).remove(0);
+    let [home, other, _] = <[String; 3]>::try_from(rig.replicas("web-1", 0)).unwrap();
     rig.stop(&[&home]).unwrap();
     until("the node is away", || rig.member(&home).state == NodeState::Away);
 
-    let epochs: Vec<serde_json::Value> = rig.json("epochs");
+    let epochs: Vec<serde_json::Value> = rig.json(&format!("epochs --node {other}"));
     let first = |words| epochs.iter().position(|it| it["cause"].as_str().unwrap().contains(words));
     assert!(first("levelling opened").is_some_and(|it| Some(it) < first("said goodbye")), "{epochs:?}");
 }

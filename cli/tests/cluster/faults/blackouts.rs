@@ -62,6 +62,7 @@ fn the_command_that_status_prints_frees_the_slots_with_two_whole_copies() {
         (0, Some(1))
     );
     assert!(rig.run("recovery whole-copies accept").contains("then accept-loss --whole-copies"));
+    assert!(rig.run("recovery whole-copies accept --after 20s").contains("--whole-copies after 20s"));
 }
 
 /// A blackout just after one replica has stopped, from which another never returns. Also returns the name of that one.
@@ -71,9 +72,12 @@ fn black_out_beside_a_stopped_replica() -> Option<(Rig, Client, String)> {
     let (rig, mut probe, [survivor, partner, behind]) = cluster_with_a_probe();
     rig.stop(&[&behind]).unwrap();
     probe.write(0, &NEW).unwrap();
-    rig.power_off(&rig.nodes()).unwrap();
-    rig.start(&rig.all_but(&[partner.clone(), "g1".into()])).unwrap();
+    // A gateway that kept running would vouch for the drives.
+    rig.power_off(&rig.all_but(&[])).unwrap();
+    drop(probe);
+    rig.start(&rig.all_but(std::slice::from_ref(&partner))).unwrap();
     await_report(&rig, "DRIVES_UNVERIFIED");
+    let probe = rig.client("probe");
     let was_levelled = rig.run(&format!("epochs --node {survivor}")).contains("levelled");
     (!was_levelled).then_some((rig, probe, partner))
 }

@@ -511,7 +511,7 @@ fn verify(cluster: &mut Cluster, guest: Guest, block: Block) -> HostId {
 /// The old copy refuses every write as full, but no quorum needs it.
 #[test]
 fn a_discard_waits_for_a_silent_holder_although_an_old_copy_is_full() {
-    let (mut cluster, dead, block) = monday(seven_nodes());
+    let (mut cluster, dead, block) = monday(seven_nodes().without_spares());
     for number in 1..=100 {
         cluster.write(dead, block.plus(number), "monday");
         let zeroing = cluster.begin_zero(dead, block.plus(number));

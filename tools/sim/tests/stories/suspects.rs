@@ -213,21 +213,25 @@ fn a_suspect_without_a_spare_keeps_its_seat_and_serves_beside_a_dead_host() {
 }
 
 #[test]
-fn a_suspect_is_no_spare_and_no_source_of_a_levelling() {
-    for hides_spare in [true, false] {
-        let mut scene = Scene::among(if hides_spare { 4 } else { 7 });
-        let spare = scene.cluster.nodes_but(&scene.homes)[0];
-        let suspect = if hides_spare { spare } else { scene.homes[1] };
-        scene.hide_heartbeats(suspect);
-        scene.cluster.wait_until(|cluster| cluster.member(suspect).suspicion == Suspicion::Silent);
-        scene.cluster.intercept_all(Traffic::ResyncReports);
-        scene.cluster.stop(scene.homes[0], Ending::Goodbye);
-        scene.cluster.run_for(TIME_TO_COVER / 2);
-        let slot = scene.cluster.slot(scene.block);
-        let opened =
-            slot.moving.filter(|it| slot.homes()[it.seat].host() == scene.cluster.id(scene.homes[0]));
-        assert!(opened.is_none_or(|it| hides_spare && it.stand_in().is_none()), "{slot:?}");
-    }
+fn a_suspect_is_no_spare() {
+    let mut scene = Scene::among(4);
+    let spare = scene.cluster.nodes_but(&scene.homes)[0];
+    flap(&mut scene, spare, 5);
+    scene.cluster.stop(scene.homes[0], Ending::Goodbye);
+    await_levelling(&mut scene.cluster, scene.block);
+    assert_eq!(scene.suspicion(spare), Suspicion::Unsteady);
+}
+
+#[test]
+fn a_silent_node_is_no_source_of_a_levelling() {
+    let mut scene = Scene::among(7);
+    let Scene { block, homes: [leaving, suspect, _], .. } = scene;
+    scene.cluster.intercept_all(Traffic::ResyncReports);
+    scene.hide_heartbeats(suspect);
+    scene.cluster.wait_until(|cluster| cluster.slot(block).moving.is_some());
+    scene.cluster.stop(leaving, Ending::Goodbye);
+    scene.cluster.run_for(TIME_TO_COVER / 2);
+    assert_eq!(scene.cluster.slot(block).moving, None);
 }
 
 #[test]
@@ -241,10 +245,10 @@ fn a_silent_node_is_not_filled() {
 }
 
 /// It is silent for two seconds in every four. Returns how many epochs that has caused.
-fn flap(scene: &mut Scene, times: usize) -> u64 {
+fn flap(scene: &mut Scene, node: HostId, times: usize) -> u64 {
     let first = scene.cluster.state().epoch();
     for _ in 0..times {
-        let hidden = scene.hide_heartbeats(scene.homes[0]);
+        let hidden = scene.hide_heartbeats(node);
         scene.cluster.run_for(Duration::from_secs(2));
         scene.cluster.release_in_order(hidden);
         scene.cluster.run_for(Duration::from_secs(2));
@@ -255,8 +259,9 @@ fn flap(scene: &mut Scene, times: usize) -> u64 {
 #[test]
 fn a_node_that_flaps_soon_causes_no_more_epochs_and_returns_once_it_is_steady() {
     let mut scene = Scene::among(7);
-    assert!(flap(&mut scene, 3) > 0);
-    assert_eq!(flap(&mut scene, 10), 0);
+    let node = scene.homes[0];
+    assert!(flap(&mut scene, node, 3) > 0);
+    assert_eq!(flap(&mut scene, node, 10), 0);
     assert_eq!(scene.suspicion(scene.homes[0]), Suspicion::Unsteady);
     assert!(scene.cluster.comes_within(minutes(2), |it| it.slot(scene.block).stand_in().is_none()));
 }
@@ -265,7 +270,7 @@ fn a_node_that_flaps_soon_causes_no_more_epochs_and_returns_once_it_is_steady() 
 fn an_unsteady_node_returns_at_once_to_a_slot_that_needs_it() {
     let mut scene = Scene::among(7);
     let [unsteady, second, third] = scene.homes;
-    flap(&mut scene, 8);
+    flap(&mut scene, unsteady, 8);
     scene.cluster.stop(second, Ending::PowerLoss);
     scene.cluster.run_for(TIME_TO_COVER);
     assert_eq!(scene.cluster.standing(unsteady, scene.block), Some(Standing::Verified));

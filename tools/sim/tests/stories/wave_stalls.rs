@@ -216,7 +216,11 @@ fn without_a_spare_zone_a_host_that_hangs_during_a_catch_up_stalls_a_slot_only_u
 fn without_a_spare_zone_a_fill_drops_its_pace_once_a_holder_dies_or_hangs() {
     for hangs in [false, true] {
         // At its pace, the fill would take five seconds.
-        let sim = Sim::new().nodes(6).zones(3).tune(|it| it.replica.min_bytes_per_second = 256 << 10);
+        let sim = Sim::new()
+            .nodes(6)
+            .without_spares()
+            .zones(3)
+            .tune(|it| it.replica.min_bytes_per_second = 256 << 10);
         let (mut cluster, guest, block) = monday(sim);
         let [home, first, second] = cluster.replicas(block);
         cluster.stop(home, Ending::Goodbye);
