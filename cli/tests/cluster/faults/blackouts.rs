@@ -70,7 +70,8 @@ fn the_command_that_status_prints_frees_the_slots_with_two_whole_copies() {
 /// `None` if the first was levelled away in the moment before the blackout, which leaves only one whole copy.
 fn black_out_beside_a_stopped_replica() -> Option<(Rig, Client, String)> {
     let (rig, mut probe, [survivor, partner, behind]) = cluster_with_a_probe();
-    rig.stop(&[&behind]).unwrap();
+    // After a goodbye it would have a stand-in already.
+    rig.kill(&[&behind]).unwrap();
     probe.write(0, &NEW).unwrap();
     // A gateway that kept running would vouch for the drives.
     rig.power_off(&rig.all_but(&[])).unwrap();
@@ -78,7 +79,8 @@ fn black_out_beside_a_stopped_replica() -> Option<(Rig, Client, String)> {
     rig.start(&rig.all_but(std::slice::from_ref(&partner))).unwrap();
     await_report(&rig, "DRIVES_UNVERIFIED");
     let probe = rig.client("probe");
-    let was_levelled = rig.run(&format!("epochs --node {survivor}")).contains("levelled");
+    let epochs = rig.run(&format!("epochs --node {survivor}"));
+    let was_levelled = epochs.contains("levelled") || epochs.contains("got a stand-in");
     (!was_levelled).then_some((rig, probe, partner))
 }
 
