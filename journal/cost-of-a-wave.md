@@ -50,9 +50,26 @@ Opening 37,000 levellings takes 15 ms with a cold cache. The leader already logs
 If exactly that entry follows, the node only swaps a pointer. If any other comes first, the copy is dropped, and the work is done twice. Nothing that a guest waits for is held back for this, so a cluster with many attachments will often miss.
 The events are carried as bytes, since an event that contained events would let a gateway nest them until a voter's stack overflows.
 
+## All together
+
+The same wave ran on 32 idle cores, three times with each build in turn. The later build also has the bounded dials, the grantors and encryption, so the gains are not all this work's.
+
+| | Epochs | Entries | Control thread, s | Longest stall, ms | Guests that waited 100 ms, of 128 | Healthy again, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| fe872698 | 42, 43, 42 | 130 to 136 | 0.42, 0.34, 0.34 | 189, 117, 175 | 90, 11, 69 | 5.3 to 5.9 |
+| 70016b1d | 9, 8, 7 | 77 to 88 | 0.17, 0.15, 0.14 | 150, 135, 118 | 11, 4, 3 | 3.0 to 4.0 |
+
+The stalls' ranges overlap, so that is no proven gain. In every run the longest came during `begin`.
+
+**The control thread's floor.** An entry costs a cold node about 0.4 ms whatever it holds, so 80 entries take 30 ms of the 50 that were the goal. Most of them are barriers that `maintenance begin` and `wait` log each time they look.
+In a profile of one node, opening took 31 ms, reports 26, writing the rows 23, rejoins 14, handovers 12, and encoding reports 12. The rows and the encoding were made cheaper afterwards, and not timed alone.
+The table's steps cost 100 to 300 ns each with a cold cache, and there are 260,000. So 50 ms needs steps that visit no slot at all, as the first option would have, and looks that log nothing.
+
+**`begin` at the pace of 1,000 nodes** takes 3.6 s with only two epochs. By the code, it waits twice for a heartbeat of every node that stays, and those come 1.9 s apart. That was not profiled.
+
 ## What still stalls an overloaded machine
 
-With 120 nodes on six cores, the longest stall has not fallen. It is no longer the epochs. `begin` makes every drive dial every other, which is 14,000 handshakes of a millisecond each, and each new link costs a heartbeat to 20 grantors.
+With 120 nodes on six cores, the longest stall has **risen**. Most of it is no longer the epochs. `begin` makes every drive dial every other, which is 14,000 handshakes of a millisecond each, and each new link costs a heartbeat to 20 grantors.
 That saturates the cores for seconds, and guests' backlogs grow meanwhile. Before, the gaps between batches of 8,192 levellings had let them drain.
 
 These are single runs on a busy machine. Other work sometimes shared the cores, and the grantors came between the third and the fourth.
