@@ -41,3 +41,37 @@ With one host of 1,000 absent, 0.3% of the slots have a stand-in. If a host then
 - **Only a home drive that is `Out` moves away from a stand-in.** One that flaps or is drained does too, and its move never opened where the stand-in was the slot's target. A stand-in now makes way in the zone to which its slot is to move.
 - **A resync soon gives up on a dead source.** It took over two seconds, and delayed the very fill that the slot needed. A silent node is now the last choice.
 - **Stand-ins were well tested.** Playing every story with them found [an orphan write that outlasted a fill](bugs/stand-in-lets-an-orphan-write-through-a-fill.md).
+
+## A plain reboot
+
+Stand-ins at first followed the goodbye. Until their handover every quorum needs both other replicas, and over a lossy link that levelling is slow too.
+So a node that is told to stop now logs that itself, and serves until it is covered or 1.5 s have passed. It does not wait if no seat can get a stand-in, or if another zone is stopping too.
+A reservation by the node was the alternative. It would have outlasted the reboot, moved the voters and held up other zones' waves.
+
+| 5% loss beside a reboot, 15 nodes on eight cores of a busy machine | Operations a second | Longest stall in four trials, ms |
+| --- | --- | --- |
+| stand-ins follow the goodbye | 7,014 | 167, 193, 201, 69 |
+| the node waits for them | 14,281 | 30, 30, 30, 29 |
+
+Each rate was half of that run's peak. The machine was busier in the first run, whose calm trial stalled for 39 ms against 27.
+
+## Other measurements
+
+These are single runs on eight cores of a busy machine, with data in memory and no link-time optimisation. No run had an error or a wrong answer.
+
+| Trial | Nodes | Longest stall | Covered after |
+| --- | --- | --- | --- |
+| a host, and then another | 15 | 33 ms | 0.9 s |
+| a zone, and then a host | 15 | 103 ms, as they started again | 1.2 s |
+| two hosts 3 s apart, at 2,000 operations a second | 30 | 42 ms | |
+| two hosts flap in turn, at the same rate | 15 | 29 ms | |
+| a wave with a death, at half of the peak | 15 | 144 ms, just after `begin` | |
+| the same at 70% | 10 | 266 ms | |
+| two deaths at 90% full | 10 | 29 ms; 18 ms | 0.9 s |
+| a wave with a death at about 86% full, at 2,000 a second | 10 | 19 ms | |
+| the same at 90% and half of the peak, with drives of 256 MiB | 10 | 1,252 ms | |
+
+In the last row a drive had some 12 MiB left for standing in, and the wave's writes came to about that. So a stand-in probably filled up, which was not confirmed. Nothing replaces a full stand-in.
+A repeat with less busy data was refused by `maintenance begin`, since one drive had reached 95%.
+
+One more run of 15 nodes shared its cores with the whole test suite, and stalled for 56 ms when calm. Its trials gave 71 ms for a host, 158 for a zone, 76 for a wave, 79 for flapping and 92 for loss.

@@ -18,3 +18,4 @@ An absence [now gets stand-ins](../unplanned-stand-ins.md), so it leaves a vacan
 | `put_old_logs_back`, in the tests of forks | The stopped voter's suspicion was logged just before the blackout, and only the two voters whose logs then go back had it. | Its second for the log to spread begins after that entry. |
 | `a_suspect_is_no_spare_and_no_source_of_a_levelling` | Its mutant survived, since it also passed if no levelling opened. | `a_suspect_is_no_spare` and `a_silent_node_is_no_source_of_a_levelling`. |
 | Three tests of `roll` that need a wave of two nodes | Six nodes in three zones now reboot one at a time. | They have eight nodes in four zones. |
+| `a_roll_reboots_every_node_once_even_if_it_is_interrupted` | It waited for three copies while a wave stayed reserved, and that wave now has stand-ins. | It waits until every node is up. |

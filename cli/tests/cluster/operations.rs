@@ -34,7 +34,8 @@ fn a_roll_reboots_every_node_once_even_if_it_is_interrupted() {
     fs::write(rig.dir().join("broken-n5"), "").unwrap();
     assert_eq!(roll().output().unwrap().status.code(), Some(1));
     assert_eq!(rig.attempt("maintenance begin n7").status.code(), Some(3), "the wave stays reserved");
-    rig.settle();
+    // The node that has not rebooted keeps its stand-ins, so the cluster does not settle.
+    rig.until_status("every node is up", |status| status.nodes.up == 9);
     fs::remove_file(rig.dir().join("broken-n5")).unwrap();
     succeed(roll().arg("--yes"));
 
