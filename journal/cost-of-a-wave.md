@@ -81,6 +81,7 @@ These are single runs on a busy machine. Other work sometimes shared the cores, 
 | and bounded dials | 14 | 0.17 | 8.4 | 3.6 |
 | and rehearsals, gathered reports, and dials up to 64 ms apart | 10 | 0.19 | 14.4 | 1.1 in the first three seconds; then 4.0, unexplained |
 | the same with 250 ms ("Space background dials further"), and a line logged for each held request | | | refused | 3.6 |
+| 70016b1d, with 64 ms and cheaper rows | 13 | 0.24 | 17.8 | 5.4 |
 
 Spacing dials by how long handshakes queue is kept at 64 ms. It does not keep such a machine below saturation: the median handshake stays quick while some threads starve.
-Untried: handshakes on a thread of the lowest priority, one link for both directions of a levelling, and resumed sessions.
+Heartbeats took a third of the cores in those seconds, so a longer gap between resyncs' heartbeats is the first thing to try. Also untried: handshakes on a thread of the lowest priority, one link for both directions of a levelling, and resumed sessions.
