@@ -53,3 +53,5 @@ To encrypt in place would need a journal for the part that is being rewritten, i
 To remove, erase and add the drive from the command line cannot be repeated once its name is gone, and is refused for a node's only drive.
 So the log records the conversion. The drive drains as for a removal, and its node erases it once the log has also recorded its departure. A label on the drive says that the erasing has begun.
 The conversion has tests of the state and on real processes. It has no model, no story in the simulator and no mutant.
+We broke five places by hand. The tests noticed an unchecked key, a key that came before format 4, a conversion that the old store ended, and an ignored suspicion. They missed an eraser that skipped the middle of a device, since a young store has nothing there, and now plant a marker.
+No test covers the node's second look at the log, between closing a drive and erasing it.

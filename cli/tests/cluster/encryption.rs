@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::thread;
 
@@ -157,6 +158,16 @@ fn converts_under_load(on_loop_devices: bool) {
     let rig =
         Rig::with_plain_drives(&Options { drives: 2.try_into().unwrap(), on_loop_devices, ..three_nodes() });
     rig.write_marker();
+    if on_loop_devices {
+        // A young store uses only the start of its device, and an old one has left bytes all over it.
+        for drive in &rig.manifest().unwrap().node("n2").unwrap().drives {
+            let device = fs::File::options().write(true).open(&drive.path).unwrap();
+            for offset in [128 << 20, (256 << 20) - 4096] {
+                device.write_all_at(MARKER.as_bytes(), offset).unwrap();
+            }
+            device.sync_all().unwrap();
+        }
+    }
     let mut disks = rig.filled_disks(2);
     let load = disks.start(&steady()).unwrap();
     assert!(rig.shows_marker("n2") && rig.named_as("DRIVES_PLAIN").len() == 6);
