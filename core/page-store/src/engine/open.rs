@@ -24,6 +24,8 @@ const MIN_CAPACITY_BYTES: u64 = 16 << 20;
 /// The ring takes this share of the capacity.
 const RING_SHARE: u64 = 256;
 const MIN_RING_PAGES: u64 = 64;
+/// With page parity a lone write takes three pages of the ring, so a small one would bring on a checkpoint every few dozen.
+const MIN_PARITY_RING_PAGES: u64 = 1024;
 /// A host looks for the signatures of RAID, LUKS and file systems within this many pages of a device's start and end,
 /// and may claim the device if it finds one. So no guest's data lies there: the ring has the start, and the end is unused.
 const PROBED_PAGES: [u64; 2] = [1024, 512];
@@ -107,8 +109,13 @@ impl Found {
         encryption: Option<Encryption>,
     ) -> Self {
         let share = settings.capacity_bytes / PAGE;
+        let least = if encryption.is_some() && share >= MIN_DRIVE_PAGES {
+            MIN_PARITY_RING_PAGES
+        } else {
+            MIN_RING_PAGES
+        };
         let ring_pages = (share.min(max_pages(device)) / RING_SHARE)
-            .max(MIN_RING_PAGES.max(probed_pages(device)[0]))
+            .max(least.max(probed_pages(device)[0]))
             .min(settings.ring_bytes / PAGE);
         let superblock = Superblock::new(settings.identity, store, settings.keys, ring_pages, encryption);
         Self {
