@@ -20,6 +20,8 @@ use crate::format::Page;
 const LONG_RUN_PAGES: u64 = 8;
 /// Small writes leave this share of the device in long runs.
 const PLENTY_DIVISOR: u64 = 8;
+/// Data that is only put in order leaves this share, for large writes.
+const SCARCE_DIVISOR: u64 = 32;
 
 #[derive(Debug)]
 pub(crate) struct Allocator {
@@ -82,6 +84,17 @@ impl Allocator {
         self.free.used_word(word) & !self.held.get(&word).copied().unwrap_or(0)
     }
 
+    /// Whether small writes can share requests.
+    pub(crate) fn has_plenty_of_long_runs(&self) -> bool {
+        self.free.count_beside_runs_of(LONG_RUN_PAGES) > self.pages() / PLENTY_DIVISOR
+    }
+
+    /// Whether this many pages can be spared, all in long runs.
+    pub(crate) fn has_long_runs_for(&self, pages: u64) -> bool {
+        let needed = pages * WORD_PAGES / LONG_RUN_PAGES;
+        self.free.count_beside_runs_of(LONG_RUN_PAGES) > needed.max(self.pages() / SCARCE_DIVISOR)
+    }
+
     /// Takes consecutive pages for data: at least one, and at most `wanted`. A page must be free.
     ///
     /// While most of the free space is in one piece, writes follow each other there, so that they share requests.
@@ -91,8 +104,7 @@ impl Allocator {
         let shared_run = if self.free.is_mostly_contiguous() {
             Some(WORD_PAGES)
         } else {
-            let is_plentiful = self.free.count_beside_runs_of(LONG_RUN_PAGES) > self.pages() / PLENTY_DIVISOR;
-            is_plentiful.then_some(LONG_RUN_PAGES)
+            self.has_plenty_of_long_runs().then_some(LONG_RUN_PAGES)
         };
         let start = match shared_run {
             Some(_) if self.free.run_at(self.stream, wanted) == wanted => self.stream,

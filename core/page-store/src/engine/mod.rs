@@ -131,7 +131,15 @@ impl Store {
         self.should_advance = true;
     }
 
-    fn answer(&mut self, read: Finished) {
+    fn answer(&mut self, mut read: Finished) {
+        if let Some(scattered) = read.scattered.take()
+            && self.queue.is_empty()
+            && !self.space.is_overdrawn(&self.state)
+            && !self.upkeep.flusher.is_behind(&self.state.map.index)
+        {
+            self.upkeep.defragmenter.offer(&mut self.state, *scattered);
+            self.should_advance = true;
+        }
         if read.verdicts.is_empty() {
             self.replies.push(0, (read.token, Ok(Done::Blocks(read.answer))));
         } else {

@@ -12,7 +12,7 @@ use crate::format::{PAGE, Page};
 use crate::index::cache::Obstacle;
 use crate::index::group::{Entry, overlaps, whole_groups};
 use crate::index::map::Lookup;
-use crate::index::{DELTA_OVERHEAD_BYTES, Object};
+use crate::index::{DELTA_OVERHEAD_BYTES, Object, Standing};
 
 /// The page of a block whose data has yet to be given one. No block can lie there.
 const PENDING: Page = 0;
@@ -29,6 +29,7 @@ pub(super) enum Winner {
 
 #[derive(Debug)]
 pub(super) struct Plan {
+    cause: Cause,
     id: ObjectId,
     object: Object,
     /// The blocks that were written, and those that were looked up.
@@ -72,7 +73,35 @@ impl Plan {
             }
             nth += usize::from(version.has_data());
         }
-        Ok(Self { id, object, written, range, old, new, pending })
+        Ok(Self { cause: Cause::Operation, id, object, written, range, old, new, pending })
+    }
+
+    /// Gives blocks new pages and leaves their versions alone. `None` unless they are known to have these entries still.
+    pub(super) fn relocating(
+        state: &mut State,
+        id: ObjectId,
+        range: BlockRange,
+        entries: &[Entry],
+    ) -> Option<Self> {
+        let object = state.map.index.live_object(id);
+        let old = state.map.entries((id, object), range);
+        if object.standing != Standing::Sound
+            || old.obstacle.is_some()
+            || !old.iter().eq(entries.iter().copied())
+        {
+            return None;
+        }
+        let pending = (0..entries.len()).filter(|&at| entries[at].page.is_some()).zip(0..).collect();
+        Some(Self {
+            cause: Cause::Upkeep,
+            id,
+            object,
+            written: range,
+            range,
+            old,
+            new: entries.into(),
+            pending,
+        })
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -129,7 +158,7 @@ impl Plan {
         }
         let mut edit = state.edit();
         edit.set((self.id, self.object), self.range, &self.old.entries, &self.new);
-        state.commit(Cause::Operation, self.written, edit.finish())
+        state.commit(self.cause, self.written, edit.finish())
     }
 
     fn changes(&self) -> impl Iterator<Item = (Option<Entry>, Entry)> {

@@ -16,6 +16,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::read_queue::ReadQueue;
 use super::state::State;
+use super::upkeep::{Scattered, is_scattered};
 use crate::format::{PAGE, Page};
 use crate::index::cache::Obstacle;
 use crate::index::group::Entry;
@@ -66,6 +67,7 @@ pub(super) struct Finished {
     pub(super) answer: Blocks,
     /// Whoever gets the answer must find these in the digests.
     pub(super) verdicts: Vec<Verdict>,
+    pub(super) scattered: Option<Box<Scattered>>,
 }
 
 /// The reads that have been resolved, and are not finished.
@@ -93,6 +95,7 @@ struct Read {
     /// What has come, each with the number of fetched pages before it.
     pieces: SmallVec<[(usize, Bytes); 1]>,
     missing_pages: usize,
+    requests: usize,
     /// The pieces end to end, once all have come.
     pages: Bytes,
     has_unreadable: bool,
@@ -181,6 +184,7 @@ impl Reads {
             resolved,
             pieces: SmallVec::new(),
             missing_pages,
+            requests: 0,
             pages: Bytes::new(),
             has_unreadable: false,
         });
@@ -267,6 +271,7 @@ impl Reads {
             } else {
                 let piece = Piece { read: id, pages_before, page: run[0], count: run.len() };
                 self.queue.push(read.reader, piece, piece.count, self.depth_pages);
+                read.requests += 1;
             }
             pages_before += run.len();
         }
@@ -299,6 +304,16 @@ impl Read {
             .map(|((block, (object, entry)), bytes)| (object.index, block, entry.stored.stamp, bytes))
     }
 
+    /// Blocks of several layers stay where they are, since other disks may read a lower one without the upper.
+    fn scattered(&self) -> Option<Box<Scattered>> {
+        let Resolved { range, ref winners, .. } = self.resolved;
+        let object = winners.iter().find(|(_, entry)| entry.is_written())?.0;
+        let is_own =
+            |&(id, entry): &(ObjectId, Entry)| entry.mark.is_none() && (id == object || !entry.is_written());
+        let entries = winners.iter().map(|it| is_own(it).then_some(it.1)).collect::<Option<_>>()?;
+        Some(Box::new(Scattered { object, range, entries, data: self.pages.clone() }))
+    }
+
     /// Takes as many tags as it has [fetched](Self::fetched) blocks. `checksum` is that of its pages.
     fn finish(&self, checksum: &Voucher, tags: impl Iterator<Item = Tag>) -> Finished {
         let (resolved, mut fetched) = (&self.resolved, self.fetched().zip(tags));
@@ -328,6 +343,14 @@ impl Read {
             let has_changed = Voucher::checksum(&self.pages) != *checksum;
             if has_changed { Blocks { voucher: Voucher::None, ..answer } } else { answer }
         };
-        Finished { token: self.token, answer, verdicts }
+        let is_sound = verdicts.is_empty() && sound.len() * PAGE_BYTES == self.pages.len();
+        let is_for_guest = self.reader != Requester::Local && resolved.wanted == Wanted::Data;
+        let wants_order = is_sound && is_for_guest && is_scattered(sound.len(), self.requests);
+        Finished {
+            token: self.token,
+            answer,
+            verdicts,
+            scattered: wants_order.then(|| self.scattered()).flatten(),
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use fastrand::Rng;
 use paddock_page_store::{Settings, Store, log, write_dummy};
-use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, Outcome};
+use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, Outcome, Requester};
 use paddock_store_conformance::bench::{MIB, read, version, write};
 use paddock_store_conformance::model::{build_at, object};
 use paddock_types::Content::{Data, Zero};
@@ -15,20 +15,31 @@ use paddock_types::{BlockRange, ReserveAccess};
 use crate::{Bench, checkpoint, settings};
 
 #[derive(Debug, Default)]
-struct Traffic {
-    written_bytes: usize,
-    reads: usize,
+pub(crate) struct Traffic {
+    pub(crate) written_bytes: usize,
+    pub(crate) writes: usize,
+    pub(crate) reads: usize,
     discards: usize,
 }
 
 /// Performs the operations, `depth` at a time.
 fn perform(bench: &mut Bench, depth: usize, ops: impl Iterator<Item = Op>) -> Traffic {
+    perform_for(Requester::Local, bench, depth, ops)
+}
+
+pub(crate) fn perform_for(
+    requester: Requester,
+    bench: &mut Bench,
+    depth: usize,
+    ops: impl Iterator<Item = Op>,
+) -> Traffic {
     let (mut traffic, mut ops) = (Traffic::default(), ops.peekable());
     while ops.peek().is_some() {
-        ops.by_ref().take(depth).for_each(|op| bench.store.submit(0, op));
+        ops.by_ref().take(depth).for_each(|op| bench.store.submit_for(requester, 0, op));
         while let Some(io) = bench.store.poll_io().or_else(|| bench.store.poll_background_io()) {
             match &io.action {
                 Action::Write { parts, .. } => {
+                    traffic.writes += 1;
                     traffic.written_bytes += parts.iter().map(|it| it.len()).sum::<usize>()
                 }
                 Action::Read { .. } => traffic.reads += 1,

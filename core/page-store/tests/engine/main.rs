@@ -1,5 +1,6 @@
 //! Runs the conformance suite on the page store, and tests what depends on its layout.
 
+mod aging;
 mod carried;
 mod conformance;
 mod costs;

@@ -31,6 +31,11 @@ const MIN_SHARE_BYTES: u64 = 64 << 10;
 /// A thin file keeps between one and two steps ahead of its data. A step is a tenth of that, or at most this.
 /// So a file that cannot grow is over 80% full, and the operator is warned.
 const MAX_STEP_BYTES: u64 = 1 << 30;
+/// Once overwrites have broken up its free space, a thin file goes further ahead, so that writes can share requests: by
+/// this many times its data, but by no more than this share of what its file system has to spare. It never gives space
+/// back, so many files together must still leave most of that to those that need it.
+const SLACK_FACTOR: u64 = 3;
+const SLACK_DIVISOR: u64 = 64;
 /// What a file system has left is measured against at least this much. Otherwise a store with next to no data would seem
 /// nearly empty, however little it could still take.
 const MIN_FILE_SYSTEM_BYTES: u64 = 256 << 20;
@@ -192,6 +197,11 @@ impl Space {
             let level = self.granted().level(Amount::stored(state));
             if !self.is_thin || self.granted_bytes < level + self.step_bytes(level) {
                 self.grow(state, level + self.step_bytes(level));
+            } else if !state.allocator.has_plenty_of_long_runs()
+                && self.granted_bytes + self.step_bytes(self.granted_bytes)
+                    <= level + self.max_slack_bytes(level)
+            {
+                self.grow(state, self.granted_bytes);
             }
         }
         self.growth.poll()
@@ -250,6 +260,13 @@ impl Space {
 
     fn step_bytes(&self, level: u64) -> u64 {
         (level / 10).min(MAX_STEP_BYTES).max(self.growth_bytes)
+    }
+
+    /// None if the file system does not say how much it has.
+    fn max_slack_bytes(&self, level: u64) -> u64 {
+        let is_known = self.obtainable_bytes < u64::MAX && !self.growth.is_refused();
+        let spare_bytes = if is_known { self.obtainable_bytes.saturating_sub(level) } else { 0 };
+        (level * SLACK_FACTOR).min(spare_bytes / SLACK_DIVISOR)
     }
 
     /// The limits in force.

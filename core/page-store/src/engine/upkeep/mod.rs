@@ -1,6 +1,7 @@
 //! The store's background work. None of it advances the watermark.
 
 mod checkpoints;
+mod defragment;
 mod discards;
 mod flush;
 mod leaks;
@@ -10,6 +11,8 @@ mod tidy;
 use paddock_store_api::Action;
 
 pub(super) use self::checkpoints::Checkpoints;
+use self::defragment::Defragmenter;
+pub(super) use self::defragment::{Scattered, is_scattered};
 use self::discards::Discards;
 use self::flush::Flusher;
 use self::leaks::LeakSearch;
@@ -26,6 +29,7 @@ use crate::log::Position;
 #[derive(Debug)]
 pub(super) struct Upkeep {
     pub(super) checkpoints: Checkpoints,
+    pub(super) defragmenter: Defragmenter,
     pub(super) flusher: Flusher,
     pub(super) lost_leaves: LostLeaves,
     /// How much is read at a time. At least one.
@@ -52,6 +56,7 @@ impl Upkeep {
     ) -> Self {
         Self {
             checkpoints,
+            defragmenter: Defragmenter::default(),
             flusher: Flusher::new(settings, capacity_bytes),
             lost_leaves: LostLeaves::default(),
             depth: 4,
