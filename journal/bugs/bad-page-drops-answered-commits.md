@@ -1,5 +1,7 @@
 # A crash and one bad page dropped commits that had been answered
 
+Encrypted stores now [have parity in place of this wait](../one-write-for-a-commit.md).
+
 ## How it showed
 
 A store crashes within 20 ms of a write, or at any time while it is busy, and one whole page of its last commits is bad or unreadable at the next start. The start dropped that commit and all later ones as torn.
