@@ -64,6 +64,15 @@ These are medians of three alternating runs of a second, on eight cores of a ver
 
 So where commits stay small at peak, the drives get two fifths more bytes, in two fifths fewer requests.
 
+Four more settings were timed with the mixed load, which made 24.5 (19.7-26.4) thousand a second. None was kept.
+
+| Setting | Thousands a second | Remark |
+| --- | --- | --- |
+| one commit in flight instead of four | 23.3 (18.5-26.6) | |
+| two | 29.8 (22.2-29.8) | It won each pair, by 12 to 22%. It deserves a quiet machine and a drive of its own, where fewer commits in flight may cost time. |
+| one sync for any two durable writes | 18.8 (17.6-22.7) | |
+| no seal for up to nine small commits | 22.5 (16.9-22.9) | It would also have been weaker. |
+
 Three flushes are the floor, one for each replica. The rest are the checkpoints'. The larger ring showed no firm gain here. In an earlier series, one of 16 MiB cut a lone write's 93 KiB to 61.
 
 **The goals against Vitastor were missed in these runs.** Paired, a lone write took 0.71 (0.69-1.25) and 0.94 (0.72-0.99) of its time, for a goal of 0.6. The mixed load had 1.02 and 1.05 of its rate, for a goal of 2, and 1 MiB writes 1.31 and 1.03, for a goal of 1.5.

@@ -43,6 +43,8 @@ Those runs last 1.5 s, and include the rewriting. In earlier runs of 5 s the rea
 
 **Wear.** A rewrite writes each page once. A small write adds at most two runs, so it leads to at most eight rewritten pages, and only if the range is read twice in between. An idle disk, or one that is only written, costs nothing.
 
+The first test of a write during such a read proved nothing, as its mutant showed. A gateway gets only 128 small reads at a time, and the test crashed the store before the rest had come.
+
 ## Not built
 
 - **Overwriting in place,** now that [a frame can carry a block](one-write-for-a-commit.md). Quiet drives would then never age. But a read of the old version would race with the write, and a busy drive would lose the requests that its writes share.

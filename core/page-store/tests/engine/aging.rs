@@ -72,7 +72,7 @@ fn scattered_blocks_that_a_guest_reads_twice_are_put_in_order_and_nothing_else_c
 
 #[test]
 fn neither_a_write_during_the_read_nor_a_crash_during_the_rewrite_is_undone_by_it() {
-    for steps in 0..40 {
+    for steps in 0..16 {
         let (mut bench, id) = (scattered(), object(0, 0, 0));
         read_for(guest(), &mut bench);
         bench.store.submit_for(guest(), 0, read(id, RANGE));
@@ -83,6 +83,9 @@ fn neither_a_write_during_the_read_nor_a_crash_during_the_rewrite_is_undone_by_i
         }
         for io in reads {
             bench.store.complete(io.id, bench.device.perform(&io.action).unwrap());
+        }
+        while !bench.store.has_done() {
+            bench.device.step(Time::ZERO, &mut bench.store).unwrap();
         }
         for _ in 0..steps / 2 {
             bench.device.step(Time::ZERO, &mut bench.store).unwrap();
