@@ -47,6 +47,17 @@ enum Task {
 }
 
 fn main() -> ExitCode {
+    // Some build scripts watch the variables that `cargo run` has set for this program. With those, every change between a
+    // task's build and any other would compile most of the workspace again.
+    for (name, _) in std::env::vars_os() {
+        if ["CARGO_PKG_", "CARGO_MANIFEST_"].iter().any(|prefix| name.to_string_lossy().starts_with(prefix)) {
+            // SAFETY: the program has only one thread so far.
+            #[expect(unsafe_code, reason = "the shell's library cannot remove a variable for all commands")]
+            unsafe {
+                std::env::remove_var(name);
+            }
+        }
+    }
     match run(&Task::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
