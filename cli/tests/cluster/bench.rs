@@ -21,7 +21,7 @@ static BENCH: LazyLock<String> = LazyLock::new(|| {
     }
     // Some build scripts watch the variables that Cargo sets for a test, and would all be run again.
     for (name, _) in std::env::vars() {
-        if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {
+        if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") || name == "OUT_DIR" {
             cargo.env_remove(name);
         }
     }

@@ -76,12 +76,6 @@ fn run(root: &Path, (name, words): Stage) -> io::Result<Finished> {
     let log = File::create(&path)?;
     let mut command = Command::new(words[0]);
     command.args(&words[1..]).current_dir(root).stdout(log.try_clone()?).stderr(log);
-    // Some build scripts watch the variables that Cargo has set for this program, and would be run again without them.
-    for (variable, _) in env::vars() {
-        if variable.starts_with("CARGO_PKG_") || variable.starts_with("CARGO_MANIFEST_") {
-            command.env_remove(variable);
-        }
-    }
     let passed = command.status()?.success();
     io::stdout().write_all(&[format!("\n==== {name}\n").into_bytes(), fs::read(path)?].concat())?;
     Ok(Finished { name, seconds: began.elapsed().as_secs(), passed })
