@@ -75,3 +75,11 @@ In the last row a drive had some 12 MiB left for standing in, and the wave's wri
 A repeat with less busy data was refused by `maintenance begin`, since one drive had reached 95%.
 
 One more run of 15 nodes shared its cores with the whole test suite, and stalled for 56 ms when calm. Its trials gave 71 ms for a host, 158 for a zone, 76 for a wave, 79 for flapping and 92 for loss.
+
+## Towards the target
+
+    PADDOCK_PACE_AS=1000 paddock-bench failures --nodes 60 --large-disks 16 --disk-size 4M --drive-size 2G --away 3s --rate 2000 --trials host,zone,host,zone
+
+This has the target's pauses between epochs and its skipped heartbeats. Its 60 nodes shared eight cores with the whole test suite, and the load generator itself was up to 0.5 s late.
+A host was covered after 2.2 and 2.0 s, and a zone of twelve after 3.9 and 3.7 s. Guests stalled for 1.1 and 0.9 s after the host's death, and for 3.3 and 2.6 s when the zone started again.
+How much of that is the machine is not known. A zone of 50 on idle cores remains to be measured.
