@@ -8,7 +8,7 @@ A read therefore waited behind every earlier write, and behind any request to a 
 | Option | Verdict |
 | --- | --- |
 | vhost-user's shared record of requests in flight | Not built. QEMU keeps it across a reconnection, but not across a migration or a save. A stop would have to wait for every request, even one to a stalled slot. |
-| A list in the elements of the used ring that the guest does not heed yet | Built, in "Answer a virtqueue out of order", and removed. |
+| A list in the elements of the used ring that the guest does not heed yet | Built, in "Answer a virtqueue out of order" (53ac2b42), and removed. |
 | **Trading places in the available ring** | Chosen. |
 
 **The list needed one bit to say that it exists,** since an earlier release leaves stale heads in those elements. We took one of the ring's flags, which the notes' own table showed as free.
@@ -25,3 +25,6 @@ We know of none, and have run only Linux and libblkio's driver. The device offer
 
 With 70% reads at depth 8 on each of eight disks, on six files of a disk that flushes, in seven pairs of runs in one cluster on a busy machine:
 the rate was 1.27 (0.89-1.59) times that in order, the median 0.75 (0.60-1.07), and the CPU for an operation 0.97 (0.87-1.03).
+
+It has a price where all requests are alike. On an idle machine with loop devices, one disk at depth 128 kept 0.98 of its rate. A write took 1.13 (0.90-1.17) times the CPU, and a read 1.04 (1.01-1.16).
+We suspect that answers which come one by one make smaller batches, and did not trace it.

@@ -19,3 +19,7 @@ The window for the links, the signed watermarks and the split into crates all to
 
 The two medians in bold lie outside the earlier range. The reads are 3% lower, and the writes of one deep disk 24%.
 We suspected the window, but by arithmetic it does not bind at that depth. The changes were not timed one by one, so the cause is not known.
+
+**The loss of 24% did not come back.** In fifteen pairs of runs of 0.5 s, with both clusters running and taking turns on an idle machine, one deep disk's writes were 0.97 (0.79-1.14) of 5d420f22's.
+The newer build had encrypted drives by then, and the store's single durable write. One cluster's runs alone ranged from 35,000 to 44,000 a second, and on a busy machine from 20,000 to 48,000, where fe872698 was not slower either.
+So three runs probably showed noise. A loss that a later change has made up for is not ruled out.

@@ -33,3 +33,21 @@ Measured as for [io_uring](io-uring-sockets.md), three runs:
 
 Each run attaches anew and starts with no memory, so the uniform rows understate it, and the lone reads hardly used it at
 all. The skewed row is the fair one: 7%, for 24 bytes of gateway memory for every block. Quorum reads stay.
+
+## A second look, at 48 drives
+
+With more drives a message costs more, so we tried again, [with the method of the short path](short-path.md). There is also a safe form, in which no answer depends on a clock.
+One holder that is known to have every write gives the data. A second only *confirms*, by answering any request that was sent after the read arrived, so one request serves a whole batch and needs no look-up.
+
+[The model](../tools/model/src/cheap_reads.rs) finds no old data with that form in 300,000 runs. It finds some without the second holder, with a confirmation that was asked for earlier, and if a holder is trusted without a comparison or beyond its link's end. It has no epochs or stand-ins.
+
+Commit c8f04015 has the cost of both forms, and is safe in neither. For the confirmed one it sends the messages, but waits for no confirmation and keeps no record of trust. So the real one would gain less.
+
+| ÷ quorum reads | One replica | Confirmed, at best |
+| --- | --- | --- |
+| 4 KiB reads: the rate | 1.44 (1.14-1.56) | 1.19 (1.06-1.44) |
+| their CPU | 0.70 (0.65-0.85) | 0.85 (0.72-0.94) |
+| the skewed load: the rate | 1.04 (0.97-1.15) | 1.04 (0.96-1.20) |
+| its CPU | 0.96 (0.84-1.05) | 0.98 (0.80-1.03) |
+
+**Quorum reads stay.** The safe form gains 2% on mixed traffic at best, and less among thousands of drives, where a batch seldom has two requests for one drive. It would add a comparison of digests for each slot, and six ways for trust to end.
