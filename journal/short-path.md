@@ -68,5 +68,5 @@ Writes were cut too at first (1854b359). Two stories then failed: a write that d
 ## The roofline
 
 A bare program with the same messages, cipher and hashes took 40 µs for a write and 32 for a read at 48 drives, against our 246 and 87 on another processor.
-In the profile, the kernel alone had 29% of a write's time and 30% of a read's, beside 9 and 11% that were idle. So half of Vitastor's CPU would leave our own code about a fifth of what it takes now.
+In the profile, the kernel alone had 29% of a write's time and 30% of a read's, beside 9 and 11% that were idle. So half of Vitastor's CPU would leave our own code about a fifth of what it takes now for a write, and next to nothing for a read.
 We saw no way there short of a separate path that skips the general one, in the store as in the replica.
