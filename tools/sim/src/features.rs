@@ -66,6 +66,8 @@ pub enum Feature {
     NamedLosses,
     /// There are so few voters that six or eight nodes name their grantors.
     Grantors,
+    /// Standalone gateways pass their connections to new processes, among the other faults.
+    Successions,
 }
 
 impl Feature {
@@ -76,7 +78,7 @@ impl Feature {
             Self::HotBlock | Self::Limits | Self::SmallScheduler | Self::ManyDrives => 3,
             Self::SmallStores | Self::Waves | Self::Copies | Self::UnreadablePages | Self::Upkeep => 4,
             Self::Streams | Self::WholeDevices | Self::MixedAims => 10,
-            Self::Upgrade | Self::Project | Self::NamedLosses | Self::Grantors => 8,
+            Self::Upgrade | Self::Project | Self::NamedLosses | Self::Grantors | Self::Successions => 8,
             Self::LongFaultPhase => 100,
             Self::FullDrives | Self::LongRequests => 6,
         }

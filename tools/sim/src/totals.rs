@@ -114,6 +114,8 @@ pub enum Work {
     GuestsKeptOut,
     /// Writes that reached a gateway on a connection that its client had given up.
     LateWrites,
+    /// Connections that a gateway's successor went on with.
+    ConnectionsInherited,
 }
 
 /// The kinds of fault that a run counts.
@@ -192,6 +194,8 @@ pub enum Fault {
     Upgrade,
     /// A project gives a command, or the operator changes its disks, quota or credential.
     ProjectCommand,
+    /// A gateway's process passes its connections to the next.
+    Succession,
 }
 
 impl Totals {

@@ -223,6 +223,16 @@ impl World {
         self.connections.by_id.get(&id).is_some_and(|connection| connection.state != State::Dead)
     }
 
+    /// The host's connections, and whether each still awaits the answer to its open.
+    pub(super) fn connections_at(&self, host: HostId) -> impl Iterator<Item = (ClientId, bool)> {
+        let own = self.connections.by_id.iter().filter(move |(_, it)| it.host == host);
+        own.map(|(&id, it)| (id, it.state == State::Opening))
+    }
+
+    pub(super) fn forget_connection(&mut self, id: ClientId) {
+        self.connections.by_id.remove(&id);
+    }
+
     pub(super) fn lose_connections(&mut self, host: HostId) {
         self.connections.by_id.retain(|_, connection| connection.host != host);
     }
