@@ -39,7 +39,16 @@ The first sketch treated an inherited connection as a reconnection. That is wron
 - A copy or fio leaves no record when it loses its disk, and would be admitted as a new client. So a connection goes on only if its attachment's use is the same.
 - A client that has lost no connection is done when it closes. The successor believes that only if all of the key's connections have come along.
 
-The exhaustive model was not extended, since no event or transition of the state is new. The simulator's random runs do not play successions yet.
+The exhaustive model was not extended, since no event or transition of the state is new.
+
+### In the random runs
+
+The simulator's world drains a standalone gateway, saves its connections, has it let go, and starts its successor. What a client sends meanwhile waits, as in a socket. So the loads and their checks are unchanged, and judge an inherited connection as the same one.
+The old process is killed early in one succession of three, and any other fault may strike at any step. A succession is called off while a load of snapshots or copies is connected there, because those cannot take a hang-up.
+The successor starts only after the old process has ended, so the runs do not play the time in which both follow the log.
+
+Real processes were tried too, by a second reader: about 1,400 successions back to back, beside snapshots, growth, dying leaders, one-way cuts, take-overs, migrations and a hold of one second. Linux guests with four queues ran under QEMU 10 and 7.2.
+No answer was wrong, and no write was lost. [Two lesser faults](bugs/successor-dials-for-one-thread.md) were found.
 
 ### Where the time went
 
@@ -65,7 +74,7 @@ The floor of this design is the transfer, one heartbeat and three commits, which
 
 - Skip the wait for the heartbeat, or let the successor finish it with the old process's floors.
 - Let the old process log the hello together with its last detachments, which saves a commit.
-- Open links for every thread that the old process had. Only the first thread's are open, so the backlog after the pause may start threads that must dial.
+- Open links for every thread that the old process had. In a small cluster all workers begin on one thread, so the backlog after the pause may start threads that must dial. In a large one, [each worker's thread now dials](bugs/successor-dials-for-one-thread.md).
 
 ## A disk that grows
 

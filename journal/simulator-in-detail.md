@@ -48,6 +48,7 @@ Every check applies whatever is drawn.
 | `upgrade` | 1 in 8 | The cluster is founded in the format of release 0.2.0. Its hosts restart as new ones among the faults, and the format rises. All run today's code. |
 | `project` | 1 in 8 | A project creates up to four disks at once, and snapshots several groups. The operator revokes its credentials, puts the other loads' disks into it, and sets quotas at or just above its use. |
 | `named-losses` | 1 in 8 | An early `accept-loss` names some of the absent nodes. |
+| `successions` | 1 in 8 | A standalone gateway [passes its connections](gateway-succession.md#in-the-random-runs) to a new process. The clients of the main load and the virtual machines do not notice. |
 
 ### Aims
 

@@ -203,9 +203,14 @@ impl WorkerPool {
         self.post(name, Command::ReviewFates);
     }
 
-    pub(crate) fn post(&self, name: String, command: impl FnOnce(String) -> Command) {
+    pub(crate) fn worker_for(&self, name: &str) -> usize {
         let mut table = self.table.lock().expect("nothing panics under this lock");
-        let index = table.assignment.worker_for(&name, |worker| self.stats.worker(worker).open_disks.get());
+        table.assignment.worker_for(name, |worker| self.stats.worker(worker).open_disks.get())
+    }
+
+    pub(crate) fn post(&self, name: String, command: impl FnOnce(String) -> Command) {
+        let index = self.worker_for(&name);
+        let mut table = self.table.lock().expect("nothing panics under this lock");
         let running = match &mut table.workers[index] {
             Some(running) => running,
             vacant => match self.start(index) {

@@ -39,8 +39,7 @@ pub enum Hindrance {
 pub struct Inheritance(Receiver<()>);
 
 impl WorkerPool {
-    /// Finds out whether a pause would be short, and lets the clients that are opening a disk finish. Stop the front ends first.
-    pub fn prepare_to_pause(&self) -> Result<(), Hindrance> {
+    pub fn check_voters(&self) -> Result<(), Hindrance> {
         let (began, mut barrier) = (Instant::now(), self.read_barrier());
         while !barrier.has_passed(began) {
             if began.elapsed() >= PREPARATION_TIMEOUT {
@@ -48,6 +47,12 @@ impl WorkerPool {
             }
             thread::sleep(Duration::from_millis(1));
         }
+        Ok(())
+    }
+
+    /// Finds out whether a pause would be short, and lets the clients that are opening a disk finish. Stop the front ends first.
+    pub fn prepare_to_pause(&self) -> Result<(), Hindrance> {
+        self.check_voters()?;
         let ((stalled, answers), since) = (mpsc::channel(), self.environment().clock().now());
         let until = since + PREPARATION_TIMEOUT;
         self.tell_all(move || Command::Succession(Step::Prepare { since, until, stalled: stalled.clone() }));
@@ -70,10 +75,16 @@ impl WorkerPool {
 
     /// Opens the links that the predecessor's guests will need, so that they wait for no handshake.
     pub fn dial_replicas(&self) {
-        let (done, answers) = mpsc::channel();
-        // All workers share one thread, and its links, until that is saturated.
-        self.post(String::new(), |_| Command::Succession(Step::Dial(self.own_exports(), done)));
-        _ = answers.recv_timeout(DIAL_TIMEOUT);
+        let ((done, answers), mut by_worker) = (mpsc::channel(), BTreeMap::<_, Vec<_>>::new());
+        // In a large cluster each worker has a thread, and so links, of its own.
+        for export in self.own_exports() {
+            by_worker.entry(self.worker_for(&export)).or_default().push(export);
+        }
+        for exports in by_worker.into_values() {
+            self.post(exports[0].clone(), |_| Command::Succession(Step::Dial(exports, done.clone())));
+        }
+        drop(done);
+        _ = collect(&answers, DIAL_TIMEOUT);
     }
 
     fn own_exports(&self) -> Vec<String> {

@@ -182,6 +182,7 @@ fn a_restart_is_refused_while_the_voters_are_away() {
     let refusal = rig.restart(&["g1"]).unwrap_err().to_string();
 
     assert!(refusal.contains("its old process goes on"), "{refusal}");
+    assert!(refusal.contains("the voters do not answer"), "{refusal}");
     rig.resume(&["n1", "n2"]).unwrap();
     qemu.run("write -q 0 4k");
 }

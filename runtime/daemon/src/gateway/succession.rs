@@ -89,6 +89,8 @@ impl Gateways {
         if process::id() == 1 {
             return Err(Failure::FirstProcess);
         }
+        // A successor would wait for the voters too, and could not say so.
+        self.pool.check_voters()?;
         let front_ends = self.front_ends.lock().expect("a panic ends the process");
         let mut successor = Successor::start(program).map_err(Failure::Spawn)?;
         let name =
