@@ -154,10 +154,23 @@ fn ext4_verifies_while_zones_and_the_gateway_fail_and_is_clean_after_the_host_s_
         rig.start(&rig.zone(zone)).unwrap();
         rig.settle();
     }
-    host.run("systemctl restart paddock-gateway");
+    host.run("dmesg --clear; systemctl reload paddock-gateway");
+    keeps_verifying();
+    host.run("[ $(dmesg | grep -c 'starting error recovery') = 0 ]");
+
+    let restarts = "$(systemctl show --value --property NRestarts paddock-gateway)";
+    let before = host.run(&format!("echo {restarts}; systemctl kill --signal STOP paddock-gateway"));
+    host.until(&format!("[ {restarts} != {before} ]"));
     keeps_verifying();
 
-    // A hung gateway misses a keep-alive, and wakes up with the writes of a controller that has been reset.
+    // Without the watchdog, a hung gateway misses a keep-alive, and wakes up with the writes of a controller that has
+    // been reset.
+    host.run(
+        "cd /run/systemd/system; mkdir paddock-gateway.service.d
+         printf '[Service]\\nWatchdogSec=0\\n' >paddock-gateway.service.d/patient.conf
+         systemctl daemon-reload; systemctl restart paddock-gateway",
+    );
+    keeps_verifying();
     host.run("systemctl kill --signal STOP paddock-gateway");
     host.until("grep -v live /sys/class/nvme/nvme*/state");
     host.run("systemctl kill --signal CONT paddock-gateway");

@@ -195,9 +195,13 @@ fn as_root_a_migrating_guest_has_all_that_it_has_read_although_its_gateway_and_t
             host.run(&format!("systemd-run --unit {name} --working-directory /srv {qemu} {arguments}"));
             Reader::connect(&folder, name)
         });
+    let holds_only_the_listener =
+        || host.run("systemctl show --value --property NFileDescriptorStore paddock-keeper") == "1\n";
     source.keeps_reading();
+    until("the keeper has the node's listener, and no guest's socket", holds_only_the_listener);
     source.begin_migration();
     source.keeps_reading();
+    assert!(!holds_only_the_listener());
     let restarts = || host.run("systemctl show --value --property NRestarts paddock-keeper");
 
     host.run("! systemctl stop paddock-keeper");
@@ -209,8 +213,9 @@ fn as_root_a_migrating_guest_has_all_that_it_has_read_although_its_gateway_and_t
     source.tell("stop");
 
     source.arrives_intact_at(&mut destination);
-    // The keeper has the node's listener for as long as that runs.
-    host.run("systemctl stop source paddock-node");
+    host.run("systemctl stop source");
+    until("the keeper has let the guest's socket go", holds_only_the_listener);
+    host.run("systemctl stop paddock-node");
     until("the keeper has ended", || {
         !host.attempt("systemctl is-active paddock-keeper", "").status.success()
     });
