@@ -142,7 +142,7 @@ fn a_lone_stream_fills_its_link() {
 
 #[test]
 fn streams_of_different_workers_share_a_link_and_a_light_guest_waits_briefly() {
-    for (megabits, most_millis) in [(1000, 100), (50, 1000)] {
+    for (megabits, most_millis) in [(1000, 100), (50, 400)] {
         let (seen, filled) = watch(Sim::new().gateway_workers(4), megabits, 4, true);
         let all: u64 = seen.moved.iter().sum();
         assert!(seen.moved.iter().all(|&it| it >= all / 16) && filled >= 85);
