@@ -1117,9 +1117,6 @@ fn a_forged_block_reads_one_way_although_a_replica_is_too_full_to_catch_up() {
             for number in 1..=100 {
                 cluster.write(guest, block.plus(number), "tuesday");
             }
-            if is_wiped {
-                cluster.wait_until(|cluster| cluster.state().levelled_in(cluster.slot_id(block)).is_some());
-            }
             cluster.launch_with_capacity(full, SMALL_BYTES);
             cluster.run_for(minutes(1));
             let resyncs = cluster.intercept_all(Traffic::Resyncs);
