@@ -12,6 +12,9 @@ use super::root::{MAX_COUNT, Root};
 use super::{Replay, records};
 use crate::format::{PAGE, Page, Reader, Superblock, parity};
 
+/// The ring is read in parts, since most of it is usually stale, and all drives of a host start at once.
+const RING_PAGES_AT_ONCE: usize = 512;
+
 /// What the whole frames in the ring say.
 #[derive(Default)]
 struct Found {
@@ -92,11 +95,13 @@ pub(super) fn replay_ring(
 
 impl Found {
     fn read(reader: &mut Reader, ring: Ring, root: &Root) -> Result<Self, OpenError> {
-        let counts = root.ring_start..root.ring_start + ring.pages;
+        let counts = Vec::from_iter(root.ring_start..root.ring_start + ring.pages);
         let (mut pieces, mut unreadable) = (Vec::new(), Vec::new());
-        for (count, page) in counts.clone().zip(reader.pages(counts.map(|count| ring.page(count)))?) {
-            unreadable.push(page.is_none().then(|| ring.page(count)));
-            pieces.push(page.and_then(|page| ring.decode(count, page)));
+        for counts in counts.chunks(RING_PAGES_AT_ONCE) {
+            for (&count, page) in iter::zip(counts, reader.pages(counts.iter().map(|&it| ring.page(it)))?) {
+                unreadable.push(page.is_none().then(|| ring.page(count)));
+                pieces.push(page.and_then(|page| ring.decode(count, page)));
+            }
         }
         let mut found = Self { unreadable: unreadable.iter().find_map(|&page| page), ..Self::default() };
         // The end of the last frame that a later commit cannot precede.

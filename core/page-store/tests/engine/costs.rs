@@ -179,6 +179,13 @@ struct Counting {
     device: MemoryDevice,
     waits: usize,
     reads: usize,
+    most_bytes_at_once: u64,
+}
+
+impl Counting {
+    fn new(device: MemoryDevice) -> Self {
+        Self { device, waits: 0, reads: 0, most_bytes_at_once: 0 }
+    }
 }
 
 impl Device for Counting {
@@ -188,6 +195,8 @@ impl Device for Counting {
 
     fn read_all(&mut self, ranges: &[Range<u64>]) -> io::Result<Vec<Outcome>> {
         (self.waits, self.reads) = (self.waits + 1, self.reads + ranges.len());
+        self.most_bytes_at_once =
+            self.most_bytes_at_once.max(ranges.iter().map(|it| it.end - it.start).sum());
         self.device.read_all(ranges)
     }
 
@@ -201,10 +210,20 @@ fn a_start_reads_a_long_journal_in_few_requests_and_side_by_side() {
     let (mut device, settings) =
         (MemoryDevice::fixed(1, 256 << 30), Settings { delta_bytes: MIB, ..settings(u64::MAX) });
     write_dummy(&mut device, &settings).unwrap();
-    let (pages, mut device) = (device.pages().len() / 2, Counting { device, waits: 0, reads: 0 });
+    let (pages, mut device) = (device.pages().len() / 2, Counting::new(device));
     let store = Store::open(&mut device, settings).unwrap();
     store.check_index();
     let Counting { waits, reads, .. } = device;
     println!("{pages} pages in {reads} reads and {waits} waits");
     assert!(store.used_bytes() > 230 << 30 && pages > 5000 && reads < pages / 8 && waits < 30);
+}
+
+#[test]
+fn a_start_does_not_read_the_whole_ring_into_memory() {
+    let settings = Settings { ring_bytes: 16 * MIB, ..settings(u64::MAX) };
+    let mut device = Counting::new(MemoryDevice::fixed(1, 8 << 30));
+    for _ in ["formats", "recovers"] {
+        Store::open(&mut device, settings).unwrap();
+    }
+    assert!((MIB..=2 * MIB).contains(&device.most_bytes_at_once), "{}", device.most_bytes_at_once);
 }
