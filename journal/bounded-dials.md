@@ -81,6 +81,6 @@ Catch-ups take whatever processor time there is, and only their dials give way t
 | the longest stall in calm | | 1.3 s |
 
 That run was not profiled, and its time at rest came just after the disks were made. Several changes since the earlier runs add heartbeats: twenty nodes now grant leases, and nodes send pulses in between.
-One is ours. Each visit of anti-entropy opens a link, whose heartbeat used to be rationed, and now goes to all twenty at once. That is six a second for a host of 12 drives. Letting those visits wait for a regular heartbeat is the next thing to try.
+One is ours. Each visit of anti-entropy opens a link, whose heartbeat used to be rationed, and now goes to all twenty at once. That is six a second for a host of 12 drives. [Those heartbeats are gone now](cost-at-rest.md).
 
 **A node's memory** peaked at 69 MiB of heap in a restart and a wave of 12 nodes with 40,000 disks. Of that, 26 were the catalogue, 15 the tasks of a drive with 46,000 slots, 8 the slots' rows, and 10 the log's entries. We cut none of these.

@@ -10,8 +10,10 @@ We began the streams 0, 7, 14 and up to 105 ms later, and took the longest wait 
 | before | 186 | 431 | 775 | 9 |
 | after | 218 | 519 | 701 | 12 |
 
-So the limit never held. That story now allows a second at this speed, and a new one expects 400 ms to fail.
+So the limit holds only at some moments, and a new story, which tries all sixteen, expects it to fail.
+The first story was given a second for a while, which was wrong: a failing story keeps its limit. It has its 400 ms again. It passes with 308 since later changes have moved its timing once more, and that is no cure.
+Each worker has a [window](../link-window.md) of its own, and takes the others' queues for foreign. One window for a gateway's link should end that, and was not tried.
 
 **A reconciliation beside a full drive.** In `a_forged_block_reads_one_way_although_a_replica_is_too_full_to_catch_up`, the slot was levelled before the wiped drive came back, because the drive's arrival happened to come later.
 Now both fell into one entry. The drive's first fill was then called off, and left an old copy. The story cuts all resyncs, so the drive could never compare that copy, and the reconciliation waited for its answer.
-The story now waits for the levelling, as it had done by chance. A new one leaves such a copy by a restart, and expects the wait.
+A new story leaves such a copy by a restart, and expects the wait. The first was made to wait for the levelling for a while. It is back in its first form, in which it passes again.
