@@ -19,6 +19,9 @@ Holding vhost-user's listeners would gain nothing and cost much: QEMU waits for 
 A watchdog thread counts its own looks at the other threads, so a process that was stopped as a whole does not count as hung. After 3.5 s it triggers systemd's watchdog, or else executes the program again under the same id.
 It also feeds systemd. The main thread did that before, but it syncs files, and a slow system drive would have ended the gateway within four seconds.
 
+systemd's own timer counts time, and so cannot tell a stopped process from a starved one. In an emulated host on an overloaded machine, it ended a sound gateway seven times in five minutes, under a checked load on ext4 that went on without an error.
+A longer `WatchdogSec` would spare such a gateway, but one that is frozen as a whole would keep its guests waiting for as long. The four seconds stay for now.
+
 ## At an upgrade
 
 | Option | Result |
