@@ -59,6 +59,25 @@ With six nodes of eight drives and 5,000 disks, on three busy cores, the median 
 
 The goal of 64 MiB includes the program, so it needs nearly half of this gone. In a benchmark, each node also has 38 MiB of files in memory: two logs and the audit trail. So 600 nodes need 60 GiB before they hold any data.
 
+## At full size
+
+`paddock-bench month --away 3s --outage 3s --events wave` ran once with both changes, on 32 idle cores and with thin link-time optimisation. **It still fails in its first wave.**
+
+| | The run before | Now |
+| --- | --- | --- |
+| the busiest voter at rest, % of a core | 44 | 24 |
+| the median node | 4.4 | 4.0 |
+| the longest stall in calm, s | 1.3 | 1.9 |
+| slots not levelled when `begin` gave up | 27,789 | 27,626 |
+| memory in use, GiB | 100 | 97 |
+
+These are single runs with other commits between them, and by the count of messages our change can explain only a part of the voter's fall. **So the rise from 7% is not fully explained.**
+
+A script beside this run added up the threads' times. It competed for the cores and was often late, so its figures are rough.
+- The machine is never at rest in this benchmark: 29 of its 32 cores were busy on average. Around the span at rest, the control threads and the logs' threads took more than the liveness threads.
+- Four epochs began while the disks were made, where there should be none. We guess that starved nodes were suspected, and kept no log that would show it.
+- Of the memory, 47 GiB were the processes' own and 46 were files in memory. The files took 26 GiB within 25 s of the start.
+
 ## Still open
 
 A wave opens all its levellings at once, and each new link hastens a heartbeat to every listener. With 120 nodes on eight cores, [that takes a third of the processor time](cost-of-a-wave.md).
