@@ -60,10 +60,27 @@ The verdicts are from an independent review, and are model-labelled.
 
 ## Since `5d420f22`
 
-The verdicts are the author's, and are model-labelled.
+The first three verdicts are their authors'. An independent review compared the list with the manual and the changelog, agreed with those, and added the others. All are model-labelled.
 
 | Id | Change | Why | Verdict |
 | --- | --- | --- | --- |
 | V37 | A host whose hold has run out is no longer barred. Its old guests still write nothing. | [One record](one-writer.md) names the clients that have lost a disk, so new guests there need no operator. | **Weaker** in words: a new guest on that host can open a free disk. |
 | V47 | A repeat must carry `Paddock-Seen` beside its `Idempotency-Key`. | The key alone could not show that a command had been forgotten, so a late repeat ran twice. | **Weaker** for a client that sends only the key, which is now refused. Stronger otherwise. |
 | V25 | Running guests need a majority of the grantors, and no longer of the voters. Epochs need both. | [Four hosts stopped every disk](grantors.md). | Stronger: from ten nodes on it takes five to ten hosts. **Weaker** where those are half of the grantors, and at most three of them vote. |
+| V3 | A new exception: if most grantors are cut off with a quorum just before an epoch, that quorum serves the last epoch for as long as the cut lasts. | [Nothing tells that from voters that have died](grantors.md#what-it-costs). | **Weaker.** A lease used to bound that time. No second epoch begins, so no answer is wrong. |
+| V8 | An encrypted drive is lost with both `node.pem` and `authority.pem`. | [Encryption](encryption-at-rest.md) is the default. | **Weaker** for a cluster that loses those files and keeps its drives. |
+| V22 | A new exception: a stand-in can lie behind a cut that has only just begun. | [A silence of one second now moves a seat](unplanned-stand-ins.md#where-a-stand-in-is-worse-than-a-vacant-seat). | **Weaker.** Release 0.3.0 served that guest until the silent node's lease had ended. |
+| V24 | The words are the same. After a loss of power, a slot with a stand-in waits for three hosts, where its vacant seat needed two. | [Every absence gets stand-ins](unplanned-stand-ins.md#where-a-stand-in-is-worse-than-a-vacant-seat). | **Weaker** during an absence. Stronger where the gateways keep running, since they [vouch](vouching.md#stalled-slots). |
+| V26 | A gateway can be replaced with no hang-up, and one that hangs is replaced. A new exception: a keeper that hangs keeps a port on TCP. | [The keeper holds the listeners](gateway-succession.md). | Stronger, but **weaker** by that exception. |
+| V28 | A new exception: a node can be reported gone while grantors that lack that entry still renew its lease. | The report counts only [once they have settled it](grantors.md#the-rules). | **Weaker** in words. A running node that is a second late also loses its seats for a time, though it is not reported gone. |
+| V34 | Stand-ins fill a drive to 95%, and no longer to 90%. Other moves stop at 90%, as before. | A nearly full cluster had no stand-ins. | **Weaker:** guests keep under 2% of such a drive, where they kept 7%. |
+| V36 | Its exception is gone. | `readmit --force` no longer lets a client back in, and only listed programs may use a plain name. | Stronger. [The known issues](../docs/known-issues.md#lost-data-and-wrong-answers) still name cases over TCP and behind proxies. |
+| V37, V81 | A take-over, an eviction and the end of a token hold once most grantors have heard of them. | Those grant the leases. | **Weaker:** a majority of the voters used to be enough. The command says if it is not done. |
+| V38 | Two machines cannot migrate a VM between them through one gateway over TCP. Over TCP, a key migrates back to a host only after an orderly close there. | [Both machines wrote](bugs/two-machines-wrote-with-one-token.md). | **Weaker** by two refusals, which replace wrong answers. |
+| V54 | A new exception: `force-quorum` raises the format despite `hold_format`, and a node's hold lapses with its grace period. | The rules for a forced quorum need format 4. | **Weaker.** Either can close the way back. |
+| V55 | A forced quorum serves nothing until most grantors follow it. The command refuses beside a running voter of 0.3.0. | It must not serve beside grantors that it has not reached. | **Weaker:** the operator may have up to twenty hosts to account for, where there were eight. |
+| V56 | Away from its node's host, `inspect` needs a key. | Encryption. | **Weaker** by design. |
+| V63 | Its exception grew: a revocation that reaches only the voters leaves the leases of the grantors' side running. | [They grant leases without the voters](grantors.md#what-it-costs). | **Weaker.** A lease used to bound how long a revoked node could mislead others. |
+| V65 | It covers every absence, from a few seconds after its start until the grace period ends. | [Stand-ins for every absence](unplanned-stand-ins.md). | Stronger. |
+| V81 | A token serves one process, from one address, at a time. | Two clients with one token both wrote. | Stronger for the data. A second process on the host is now refused. |
+| V86 | After a forced quorum, an old clone's doubtful blocks need `--take-doubtful`. | They could have been the origin's later data. | Stronger for the data, and one more step. |
