@@ -155,8 +155,6 @@ fn a_wave_of_thirty_among_six_hundred_takes_few_and_small_events_and_no_move() {
     let unheld = |cluster: &Cluster| {
         wave.iter().map(|it| cluster.state.unheld_slots(id(it).drive(1)).count()).sum::<usize>()
     };
-    // Nobody has room to stand in.
-    (1..=600).for_each(|i| cluster.store(&format!("n{i}")).utilization.capacity = 94);
     cluster.log.clear();
 
     cluster.order_all(wave.iter().map(|name| cluster.departure(name)).collect());
