@@ -17,3 +17,12 @@ Each worker has a [window](../link-window.md) of its own, and takes the others' 
 **A reconciliation beside a full drive.** In `a_forged_block_reads_one_way_although_a_replica_is_too_full_to_catch_up`, the slot was levelled before the wiped drive came back, because the drive's arrival happened to come later.
 Now both fell into one entry. The drive's first fill was then called off, and left an old copy. The story cuts all resyncs, so the drive could never compare that copy, and the reconciliation waited for its answer.
 A new story leaves such a copy by a restart, and expects the wait. The first was made to wait for the levelling for a while. It is back in its first form, in which it passes again.
+
+## Review
+
+An independent review, whose verdicts are model-labelled, compared both stories with their former versions.
+
+The reconciliation is back in its first form, and the other order has a story of its own.
+
+The light guest's story was **weaker** while it allowed a second, since the expected failure bounds nothing: it passes at any wait over 400 ms. The story is back at 400 ms, and so as strict as before.
+It still passes by its timing, and the next change of timing may fail it. The median also rose from 431 to 519 ms, and sixteen runs cannot tell that from chance.

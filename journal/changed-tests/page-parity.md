@@ -11,3 +11,11 @@
 | stories and the other tests of the engine | Many damage a block's page right after its write, which the copy in the ring would hide. | Their frames have parity and carry no data. The simulator's seeds, real processes and the tests in `carried` use the default. |
 | those with real processes that call `damage` | A start repairs a block of which the ring has a copy. | The helper first waits until the ring has none. |
 | `freezes_until_undone`, for two tests of `faults::drives::displaced` | It looked for a new block on its own page alone. | It looks in the ring too, both where the block must be and where it must not. |
+
+## Review
+
+An independent review, whose verdicts are model-labelled, compared the tests of the log, the engine, the simulator's set-up and the displaced drives with their former versions. They are as strict as before, but for three.
+
+- `a_block_is_written_once` is **weaker** for encrypted stores, as the table says. That is the design's cost.
+- The conformance suite's seeds have new workloads, so an old seed no longer replays what it once found.
+- The stories, and the engine's tests outside `carried` and the seeds, never carry data in a frame, which real stores do. Faults that are aimed at such data rest on those two and on real processes.

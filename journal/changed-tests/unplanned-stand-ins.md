@@ -19,3 +19,13 @@ An absence [now gets stand-ins](../unplanned-stand-ins.md), so it leaves a vacan
 | `a_suspect_is_no_spare_and_no_source_of_a_levelling` | Its mutant survived, since it also passed if no levelling opened. | `a_suspect_is_no_spare` and `a_silent_node_is_no_source_of_a_levelling`. |
 | Three tests of `roll` that need a wave of two nodes | Six nodes in three zones now reboot one at a time. | They have eight nodes in four zones. |
 | `a_roll_reboots_every_node_once_even_if_it_is_interrupted` | It waited for three copies while a wave stayed reserved, and that wave now has stand-ins. | It waits until every node is up. |
+
+## Review
+
+An independent review, whose verdicts are model-labelled, compared each test with its former version. All are as strict as before, with these remarks.
+
+- **The wave among 600 nodes was weaker.** It kept its limit by a change of its workload, and nothing bounded the log of the usual wave, which has stand-ins. That wave now logs 281 kB with 37,465 stand-ins, against 226 kB with none. So the test is back in its first form.
+- **The stories that are `without_spares`** test what they did, but no longer in the default configuration. Only the seeds and the new stories of suspects play such faults with stand-ins.
+- **`right_although_a_drive_goes_back_to_before_its_fill`** hides fewer heartbeats. We applied its mutant `fill_logs_no_watermark`, and the story still fails at the check of the seat.
+- **`reads_monday_from_every_quorum`** could have become empty. We counted its quorums under the old filter and the new one, in 62 calls. It never tried none, and tried fewer in only two calls, both in the story that has gained a variant with stand-ins.
+- **The wave beside a limping host** no longer shows that every stand-in ends, which `a_node_that_flaps_soon_causes_no_more_epochs_and_returns_once_it_is_steady` does.
