@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use paddock_membership::{Disk, MemberState, State};
+use paddock_membership::{Disk, MemberState, Standing, State};
 use paddock_types::Time;
 
 use super::{TIMEOUT_LEASES, blocks_of, changes_part_of, reads_versions, slots_of, time_to_serve_pending};
@@ -60,8 +60,27 @@ impl Run {
                 self.world.totals.add_work(Work::HungTrialsRepeated, 1);
                 self.serve_while_hung(hung)
             }
+            // An accepted loss may leave a seat vacant until the operator releases a drive. The hung replica is then the
+            // second that cannot be reached (promise 4). So the trial is made once more after the seat has been filled,
+            // and nothing excuses a second failure.
+            Err(Violation::WaitedForDetection { .. })
+                if self.awaits_only(hung, |it| awaits_given_up_seat(&self.world, it, hung)) =>
+            {
+                self.world.suspend(hung, Thread::ALL, self.world.now());
+                self.settle(|run| run.unfilled_after_loss().or_else(|| run.unreconciled_after_loss()))?;
+                self.world.totals.add_work(Work::HungTrialsRepeated, 1);
+                self.serve_while_hung(hung)
+            }
             outcome => outcome,
         }
+    }
+
+    /// Describes a slot in which a loss was accepted, and that still has a seat that nobody holds.
+    fn unfilled_after_loss(&self) -> Option<String> {
+        let head = self.world.head();
+        let is_short = |id| head.slot(id).is_some_and(|slot| slot.holders().count() < slot.seats.len());
+        let (id, _) = head.slots().find(|&(id, _)| self.world.has_accepted_loss(id) && is_short(id))?;
+        Some(format!("slot {id} has a vacant seat"))
     }
 
     /// Describes a disk with an unanswered request, in which a loss was accepted, and that is being reconciled.
@@ -259,6 +278,19 @@ fn awaits_reconciliation(world: &World, disk: &Disk, silent: HostId) -> bool {
     world.is_reconciling_after_loss(disk)
         && slots.any(|slot| slot.all_replicas().any(|drive| world.host_of(drive.host()) == silent))
         && world.guests.pending.values().any(|it| it.disk == disk.id && reads_versions(world, it))
+}
+
+/// Whether the disk has a request in a slot whose loss was accepted, where `silent` holds one seat and another is vacant
+/// because its drive is out. That request holds up any later one.
+fn awaits_given_up_seat(world: &World, disk: &Disk, silent: HostId) -> bool {
+    let head = world.head();
+    let is_short = |id| {
+        head.slot(id).filter(|_| world.has_accepted_loss(id)).is_some_and(|slot| {
+            slot.holders().any(|drive| world.host_of(drive.host()) == silent)
+                && slot.seats.iter().any(|seat| seat.standing == Standing::Vacant && head.is_out(seat.drive))
+        })
+    };
+    world.guests.pending.values().any(|it| it.disk == disk.id && slots_of(world, it, disk).any(is_short))
 }
 
 /// Whether the oldest request of some disk has sent no new piece for a lease, counting from `began`.
