@@ -4,13 +4,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_state_base::UnsafeToStop;
 use paddock_state_base::words::natural;
+use paddock_state_base::{Feature, Format, UnsafeToStop};
 use paddock_types::{DriveId, NodeId, Position, Seats, SlotId};
 use rustc_hash::FxHashMap;
 
 use crate::member::host_of;
 use crate::{Intent, Member, MemberState, Move, PlannedMove, ReplicaSet, Seat, Slot, Suspicion, Topology};
+
+/// A node that has two seats of a slot gives one up, even if it is in the slot's target.
+const SECOND_SEATS_MOVE: Feature = Feature::since(Format::FOURTH);
 
 impl Topology {
     /// The slot's move as a step towards its target. A levelling is none, nor is a fill of a seat by its home drive.
@@ -58,12 +61,15 @@ impl Topology {
         let (from, to) = (step.outgoing_replica.host(), step.incoming_replica.host());
         let hosts = replicas.map(DriveId::host);
         let shares_zone = |&node: &NodeId| self.expect_member(node).zone == self.expect_member(to).zone;
+        // An accepted loss seats a stand-in beside its home drive, which may be in the same node.
+        let has_two_seats =
+            || self.has(SECOND_SEATS_MOVE) && hosts.iter().filter(|&&it| it == from).count() > 1;
+        let must_stay = target.contains(&from) && !has_two_seats();
         replicas.contains(&step.outgoing_replica)
             && !replicas.contains(&step.incoming_replica)
             && (target.contains(&to) || (from == to && self.is_out(step.outgoing_replica)))
             && self.is_target(step.incoming_replica)
-            && (from == to
-                || !(target.contains(&from) || hosts.iter().filter(|&&node| node != from).any(shares_zone)))
+            && (from == to || !(must_stay || hosts.iter().filter(|&&node| node != from).any(shares_zone)))
     }
 
     /// Whether a step that leads to the target may begin now.

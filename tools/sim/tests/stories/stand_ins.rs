@@ -398,6 +398,33 @@ fn an_accepted_loss_of_both_other_drives_keeps_the_home_drive_s_writes_and_the_s
 }
 
 #[test]
+fn a_host_that_an_accepted_loss_leaves_with_two_copies_gives_one_up() {
+    let Wave { mut cluster, guest, block, home, others } =
+        Wave::of(Sim::new().nodes(3).zones(3).drives(&[2]));
+    let drive = cluster.slot(block).homes().into_iter().find(|&it| cluster.host_with(it) == home).unwrap();
+    cluster.unplug(drive);
+    cluster.wait_until(|cluster| cluster.slot(block).stand_in().is_some());
+    cluster.write(guest, block.plus(1), "tuesday");
+    cluster.run_for(MOMENT);
+    let resyncs = cluster.intercept(Traffic::Resyncs, &cluster.nodes(), &cluster.nodes());
+    for node in others {
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.run_for(Duration::from_secs(10));
+    }
+    cluster.accept_loss();
+    cluster.lose(resyncs);
+    let copies_at_home = |cluster: &Cluster| cluster.replicas(block).iter().filter(|&&it| it == home).count();
+    assert_eq!(copies_at_home(&cluster), 2);
+
+    cluster.mend(drive);
+    cluster.wait_until(|cluster| copies_at_home(cluster) == 1);
+    cluster.settle();
+    let new = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!([0, 1].map(|nth| cluster.read(new, block.plus(nth))), ["monday", "tuesday"]);
+}
+
+#[test]
 fn a_write_is_lost_with_its_stand_in_and_one_holder_although_the_home_drive_is_back() {
     let mut wave = Wave::among(9);
     let Wave { guest, block, home, others: [holder, behind], .. } = wave;
