@@ -15,3 +15,5 @@ One who did not write these changes has compared each with the earlier test, and
 
 - The two tests that run on plain drives no longer cover the default. The conformance suite has failed reads and torn writes on encrypted stores, but not beneath a real file system.
 - `has_in_any_store` searches only whole pages of stores, where `grep` searched every file. It finds nothing in a file that it cannot open, so only the positive search after the undoing shows that it can find anything.
+
+The three tests `nodes_beside_a_program_that_keeps_filling_…` inspect folders that lie away from their nodes' keys, and now pass `--key-file`.

@@ -8,3 +8,5 @@ The old test listed an address that the cluster had never had. That is how an op
 
 One who did not write the change has compared both tests. The new one is as strict for an address that the cluster has left: it demands that the copy is heard and ignored, and that the original keeps its address.
 It does not cover the old test's own case, a contact that the cluster has never had. A copy there is still believed, and no test shows that now.
+
+`a_quorum_is_forced_only_if_every_running_voter_has_shown_that_it_is_later_than_release_0_3_0` became `no_quorum_is_forced_beside_a_voter_of_release_0_3_0` within this change. A voter that cannot be asked now causes only a warning, which is a known issue.

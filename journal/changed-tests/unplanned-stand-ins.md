@@ -29,3 +29,5 @@ An independent review, whose verdicts are model-labelled, compared each test wit
 - **`right_although_a_drive_goes_back_to_before_its_fill`** hides fewer heartbeats. We applied its mutant `fill_logs_no_watermark`, and the story still fails at the check of the seat.
 - **`reads_monday_from_every_quorum`** could have become empty. We counted its quorums under the old filter and the new one, in 62 calls. It never tried none, and tried fewer in only two calls, both in the story that has gained a variant with stand-ins.
 - **The wave beside a limping host** no longer shows that every stand-in ends, which `a_node_that_flaps_soon_causes_no_more_epochs_and_returns_once_it_is_steady` does.
+
+`a_lost_write_is_exported_from_a_drive_that_returns_after_it_was_given_up` no longer lost its write, since a stand-in had it. It now drains the four spare nodes while it stages the loss. Its assertions are as they were.

@@ -19,12 +19,16 @@ fn a_lost_write_is_exported_from_a_drive_that_returns_after_it_was_given_up() {
     client.write(0, b"monday.").unwrap();
     rig.settle();
     let [behind, wiped, last]: [String; 3] = rig.replicas("vm", 0).try_into().unwrap();
+    // A stand-in would have the write too.
+    let spares = Vec::from_iter(rig.nodes().into_iter().filter(|it| ![&behind, &wiped, &last].contains(&it)));
+    spares.iter().for_each(|node| drop(rig.run(&format!("node drain {node}"))));
     rig.stop(&[&behind]).unwrap();
     client.write(0, b"tuesday").unwrap();
     rig.stop(&[&last]).unwrap();
     rig.wipe(&[&wiped]).unwrap();
     rig.start(&[&behind, &wiped]).unwrap();
     rig.until_status("two are back", |status| status.quorum && status.nodes.away == 1);
+    spares.iter().for_each(|node| drop(rig.run(&format!("node undrain {node}"))));
     rig.run("recovery grace 3s");
     rig.until_status("the third is out", |status| status.nodes.out == 1);
     rig.run("recovery grace 10m");

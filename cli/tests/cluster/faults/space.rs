@@ -360,6 +360,8 @@ fn fill_beside(mount: &Mount, rig: &Rig, folders: &[PathBuf]) {
             Command::new(env!("CARGO_BIN_EXE_paddock"))
                 .arg("inspect")
                 .args(folders)
+                .arg("--key-file")
+                .arg(rig.dir().join("authority.pem"))
                 .args(["--disk", "kept", "--offset", "7M", "--json"]),
         );
         let digest = hex::encode(ring::digest::digest(&ring::digest::SHA256, &block(7)));
