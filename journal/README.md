@@ -64,6 +64,8 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Drives that were given up, and disks that may have lost data](given-up-drives.md) | What happens to a drive that was given up, and how does a disk say that it may have lost data? |
 | [Signed watermarks](signed-watermarks.md) | How is it noticed that two drives went back after their gateway has gone? |
 | [Lost changes](lost-changes.md) | When does a forced quorum end every attachment? |
+| [Encryption at rest](encryption-at-rest.md) | How are drives encrypted, with no operator at a cold start? |
+| [One durable write for a commit](one-write-for-a-commit.md) | How does a commit need only one durable write? |
 | **Serving guests** | |
 | [The transport](transport.md) | How do processes talk, and on which threads? |
 | [Data threads](data-threads.md) | How does a node use more than one core? |
@@ -93,6 +95,14 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Stalls at scale](stalls-at-scale.md) | Why did a wave stall for half a second at 600 nodes, and a catch-up take 41 s? |
 | [A window for the links](link-window.md) | How is a light guest kept from waiting behind its neighbours' streams? |
 | [One writer](one-writer.md) | Who may use a disk, in five rules? |
+| [Answering a virtqueue out of order](answers-out-of-order.md) | How does a virtqueue answer out of order, and still survive a restart? |
+| [Bounded dials](bounded-dials.md) | How is a storm of connections kept from collapsing a cold start? |
+| [What a wave costs every node](cost-of-a-wave.md) | What does a wave cost every node, and how does it make fewer epochs? |
+| [A gateway's sockets outlive its process](gateway-succession.md) | How do a gateway's connections outlive its process? |
+| [Grantors](grantors.md) | How do guests outlast the voters? |
+| [Heartbeats on demand](heartbeats-on-demand.md) | How is a guest's first request kept from waiting for a heartbeat? |
+| [A shorter path for the usual request](short-path.md) | What did each attempt at a cheaper request gain? |
+| [Stand-ins for every absence](unplanned-stand-ins.md) | When does silence bring stand-ins? |
 | **Operating** | |
 | [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |
 | [Credentials](security.md) | How does a process prove who it is? |
@@ -122,6 +132,10 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |
 | [Format 4](format-4.md) | How does the state grow without tricks, and how do old rules end? |
 | [Scheduled backups](scheduled-backups.md) | How do backups run by themselves, with nothing shared, locked or overwritten? |
+| [What a node costs at rest](cost-at-rest.md) | What does a node cost at rest, and where did a cold start's memory go? |
+| [How does every disk's figure reach whoever asks?](disk-figures.md) | How does every disk's figure reach whoever asks? |
+| [Why does a list of all disks take seconds?](long-lists.md) | Why does a list of all disks take seconds? |
+| [What goes into a support bundle, and how does it get there?](support-bundle.md) | What goes into a support bundle? |
 | **Checking** | |
 | [The checks of format 3](checks-of-format-3.md) | What did the audit, the outside check and fresh seeds show after its first fixes? |
 | [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |
@@ -157,6 +171,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [How is the replicated state divided?](parts-of-the-state.md) | Which part owns which table, and what does a new command touch? |
 | [The outside checks of format 4](checks-of-format-4.md) | What did outside checks find on format 4? |
 | [What format 4's cures cost the data path](cost-of-format-4.md) | What did the cures of format 4 cost the data path and the stalls? |
+| [Constants that depend on the cluster's size](constants-of-size.md) | Which constants depend on the cluster's size, and how does a small one test them? |
 | **Moved out of the manual** | |
 | [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? |
 | [Behaviour in detail](behaviour-in-detail.md) | Which rare cases do the guides leave out? |

@@ -108,6 +108,23 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [Any token that had been used let a saved guest in](any-used-token-let-a-saved-guest-in.md)
+- [Three ways in which a backup store held less than it seemed to](backups-build-on-rot.md)
+- [`drive encrypt` beside other commands and failures](conversion-beside-other-commands.md)
+- [After a forced quorum, a guest that started just after its gateway was refused](guest-started-just-after-its-gateway-is-refused.md)
+- [A key that came before format 4 closed the way back](key-before-format-4.md)
+- [The leader asked to be woken in the past, beside a rehearsal](leader-is-due-in-the-past-beside-a-rehearsal.md)
+- [A misled voter outlasted its fork](misled-voter-outlasts-its-fork.md)
+- [Proxmox woke a VM on a disk that had changed](proxmox-woke-a-vm-on-a-changed-disk.md)
+- [QEMU sleeps for a second after a refused reconnection](qemu-sleeps-after-a-refused-reconnection.md)
+- [A read waited for ever for a floor that the state refuses](read-awaits-a-refused-floor.md)
+- [A reinstalled host was told to erase its drives](reinstalled-host-was-told-to-erase.md)
+- [A replica panicked when its refusal carried an entry with an added field](stale-refusal-could-not-carry-an-added-field.md)
+- [A stand-in let an orphan write through a fill](stand-in-lets-an-orphan-write-through-a-fill.md)
+- [A successor dialled the drives for one thread only, and did not name absent voters](successor-dials-for-one-thread.md)
+- [Two machines both wrote with one token](two-machines-wrote-with-one-token.md)
+- [Two stories passed by their timing](two-stories-passed-by-their-timing.md)
+- [Format 3 could have two writers on record](two-writers-after-a-shortened-key.md)
 - [A quorum that is forced beside a voter of 0.3.0 has two outcomes](force-beside-an-old-voter.md)
 - [Four mutants survived format 4, signed watermarks and the links' window](mutants-survive-three-changes.md)
 - [Three mutants survived the new rules of ownership](ownership-mutants-survive.md)

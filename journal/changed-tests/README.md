@@ -114,3 +114,14 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [A review of the tests that changed with vhost-user-blk's saves, Cinder's instances, `top` and the links' window](review-of-hosts-tests.md)
 - [The CSI tests list their own program](csi-tests-are-listed.md)
 - [The fuzzer draws no reserved event](fuzzing-reserved-events.md)
+- [Tests that changed because each point has a receipt](backups-with-receipts.md)
+- [Tests that changed with every disk's figures](disk-figures.md)
+- [Tests that changed because drives are encrypted](encrypted-drives.md)
+- [A copy at a former contact](former-contacts.md)
+- [Changed tests: the gateway's watchdog, and the keeper's listeners](gateway-s-watchdog-and-listeners.md)
+- [Tests that changed with the grantors](grantors.md)
+- [Tests that changed because a commit has page parity](page-parity.md)
+- [A story that changed when reads were cut into pieces](reads-in-pieces.md)
+- [Tests that let `qemu-io` stand for a guest](tokens-of-saved-guests.md)
+- [Changed tests: stand-ins for every absence](unplanned-stand-ins.md)
+- [Changed tests: vouching for stalled slots](vouching-for-stalled-slots.md)
