@@ -114,8 +114,8 @@ pub fn run(bytes: &[u8]) -> Reached {
                 let event = dictionary.generate(input).filter(|event| attacker_may_propose(&state, event));
                 // The voters check an event when it arrives, and others may be ordered before it.
                 let event = if input.one_in(4) { mem::replace(&mut delayed, event) } else { event };
-                let is_accepted = apply(&mut state, event);
-                check_attacker_kept_to_its_disks(&before, &state, &mut reached);
+                let is_accepted = apply(&mut state, event.clone());
+                check_attacker_kept_to_its_disks(&before, &state, event.as_ref(), &mut reached);
                 is_accepted
             }
             80..144 => {
@@ -199,7 +199,12 @@ fn apply(state: &mut State, events: impl IntoIterator<Item = Event>) -> bool {
     refusals.map(ToString::to_string).count() < applied.outcomes.len()
 }
 
-fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut Reached) {
+fn check_attacker_kept_to_its_disks(
+    before: &State,
+    after: &State,
+    event: Option<&Event>,
+    reached: &mut Reached,
+) {
     assert_eq!(before.disks().count(), after.disks().count(), "a gateway made or removed a disk");
     assert!(before.members().eq(after.members()), "a gateway changed a node");
     let attacker = GatewayId::of(ATTACKER);
@@ -237,13 +242,29 @@ fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut
                 });
                 allowed.history.group = Some(member);
             }
-            assert_eq!(allowed, *new, "a gateway changed another's disk");
+            if event.is_some_and(|it| may_mark(before, old, it))
+                && new.suspect_since == Some(after.position())
+            {
+                allowed.suspect_since = new.suspect_since;
+            }
+            assert_eq!(allowed, *new, "a gateway changed another's disk by {event:?}");
         }
         for snapshot in &old.history.snapshots {
             let kept = new.history.snapshot(snapshot.id).map(|kept| (&kept.name, kept.size, kept.sealed));
             assert_eq!(kept, Some((&snapshot.name, snapshot.size, snapshot.sealed)), "a snapshot changed");
         }
     }
+}
+
+/// Whether the attacker's event may mark another's disk as having lost data. Only watermarks may, whose signatures the
+/// voters have checked by then: those of a drive that stores the disk, or those of a disk that it may have had.
+fn may_mark(state: &State, disk: &Disk, event: &Event) -> bool {
+    let (Event::WatermarksSeen(seen) | Event::LateWatermarks { seen, .. }) = event else { return false };
+    let attacker = GatewayId::of(ATTACKER);
+    let mut slots = disk.slots().into_iter().filter_map(|id| state.slot(id));
+    slots.any(|slot| seen.iter().any(|it| slot.seat_of(it.drive).is_some()))
+        || (matches!(event, Event::LateWatermarks { disk: id, .. } if *id == disk.id)
+            && (disk.is_open_to(attacker) || state.owners().is_barred(&disk.name, attacker)))
 }
 
 /// Whether the host is entitled to change the disk. The rule is restated here, so that a mistake in the state
