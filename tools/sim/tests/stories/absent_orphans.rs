@@ -98,6 +98,8 @@ fn the_repairs_after_a_gateway_s_crash_do_not_keep_a_levelling_from_being_report
     let [.., rebooting] = cluster.replicas(block);
     let levellings = cluster.intercept_all(Traffic::Resyncs);
     cluster.stop(rebooting, Ending::Goodbye);
+    // Otherwise the repairs would end before the levelling opens.
+    cluster.wait_until(|cluster| cluster.slot(block).moving.is_some());
     cluster.stop(guest.gateway, Ending::Kill);
     let guest = cluster.take_over(cluster.gateway(2), block);
     let read = cluster.begin_long_read(guest, block, BLOCKS);

@@ -83,7 +83,7 @@ fn the_reports_of_a_levelling_do_not_count_once_the_absent_drive_has_been_back()
 
 #[test]
 fn a_report_does_not_count_once_its_drive_has_gone_back() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
     let [first, behind, absent] = cluster.replicas(block);
     let before = cluster.back_up(behind);
     let slow = cluster.intercept(Traffic::ResyncReports, &[first], &cluster.everyone());
@@ -100,7 +100,7 @@ fn a_report_does_not_count_once_its_drive_has_gone_back() {
 
 #[test]
 fn guests_go_on_if_a_holder_leaves_during_a_levelling_and_the_absent_one_returns() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
     let [_, behind, absent] = cluster.replicas(block);
     leave_with_second_copy(&mut cluster, guest, block);
     cluster.stop(behind, Ending::Goodbye);
