@@ -32,18 +32,22 @@ fn reads_in_the_queue_of_a_slow_replica_are_not_sent_again() {
 
 #[test]
 fn reads_are_not_sent_again_to_a_replica_that_needs_longer_for_each_than_the_gap_between_repeats() {
-    read_from_replicas_that_need_long_for_each(1);
+    for drive_delay in [20, 100].map(Duration::from_millis) {
+        read_from_replicas_that_need_long_for_each(1, drive_delay);
+    }
 }
 
 #[test]
 fn nor_are_the_pieces_of_such_reads() {
-    read_from_replicas_that_need_long_for_each(4);
+    for drive_delay in [20, 100].map(Duration::from_millis) {
+        read_from_replicas_that_need_long_for_each(4, drive_delay);
+    }
 }
 
-fn read_from_replicas_that_need_long_for_each(pieces: u16) {
+fn read_from_replicas_that_need_long_for_each(pieces: u16, drive_delay: Duration) {
     const READS: u64 = 20;
     const BLOCKS: u64 = 256;
-    let sim = Sim::new().tiny_stores().drive_delay(Duration::from_millis(20));
+    let sim = Sim::new().tiny_stores().drive_delay(drive_delay);
     let sim = sim.tune(|it| it.gateway.read_piece_blocks = 256 / pieces);
     let (mut cluster, guest, block) = monday(sim.tune(|it| it.gateway.resend = Duration::from_millis(50)));
     // In this order no two neighbours lie in a row on a drive, so each takes a read of its own.

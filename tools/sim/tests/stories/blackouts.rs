@@ -39,7 +39,9 @@ fn growth(cluster: &mut Cluster, count: impl Fn(&Cluster) -> u64) -> u64 {
 #[test]
 fn reports_of_verified_slots_do_not_pile_up_while_the_log_stands_still() {
     // Here the first measurement ends before a second report is due.
-    verify_slowly_while_the_log_stands_still(200, SECOND);
+    for rate in [100, 200] {
+        verify_slowly_while_the_log_stands_still(rate, SECOND);
+    }
     for (later_rate, patience) in [(400, 120 * SECOND), (1 << 20, 20 * SECOND)] {
         let mut cluster = verify_slowly_while_the_log_stands_still(400, 5 * SECOND);
         cluster.nodes().into_iter().for_each(|node| cluster.limit_resyncs_to(node, later_rate));

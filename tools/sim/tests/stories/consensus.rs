@@ -90,6 +90,30 @@ fn voters_that_miss_a_node_in_turn_do_not_report_it_gone_although_they_report_as
     });
 }
 
+/// A voter withdraws its report as soon as it hears the node again. Here its replies reach the node, but the
+/// withdrawal does not reach the leader, which is the second to miss the node.
+#[test]
+fn a_voter_renews_no_lease_while_the_leader_may_still_count_its_report() {
+    for (head_start, extra) in (1..=4).flat_map(|intervals| (0..12).map(move |extra| (intervals, extra))) {
+        let (mut cluster, ..) = monday(Sim::new());
+        cluster.run_for(cluster.lease() * 2);
+        let (leader, interval) = (cluster.leader().unwrap(), cluster.lease() / 8);
+        let [node, voter] = cluster.nodes_but(&[leader])[..] else { unreachable!() };
+        let to_voter = cluster.intercept(Traffic::Heartbeats, &[node], &[voter]);
+        cluster.run_for(interval * head_start);
+        let to_leader = cluster.intercept(Traffic::Heartbeats, &[node], &[leader]);
+        cluster.run_for(interval * (8 - head_start) + interval * extra / 4);
+        let withdrawal = cluster.intercept(Traffic::Heartbeats, &[voter], &[leader]);
+        cluster.release(to_voter);
+        // The simulator checks that a node which is reported gone has been without a lease.
+        cluster.run_for(interval * 4);
+        for interception in [to_leader, withdrawal] {
+            cluster.release(interception);
+        }
+        cluster.settle();
+    }
+}
+
 /// `prepare` is given the node, and may shift the voters' heartbeats against each other.
 fn miss_a_node_in_turn(prepare: fn(&mut Cluster, HostId)) {
     for (head_start, extra) in (1..=4).flat_map(|intervals| (0..12).map(move |extra| (intervals, extra))) {
