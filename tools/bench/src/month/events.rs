@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use paddock_admin_types::{EpochRecord, MaintenanceReservation, NodeState};
+use paddock_admin_types::{EpochRecord, MaintenanceReservation, NodeState, Status};
 use paddock_dev::{Cluster, Partition};
 use paddock_load::{Client, Latencies, Load, Uri};
 use rand::SeedableRng;
@@ -170,7 +170,7 @@ impl<'a> EventRunner<'a> {
         let mut victims = voters[..(voters.len() - 1) / 2].to_vec();
         victims.extend(self.pick((plan.nodes / 30).saturating_sub(victims.len()), &voters)?);
 
-        let partition = self.silence(&victims, &voters)?;
+        let partition = self.silence(&victims)?;
         let began = Instant::now();
         self.testbed.await_status("they are reported gone", |status| status.nodes.away >= victims.len())?;
         self.results.seconds("until reported gone", began.elapsed(), None);
@@ -185,14 +185,18 @@ impl<'a> EventRunner<'a> {
         Ok(())
     }
 
-    /// Keeps the voters from hearing the victims, until the result is dropped and the victims are resumed.
-    fn silence(&self, victims: &[String], voters: &[String]) -> Result<Option<Partition>, Error> {
+    /// Keeps the voters and the grantors from hearing the victims, until the result is dropped and the victims are
+    /// resumed.
+    fn silence(&self, victims: &[String]) -> Result<Option<Partition>, Error> {
+        let Status { voters, grantors, .. } = self.testbed.admin.status()?;
+        let listeners: BTreeSet<_> = voters.into_iter().map(|voter| voter.node).chain(grantors).collect();
+        let listeners = Vec::from_iter(listeners);
         let manifest = self.testbed.cluster.manifest()?;
         let addresses = |names: &[String]| -> Vec<_> {
             names.iter().filter_map(|name| Some(manifest.process(name)?.address)).collect()
         };
         // Only root can filter packets. Anybody can freeze a process, which silences its data links too.
-        let partition = Partition::between(&addresses(victims), &addresses(voters)).ok();
+        let partition = Partition::between(&addresses(victims), &addresses(&listeners)).ok();
         if partition.is_none() {
             self.testbed.cluster.pause(victims)?;
         }
@@ -276,7 +280,7 @@ impl<'a> EventRunner<'a> {
         let stale = unheard.split_off(unheard.len() - 1);
 
         cluster.pause(&stale)?;
-        let partition = self.silence(&unheard, &voters)?;
+        let partition = self.silence(&unheard)?;
         let members = before.nodes.up + cluster.add(plan.nodes.div_ceil(10))?.len();
         let absent = [&zone[..], &unheard[..], &stale[..]].concat();
         interrupt::until("all have joined or are reported gone", || {

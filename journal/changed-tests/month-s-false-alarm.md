@@ -1,0 +1,10 @@
+# The month's false alarm raised no alarm
+
+In "a false alarm" and "all at once", `paddock-bench month` dropped the packets between its victims and the voters, and waited until the victims were reported gone.
+From ten nodes on, leases now come from [the grantors](../grantors.md), and only a majority of those reports a node gone. Most of them still heard the victims, which rightly kept their leases.
+So `bench::a_small_month_loses_nothing_moves_nothing_needlessly_and_ends_on_one_history` gave up after ten minutes, with "gave up waiting until they are reported gone". It had seen no error and no wrong answer.
+
+Both events now cut the victims off from the voters and the grantors. The victims, the seed, the load, the waits and the goals are the same.
+The victims still run and the gateways still reach them, so a node that serves without a lease would still be found. The fault is wider than before, since the victims also lose their data links to the grantors.
+
+Pausing the victims would have been simpler, but a paused node cannot give a stale answer. Waiting only for stand-ins would have left the departure and the rejoin untested.
