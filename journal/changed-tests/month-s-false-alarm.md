@@ -8,3 +8,8 @@ Both events now cut the victims off from the voters and the grantors. The victim
 The victims still run and the gateways still reach them, so a node that serves without a lease would still be found. The fault is wider than before, since the victims also lose their data links to the grantors.
 
 Pausing the victims would have been simpler, but a paused node cannot give a stale answer. Waiting only for stand-ins would have left the departure and the rejoin untested.
+
+## Still open: "the only way" has another way
+
+That event stops two replicas of a slot, and times a read that should need the first of them back. A stand-in now takes the first one's seat, so the slot keeps its quorum.
+In three runs the read was answered 0.01 s after the launch, too soon for a rejoin. The answer is still checked, but the goal "from its rejoin to the read" measures nothing. The event needs a slot that can get no stand-in.
