@@ -224,15 +224,25 @@ fn a_disk_that_a_forced_quorum_gave_up_can_be_brought_back_from_the_drives_that_
 fn a_write_after_a_growth_that_was_given_up_is_exported_also_from_a_store_that_lies_apart() {
     const NODES: [&str; 3] = ["n1", "n2", "n3"];
     let mut site = with_a_lost_change(&NODES, "disk grow vm 260M", ("vm", 256 << 20));
-    until("all are set aside", || {
-        site.status().exceptions.iter().any(|it| it.message.contains("set aside") && it.names.len() == 3)
+    // Two drives acknowledge a write, so the third may have lost power before it. That one rejoins.
+    let mut set_aside = Vec::new();
+    until("each is set aside or catching up", || {
+        let status = site.status();
+        let named = status.exceptions.into_iter().filter(|it| it.message.contains("set aside"));
+        set_aside = named.flat_map(|it| it.names).collect();
+        set_aside.len() >= 2 && set_aside.len() + status.nodes.catching_up == NODES.len()
     });
     for node in NODES {
         site.stop(node);
     }
-    assert!(site.refusal("", "inspect n1/data --export-lost part").contains("is set aside too"));
+    for node in NODES {
+        let refusal = site.refusal("", &format!("inspect {node}/data --export-lost part-{node}"));
+        assert!(refusal.contains("is set aside too"), "{refusal}");
+        let has_the_write = fs::read_dir(site.path(&format!("part-{node}"))).unwrap().count() > 0;
+        assert_eq!(has_the_write, set_aside.iter().any(|it| it == node), "{node} of {set_aside:?}");
+    }
 
-    fs::rename(site.path("n3/data/store"), site.path("apart")).unwrap();
+    fs::rename(site.path(&format!("{}/data/store", set_aside[1])), site.path("apart")).unwrap();
     let exported = site.run("inspect n1/data n2/data n3/data --device apart --export-lost lost --json");
     let [layer]: [serde_json::Value; 1] = serde_json::from_str(&exported).unwrap();
     let (file, mut bytes) = (fs::File::open(site.path(layer["file"].as_str().unwrap())).unwrap(), [0; 7]);
