@@ -5,7 +5,7 @@ Neither failure was a loss or a wrong answer. No limit, seed, workload or fault 
 ## The fuzz target `membership`
 
 This is a second reading of [that change](fuzzed-late-watermarks.md). In seed 185 the two records differed in `suspect_since` alone, on a disk that was open to all gateways.
-The seeds also pass with a narrower check, which allows the mark only on the disk that `LateWatermarks` names.
+The test also passes with a narrower check, which allows the mark only on the disk that `LateWatermarks` names. That was not tried beyond its own seeds.
 
 A barred host can also mark a disk that is closed to it, if it has a drive's signed watermark that the state can no longer judge. The manual did not say so, and [now does](../../docs/security.md).
 To refuse its word would make a loss silent again, since a host that [was cut off](../signed-watermarks.md#what-remains) is the only witness of its last writes. A false mark changes no block.
