@@ -103,6 +103,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Heartbeats on demand](heartbeats-on-demand.md) | How is a guest's first request kept from waiting for a heartbeat? |
 | [A shorter path for the usual request](short-path.md) | What did each attempt at a cheaper request gain? |
 | [Stand-ins for every absence](unplanned-stand-ins.md) | When does silence bring stand-ins? |
+| [Scattered blocks, and long free runs](scattered-blocks-and-free-runs.md) | How does a store keep long free runs, and put scattered data in order? |
 | **Operating** | |
 | [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |
 | [Credentials](security.md) | How does a process prove who it is? |

@@ -83,3 +83,8 @@ One more run of 15 nodes shared its cores with the whole test suite, and stalled
 This has the target's pauses between epochs and its skipped heartbeats. Its 60 nodes shared eight cores with the whole test suite, and the load generator itself was up to 0.5 s late.
 A host was covered after 2.2 and 2.0 s, and a zone of twelve after 3.9 and 3.7 s. Guests stalled for 1.1 and 0.9 s after the host's death, and for 3.3 and 2.6 s when the zone started again.
 How much of that is the machine is not known. A zone of 50 on idle cores remains to be measured.
+
+## On an idle machine
+
+At 0be822b3, three runs of 30 nodes on 32 idle cores gave [the manual's figures](../docs/benchmarks.md#two-unplanned-failures), with no error or wrong answer.
+They replace single runs of 10 or 15 nodes on eight busy cores. Those had covered a host in 0.9 s and a zone of three in 1.2 s. They had stalled for 33 ms with two hosts, 103 ms with a zone and a host, 29 ms with flapping, 30 ms with loss, and 266 ms in a wave at 70%.

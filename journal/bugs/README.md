@@ -108,6 +108,7 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [An accepted loss left two copies on one host for good](accepted-loss-leaves-two-copies-on-one-host.md)
 - [Any token that had been used let a saved guest in](any-used-token-let-a-saved-guest-in.md)
 - [Three ways in which a backup store held less than it seemed to](backups-build-on-rot.md)
 - [`drive encrypt` beside other commands and failures](conversion-beside-other-commands.md)

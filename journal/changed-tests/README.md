@@ -125,3 +125,9 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Tests that let `qemu-io` stand for a guest](tokens-of-saved-guests.md)
 - [Changed tests: stand-ins for every absence](unplanned-stand-ins.md)
 - [Changed tests: vouching for stalled slots](vouching-for-stalled-slots.md)
+- [Changed check: the fuzzer's gateway may report signed watermarks](fuzzed-late-watermarks.md)
+- [Changed check: a hung replica beside a seat that was given up](hung-replica-beside-a-given-up-seat.md)
+- [Tests that were changed after they failed: a late report, and a third drive](late-reports-and-a-third-drive.md)
+- [The month's false alarm raised no alarm](month-s-false-alarm.md)
+- [Changed tests: four mutants of levellings that survived](mutants-of-levellings.md)
+- [Three mutants that survived](three-mutants-that-survived.md)
