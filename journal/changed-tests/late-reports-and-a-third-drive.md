@@ -18,3 +18,7 @@ Freezing one node before the write gave the same state, and the new test passes 
 
 The test now waits until each drive is set aside or catching up, with at least two set aside. It exports from each drive alone, where it tried only one, and asserts that exactly the drives which hold the write are set aside.
 The store that it moves apart is one of those. The assertions on the whole export are unchanged.
+
+## Review
+
+An independent review, whose verdict is model-labelled, compared the second test with its former version. It is as strict: it still demands two drives set aside, and now also checks each drive's export against the status.

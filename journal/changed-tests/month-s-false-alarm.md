@@ -13,3 +13,7 @@ Pausing the victims would have been simpler, but a paused node cannot give a sta
 
 That event stops two replicas of a slot, and times a read that should need the first of them back. A stand-in now takes the first one's seat, so the slot keeps its quorum.
 In three runs the read was answered 0.01 s after the launch, too soon for a rejoin. The answer is still checked, but the goal "from its rejoin to the read" measures nothing. The event needs a slot that can get no stand-in.
+
+## Review
+
+An independent review, whose verdict is model-labelled, compared it with its former version. The two events are as strict as before, since their victims are again reported gone while the gateways reach them. Among twenty nodes or fewer, they now reach hardly any other node.
