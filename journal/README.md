@@ -173,6 +173,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The outside checks of format 4](checks-of-format-4.md) | What did outside checks find on format 4? |
 | [What format 4's cures cost the data path](cost-of-format-4.md) | What did the cures of format 4 cost the data path and the stalls? |
 | [Constants that depend on the cluster's size](constants-of-size.md) | Which constants depend on the cluster's size, and how does a small one test them? |
+| [The outside checks of grantors, stand-ins, successions and encryption](checks-of-grantors-and-stand-ins.md) | What did outside checks find with grantors, stand-ins and encryption? |
 | **Moved out of the manual** | |
 | [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? |
 | [Behaviour in detail](behaviour-in-detail.md) | Which rare cases do the guides leave out? |
