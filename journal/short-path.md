@@ -70,3 +70,28 @@ Writes were cut too at first (1854b359). Two stories then failed: a write that d
 A bare program with the same messages, cipher and hashes took 40 µs for a write and 32 for a read at 48 drives, against our 246 and 87 on another processor.
 In the profile, the kernel alone had 29% of a write's time and 30% of a read's, beside 9 and 11% that were idle. So half of Vitastor's CPU would leave our own code about a fifth of what it takes now for a write, and next to nothing for a read.
 We saw no way there short of a separate path that skips the general one, in the store as in the replica.
+
+## The comparison on six drives, before encryption
+
+The manual had these figures until it got [those of 48 drives](../docs/benchmarks.md#speed-against-vitastor).
+
+    paddock-bench compare --nodes 6 --loop --drive-size 768M --disk-size 64M --duration 600ms --system vhost,paddock,vitastor
+
+Each cell is Paddock's figure divided by that of Vitastor 3.2.3 without encryption, or of an earlier build (`--against PATH`), over three to eight runs on eight cores of a busy machine.
+The client's CPU counts, and vhost-user-blk's client takes [less than fio](node-data-path.md#the-comparison).
+**A calm machine [favours Vitastor](cost-of-an-operation.md#the-regression-was-the-build),** in one comparison by up to a fifth. The goals for writes may then be missed.
+
+| | vhost-user-blk | Goal | NBD | vhost-user-blk ÷ d397aac3 |
+| --- | --- | --- | --- | --- |
+| 4 KiB writes for each core | 2.26 (2.18-2.65) | 2.0 | 1.82 (1.62-2.06) | 1.95 (1.86-2.09) |
+| 4 KiB reads for each core | **1.19 (1.12-1.41), missed** | 1.3 | 0.97 (0.94-1.06) | 1.14 (1.04-1.36) |
+| skewed load for each core | **1.23 (1.12-1.40), missed** | 1.3 | 1.03 (0.92-1.09) | 1.27 (1.24-1.30) |
+| a lone write's median | 0.36 (0.29-0.84) | 0.4 | 0.38 (0.32-0.59) | 0.44 (0.35-0.49) |
+| a lone read's median | 0.65 (0.53-0.95) | 0.75 | 0.67 (0.64-0.98) | 0.65 (0.58-0.79) |
+| at 2,400 writes a second: the median | **0.63 (0.38-0.83), missed** | 0.55 | 0.73 (0.66-0.88) | 0.44 (0.42-0.44) |
+| the same: CPU | **1.13 (0.92-1.19), missed** | 1.1 | 1.26 (1.19-1.42) | 0.56 (0.51-0.60) |
+| one disk's 1 MiB writes | 1.12 (0.88-1.26) | 1.0 | 1.04 (0.84-1.23) | 1.32 (1.27-1.32) |
+| one disk's 4 KiB writes | 1.54 (1.36-2.26) | 1.5 | 1.49 (1.17-1.74) | 1.35 (1.27-1.49) |
+
+On a virtual disk with flushes (`--dir /var/tmp`, without `--loop`), the ratios were 3.3 (2.9-3.7) for writes for each core, 0.71 (0.61-0.95) for a lone write, and 1.08 (0.87-1.35) for 1 MiB writes.
+On files in memory, peak rates are [no higher than the first version's](cost-of-an-operation.md#the-runs-at-the-end), and a lone request takes 0.4 of its time.
