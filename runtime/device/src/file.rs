@@ -183,6 +183,19 @@ impl StoreFile {
         displaced(&self.file, &self.path)
     }
 
+    /// Empties a file that was truncated to nothing under its store, which must have been closed since. What the store
+    /// wrote before it noticed would otherwise pass for a stranger's data.
+    pub fn drop_writes_after_truncation(&self) -> io::Result<()> {
+        let has_shrunk = block_device::size(&self.file)? < self.largest_bytes.load(Ordering::Relaxed);
+        if self.fixed_bytes.is_none()
+            && has_shrunk
+            && self.first_page()?.is_some_and(|page| page.iter().all(|&byte| byte == 0))
+        {
+            self.file.set_len(0)?;
+        }
+        Ok(())
+    }
+
     /// Whether this is a file that the next start would not find. A device keeps its data wherever it is.
     pub fn has_left_its_place(&self) -> io::Result<bool> {
         Ok(self.fixed_bytes.is_none() && displaced(&self.file, &self.path)?.is_some())

@@ -228,6 +228,8 @@ impl Supervisor {
         }
         open.stop();
         thread.join().expect("a helper catches its panics");
+        // If this fails, so does the next opening, which says why.
+        _ = file.drop_writes_after_truncation();
         Ok(())
     }
 

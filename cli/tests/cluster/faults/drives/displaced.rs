@@ -131,6 +131,28 @@ fn a_store_that_is_truncated_stops_and_is_rebuilt_and_a_log_is_written_again() {
     assert_eq!(rig.client("vm").read(0, 4096).unwrap(), OLD);
 }
 
+#[test]
+fn a_store_that_is_written_after_it_was_truncated_is_rebuilt() {
+    let rig = three_nodes();
+    rig.run("disk create vm 4M");
+    let mut guest = rig.client("vm");
+    guest.write(0, &OLD).unwrap();
+    // A checkpoint that comes before the node has noticed writes the second page.
+    rig.shell("n1", "dd if=data/store of=root bs=4k skip=1 count=1; truncate -s 0 data/store; dd if=root of=data/store bs=4k seek=1");
+    guest.write(4096, &NEW).unwrap();
+
+    until("it rejoins as an empty drive", || {
+        assert!(
+            !rig.log_of("n1").contains("not a Paddock store"),
+            "it takes its own writes for a stranger's"
+        );
+        rig.run("epochs --node n2").contains("data missing")
+    });
+    rig.settle();
+    rig.stop(&["n3"]).unwrap();
+    assert_eq!(guest.read(0, 8192).unwrap(), [OLD, NEW].concat());
+}
+
 fn stops_when_its_device_loses_its_size() {
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 << 20, on_loop_devices: true, ..options() });
     rig.run("disk create vm 4M");
