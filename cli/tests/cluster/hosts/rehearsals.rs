@@ -31,7 +31,11 @@ fn a_forced_copy_does_not_disturb_an_original_that_holds_its_format_back() {
 fn a_node_without_a_quorum_does_not_join_a_forced_copy_whose_log_continues_its_own() {
     let (mut site, copy) = stop_and_copy(Site::founded());
     copy.run("recovery grace 3s");
-    until("the copy misses the others", || copy.status().nodes.out == 2);
+    // The copy's own nodes may finish catching up only once the others are out.
+    until("the copy does without the others", || {
+        let nodes = copy.status().nodes;
+        (nodes.out, nodes.up) == (2, COPIED.len())
+    });
     site.start("node", "n5");
     let began = Instant::now();
     // It used to give in after two leases.

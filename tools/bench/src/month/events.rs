@@ -20,6 +20,8 @@ use crate::{Error, interrupt};
 
 /// A disk has stalled when an operation has waited this long.
 const STALL_THRESHOLD: Duration = Duration::from_secs(1);
+/// How long a disk that was only slow may take to work off its backlog.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -256,8 +258,11 @@ impl<'a> EventRunner<'a> {
         let named: BTreeSet<_> =
             exceptions.filter(|each| each.code == "DISKS_STALLED").flat_map(|each| each.names).collect();
         self.note_stall_so_far("longest stall while they were down");
-        let unnamed = self.latencies.stalled_disks.iter().filter(|&&disk| !named.contains(&disk_name(disk)));
-        self.results.count("stalled disks that status did not name", unnamed.count(), Some(0));
+        let mut unnamed = self.latencies.stalled_disks.clone();
+        unnamed.retain(|&disk| !named.contains(&disk_name(disk)));
+        self.results.count("disks that waited a second, and were not named", unnamed.len(), None);
+        let unserved = self.never_served(unnamed)?;
+        self.results.count("stalled disks that status did not name", unserved.len(), Some(0));
         // The goal is for 600 nodes. With fewer, each holds a larger share of the slots.
         let goal = (plan.nodes >= 600).then_some(2.0);
         self.results.note(
@@ -364,6 +369,20 @@ impl<'a> EventRunner<'a> {
         let names = self.testbed.nodes()?.into_iter().map(|node| node.name);
         let names: Vec<_> = names.filter(|name| !spared.contains(name)).collect();
         Ok(names.choose_multiple(&mut self.rng, count).cloned().collect())
+    }
+
+    /// Those of the disks that stay stalled. The others were only slow, as on a busy machine.
+    fn never_served(&mut self, mut disks: BTreeSet<usize>) -> Result<BTreeSet<usize>, Error> {
+        let deadline = Instant::now() + BACKLOG_TIMEOUT;
+        while !disks.is_empty() && Instant::now() < deadline {
+            interrupt::sleep(STALL_THRESHOLD)?;
+            let latest = self.load.take_latencies();
+            self.latencies.add(&latest);
+            if latest.count() > 0 {
+                disks.retain(|disk| latest.stalled_disks.contains(disk));
+            }
+        }
+        Ok(disks)
     }
 
     /// Waits until no disk is stalled.

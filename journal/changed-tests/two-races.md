@@ -1,0 +1,16 @@
+# Two tests that failed now and then, by faults of their own
+
+## `a_node_without_a_quorum_does_not_join_a_forced_copy_whose_log_continues_its_own`
+
+It asserts for twelve seconds that the copy has exactly three nodes up, and once found one. The copy's own nodes shared the slot with the two absent ones, and so caught up only in the epoch after those ran out of grace.
+The test looked in the 50 ms between. Forty more runs passed, but their epochs show that order: "n4 and n5 ran out of grace", and then "n3 and n2 caught up".
+
+It now waits for three nodes up as well as two out, before it starts the fifth. Its assertion and its times are unchanged.
+
+## `a_small_month_loses_nothing_moves_nothing_needlessly_and_ends_on_one_history`
+
+The month counted each disk that had waited a second at any time since the event began, and that status did not name at its end. On a loaded machine that was once 148, and their waits were not kept.
+So the count depended on the machine, which the test's counts must not: status names the disks that lack a quorum now, and not those that were slow.
+
+The month now keeps the nodes down for up to a minute more, and counts the unnamed disks that stay stalled. A disk without a quorum still counts.
+A stall that ends by itself no longer fails the test. It is reported as a count of its own, and in the event's longest stall, which has its goal.
