@@ -109,6 +109,10 @@ impl Leveller {
         let needs_spares = state.drives().any(|(drive, _)| state.needs_cover(drive));
         let crowded =
             if needs_spares { state.crowded_nodes(reports, self.tuning.crowded_percent) } else { Vec::new() };
+        if state.stand_in_count() > 0 {
+            // No event says that a stand-in's drive has become crowded.
+            self.due = self.due.min(now + self.tuning.tick * PATIENCE_TICKS);
+        }
         let unreached = BTreeSet::from_iter(state.broken_links(reports).into_iter().map(|(_, to)| to));
         // Beside a lost seat, each read of an unclean disk needs space. The estimate misses a slot that is larger than most.
         let unclean = LazyCell::new(|| {

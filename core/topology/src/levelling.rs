@@ -76,7 +76,7 @@ impl Topology {
     ) -> impl Iterator<Item = Levelling> {
         let homes = self.drives().filter(|&(drive, record)| self.may_be_levelled_away(drive, record));
         let homes = FxHashSet::from_iter(homes.map(|(drive, _)| drive));
-        let unsettled = self.unsettled_stand_ins(&homes).sorted();
+        let unsettled = self.unsettled_stand_ins(&homes, spares).sorted();
         let of_homes = self.slots.of_drives(&homes).into_iter().filter(|&it| self.stand_in_of(it).is_none());
         // Nearly all seats are verified and at home, and those of one drive are then alike.
         let mut known = FxHashMap::default();
@@ -112,7 +112,11 @@ impl Topology {
         let is_plain = slot.moving.is_none() && facts.iter().all(|it| it.is_plain);
         (0..ReplicaSet::COPIES).find_map(|nth| {
             let blocks_move = |it: &DriveId| self.would_block_move(id, slot.seats[nth].drive, *it);
-            let stand_in = facts[nth].wants_stand_in.then(|| spares.pick(id, slot.homes(), nth)).flatten();
+            let is_crowded = slot.seats[nth].stand_in.is_some_and(|it| spares.is_crowded(it))
+                && self.needs_cover(slot.seats[nth].drive);
+            let stand_in = (facts[nth].wants_stand_in || is_crowded)
+                .then(|| spares.pick(id, slot.homes(), nth))
+                .flatten();
             let stand_in = stand_in.filter(|it| !blocks_move(it));
             let is_missed = facts[nth].is_missed
                 || slot.seats[nth].stand_in.as_ref().is_some_and(blocks_move)
@@ -167,8 +171,14 @@ impl Topology {
     }
 
     /// The slots whose stand-ins may have to go. No other slot that has one can be levelled.
-    fn unsettled_stand_ins(&self, homes: &FxHashSet<DriveId>) -> impl Iterator<Item = SlotId> {
-        let is_unfit = |drive, since| self.has_left_since(drive, since) || !self.may_stand_in(drive);
+    fn unsettled_stand_ins(
+        &self,
+        homes: &FxHashSet<DriveId>,
+        spares: &Spares,
+    ) -> impl Iterator<Item = SlotId> {
+        let is_unfit = |drive, since| {
+            self.has_left_since(drive, since) || !self.may_stand_in(drive) || spares.is_crowded(drive)
+        };
         let unfit = self.slots.stand_ins_where(is_unfit).flat_map(|it| self.stand_in_slots(it));
         unfit.chain(homes.iter().filter(|&&it| !self.is_target(it)).flat_map(|&it| self.unheld_slots(it)))
     }

@@ -21,6 +21,8 @@ pub struct Spares {
     zones: FxHashMap<NodeId, Range<usize>>,
     /// A stand-in discards its old copy, which could be needed to repair these.
     damaged: FxHashSet<SlotId>,
+    /// The nodes whose stand-ins are to make way for others, in order.
+    crowded: Vec<NodeId>,
     epoch: Epoch,
 }
 
@@ -114,6 +116,9 @@ impl Spares {
         }
         let damaged = state.listed_blocks().map(|block| block.object.slot).collect();
         let mut spares = Self { damaged, epoch: state.epoch(), ..Self::default() };
+        if state.has(UNPLANNED_STAND_INS) {
+            spares.crowded = crowded.to_vec();
+        }
         for nodes in by_zone.into_values() {
             let (start, roomy) =
                 (spares.drives.len(), nodes.iter().filter(|it| crowded.binary_search(it).is_err()));
@@ -140,6 +145,11 @@ impl Spares {
 
     pub fn is_damaged(&self, slot: SlotId) -> bool {
         self.damaged.contains(&slot)
+    }
+
+    /// Whether a stand-in on this drive would soon refuse the writes that need it.
+    pub(crate) fn is_crowded(&self, drive: DriveId) -> bool {
+        self.crowded.binary_search(&drive.host()).is_ok()
     }
 
     fn pick_outside(&self, slot: SlotId, mut taken: Seats<Range<usize>>) -> Option<DriveId> {

@@ -16,9 +16,10 @@ pub enum ReserveAccess {
     WholeReserve,
     /// As `HalfReserve` for a write that adds only metadata, and as `Ordinary` for one that adds data.
     HalfReserveForMetadata,
-    /// For the copying of a move, which stops well short of the reserve, at [`Self::MAX_MOVE_PERCENT`].
+    /// For the copying of a move, and for a stand-in's writes that no quorum needs. They stop well short of the reserve, at
+    /// [`Self::MAX_MOVE_PERCENT`].
     Move,
-    /// For a stand-in's writes, which stop at [`Self::MAX_STAND_IN_PERCENT`].
+    /// For a stand-in's other writes, which stop at [`Self::MAX_STAND_IN_PERCENT`].
     StandIn,
 }
 

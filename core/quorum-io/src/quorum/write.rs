@@ -7,7 +7,7 @@
 //! which costs a round trip.
 
 use paddock_gateway_types::{Context, Need};
-use paddock_membership::{MemberState, ReplicaSet};
+use paddock_membership::{MemberState, ReplicaSet, UNPLANNED_STAND_INS};
 use paddock_types::{Blocks, DriveId, LayerId, ObjectIndex, ReserveAccess};
 use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKind};
 use smallvec::SmallVec;
@@ -177,7 +177,10 @@ impl QuorumWrite {
             .call
             .slot
             .all_replicas()
-            .filter(|&drive| needs_other_replicas || self.had_space(drive))
+            .filter(|&drive| {
+                self.needs_stand_in(cx, tracker, drive)
+                    .unwrap_or(needs_other_replicas || self.had_space(drive))
+            })
             .collect();
         let kind = |drive| cause.kind(expected.contains(&drive));
         let undialled = self.undialled(cx, tracker);
@@ -190,6 +193,16 @@ impl QuorumWrite {
             }
         }
         None
+    }
+
+    /// `None` unless the drive stands in, and keeps its last space for the writes that cannot do without it (stand-in rule).
+    /// A write that is sent again after a refusal has waited for the others long enough.
+    fn needs_stand_in(&self, cx: &Context, tracker: &ReplicaTracker, drive: DriveId) -> Option<bool> {
+        let will_store = |it| it != drive && self.had_space(it) && tracker.is_prompt(cx, it);
+        let saves_space = self.call.slot.stands_in(drive)
+            && cx.view.has(UNPLANNED_STAND_INS)
+            && cx.view.disk(self.write.token.disk).is_some_and(|disk| !disk.unclean);
+        saves_space.then(|| self.call.is_full(drive) || !self.call.replicas().is_write_quorum(will_store))
     }
 
     /// Has the incoming drive asked again if only its handover can give the write a quorum. No epoch would show that its

@@ -3,10 +3,13 @@
 mod trial;
 
 use std::fmt;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use paddock_admin_types::Node;
 use paddock_load::{Disks, Pace, Report, Workload};
+use paddock_types::OBJECT_BYTES;
 use paddock_units::parse_size;
 use serde::Serialize;
 
@@ -18,8 +21,9 @@ use crate::system::{Environment, Paddock, Replicated, Shape, System, in_parallel
 use crate::trace::{self, Trace, WARM_UP};
 use crate::{Error, Findings, interrupt};
 
-/// Many small disks fill the drives evenly.
-const FILLER_BYTES: usize = 512 << 10;
+/// Many small disks fill the drives evenly, each with a piece in all of its slots.
+const FILLER_PIECE_BYTES: usize = 64 << 10;
+const FILLER_PIECES: u64 = 8;
 
 /// Start a cluster on this machine, load it, and let hosts die, flap or lose packets. This needs root
 #[derive(Debug, clap::Args)]
@@ -155,9 +159,13 @@ fn fill_drives(paddock: &Paddock, percent: u64) -> Result<(), Error> {
     let sum = |bytes: fn(&Node) -> Option<u64>| nodes.iter().filter_map(bytes).sum::<u64>();
     let missing = (sum(|it| it.capacity_bytes) / 100 * percent).saturating_sub(sum(|it| it.used_bytes));
     let image = paddock.cluster().dir().join("filler");
-    std::fs::write(&image, vec![1; FILLER_BYTES]).map_err(cannot("write", &image))?;
+    let file = File::create(&image).map_err(cannot("create", &image))?;
+    for nth in 0..FILLER_PIECES {
+        file.write_all_at(&vec![1; FILLER_PIECE_BYTES], nth * OBJECT_BYTES)
+            .map_err(cannot("write", &image))?;
+    }
     let import = |nth: &u64| paddock.run(&format!("disk import --raw {} idle-{nth}", image.display()));
-    in_parallel(&Vec::from_iter(0..missing / 3 / FILLER_BYTES as u64), import)?;
+    in_parallel(&Vec::from_iter(0..missing / 3 / FILLER_PIECES / FILLER_PIECE_BYTES as u64), import)?;
     paddock.settle()
 }
 

@@ -1,5 +1,6 @@
 //! During a planned wave another drive takes the new writes, so that one more failure stalls nobody (stand-in rule).
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use paddock_gateway::IoError;
@@ -469,10 +470,57 @@ fn a_stand_in_stops_short_of_filling_its_drive_and_no_write_fails() {
     for nth in 0..4 * SMALL_BYTES / BLOCK_BYTES as u64 {
         wave.cluster.write(wave.guest, wave.block.plus(nth), "tuesday");
     }
-    wave.cluster.run_for(wave.cluster.lease());
-    let reports = wave.cluster.reports(spare);
-    let store = paddock_membership::store_of(&reports, wave.cluster.drive(spare)).unwrap();
-    assert!((91..=95).contains(&(store.used_bytes * 100 / store.capacity_bytes)), "{store:?}");
+    let assert_full = |cluster: &mut Cluster, percent: RangeInclusive<u64>| {
+        cluster.run_for(cluster.lease());
+        let reports = cluster.reports(spare);
+        let store = paddock_membership::store_of(&reports, cluster.drive(spare)).unwrap();
+        assert!(percent.contains(&(store.used_bytes * 100 / store.capacity_bytes)), "{store:?}");
+    };
+    assert_full(&mut wave.cluster, 86..=90);
+
+    let Wave { mut cluster, guest, block, others: [unreached, _], .. } = wave;
+    let cut = cluster.intercept(Traffic::Writes, &[guest.gateway], &[unreached]);
+    let needed =
+        Vec::from_iter((300..364).map(|nth| cluster.begin_write(guest, block.plus(nth), "wednesday")));
+    assert_full(&mut cluster, 91..=95);
+    cluster.release(cut);
+    for write in needed {
+        cluster.finish(write).unwrap();
+    }
+}
+
+#[test]
+fn a_stand_in_keeps_its_last_space_for_the_writes_that_need_it() {
+    let mut wave = Wave::among(4);
+    let Wave { guest, block, home, others: [victim, _], .. } = wave;
+    let spare = wave.cluster.nodes_but(&wave.cluster.replicas(block))[0];
+    wave.cluster.set_capacity(spare, 4 * SMALL_BYTES);
+    wave.cluster.settle();
+    wave.begin();
+    wave.cluster.stop(home, Ending::Goodbye);
+    let blocks = 4 * SMALL_BYTES / BLOCK_BYTES as u64;
+    for nth in 1..=blocks {
+        wave.cluster.write(guest, block.plus(9 + nth), "tuesday");
+    }
+    wave.cluster.stop(victim, Ending::PowerLoss);
+    wave.assert_served(
+        &[(0, "monday"), (9 + blocks, "tuesday")],
+        "after more writes than the stand-in has room for",
+    );
+}
+
+#[test]
+fn a_stand_in_whose_drive_has_filled_up_is_replaced() {
+    let mut wave = Wave::among(5);
+    let first = wave.begin();
+    wave.cluster.stop(wave.home, Ending::Goodbye);
+    wave.cluster.run_for(2 * wave.cluster.lease());
+    wave.cluster.fill_drive(first);
+    let (block, drive) = (wave.block, wave.cluster.drive(first));
+    let is_replaced = |cluster: &Cluster| cluster.slot(block).stand_in().is_some_and(|it| it != drive);
+    assert!(wave.cluster.comes_within(Duration::from_secs(15), is_replaced));
+    wave.cluster.stop(wave.others[0], Ending::PowerLoss);
+    wave.assert_served(&[(0, "monday")], "with the second stand-in");
 }
 
 #[test]

@@ -97,6 +97,12 @@ impl ReplicaTracker {
         cx.view.is_present(drive) && self.replicas.get(&drive).is_none_or(|replica| !replica.health.is_down())
     }
 
+    /// Whether the drive is present, and has answered since any request became overdue.
+    pub(crate) fn is_prompt(&self, cx: &Context, drive: DriveId) -> bool {
+        cx.view.is_present(drive)
+            && self.replicas.get(&drive).is_none_or(|it| it.health == Health::Responsive)
+    }
+
     /// Whether `node` is absent, or silent even to pings.
     pub fn has_failed(&self, cx: &Context, drive: DriveId) -> bool {
         !cx.view.is_present(drive)
