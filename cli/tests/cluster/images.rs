@@ -204,7 +204,7 @@ fn an_export_does_not_go_under_the_name_of_another_format() {
     }
 }
 
-fn cluster_with_an_image() -> Rig {
+pub(crate) fn cluster_with_an_image() -> Rig {
     let rig = small_cluster(1);
     let mut image = vec![0; 4 << 20];
     StdRng::seed_from_u64(1).fill_bytes(&mut image[..1 << 20]);
@@ -219,16 +219,16 @@ fn command(rig: &Rig, line: &str) -> Command {
 }
 
 #[track_caller]
-fn run(rig: &Rig, line: &str) {
+pub(crate) fn run(rig: &Rig, line: &str) {
     succeed(&mut command(rig, line));
 }
 
 #[track_caller]
-fn refusal(rig: &Rig, line: &str) -> String {
+pub(crate) fn refusal(rig: &Rig, line: &str) -> String {
     complaint_of(&mut command(rig, line))
 }
 
 #[track_caller]
-fn shell(rig: &Rig, line: &str) {
+pub(crate) fn shell(rig: &Rig, line: &str) {
     succeed(Command::new("sh").args(["-c", line]).current_dir(rig.dir()));
 }

@@ -26,6 +26,7 @@ mod isolation;
 mod lifecycle;
 mod maintenance;
 mod monitoring;
+mod moving_in;
 mod nbd;
 mod nvme;
 mod old_data;

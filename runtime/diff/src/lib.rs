@@ -10,6 +10,7 @@
 
 mod checksum;
 mod merge;
+pub mod rbd;
 mod settings;
 
 use std::io::{self, Read, Write};

@@ -164,8 +164,13 @@ impl BulkWriter<'_> {
         self.queue(Command::Zero, offset, length, &[])
     }
 
-    pub fn finish(mut self) -> Result<(), Error> {
+    /// Waits for all answers. Later requests may then overlap the earlier ones.
+    pub fn settle(&mut self) -> Result<(), Error> {
         self.send(0)
+    }
+
+    pub fn finish(mut self) -> Result<(), Error> {
+        self.settle()
     }
 
     fn queue(&mut self, command: Command, offset: u64, length: u32, data: &[u8]) -> Result<(), Error> {

@@ -108,5 +108,11 @@ fn describe(mut body: &[u8]) -> Option<Export> {
     }
     let (size, flags) = (body.get_u64(), body.get_u16());
     let has = |bit: u16| flags & (1 << bit) != 0;
-    Some(Export { size, read_only: has(1), can_force_unit_access: has(3), can_zero: has(6) })
+    Some(Export {
+        size,
+        read_only: has(1),
+        can_force_unit_access: has(3),
+        can_zero: has(6),
+        can_share: has(8),
+    })
 }

@@ -28,6 +28,8 @@ pub struct Export {
     pub read_only: bool,
     pub can_zero: bool,
     pub can_force_unit_access: bool,
+    /// Whether the server takes more connections to it.
+    pub can_share: bool,
 }
 
 /// Why a connection or a request failed.

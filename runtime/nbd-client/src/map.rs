@@ -4,16 +4,18 @@
 //! connections that carry data keep to simple replies.
 
 use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::ops::Range;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 
 use crate::buffer::Buffer;
 use crate::connection::REQUEST_MAGIC;
 use crate::handshake::Handshake;
-use crate::{Errno, Error};
+use crate::{Address, Errno, Error, Uri};
 
 const COMMAND_BLOCK_STATUS: u16 = 7;
 const CHUNK_BLOCK_STATUS: u16 = 5;
@@ -21,8 +23,11 @@ const CHUNK_HEAD_BYTES: usize = 20;
 const MAX_CHUNK_BYTES: usize = 32 << 20;
 const MAX_QUERY_BYTES: u64 = (1 << 32) - (4 << 20);
 
+trait Socket: Read + Write + Send {}
+impl<S: Read + Write + Send> Socket for S {}
+
 pub struct Mapper {
-    socket: UnixStream,
+    socket: Box<dyn Socket>,
     /// Decides from an extent's status flags whether it is one of those to find.
     is_wanted: fn(u32) -> bool,
 }
@@ -38,12 +43,28 @@ pub enum Map<'a> {
 
 impl Mapper {
     pub fn open(socket: &Path, export: &str, map: Map) -> Result<Self, Error> {
+        Self::dial(&Uri::unix(socket, export), map, None)
+    }
+
+    /// Each answer must come within `timeout`.
+    pub fn dial(uri: &Uri, map: Map, timeout: Option<Duration>) -> Result<Self, Error> {
         let (context, is_wanted): (_, fn(u32) -> bool) = match map {
             Map::Data => ("base:allocation".to_owned(), |flags| flags & 0b10 == 0),
             Map::ChangedSince(snapshot) => (format!("qemu:dirty-bitmap:{snapshot}"), |flags| flags & 1 == 1),
         };
-        let mut socket = UnixStream::connect(socket)?;
-        let mut handshake = Handshake::with_context(export, &context);
+        let mut socket: Box<dyn Socket> = match &uri.address {
+            Address::Unix(path) => {
+                let stream = UnixStream::connect(path)?;
+                stream.set_read_timeout(timeout)?;
+                Box::new(stream)
+            }
+            Address::Tcp { host, port } => {
+                let stream = TcpStream::connect((host.as_str(), *port))?;
+                stream.set_read_timeout(timeout)?;
+                Box::new(stream)
+            }
+        };
+        let mut handshake = Handshake::with_context(&uri.export, &context);
         let (mut incoming, mut outgoing) = (Buffer::default(), Buffer::default());
         while handshake.advance(&mut incoming, &mut outgoing)?.is_none() {
             socket.write_all(outgoing.bytes())?;

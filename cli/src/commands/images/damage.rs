@@ -1,13 +1,13 @@
 //! What shows that a raw image is damaged or cut short. It has no checksum of its own, so only its user's proves it sound.
 
 use std::io::Cursor;
+use std::path::Path;
 use std::str::FromStr;
 
 use gptman::GPTHeader;
 use paddock_admin_types::{Kind, Problem};
 use ring::digest::Context;
 
-use super::files::Input;
 use super::lengths::{HEADER_BYTES, gpt_sector, stated_length};
 use crate::context::Outcome;
 
@@ -29,7 +29,7 @@ impl FromStr for Sha256 {
 }
 
 impl Sha256 {
-    pub(super) fn check(self, input: &Input, hashed: Context) -> Outcome {
+    pub(super) fn check(self, path: &Path, hashed: Context) -> Outcome {
         let found = hashed.finish();
         if found.as_ref() == self.0 {
             return Ok(());
@@ -37,7 +37,7 @@ impl Sha256 {
         Err(Problem::new(
             Kind::Invalid,
             "wrong_checksum",
-            format!("{} has another checksum", input.path.display()),
+            format!("{} has another checksum", path.display()),
         )
         .because(format!("its SHA-256 is {}", hex::encode(found)))
         .next("fetch it again; if it was compressed or converted, check the original with sha256sum instead"))
@@ -46,18 +46,18 @@ impl Sha256 {
 
 /// Checks an image of `length` bytes against what its own headers say. `read` is given an offset and a length within it.
 pub(super) fn check_headers(
-    input: &Input,
+    path: &Path,
     length: u64,
     mut read: impl FnMut(u64, u32) -> Outcome<Vec<u8>>,
 ) -> Outcome {
     let head = read(0, length.min(HEADER_BYTES).try_into().expect("headers are short"))?;
     let needed = stated_length(&head);
     if length < needed {
-        return Err(cut_short(input, format!("its partitions, volumes or file system need {needed} bytes")));
+        return Err(cut_short(path, format!("its partitions, volumes or file system need {needed} bytes")));
     }
     let Some(sector) = gpt_sector(&head) else { return Ok(()) };
     let damaged = |cause| {
-        Problem::new(Kind::Invalid, "damaged_image", format!("{} is damaged", input.path.display()))
+        Problem::new(Kind::Invalid, "damaged_image", format!("{} is damaged", path.display()))
             .because(cause)
             .next("fetch it again, and let the download finish; if it is meant to be so, add --raw")
     };
@@ -71,8 +71,8 @@ pub(super) fn check_headers(
     }
 }
 
-pub(super) fn cut_short(input: &Input, cause: String) -> Problem {
-    Problem::new(Kind::Invalid, "wrong_size", format!("{} is cut short", input.path.display()))
+pub(super) fn cut_short(path: &Path, cause: String) -> Problem {
+    Problem::new(Kind::Invalid, "wrong_size", format!("{} is cut short", path.display()))
         .because(cause)
         .next("fetch it again; if it was shortened on purpose, add --raw")
 }

@@ -2,14 +2,14 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, IsTerminal, Seek, SeekFrom};
+use std::io::{self, BufReader, IsTerminal, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
 use std::time::{Duration, SystemTime};
+use std::{env, thread};
 
 use paddock_admin_types::{Kind, Problem};
 use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags};
@@ -39,6 +39,13 @@ pub(super) struct Output<'a> {
     naming: Naming,
 }
 
+/// An unnamed file for a pipe's diff that grows its disk. Nothing can undo that, so the diff must first turn out to be whole.
+pub(super) struct Spool {
+    pub file: File,
+    folder: PathBuf,
+    advice: String,
+}
+
 /// A new file gets its name only once it is complete and durable, so an export that is cut short leaves nothing that
 /// looks like a backup.
 enum Naming {
@@ -58,6 +65,11 @@ impl From<OsString> for FileName {
 impl FileName {
     pub(super) fn is_standard_output(&self) -> bool {
         ["-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"].iter().any(|name| self.0.as_os_str() == *name)
+    }
+
+    /// The name, if it is meant as the URI of an NBD export.
+    pub(super) fn as_uri(&self) -> Option<&str> {
+        self.0.to_str().filter(|it| it.starts_with("nbd") && it.contains("://"))
     }
 
     pub(super) fn open(&self) -> Outcome<Input<'_>> {
@@ -97,6 +109,13 @@ impl Input<'_> {
         Ok(())
     }
 
+    /// Reads the first bytes, or all if there are fewer. The file's position is then behind them.
+    pub(super) fn read_head(&self, bytes: usize) -> Outcome<Vec<u8>> {
+        let mut head = Vec::new();
+        (&self.file).take(bytes as u64).read_to_end(&mut head).map_err(file_error(self.path))?;
+        Ok(head)
+    }
+
     pub(super) fn read_at(&self, offset: u64, length: u32) -> Outcome<Vec<u8>> {
         let mut bytes = vec![0; length as usize];
         self.file.read_exact_at(&mut bytes, offset).map_err(file_error(self.path))?;
@@ -116,6 +135,31 @@ impl Input<'_> {
             ranges.push(start..at);
         }
         ranges
+    }
+}
+
+impl Spool {
+    pub(super) fn new(disk: &str, size: u64) -> Outcome<Self> {
+        // The usual folder is often in memory.
+        let folder = PathBuf::from(env::var_os("TMPDIR").unwrap_or_else(|| "/var/tmp".into()));
+        let advice = format!("name another folder in TMPDIR, or first run paddock disk grow {disk} {size}");
+        let file = tempfile::tempfile_in(&folder).map_err(|error| Self::explain(&folder, &advice, error))?;
+        Ok(Self { file, folder, advice })
+    }
+
+    /// Reads it from its start.
+    pub(super) fn read(&self) -> Outcome<BufReader<File>> {
+        (&self.file).rewind().and_then(|()| self.file.try_clone()).map(BufReader::new).map_err(self.error())
+    }
+
+    pub(super) fn error(&self) -> impl Fn(io::Error) -> Problem {
+        |error| Self::explain(&self.folder, &self.advice, error)
+    }
+
+    fn explain(folder: &Path, advice: &str, error: io::Error) -> Problem {
+        file_error(folder)(error)
+            .because("a diff that grows its disk is kept there until it has turned out to be whole")
+            .next(advice)
     }
 }
 

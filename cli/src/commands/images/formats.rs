@@ -2,9 +2,9 @@
 
 use std::path::Path;
 
-use paddock_diff::{BARE_FULL_MAGIC, FULL_MAGIC};
+use paddock_diff::{BARE_FULL_MAGIC, FULL_MAGIC, rbd};
 
-use self::Format::{Archive, Compressed, Diff, Full, Image, Other};
+use self::Format::{Archive, Compressed, Diff, Full, Image, Other, RbdDiff, RbdImage};
 use self::Place::{At, BeforeEnd};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +18,10 @@ pub(super) enum Format {
     Diff,
     /// What `disk export` writes to a pipe.
     Full,
+    /// What Ceph's `rbd export-diff` writes.
+    RbdDiff,
+    /// What `rbd export --export-format 2` writes.
+    RbdImage,
     /// With what it is, and its article.
     Other(&'static str),
 }
@@ -34,6 +38,8 @@ const SIGNATURES: &[(Format, Place, &[u8])] = &[
     // These come first, because the data in a backup may have any other signature.
     (Diff, At(0), b"paddock diff "),
     (Full, At(0), b"paddock full "),
+    (RbdDiff, At(0), rbd::DIFF_SIGNATURE),
+    (RbdImage, At(0), rbd::IMAGE_SIGNATURE),
     (Image("qcow"), At(0), b"QFI\xfb\0\0\0\x01"),
     (Image("qcow2"), At(0), b"QFI\xfb"),
     (Image("qed"), At(0), b"QED\0"),
@@ -66,8 +72,6 @@ const SIGNATURES: &[(Format, Place, &[u8])] = &[
     (Archive("rar"), At(0), b"Rar!\x1a\x07"),
     (Archive("cpio"), At(0), b"07070"),
     (Archive("vma"), At(0), b"VMA\0"),
-    (Other("an export of Ceph's rbd"), At(0), b"rbd diff v"),
-    (Other("an export of Ceph's rbd"), At(0), b"rbd image v"),
     (Other("a Partclone image"), At(0), b"partclone-image"),
     (Other("a Windows image"), At(0), b"MSWIM\0"),
     (Other("an Android sparse image"), At(0), b"\x3a\xff\x26\xed"),
@@ -118,7 +122,7 @@ impl Format {
                 (format!("a {kind} archive"), "unpack it, and import the image in it".to_owned())
             }
             Diff => ("a diff between two snapshots".to_owned(), format!("paddock disk apply {file} {name}")),
-            Full => unreachable!("a full backup is imported"),
+            Full | RbdDiff | RbdImage => unreachable!("these are imported"),
             Other(what) => (what.to_owned(), "get a raw image, and import that".to_owned()),
         }
     }

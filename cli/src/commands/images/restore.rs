@@ -3,26 +3,24 @@
 //! Both write as they read, into a disk that is unfinished until the input has turned out to be whole. Otherwise the copy
 //! is undone: by this command, or by the cluster if the command is killed.
 
-use std::fs::File;
 use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
-use std::{env, slice};
+use std::slice;
 
 use paddock_admin_types::{Disk, Kind, NewDiff, NewImport, Problem, Snapshot};
-use paddock_diff::{Changes, Check, Checksum, Diff, DiffError, Header, Reader, Record, Writer};
+use paddock_diff::{Changes, Check, Checksum, Diff, DiffError, Header, Reader, Record, Writer, rbd};
 use paddock_nbd_client::{self as nbd, BULK_REQUEST_BYTES, Map, Uri};
 use paddock_types::BLOCK_BYTES;
 use ring::digest::{Context, SHA256};
 
 use super::damage::{Sha256, check_headers, cut_short};
-use super::files::{Input, file_error};
+use super::files::{Input, Spool, file_error};
 use super::formats::{Format, SIGNATURE_BYTES};
 use super::lengths::stated_length;
 use super::{
-    Copier, ImportOptions, check_still_open, checksum_of_ranges, data_bytes, interrupt, nbd_error,
-    recorded_checksum, runs, snapshot_of,
+    Copier, ImportOptions, check_still_open, checksum_of_ranges, data_bytes, in_sectors, interrupt,
+    nbd_error, recorded_checksum, runs, snapshot_of,
 };
 use crate::commands::snapshots::{SnapshotName, await_snapshot};
 use crate::context::{Outcome, Progress, progress_bar, spinner};
@@ -56,8 +54,7 @@ pub(super) struct Imported {
 impl Copier<'_> {
     pub(super) fn import(&self, input: &Input, name: &str, wanted: &ImportOptions) -> Outcome<Imported> {
         let &ImportOptions { raw: is_raw, size, sha256 } = wanted;
-        let (failed, mut head) = (file_error(input.path), Vec::new());
-        (&input.file).take(SIGNATURE_BYTES as u64).read_to_end(&mut head).map_err(failed)?;
+        let (failed, head) = (file_error(input.path), input.read_head(SIGNATURE_BYTES)?);
         let mut tail = vec![0; input.length.map_or(0, |_| head.len())];
         input
             .file
@@ -80,6 +77,23 @@ impl Copier<'_> {
                 Err(Problem::new(Kind::Invalid, "own_checksums", "--sha256 is not for a backup in a pipe")
                     .because("a backup has checksums of its own, which are always verified")
                     .next("leave out --sha256"))
+            }
+            Some(Format::RbdDiff | Format::RbdImage) if sha256.is_some() && input.length.is_none() => {
+                Err(Problem::new(Kind::Invalid, "file", "--sha256 needs an export of rbd in a file"))
+            }
+            Some(Format::RbdDiff | Format::RbdImage) if size.is_some() => {
+                Err(Problem::new(Kind::Invalid, "wrong_size", "this export of rbd states its own size")
+                    .next("leave out --size; for a larger disk, run paddock disk grow afterwards"))
+            }
+            Some(format @ (Format::RbdDiff | Format::RbdImage)) => {
+                self.check_file(input, sha256)?;
+                input.catch_signals()?;
+                let imported = if format == Format::RbdDiff {
+                    self.import_rbd_diff(input, stream, name)?
+                } else {
+                    self.import_rbd_image(input, stream, name)?
+                };
+                Ok(Imported { is_verified: sha256.is_some(), ..imported })
             }
             Some(Format::Full) => {
                 self.check_file(input, sha256)?;
@@ -111,7 +125,7 @@ impl Copier<'_> {
             let bytes = (length - offset).try_into().unwrap_or(u32::MAX).min(HASHED_AT_ONCE);
             hashed.update(&input.read_at(offset, bytes)?);
         }
-        input.check_unchanged().and(sha256.check(input, hashed))
+        input.check_unchanged().and(sha256.check(input.path, hashed))
     }
 
     fn import_image(
@@ -140,10 +154,8 @@ impl Copier<'_> {
             ErrorKind::UnexpectedEof => wrong_size("shorter"),
             _ => file_error(input.path)(error),
         };
-        let (rounded, labels) =
-            (size.checked_next_multiple_of(512).unwrap_or(size), self.labels.clone().into());
         input.catch_signals()?;
-        self.fill_new_disk(name, &NewImport { size: rounded, labels, private: false }, |disk, _| {
+        self.fill_new_disk(name, &self.new_image(size), |disk, _| {
             let mut hashed = sha256.map(|_| Context::new(&SHA256));
             let written = if input.length.is_some() {
                 write_image(disk, &input.data(size), |offset, piece| {
@@ -164,9 +176,9 @@ impl Copier<'_> {
                 if stream.read(&mut [0]).map_err(failed)? > 0 {
                     return Err(wrong_size("longer"));
                 }
-                sha256.zip(hashed).map_or(Ok(()), |(sha256, hashed)| sha256.check(input, hashed))?;
+                sha256.zip(hashed).map_or(Ok(()), |(sha256, hashed)| sha256.check(input.path, hashed))?;
                 if !raw {
-                    check_headers(input, size, |offset, length| {
+                    check_headers(input.path, size, |offset, length| {
                         disk.read(offset, length).map_err(nbd_error)
                     })?;
                 }
@@ -204,8 +216,13 @@ impl Copier<'_> {
         Ok(imported)
     }
 
+    /// The disk for an image, which has no settings of its own.
+    pub(super) fn new_image(&self, size: u64) -> NewImport {
+        NewImport { size: in_sectors(size), labels: self.labels.clone().into(), private: false }
+    }
+
     /// Creates an unfinished disk, and has `fill` write and finish it. Removes it if that fails.
-    fn fill_new_disk(
+    pub(super) fn fill_new_disk(
         &self,
         name: &str,
         new: &NewImport,
@@ -231,43 +248,77 @@ impl Copier<'_> {
         filled.map(|bytes| Imported { id: new.id, bytes, is_verified: true })
     }
 
-    /// Returns the bytes of data that it copied.
-    pub(super) fn apply(&self, input: &Input, name: &str, force: bool) -> Outcome<u64> {
+    /// Returns the bytes of data that it copied, and whether checksums have shown that the diff is sound and fits.
+    pub(super) fn apply(&self, input: &Input, name: &str, force: bool) -> Outcome<(u64, bool)> {
+        let head = input.read_head(rbd::IMAGE_SIGNATURE.len())?;
+        let stream = BufReader::new(head.as_slice().chain(&input.file));
+        match Format::of(&head, &[]) {
+            Some(Format::RbdDiff) => self.apply_rbd_diff(input, stream, name).map(|bytes| (bytes, false)),
+            Some(Format::RbdImage) => Err(no_diff(input)),
+            _ => self.apply_diff(input, Box::new(stream), name, force).map(|bytes| (bytes, true)),
+        }
+    }
+
+    fn apply_diff<'a>(
+        &self,
+        input: &'a Input,
+        mut stream: Box<dyn Read + 'a>,
+        name: &str,
+        force: bool,
+    ) -> Outcome<u64> {
         // A file is checked first, so that a damaged one does not even grow the disk.
         if input.length.is_some() {
-            let (_, mut backup) = read_diff(input)?;
+            let (_, mut backup) = read_diff(input, stream)?;
             while backup.next_change().map_err(bad_backup)?.is_some() {}
             (&input.file).rewind().map_err(file_error(input.path))?;
+            stream = Box::new(BufReader::new(&input.file));
         }
-        let (diff, mut backup) = read_diff(input)?;
+        let (diff, mut backup) = read_diff(input, stream)?;
         if diff.check == Check::Replaced && !force {
             let Diff { source, from, .. } = &diff;
             return Err(Problem::new(Kind::Unsafe, "unchecked_base", format!("the diff may not fit {name}"))
                 .because("it was exported with --quick, and has no checksum of its whole base")
                 .next(format!("if {name}@{from} is certainly a copy of {source}@{from}, add --force")));
         }
-        self.await_unused(name, "stop its VM first")?;
-        let mut held = self.open(name).map_err(|problem| self.explain_privacy(name, problem))?;
+        let mut held = self.hold(name)?;
         let base = self.check_base(name, &mut held, &diff)?;
         if input.length.is_none() && diff.size > held.export().size {
             backup = spool(backup, name)?;
         }
         input.catch_signals()?;
-        self.admin.begin_apply(
-            name,
-            self.id.0,
-            &NewDiff { size: diff.size, base: Some(base.snapshot.id) },
-        )?;
-        let applied = self.write_diff(name, held, base, &diff, backup);
+        let new = NewDiff { size: diff.size, base: Some(base.snapshot.id) };
+        self.while_applying(name, &new, || self.write_diff(name, held, base, &diff, backup))
+    }
+
+    /// Opens a disk that is to be changed.
+    pub(super) fn hold(&self, name: &str) -> Outcome<nbd::Client> {
+        self.await_unused(name, "stop its VM first")?;
+        self.open(name).map_err(|problem| self.explain_privacy(name, problem))
+    }
+
+    /// Marks the disk as unfinished, and has `write` change and finish it. Rolls it back if that fails.
+    pub(super) fn while_applying(
+        &self,
+        name: &str,
+        new: &NewDiff,
+        write: impl FnOnce() -> Outcome<u64>,
+    ) -> Outcome<u64> {
+        self.admin.begin_apply(name, self.id.0, new)?;
+        let applied = write();
         if applied.is_err() {
             _ = self.admin.abandon_apply(name, self.id.0);
         }
         applied
     }
 
-    /// Checks that the disk is unchanged since the diff's first snapshot, and has the same data there.
-    fn check_base(&self, name: &str, held: &mut nbd::Client, diff: &Diff) -> Outcome<Base> {
-        let Diff { source, from, to, .. } = diff;
+    /// Checks that the disk is unchanged since its copy of `source@from`, and has no snapshot `to` yet. Opens the former.
+    pub(super) fn unchanged_base(
+        &self,
+        name: &str,
+        held: &mut nbd::Client,
+        (source, from): (&str, &str),
+        to: Option<&str>,
+    ) -> Outcome<(Snapshot, nbd::Client)> {
         let conflict = |code, message: String| Problem::new(Kind::Conflict, code, message);
         let (export, disk) = (self.open(&format!("{name}@{from}")), self.admin.disk(name)?);
         let Some(snapshot) = snapshot_of(&disk, from).cloned() else {
@@ -277,13 +328,13 @@ impl Copier<'_> {
             )
             .next(format!("if it is a copy of {source}@{from}: paddock disk snapshot {name} {from}")));
         };
-        let has_result = snapshot_of(&disk, to).is_some();
+        let result = to.filter(|to| snapshot_of(&disk, to).is_some());
         // After a gateway's crash, a read may write a block again under a new stamp (the unclean-disk rule).
         // Such a block is listed as changed although its bytes are the same, so the bytes are compared.
         let (mut export, suspects) = (export?, self.map(name, Map::ChangedSince(from), held.export().size)?);
         if checksum_of_ranges(held, &suspects)? != checksum_of_ranges(&mut export, &suspects)? {
             let changed = conflict("changed", format!("{name} has been written since {from}"));
-            return Err(if has_result {
+            return Err(if let Some(to) = result {
                 changed
                     .because(format!("{name}@{to} exists, so the diff may have been applied already"))
                     .next(format!("if it has not: paddock disk roll-back {name}@{from}"))
@@ -291,11 +342,17 @@ impl Copier<'_> {
                 changed.next(format!("paddock disk roll-back {name}@{from}"))
             });
         }
-        if has_result {
+        if let Some(to) = result {
             return Err(conflict("snapshot_exists", format!("{name}@{to} already exists"))
                 .next(format!("paddock disk remove {name}@{to}")));
         }
-        check_still_open(&mut export)?;
+        check_still_open(&mut export).map(|()| (snapshot, export))
+    }
+
+    /// Checks that the disk is unchanged since the diff's first snapshot, and has the same data there.
+    fn check_base(&self, name: &str, held: &mut nbd::Client, diff: &Diff) -> Outcome<Base> {
+        let (snapshot, mut export) =
+            self.unchanged_base(name, held, (&diff.source, &diff.from), Some(&diff.to))?;
         let checksum = match diff.check {
             Check::Whole => {
                 let whole = self.checksum_of(name, &snapshot, &mut export)?;
@@ -335,7 +392,7 @@ impl Copier<'_> {
         self.finish_with_snapshot(name, &diff.to, &mut disk, checksum).map(|()| written.data_bytes)
     }
 
-    fn finish_with_snapshot(
+    pub(super) fn finish_with_snapshot(
         &self,
         name: &str,
         snapshot: &str,
@@ -426,38 +483,29 @@ fn write_backup(disk: &mut nbd::Client, backup: &mut dyn Changes, bar: &Progress
     interrupt::check().map(|()| written)
 }
 
-/// Checks a pipe's diff to its end, and keeps it in an unnamed file meanwhile. Nothing can undo the growth of a disk.
-fn spool(mut backup: Reader<impl Read>, disk: &str) -> Outcome<Reader<BufReader<File>>> {
-    // The usual folder is often in memory.
-    let folder = PathBuf::from(env::var_os("TMPDIR").unwrap_or_else(|| "/var/tmp".into()));
-    let size = backup.header().size();
-    let failed = |error| {
-        file_error(&folder)(error)
-            .because("a diff that grows its disk is kept there until it has turned out to be whole")
-            .next(format!("name another folder in TMPDIR, or first run paddock disk grow {disk} {size}"))
-    };
-    let mut file = tempfile::tempfile_in(&folder).map_err(failed)?;
-    let mut writer = Writer::new(BufWriter::new(&file), backup.header().clone()).map_err(failed)?;
+/// Checks a pipe's diff to its end, and keeps it meanwhile.
+fn spool<'a>(mut backup: Reader<impl Read>, disk: &str) -> Outcome<Reader<Box<dyn Read + 'a>>> {
+    let spool = Spool::new(disk, backup.header().size())?;
+    let mut writer =
+        Writer::new(BufWriter::new(&spool.file), backup.header().clone()).map_err(spool.error())?;
     while let Some(change) = backup.next_change().map_err(bad_backup)? {
-        writer.push(&change).map_err(failed)?;
+        writer.push(&change).map_err(spool.error())?;
     }
-    writer.finish().map_err(failed)?;
-    file.rewind().map_err(failed)?;
-    Reader::new(BufReader::new(file)).map_err(bad_backup)
+    writer.finish().map_err(spool.error())?;
+    Reader::<Box<dyn Read>>::new(Box::new(spool.read()?)).map_err(bad_backup)
 }
 
-fn read_diff(input: &Input) -> Outcome<(Diff, Reader<BufReader<File>>)> {
-    let file = input.file.try_clone().map_err(file_error(input.path))?;
-    let backup = Reader::new(BufReader::new(file)).map_err(bad_backup)?;
+fn read_diff<R: Read>(input: &Input, stream: R) -> Outcome<(Diff, Reader<R>)> {
+    let backup = Reader::new(stream).map_err(bad_backup)?;
     match backup.header().clone() {
         Header::Diff(diff) => Ok((diff, backup)),
-        Header::Full(_) => Err(Problem::new(
-            Kind::Invalid,
-            "bad_diff",
-            format!("{} is a full backup, and no diff", input.path.display()),
-        )
-        .next("restore it to a new disk, with paddock disk import")),
+        Header::Full(_) => Err(no_diff(input)),
     }
+}
+
+fn no_diff(input: &Input) -> Problem {
+    Problem::new(Kind::Invalid, "bad_diff", format!("{} is a full backup, and no diff", input.path.display()))
+        .next("restore it to a new disk, with paddock disk import")
 }
 
 fn other_base(name: &str, Diff { source, from, .. }: &Diff) -> Problem {
@@ -475,14 +523,14 @@ fn check_before_copying(input: &Input, head: &[u8], size: Option<u64>) -> Outcom
         let needed = stated_length(head);
         return match size {
             Some(size) if size < needed => {
-                Err(cut_short(input, format!("its first sector says that it has {needed} bytes")))
+                Err(cut_short(input.path, format!("its first sector says that it has {needed} bytes")))
             }
             _ => Ok(()),
         };
     };
-    check_headers(input, length, |offset, length| input.read_at(offset, length))?;
+    check_headers(input.path, length, |offset, length| input.read_at(offset, length))?;
     if size.is_none() && !length.is_multiple_of(512) {
-        return Err(cut_short(input, "it ends within a sector".into()));
+        return Err(cut_short(input.path, "it ends within a sector".into()));
     }
     Ok(())
 }

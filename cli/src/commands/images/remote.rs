@@ -1,0 +1,85 @@
+//! `paddock disk import` from another NBD server, such as `qemu-nbd`, which reads nearly every format and storage system.
+
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use paddock_admin_types::{Kind, Problem};
+use paddock_diff::Record;
+use paddock_nbd_client::{self as nbd, Map, Mapper, Uri};
+use ring::digest::{Context, SHA256};
+
+use super::damage::check_headers;
+use super::formats::{Format, SIGNATURE_BYTES};
+use super::restore::Imported;
+use super::{Copier, ImportOptions, data_bytes, interrupt, nbd_error, runs};
+use crate::context::Outcome;
+
+/// A server that is busy with its one client accepts another, and says nothing.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(20);
+const READ_TIMEOUT: Duration = Duration::from_secs(600);
+
+impl Copier<'_> {
+    pub(super) fn import_export(&self, text: &str, name: &str, wanted: &ImportOptions) -> Outcome<Imported> {
+        let uri: Uri = text.parse().map_err(|error| Problem::from_error(Kind::Invalid, "file", &error))?;
+        let (path, failed) = (Path::new(text), source_error(text));
+        let mut source = nbd::Client::open(&uri, GREETING_TIMEOUT).map_err(failed)?;
+        source.timeout = READ_TIMEOUT;
+        let size = source.export().size;
+        if size == 0 || wanted.size.is_some_and(|it| it != size) {
+            return Err(Problem::new(Kind::Invalid, "wrong_size", format!("{text} has {size} bytes")));
+        }
+        if !wanted.raw {
+            let length = size.min(SIGNATURE_BYTES as u64);
+            let [head, tail] =
+                [0, size - length].map(|at| source.read(at, length.try_into().expect("it is short")));
+            if Format::of(&head.map_err(failed)?, &tail.map_err(failed)?).is_some() {
+                return Err(Problem::new(Kind::Invalid, "not_raw", format!("{text} serves no raw image"))
+                    .because("it looks like a file of another format; if it only looks so, add --raw")
+                    .next("tell the server the file's format, as with qemu-nbd --format"));
+            }
+            check_headers(path, size, |offset, length| source.read(offset, length).map_err(failed))?;
+        }
+        // A checksum covers the holes too.
+        let ranges = if wanted.sha256.is_none() { data_of(&uri, &source) } else { None };
+        let ranges = ranges.unwrap_or_else(|| Vec::from([0..size; 1]));
+
+        let imported = self.fill_new_disk(name, &self.new_image(size), |disk, _| {
+            let (mut writer, bar) = (disk.bulk_writer(), self.progress(format!("importing {name}")));
+            let (mut bytes, mut hashed) = (0, wanted.sha256.map(|it| (it, Context::new(&SHA256))));
+            bar.add_steps(ranges.iter().map(|range| range.end - range.start).sum());
+            let write = |offset, piece: &[u8]| {
+                if let Some((_, hashed)) = &mut hashed {
+                    hashed.update(piece);
+                }
+                for run in runs(offset, piece) {
+                    bytes += data_bytes(&run);
+                    if let Record::Data { offset, data } = run {
+                        writer.write(offset, data).map_err(nbd_error)?;
+                    }
+                }
+                bar.advance(piece.len() as u64);
+                interrupt::check()
+            };
+            source.read_ranges(&ranges, write).map_err(failed)??;
+            writer.finish().map_err(nbd_error)?;
+            hashed.map_or(Ok(()), |(sha256, hashed)| sha256.check(path, hashed))?;
+            self.admin.finish_import(name, self.id.0).map(|()| bytes)
+        })?;
+        Ok(Imported { is_verified: wanted.sha256.is_some(), ..imported })
+    }
+}
+
+/// `None` if the server cannot say where the data is, or only on a second connection that it does not offer.
+fn data_of(uri: &Uri, source: &nbd::Client) -> Option<Vec<Range<u64>>> {
+    let export = Some(source.export()).filter(|it| it.can_share)?;
+    Mapper::dial(uri, Map::Data, Some(GREETING_TIMEOUT)).and_then(|mut it| it.ranges(export.size)).ok()
+}
+
+fn source_error(uri: &str) -> impl Fn(nbd::Error) -> Problem + Copy {
+    move |error| {
+        Problem::new(Kind::Failed, "source", format!("cannot read {uri}"))
+            .because(error)
+            .next("see that its server runs, has that export, and has room for another client")
+    }
+}
