@@ -57,6 +57,33 @@ fn virsh_migrates_a_guest_there_and_back_once_its_disks_may_follow() {
     assert!(!first.console().contains("I/O error"));
 }
 
+#[test]
+fn virsh_moves_a_running_guest_s_disk_out_to_a_file_and_into_a_new_disk() {
+    let rig = cluster_with_images(&options());
+    let host = Host::start(&rig, "g1");
+    host.create_guest(&rig);
+    host.keeps_working();
+    let file = host.home.join("root.qcow2");
+
+    succeed(
+        &mut host
+            .virsh(&format!("blockcopy vm vdb {} --format qcow2 --transient-job --pivot", file.display())),
+    );
+    until("the old disk is free", || rig.attempt("disk remove root --yes --purge").status.success());
+    host.keeps_working();
+
+    rig.run("disk create new 256M");
+    let issued: Value =
+        rig.json(&format!("attachment create new --host g1 --socket {}", host.socket(&rig).display()));
+    fs::write(host.home.join("disk.xml"), issued["libvirt"].as_str().unwrap()).unwrap();
+    succeed(&mut host.virsh("blockcopy vm vdb --xml disk.xml --reuse-external --transient-job --pivot"));
+    File::create(file).unwrap();
+    host.keeps_working();
+
+    assert!(rig.json::<Disk>("disk info new").in_use);
+    assert!(!host.console().contains("I/O error"));
+}
+
 /// A libvirtd with a name of its own, which finds its gateway's socket where every host does.
 struct Host {
     gateway: &'static str,
@@ -87,8 +114,12 @@ impl Host {
         host
     }
 
+    fn socket(&self, rig: &Rig) -> PathBuf {
+        rig.dir().join("run").join(rig.process(self.gateway).socket.file_name().unwrap())
+    }
+
     fn create_guest(&self, rig: &Rig) {
-        let socket = rig.dir().join("run").join(rig.process(self.gateway).socket.file_name().unwrap());
+        let socket = self.socket(rig);
         let disk = |disk: &str, target| {
             let info: Value = rig.json(&format!("disk info {disk} --socket {}", socket.display()));
             info["libvirt"].as_str().unwrap().replace("'vda'", target)
