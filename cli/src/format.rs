@@ -1,5 +1,6 @@
 //! Parsing and printing of sizes, times, addresses, names and tables, for all commands.
 
+use paddock_admin_types::DEFAULT_POOL;
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
@@ -63,9 +64,14 @@ pub(crate) fn table<const COLUMNS: usize>(
         |cell: &String| if cell.is_ascii() { cell.len() } else { console::measure_text_width(cell) };
     let widths: [usize; COLUMNS] =
         std::array::from_fn(|column| rows.iter().map(|row| width_of(&row[column])).max().unwrap_or_default());
+    // A list has a column for the pool only if that says anything.
+    let is_idle = |column: usize| {
+        column > 0 && header[column] == "POOL" && rows[1..].iter().all(|row| row[column] == DEFAULT_POOL)
+    };
+    let columns = Vec::from_iter((0..COLUMNS).filter(|&column| !is_idle(column)));
     let mut table = String::new();
     for row in &rows {
-        for (cell, width) in row.iter().zip(widths) {
+        for (cell, width) in columns.iter().map(|&column| (&row[column], widths[column])) {
             table.push_str(cell);
             table.extend(std::iter::repeat_n(' ', width - width_of(cell) + 2));
         }

@@ -183,7 +183,12 @@ impl IssuedCredential {
                 .next(format!("paddock credential issue node {name} FILE")));
         }
         check_reachable(address, &self.contacts)?;
-        Ok(Some(Admission { credential, contacts: self.contacts.clone(), zones: Zones::new() }))
+        Ok(Some(Admission {
+            credential,
+            contacts: self.contacts.clone(),
+            zones: Zones::new(),
+            pools: Vec::new(),
+        }))
     }
 }
 

@@ -39,6 +39,9 @@ pub(crate) enum Command {
         /// How many
         #[arg(long, value_name = "N")]
         nodes: usize,
+        /// Their pool, which is created if there is none of this name
+        #[arg(long, value_name = "NAME")]
+        pool: Option<String>,
     },
     /// Send SIGTERM, and return when the processes are gone
     Stop(Targets),
@@ -150,9 +153,14 @@ impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
             Self::Up(up) => up.run(context),
-            Self::Add { folder, nodes } => {
+            Self::Add { folder, nodes, pool } => {
                 let cluster = Cluster::open(folder.dir)?;
-                let names = cluster.add(nodes)?;
+                if let Some(pool) = &pool
+                    && cluster.ensure_pool(pool)?
+                {
+                    remark!("created the pool {pool}");
+                }
+                let names = cluster.add_to(pool.as_deref(), nodes)?;
                 cluster.await_members(&names)?;
                 context.show(&json!({ "joined": names }), format!("{} joined", list(&names)));
                 Ok(())

@@ -168,12 +168,13 @@ impl Command {
                         disk.name.clone(),
                         size(disk.size),
                         used(disk.used_bytes),
+                        disk.pool.clone(),
                         attachment(disk),
                         date(disk.created),
                         labels,
                     ]
                 };
-                let header = ["NAME", "SIZE", "USED", "ATTACHED TO", "CREATED", "LABELS"];
+                let header = ["NAME", "SIZE", "USED", "POOL", "ATTACHED TO", "CREATED", "LABELS"];
                 context.show_table(&client.measure_disks(&filter.into())?, header, row);
             }
             Self::Label(command) => command.run(context, &client)?,
@@ -315,6 +316,7 @@ fn describe(Connection { disk, uri, qemu, libvirt }: &Connection, figures: &[Bus
                 format!("may have lost data; check it, then `paddock disk acknowledge-loss {name}`")
             }),
         ),
+        ("pool", Some(disk.pool.clone()).filter(|pool| pool != paddock_admin_types::DEFAULT_POOL)),
         ("used", disk.used_bytes.map(crate::format::size)),
         ("created", Some(date(disk.created))),
         ("labels", (!disk.labels.is_empty()).then(|| labels::describe(&disk.labels))),

@@ -16,7 +16,10 @@ pub(crate) struct Create {
     size: u64,
     #[command(flatten)]
     labels: NewLabels,
-    /// Succeed, and change nothing, if the disk exists with this size and these labels
+    /// The pool that stores it [default: default]
+    #[arg(long, value_name = "NAME")]
+    pool: Option<String>,
+    /// Succeed, and change nothing, if the disk exists with this size, pool and labels
     #[arg(long)]
     if_absent: bool,
 }
@@ -30,7 +33,7 @@ struct Created {
 
 impl Create {
     pub(crate) fn run(self, context: &Context, client: &Client) -> Outcome {
-        let new = NewDisk { name: self.name, size: self.size, labels: self.labels.into() };
+        let new = NewDisk { name: self.name, size: self.size, labels: self.labels.into(), pool: self.pool };
         let (disk, changed) = match client.create_labelled_disk(&new) {
             Err(problem) if self.if_absent && problem.code == "disk_exists" => {
                 (check_alike(client.disk(&new.name)?, &new, problem)?, false)
@@ -51,6 +54,9 @@ fn check_alike(disk: Disk, wanted: &NewDisk, conflict: Problem) -> Outcome<Disk>
     let cause = match lacking {
         _ if disk.unfinished.is_some() => "it is unfinished".to_owned(),
         _ if disk.size != wanted.size => format!("it has another size, {}", size(disk.size)),
+        _ if wanted.pool.as_ref().is_some_and(|pool| *pool != disk.pool) => {
+            format!("it is in the pool {}", disk.pool)
+        }
         Some((key, value)) => format!("it lacks the label {key}={value}"),
         None => return Ok(disk),
     };

@@ -28,6 +28,9 @@ pub(crate) struct Filter {
     /// Only disks whose names begin with this
     #[arg(long, value_name = "TEXT")]
     prefix: Option<String>,
+    /// Only disks in this pool
+    #[arg(long, value_name = "NAME")]
+    pool: Option<String>,
     /// Only disks whose names come after this, for the next page
     #[arg(long, value_name = "NAME")]
     after: Option<String>,
@@ -73,8 +76,8 @@ impl Selector {
 }
 
 impl From<Filter> for DiskFilter {
-    fn from(Filter { selector, prefix, after, limit }: Filter) -> Self {
-        Self { label: selector.as_parameter(), prefix, after, limit }
+    fn from(Filter { selector, prefix, after, pool, limit }: Filter) -> Self {
+        Self { label: selector.as_parameter(), prefix, after, limit, pool }
     }
 }
 

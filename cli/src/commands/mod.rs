@@ -18,6 +18,7 @@ mod last_resorts;
 mod maintenance;
 mod map;
 mod node;
+mod pool;
 mod project;
 mod recovery;
 mod scrub;
@@ -94,6 +95,9 @@ pub(crate) enum Command {
     /// List, renew and revoke credentials
     #[command(subcommand)]
     Credential(credential::Command),
+    /// List, create and remove pools, which keep fast and slow nodes apart
+    #[command(subcommand)]
+    Pool(pool::Command),
     /// List projects, and set their quotas
     #[command(subcommand)]
     Project(project::Command),
@@ -142,6 +146,7 @@ impl Command {
             Self::Upgrade(command) => command.run(context),
             Self::Token(command) => command.run(context),
             Self::Credential(command) => command.run(context),
+            Self::Pool(command) => command.run(context),
             Self::Project(command) => command.run(context),
             Self::Dev(command) => command.run(context),
             Self::ForceQuorum(command) => command.run(context),

@@ -62,6 +62,8 @@ pub(crate) enum Command {
         change: Change,
         zone: String,
     },
+    /// Move a drained node to another pool
+    Pool { name: String, pool: String },
     /// Record that a node has a new address; until then the others take it for a copy, and ignore it
     Address {
         name: String,
@@ -93,6 +95,9 @@ pub(crate) struct Add {
     /// Shared by nodes that can fail or reboot together [default: a zone of its own]
     #[arg(long)]
     zone: Option<String>,
+    /// Its pool; needed once the cluster has several
+    #[arg(long, value_name = "NAME")]
+    pool: Option<String>,
     /// Its share of the data, in percent of what its drives' size would give it
     #[arg(long, default_value_t = NodeConfig::DEFAULT_WEIGHT)]
     weight: u32,
@@ -107,7 +112,7 @@ impl Command {
             Self::Run(run) => run.run(context),
             Self::List => {
                 let nodes = context.client()?.nodes()?;
-                let header = ["NAME", "ZONE", "STATE", "WEIGHT", "SLOTS", "USED", "VOTER", "ADDRESS"];
+                let header = ["NAME", "ZONE", "POOL", "STATE", "WEIGHT", "SLOTS", "USED", "VOTER", "ADDRESS"];
                 context.show(&nodes, table(header, nodes.iter().map(row)));
                 Ok(())
             }
@@ -120,6 +125,16 @@ impl Command {
             }
             Self::Weight { change, weight } => change.make(context, &NodeChange::Weight(weight), None),
             Self::Zone { change, zone } => change.make(context, &NodeChange::Zone(zone), None),
+            Self::Pool { name, pool } => {
+                let client = context.client()?;
+                client.change_node(&name, &NodeChange::Pool(pool.clone()), false)?;
+                let mut text = format!("{name} is in the pool {pool}");
+                if client.nodes()?.iter().any(|it| it.name == name && it.intent == Intent::Drain) {
+                    text += &format!("\n  next:  paddock node undrain {name}");
+                }
+                context.show(&json!({ "name": name, "pool": pool }), text);
+                Ok(())
+            }
             Self::Address { name, address } => {
                 context.client()?.set_node_address(&name, &NodeAddress { address: address.to_string() })?;
                 let outcome = format!("{name} is now expected at {address}");
@@ -132,9 +147,16 @@ impl Command {
 
 impl Add {
     fn run(self, context: &Context) -> Outcome {
-        let Self { change: Change { name, preview: only_preview, wait }, zone, weight, capacity } = self;
+        let Self { change: Change { name, preview: only_preview, wait }, zone, pool, weight, capacity } =
+            self;
         let client = context.client()?;
-        let node = NewNode { name: name.clone(), zone: zone.clone(), weight, capacity_bytes: capacity };
+        let node = NewNode {
+            name: name.clone(),
+            zone: zone.clone(),
+            weight,
+            capacity_bytes: capacity,
+            pool: pool.clone(),
+        };
         let JoinPreview { moves: preview, room_bytes, earlier_room_bytes } = client.preview_join(&node)?;
         if let Some(zone) = &zone {
             remark_on_new_zone(&client, zone)?;
@@ -159,7 +181,8 @@ impl Add {
             lasts_seconds: 3600,
         })?;
         let zone = zone.map(|zone| format!(" --zone {zone}")).unwrap_or_default();
-        let join = format!("paddock join node --name {name}{zone} --weight {weight} --address ITS_IP");
+        let pool = pool.map(|pool| format!(" --pool {pool}")).unwrap_or_default();
+        let join = format!("paddock join node --name {name}{zone}{pool} --weight {weight} --address ITS_IP");
         remark!(
             "{name} will be given {amount}. Within an hour, run this on its host, and paste the token:\n  {join}"
         );
@@ -225,7 +248,7 @@ fn remark_on_new_zone(client: &Client, zone: &str) -> Outcome {
     Ok(())
 }
 
-fn row(node: &Node) -> [String; 8] {
+fn row(node: &Node) -> [String; 9] {
     let used = node.used_bytes.zip(node.capacity_bytes);
     let voter = node.voter.map_or("-", |voter| match voter {
         VoterState::Leading => "leading",
@@ -236,6 +259,7 @@ fn row(node: &Node) -> [String; 8] {
     [
         node.name.clone(),
         node.zone.clone(),
+        node.pool.clone(),
         state(node),
         node.weight.to_string(),
         node.slots.to_string(),

@@ -1,6 +1,6 @@
 //! `paddock project`.
 
-use paddock_admin_types::{Project, Trust};
+use paddock_admin_types::{Project, Quota, Trust};
 
 use crate::context::{Context, Outcome};
 use crate::format::{parse_name, parse_size, size, table};
@@ -22,6 +22,9 @@ pub(crate) enum Command {
         /// Such as 10T, or `none`
         #[arg(value_name = "SIZE", value_parser = parse_quota)]
         bytes: std::option::Option<u64>,
+        /// Limit only what it has in this pool; with 0 it cannot use the pool
+        #[arg(long, value_name = "NAME")]
+        pool: Option<String>,
     },
     /// Let a gateway's clients open a project's private disks without a token
     #[command(after_help = "\
@@ -63,8 +66,8 @@ impl Command {
                     if projects.is_empty() { "no projects".to_owned() } else { rows(&projects) },
                 );
             }
-            Self::Quota { name, bytes } => {
-                let project = context.client()?.set_quota(&name, bytes)?;
+            Self::Quota { name, bytes, pool } => {
+                let project = context.client()?.set_quota(&name, &Quota { bytes, pool })?;
                 context.show(&project, rows(std::slice::from_ref(&project)));
             }
             Self::Trust(gateway) => gateway.set_trust(context, true)?,
@@ -76,12 +79,13 @@ impl Command {
 
 fn rows(projects: &[Project]) -> String {
     let row = |it: &Project| {
+        let in_pools = it.pool_quotas.iter().map(|it| format!(", {} in {}", size(it.quota_bytes), it.pool));
         [
             it.name.clone(),
             it.disks.to_string(),
             size(it.provisioned_bytes),
             size(it.footprint_bytes),
-            it.quota_bytes.map_or("none".to_owned(), size),
+            it.quota_bytes.map_or("none".to_owned(), size) + &String::from_iter(in_pools),
             if it.trusted_gateways.is_empty() { "-".to_owned() } else { it.trusted_gateways.join(",") },
         ]
     };

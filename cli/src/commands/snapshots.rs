@@ -50,6 +50,9 @@ pub(crate) enum Command {
         /// Make the clone larger than its source
         #[arg(long, value_parser = parse_size)]
         size: Option<u64>,
+        /// Store the clone in another pool than its source; it needs both until it is flattened
+        #[arg(long, value_name = "NAME")]
+        pool: Option<String>,
         #[command(flatten)]
         labels: NewLabels,
     },
@@ -133,11 +136,11 @@ impl Command {
                 };
                 context.show_table(&all, ["NAME", "SIZE", "USED", "CREATED"], row);
             }
-            Self::Clone { source, new, size, labels } => {
+            Self::Clone { source, new, size, pool, labels } => {
                 let clone = make_clone(
                     client,
                     &source,
-                    &NewClone { name: new.clone(), size, labels: labels.into() },
+                    &NewClone { name: new.clone(), size, labels: labels.into(), pool },
                 )?;
                 context.show(
                     &clone,

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use console::style;
-use paddock_admin_types::{EpochRecord, Health, Status, ZoneSpace};
+use paddock_admin_types::{DEFAULT_POOL, EpochRecord, Health, Status, ZoneSpace};
 use paddock_membership::words::list;
 
 use crate::context::{Context, Outcome, spinner};
@@ -37,6 +37,9 @@ pub(crate) struct Wait {
     /// Exit with code 7 after this long
     #[arg(long, default_value = "60s", value_name = "TIME", value_parser = parse_time)]
     timeout: Duration,
+    /// Wait only for this pool
+    #[arg(long, value_name = "NAME")]
+    pool: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -54,7 +57,7 @@ impl Show {
         let status = context.client()?.confirmed_status()?;
         let mut text = describe(&status);
         if self.zones {
-            let header = ["ZONE", "CAPACITY", "USABLE", "USED", "FULLEST DRIVE", "LIMITS WRITES"];
+            let header = ["ZONE", "POOL", "CAPACITY", "USABLE", "USED", "FULLEST DRIVE", "LIMITS WRITES"];
             text = format!("{}\n\n{}", text.trim_end(), table(header, status.zones.iter().map(zone_row)));
         }
         context.show(&status, text);
@@ -65,9 +68,12 @@ impl Show {
 impl Wait {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let waiting = spinner("waiting");
-        let status = context
-            .client()?
-            .wait(self.timeout, |status| waiting.set_message(status.obstacle().to_owned()))?;
+        let client = context.client()?;
+        let watch = |status: &Status| waiting.set_message(status.obstacle().to_owned());
+        let status = match &self.pool {
+            Some(pool) => client.wait_for_pool(pool, self.timeout, |status| status.settled, watch)?,
+            None => client.wait(self.timeout, watch)?,
+        };
         drop(waiting);
         context.show(&status, format!("settled in epoch {}", status.epoch));
         Ok(())
@@ -131,6 +137,9 @@ load    {} operations a second; copying {} a second, {} of it to catch up
         let _ =
             writeln!(text, "moves   about {} left{}", size(status.bytes_to_move), eta.unwrap_or_default());
     }
+    if status.pools.len() > 1 {
+        let _ = writeln!(text, "\n{}", super::pool::describe(&status.pools));
+    }
     for exception in &status.exceptions {
         let _ = write!(
             text,
@@ -143,15 +152,27 @@ load    {} operations a second; copying {} a second, {} of it to catch up
     text
 }
 
-fn zone_row(zone: &ZoneSpace) -> [String; 6] {
+fn zone_row(zone: &ZoneSpace) -> [String; 7] {
     let [capacity, usable, used] = [zone.capacity_bytes, zone.usable_bytes, zone.used_bytes].map(size);
     let limits = if zone.limits_writes { "yes" } else { "" };
-    [zone.name.clone(), capacity, usable, used, format!("{}%", zone.fullest_percent), limits.to_owned()]
+    [
+        zone.name.clone(),
+        zone.pool.clone(),
+        capacity,
+        usable,
+        used,
+        format!("{}%", zone.fullest_percent),
+        limits.to_owned(),
+    ]
 }
 
 /// A further line, if some zones fill before the others.
 fn limit(zones: &[ZoneSpace]) -> String {
-    let limiting = Vec::from_iter(zones.iter().filter(|it| it.limits_writes).map(|it| it.name.clone()));
+    let name = |zone: &ZoneSpace| match zone.pool.as_str() {
+        DEFAULT_POOL => zone.name.clone(),
+        pool => format!("{} of the pool {pool}", zone.name),
+    };
+    let limiting = Vec::from_iter(zones.iter().filter(|it| it.limits_writes).map(name));
     let verb = match limiting.len() {
         0 => return String::new(),
         1 => "limits",

@@ -189,6 +189,7 @@ fn no_way_of_adding_bytes_passes_a_quota() {
     rig.run("disk create fits 8M --label project=shop");
     let full = Project {
         trusted_gateways: Vec::new(),
+        pool_quotas: Vec::new(),
         name: "shop".into(),
         disks: 2,
         provisioned_bytes: 24 << 20,

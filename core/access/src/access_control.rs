@@ -31,6 +31,9 @@ pub struct AccessControl {
     /// The hosts at which a guest has lost an earlier disk or snapshot of each name. A guest comes back by name.
     pub lost_names: LossesByName,
     pub state_digests: StateDigests,
+    /// By the names of the project and of the pool.
+    #[serde(default, with = "paddock_types::added")]
+    pub pool_quotas: OrdMap<(String, String), u64>,
 }
 
 impl AccessControl {
@@ -48,6 +51,7 @@ impl AccessControl {
             lost_guests: None,
             lost_names: None,
             state_digests: StateDigests::new(),
+            pool_quotas: OrdMap::new(),
         }
     }
 }

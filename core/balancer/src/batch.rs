@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_membership::{MAX_MOVES_INTO_NODE, PlannedMove, Rebalance, SpaceEstimate, State};
-use paddock_placement::tie_break;
+use paddock_placement::{PoolId, tie_break};
 use paddock_types::{DriveId, NodeId, Seats, SlotId};
 
 use crate::Tuning;
@@ -28,9 +28,10 @@ pub(crate) struct Batch {
     pub(crate) steps: Rebalance,
     /// The index of the next needed move to look at.
     next: usize,
-    /// How many moves will be open after this batch, for each incoming replica and in all.
+    /// How many moves will be open after this batch, for each incoming replica and each pool. The moves of a slow pool
+    /// must not hold up those of another.
     incoming: BTreeMap<DriveId, usize>,
-    open: usize,
+    open: BTreeMap<PoolId, usize>,
     opened: BTreeSet<SlotId>,
     /// The slots whose moves are called off because they did not fit.
     oversized: BTreeSet<SlotId>,
@@ -45,7 +46,7 @@ pub(crate) struct Batch {
 impl Batch {
     pub(crate) fn begin(state: &State, space: &SpaceEstimate, spared: BTreeSet<DriveId>) -> Self {
         let mut oversized = BTreeSet::new();
-        let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
+        let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), BTreeMap::new());
         let max_steps = (MOVES_TIMES_MEMBERS / state.paced_drives().max(1)).max(MIN_MOVES_IN_BATCH);
         for (slot, moving, step) in state.planned_moves() {
             let (epoch, is_reported) = (moving.epoch, moving.is_reported());
@@ -64,7 +65,7 @@ impl Batch {
                 oversized.insert(slot);
             } else {
                 *incoming.entry(incoming_replica).or_default() += 1;
-                open += 1;
+                *open.entry(state.pool_of(incoming_replica)).or_default() += 1;
             }
         }
         Self {
@@ -104,7 +105,9 @@ impl Batch {
             self.next += 1;
             let tried = NeededMove { to: self.fallback(state, space, needed).unwrap_or(needed.to), ..needed };
             // Most needed moves wait for a busy node. Skipping one is too cheap to count against the budget.
-            if self.has_room(needed.urgent, tuning) && !self.busy.contains(&(tried.to, needed.urgent)) {
+            if self.has_room(needed.pool, needed.urgent, tuning)
+                && !self.busy.contains(&(tried.to, needed.urgent))
+            {
                 budget -= 1;
                 let is_due = |(target, replicas): &(Seats<DriveId>, Seats<DriveId>)| {
                     target.iter().any(|drive| drive.host() == needed.to && !replicas.contains(drive))
@@ -126,7 +129,11 @@ impl Batch {
 
     pub(crate) fn check_invariants(&self, needed_moves: &[NeededMove]) {
         assert!(self.next <= needed_moves.len(), "the batch has run past the needed moves");
-        assert_eq!(self.open, self.incoming.values().sum::<usize>(), "the counts of open moves disagree");
+        assert_eq!(
+            self.open.values().sum::<usize>(),
+            self.incoming.values().sum::<usize>(),
+            "the counts of open moves disagree"
+        );
         assert_eq!(self.opened.len(), self.steps.open.len(), "the batch opens two moves in one slot");
         assert!(
             self.opened.len() <= self.max_steps && self.first_moves <= MAX_FIRST_MOVES,
@@ -142,7 +149,7 @@ impl Batch {
         step: PlannedMove,
         tuning: &Tuning,
     ) -> bool {
-        self.can_take(space, step.incoming_replica, false, tuning)
+        self.can_take(state, space, step.incoming_replica, false, tuning)
             && state.move_in(step.slot).is_none()
             && state.is_source(step.outgoing_replica, step.slot)
             && state.may_open(step)
@@ -153,21 +160,24 @@ impl Batch {
     /// Whether the limits and the drive's space allow a further move into it.
     pub(crate) fn can_take(
         &self,
+        state: &State,
         space: &SpaceEstimate,
         drive: DriveId,
         is_urgent: bool,
         tuning: &Tuning,
     ) -> bool {
-        let by_size = usize::try_from(BYTES_INTO_DRIVE / space.slot_bytes.max(1)).unwrap_or(usize::MAX);
+        let pool = state.pool_of(drive);
+        let by_size = usize::try_from(BYTES_INTO_DRIVE / space.slot_bytes(pool).max(1)).unwrap_or(usize::MAX);
         let limit =
             by_size.max(MIN_MOVES_INTO_DRIVE).min(tuning.max_moves_into_node) * limit_factor(is_urgent);
-        self.has_room(is_urgent, tuning)
+        self.has_room(pool, is_urgent, tuning)
             && self.moves_into(drive) < limit.min(MAX_MOVES_INTO_NODE)
             && self.fits(space, drive)
     }
 
-    fn has_room(&self, is_urgent: bool, tuning: &Tuning) -> bool {
-        self.open < tuning.max_moves * limit_factor(is_urgent) && self.opened.len() < self.max_steps
+    fn has_room(&self, pool: PoolId, is_urgent: bool, tuning: &Tuning) -> bool {
+        self.open.get(&pool).copied().unwrap_or(0) < tuning.max_moves * limit_factor(is_urgent)
+            && self.opened.len() < self.max_steps
     }
 
     fn fits(&self, space: &SpaceEstimate, drive: DriveId) -> bool {
@@ -214,7 +224,7 @@ impl Batch {
                 tie_break(needed.slot, drive),
             )
         });
-        best.filter(|&drive| self.can_take(space, drive, needed.urgent, tuning))
+        best.filter(|&drive| self.can_take(state, space, drive, needed.urgent, tuning))
     }
 
     /// Returns whether the batch had room for the step.
@@ -226,7 +236,7 @@ impl Batch {
         }
         self.steps.open.push(step);
         *self.incoming.entry(step.incoming_replica).or_default() += 1;
-        self.open += 1;
+        *self.open.entry(state.pool_of(step.incoming_replica)).or_default() += 1;
         self.first_moves += usize::from(is_first_move);
         true
     }

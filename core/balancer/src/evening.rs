@@ -92,7 +92,7 @@ fn open(shifts: &[Shift], state: &State, space: &SpaceEstimate, batch: &mut Batc
         let slots = slots.get_mut(&from).expect("each shift's source is listed");
         slots.sort_by_cached_key(|&slot| tie_break(slot, to));
         for &slot in &*slots {
-            if seats == 0 || !batch.can_take(space, to, false, tuning) {
+            if seats == 0 || !batch.can_take(state, space, to, false, tuning) {
                 break;
             }
             let step = PlannedMove { slot, outgoing_replica: from, incoming_replica: to };

@@ -43,14 +43,16 @@ impl FullDrives {
 /// Whether the other drives span enough zones, and the slot that the drive names would go to one with room.
 fn can_be_spared(state: &State, reports: &Reports, drive: DriveId) -> bool {
     let space = SpaceEstimate::of(state, reports);
-    let others = || state.drives().map(|(id, _)| id).filter(|&it| it != drive && state.is_target(it));
+    let pool = state.pool_of(drive);
+    let is_other = |&it: &DriveId| it != drive && state.is_target(it) && state.pool_of(it) == pool;
+    let others = || state.drives().map(|(id, _)| id).filter(is_other);
     let Some(slot) = store_of(reports, drive).and_then(|it| it.oversized_slot) else { return false };
     let targets = state.placement().target_avoiding(slot, |node| node == drive.host());
     let Some((targets, homes)) = targets.zip(state.replicas_of(slot)) else { return false };
     let would_take_it =
         |node| targets.contains(&node) && homes.iter().all(|&it| it == drive || it.host() != node);
     BTreeSet::from_iter(others().map(|it| &state.host_of(it).zone)).len() >= ReplicaSet::COPIES
-        && !space.overcommitted
+        && !space.is_overcommitted(pool)
         && others()
             .any(|it| would_take_it(it.host()) && state.is_present(it) && space.free_slots_on(it) > Some(0))
 }

@@ -79,7 +79,7 @@ pub struct Tuning {
     pub watermark_interval: Duration,
     /// The most open moves into one node. Slots that lack a copy may go beyond it, to twice as many.
     pub max_moves_into_node: usize,
-    /// The most open moves in the cluster, with the same exception.
+    /// The most open moves in one pool, with the same exception.
     pub max_moves: usize,
     /// How many slots one call of `poll` looks at.
     pub slots_per_poll: usize,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_membership::{Event, Reports, SpaceEstimate, State, store_of};
-use paddock_placement::Placement;
+use paddock_placement::Placements;
 use paddock_types::{DriveId, Peer, Position, Time};
 
 use crate::Tuning;
@@ -22,7 +22,7 @@ const SLICE_GAP: Duration = Duration::from_millis(1);
 pub(crate) struct MovePlanner {
     tuning: Tuning,
     /// The targets for which `phase` holds.
-    placement: Arc<Placement>,
+    placement: Arc<Placements>,
     last_detour: Position,
     phase: Phase,
     /// A batch that takes several polls to put together.

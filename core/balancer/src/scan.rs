@@ -3,7 +3,7 @@
 //! One scan serves until the targets change or a new slot starts away from its own, because moves lead only to
 //! the target.
 
-use paddock_membership::State;
+use paddock_membership::{PoolId, State};
 use paddock_types::{DriveId, NodeId, SlotId};
 
 #[derive(Clone, Debug, Default)]
@@ -18,6 +18,7 @@ pub(crate) struct Scan {
 pub(crate) struct NeededMove {
     pub(crate) slot: SlotId,
     pub(crate) to: NodeId,
+    pub(crate) pool: PoolId,
     /// The slot had a [`failed_drive`] when it was scanned.
     pub(crate) has_failed_drive: bool,
     /// The slot is short of a copy.
@@ -36,7 +37,13 @@ impl Scan {
                     replicas.iter().any(|&drive| state.is_out(drive) || !state.is_holder(drive, slot));
                 let has_failed_drive = urgent && failed_drive(state, slot).is_some();
                 let needed_moves = if urgent { &mut self.urgent } else { &mut self.routine };
-                needed_moves.push(NeededMove { slot, to, has_failed_drive, urgent });
+                needed_moves.push(NeededMove {
+                    slot,
+                    to,
+                    pool: state.expect_member(to).pool,
+                    has_failed_drive,
+                    urgent,
+                });
             }
         }
         if let Some((next, _)) = slots.next() {

@@ -20,8 +20,10 @@ impl Catalogue {
     /// Whether another replica lists damage in a block of which this drive may have a good copy. A full list may
     /// leave out any block.
     pub fn backs_damaged_copies(&self, drive: DriveId) -> bool {
-        let may_share_slots =
-            |other| self.slot_count(drive) > 0 && self.host_of(other).zone != self.host_of(drive).zone;
+        let may_share_slots = |other| {
+            let (other, own) = (self.host_of(other), self.host_of(drive));
+            self.slot_count(drive) > 0 && other.pool == own.pool && other.zone != own.zone
+        };
         self.damage_in_slots_of(drive).any(|block| !self.damage_on(drive).contains(&block))
             || self.may_have_lost_block(drive)
             || self

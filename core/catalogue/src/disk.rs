@@ -3,8 +3,9 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use paddock_placement::{Salts, Stripes, max_slots};
+use paddock_placement::{PoolId, Salts, Stripes, max_slots};
 use paddock_state_base::Unfinished;
+use paddock_state_base::words::with_option;
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,9 @@ pub struct Disk {
     /// The number of the first block that has failed for a floor or a bound, until an operator acknowledges the loss.
     #[serde(default, with = "paddock_types::added")]
     pub failing_block: Option<u64>,
+    /// It never changes.
+    #[serde(default, with = "paddock_types::added")]
+    pub pool: PoolId,
 }
 
 // Off by default, because the scheduler already shields a quiet disk, and a limit holds a disk back even on an idle
@@ -122,7 +126,7 @@ impl Disk {
     }
 
     pub(crate) fn stripes(&self) -> Stripes<'_> {
-        Stripes { lineage: self.lineage, width: self.stripe_width, salts: &self.salts }
+        Stripes { lineage: self.lineage, width: self.stripe_width, salts: &self.salts, pool: self.pool }
     }
 
     /// This also voids the reports of the clients that had asked for the disk by its last name.
@@ -209,6 +213,9 @@ pub struct NewDisk {
     pub name: String,
     pub size: u64,
     pub labels: Labels,
+    /// `None` means the default pool.
+    #[serde(default, with = "paddock_types::added")]
+    pub pool: Option<String>,
 }
 
 /// The cost of creating a disk, in slots, beside that of counting it in its own.
@@ -216,12 +223,16 @@ const SLOTS_PER_NEW_DISK: usize = 128;
 
 impl NewDisk {
     pub fn new(name: &str, size: u64) -> Self {
-        Self { name: name.into(), size, labels: Labels::default() }
+        Self { name: name.into(), size, labels: Labels::default(), pool: None }
     }
 
     /// The disk as the arguments of a command.
     pub fn in_words(&self) -> String {
-        self.labels.in_words(format!("{} {}", self.name, self.size))
+        self.labels.in_words(with_option(
+            format!("{} {}", self.name, self.size),
+            "--pool",
+            self.pool.as_deref(),
+        ))
     }
 
     /// About how many slots creating the disk visits.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 
-use paddock_placement::SLOT_COUNT;
+use paddock_placement::SLOT_LIMIT;
 use paddock_types::{LayerId, Lineage, SlotId};
 
 use crate::{Catalogue, Disk};
@@ -31,7 +31,7 @@ impl Catalogue {
         if slots.is_empty() {
             return BTreeSet::new();
         }
-        let mut is_named = vec![false; SLOT_COUNT as usize];
+        let mut is_named = vec![false; SLOT_LIMIT as usize];
         for slot in slots {
             is_named[slot.0 as usize] = true;
         }

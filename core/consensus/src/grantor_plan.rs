@@ -14,7 +14,7 @@ use paddock_membership::{Event, NAMED_GRANTORS, Reports, State};
 use paddock_types::{NodeId, Peer, Time};
 
 use crate::Tuning;
-use crate::voter_plan::{Prospect, candidates, choose};
+use crate::voter_plan::{Prospect, candidates, choose, most_of_a_role};
 
 /// The event for the next change of the grantors, if one is due and safe.
 pub(crate) fn next_step(
@@ -41,7 +41,8 @@ fn plan(state: &State, fitness: impl Fn(NodeId) -> Fitness, tuning: &Tuning) -> 
     let mut viable = candidates(state, &fitness, |node| state.is_grantor(node), false);
     viable.retain(|each| each.prospect < Prospect::Lost);
     let staying = viable.iter().filter(|each| each.prospect == Prospect::Staying).count();
-    let counts = (tuning.most_voters + 2..=tuning.most_grantors.min(staying)).rev();
+    let counts =
+        (tuning.most_voters + 2..=tuning.most_grantors.min(staying).min(most_of_a_role(state))).rev();
     match counts.filter(|count| count.is_multiple_of(2)).find_map(|count| choose(&viable, count)) {
         Some(chosen) => chosen.iter().map(|each| each.node).collect(),
         None => state.voters().collect(),

@@ -102,6 +102,8 @@ impl Bursts {
     fn choose(&mut self, cx: &Context, me: NodeId) {
         let after = cx.view.members().filter(|&(node, _)| node > me);
         let ring = after.chain(cx.view.members().filter(|&(node, _)| node < me));
+        // Another pool may have slower ports by design.
+        let ring = ring.filter(|(_, member)| cx.view.member(me).is_none_or(|own| own.pool == member.pool));
         let present = ring.filter_map(|(node, member)| {
             let (drive, record) = cx.view.drives_of(node).find(|(_, record)| record.state.is_present())?;
             let kept =

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_membership::{Reports, State};
+use paddock_membership::{Reports, SpaceEstimate, State};
 use paddock_types::{NodeId, Peer};
 
 /// Slots differ in size, so a node's fills may have got more than was expected. One part in this many then remains.
@@ -24,13 +24,13 @@ impl Backlog {
         state: &State,
         reports: &Reports,
         copies: &BTreeMap<NodeId, u64>,
-        slot_bytes: u64,
+        space: &SpaceEstimate,
     ) -> Self {
         let mut backlog = Self::default();
         for (&node, &copies) in copies {
             let report = reports.get(&Peer::Node(node)).map(|received| &received.report);
             let stores = report.into_iter().flat_map(|report| state.running_stores(node, report));
-            let whole = copies.saturating_mul(slot_bytes);
+            let whole = copies.saturating_mul(space.slot_bytes(state.expect_member(node).pool));
             let bytes = stores
                 .fold(whole, |left, it| left.saturating_sub(it.open_fill_bytes))
                 .max(whole / LEAST_PART);

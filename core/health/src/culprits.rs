@@ -80,7 +80,7 @@ impl Culprits {
 impl DrivePace {
     /// Of the present drives that serve guests, the slowest first.
     ///
-    /// A drive's like are those of its size, or all if it has too few of those. Its best ten seconds of the last minute are
+    /// A drive's like are those of its pool and size, or of its pool if those are too few. Its best ten seconds of the last minute are
     /// held against their worst, so a load that slows them all names none, not even as it comes or goes.
     pub fn all(state: &State, reports: &Reports) -> Vec<Self> {
         let present = state.drives().filter(|(_, record)| record.state.is_present());
@@ -91,9 +91,9 @@ impl DrivePace {
             Some((drive, store.capacity_bytes >> 30, store.pace?))
         }));
         let mut classes = BTreeMap::<_, Vec<_>>::new();
-        for &(_, size, pace) in &paces {
+        for &(drive, size, pace) in &paces {
             for class in [None, Some(size)] {
-                classes.entry(class).or_default().push(pace);
+                classes.entry((state.pool_of(drive), class)).or_default().push(pace);
             }
         }
         classes.retain(|_, paces| paces.len() >= MIN_COMPARED);
@@ -102,7 +102,8 @@ impl DrivePace {
             (class, (limit(|it| it.latencies_micros.1).max(QUICK_MICROS), limit(|it| it.efforts_micros.1)))
         }));
         let mut all = Vec::from_iter(paces.into_iter().map(|(drive, size, pace)| {
-            let limits = limits.get(&Some(size)).or_else(|| limits.get(&None));
+            let pool = state.pool_of(drive);
+            let limits = limits.get(&(pool, Some(size))).or_else(|| limits.get(&(pool, None)));
             let is_slow = limits.is_some_and(|&(latency, effort)| {
                 pace.latencies_micros.0 > latency && pace.efforts_micros.0 > effort
             });

@@ -6,8 +6,8 @@ use std::fmt;
 
 use paddock_membership::words::{count, list, natural, span};
 use paddock_membership::{
-    BlockId, DISK_SERVICE, Disk, Drive, DriveInfo, ENCRYPTED_DRIVES, Intent, Member, MemberState, Protection,
-    Reports, Seat, Service, SpaceEstimate, State, Suspicion, Trouble, store_of,
+    BlockId, DISK_SERVICE, Disk, Drive, DriveInfo, ENCRYPTED_DRIVES, Intent, Member, MemberState, PoolId,
+    Protection, Reports, Seat, Service, SpaceEstimate, State, StoreReport, Suspicion, Trouble, store_of,
 };
 use paddock_types::{DriveId, NodeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -143,7 +143,7 @@ struct ExceptionList<'a> {
 
 impl ExceptionList<'_> {
     fn in_slots(&mut self, reports: &Reports, health: &Health, findings: &Findings) {
-        let (slots, zones) = (health.slots, self.state.placement().zones());
+        let slots = health.slots;
         let some = |number| count(number, "slot");
         self.in_lost_slots(slots.lost, findings);
         self.add(Code::DisksStalled, slots.stalled > 0, || {
@@ -167,11 +167,25 @@ impl ExceptionList<'_> {
             }
             message
         });
-        self.add(Code::TooFewZones, zones < paddock_membership::ReplicaSet::COPIES, || {
-            format!("3 copies need 3 zones, and nodes serve in {zones}")
-        });
+        self.in_zones();
         self.add(Code::RecoveryPaused, self.state.settings().recovery.paused, || "recovery is paused".into());
         self.add(Code::Rebalancing, slots.moving > 0, || format!("{} to move", some(slots.moving)));
+    }
+
+    fn in_zones(&mut self) {
+        let state = self.state;
+        if !state.has_several_pools() {
+            return self.add(Code::TooFewZones, state.check_zones(PoolId::DEFAULT).is_err(), || {
+                format!("3 copies need 3 zones, and nodes serve in {}", state.zones_in(PoolId::DEFAULT))
+            });
+        }
+        let short = state.pools().filter(|&(pool, _)| lacks_zones(state, pool));
+        let short = short.map(|(pool, name)| (name.into(), format!("{name} ({})", state.zones_in(pool))));
+        self.described(
+            Code::TooFewZones,
+            "3 copies need 3 zones, and nodes serve in fewer in the pool",
+            short.collect(),
+        );
     }
 
     /// Names the nodes whose copies the lost slots lack.
@@ -492,8 +506,7 @@ impl ExceptionList<'_> {
     fn in_space(&mut self, reports: &Reports, space: &SpaceEstimate, findings: &Findings) {
         let near = |drive, record: &Drive| {
             let store = store_of(reports, drive).filter(|_| record.state.is_present());
-            let limits = store.into_iter().flat_map(|store| store.utilization.limits());
-            limits.filter(|&(_, percent)| percent > NEAR_FULL_PERCENT).map(|(limit, _)| limit)
+            store.into_iter().flat_map(near_limits)
         };
         let limits: BTreeSet<_> =
             self.state.drives().flat_map(|(drive, record)| near(drive, record)).collect();
@@ -572,6 +585,17 @@ impl ExceptionList<'_> {
             self.list.push(Exception { code, message, next: code.next_step().into(), names });
         }
     }
+}
+
+/// A pool that has neither nodes nor disks lacks nothing.
+pub(crate) fn lacks_zones(state: &State, pool: PoolId) -> bool {
+    state.check_zones(pool).is_err() && (state.zones_in(pool) > 0 || state.slots_in(pool).next().is_some())
+}
+
+/// The names of the limits that the store is about to reach.
+pub(crate) fn near_limits(store: StoreReport) -> impl Iterator<Item = &'static str> {
+    let limits = store.utilization.limits().into_iter();
+    limits.filter(|&(_, percent)| percent > NEAR_FULL_PERCENT).map(|(limit, _)| limit)
 }
 
 fn describe_place(disk: &Disk, block: BlockId, clones: &[String]) -> String {

@@ -8,7 +8,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use paddock_membership::{GatewayMember, KeyState, ReceivedReport, Reports, State, store_of};
+use paddock_membership::{
+    GatewayMember, KeyState, PoolSet, ReceivedReport, Reports, State, StoreReport, store_of,
+};
 use paddock_types::{GatewayId, Peer};
 
 /// The gateways that say that they owe a hint, or have just sent one to a present node that is behind or may be.
@@ -68,6 +70,20 @@ pub fn unaccounted_gateways(state: &State, reports: &Reports, ago: Duration) -> 
         running.is_some_and(|gateway| !reports.get(&process_of(state, id, gateway)).is_some_and(covers))
     };
     state.gateways().map(|(id, _)| id).filter(is_unaccounted).filter(|&id| has_disks(state, id)).collect()
+}
+
+/// The reports without the writes that only nodes of other pools have missed.
+pub(crate) fn only_within(pools: PoolSet, state: &State, reports: &Reports) -> Reports {
+    let mut reports = reports.clone();
+    for (&peer, ReceivedReport { report, .. }) in &mut reports {
+        if !report.gateway.missing_in.is_empty() && !report.gateway.missing_in.meets(pools) {
+            (report.gateway.hints_owed, report.gateway.last_hint_age) = (0, None);
+        }
+        if matches!(peer, Peer::Node(node) if state.member(node).is_some_and(|it| !pools.contains(it.pool))) {
+            report.stores = report.stores.map(|&store| StoreReport { slots_behind: 0, ..store });
+        }
+    }
+    reports
 }
 
 /// A node's own gateway reports in the node's heartbeats.

@@ -5,6 +5,7 @@ mod cover;
 mod culprits;
 mod exception;
 mod hints;
+mod pools;
 mod preview;
 mod service;
 mod space;
@@ -20,9 +21,10 @@ pub use exception::{Code, Exception};
 pub use hints::unaccounted_gateways;
 use paddock_membership::words::count;
 use paddock_membership::{
-    MemberState, Rates, ReceivedReport, Reports, Seat, SpaceEstimate, Standing, State, store_of,
+    MemberState, PoolId, Rates, ReceivedReport, Reports, Seat, SpaceEstimate, Standing, State, store_of,
 };
-use paddock_types::{DriveId, Epoch, GatewayId, NodeId, Peer};
+use paddock_types::{DriveId, Epoch, GatewayId, NodeId, Peer, SlotId};
+pub use pools::PoolHealth;
 pub use preview::Preview;
 use serde::{Deserialize, Serialize};
 use service::Unserved;
@@ -62,6 +64,8 @@ pub struct Health {
     /// The gateways with disks that still say that they do not reach a node, when a wait has outlasted the grace period.
     /// They may lie, so that wait must end. They may not, so it must not succeed.
     pub cut_off_gateways: Vec<String>,
+    /// The default pool first.
+    pub pools: Vec<PoolHealth>,
     removals_pending: bool,
     has_lost_blocks: bool,
     has_culprits: bool,
@@ -129,6 +133,13 @@ struct Findings {
     without_data_in_lost_slots: BTreeSet<DriveId>,
     /// Whether a replica of any stalled slot is absent.
     stalls_for_absent_node: bool,
+    /// The slots behind those [counts](SlotCounts), as far as the state shows them.
+    degraded: Vec<SlotId>,
+    moving: Vec<SlotId>,
+    stalled: Vec<SlotId>,
+    lost: Vec<SlotId>,
+    /// How many seats drives have yet to take over from others of their nodes.
+    owed_seats: BTreeMap<PoolId, usize>,
 }
 
 impl Health {
@@ -159,16 +170,16 @@ impl Health {
         let space = SpaceEstimate::of(state, reports);
         health.count_nodes(state, &mut findings);
         health.count_slots(state, &mut findings);
-        let mut owed = 0;
-        for (node, _) in state.members() {
+        for (node, member) in state.members() {
             let seats: usize = space.owed_seats(node).map(|(_, seats)| seats).sum();
             if seats > 0 {
                 // The slots that move between nodes may pay that debt.
                 let copies = findings.copies_left.entry(node).or_default();
                 *copies = (seats as u64).max(*copies);
-                owed += seats;
+                *findings.owed_seats.entry(member.pool).or_default() += seats;
             }
         }
+        let owed: usize = findings.owed_seats.values().sum();
         health.slots.moving = health.slots.moving.max(owed.min(health.slots.in_use));
         health.add_reports(state, reports, &mut findings);
         findings.behind += hints::unheard(state, reports).union(&findings.unaccounted).count();
@@ -191,7 +202,7 @@ impl Health {
         // Reports do not name their slots, and mostly speak of the same ones as the state.
         findings.behind = findings.behind.min(health.slots.in_use);
         health.slots.degraded = health.slots.degraded.max(findings.behind);
-        let backlog = backlog::Backlog::of(state, reports, &findings.copies_left, space.slot_bytes);
+        let backlog = backlog::Backlog::of(state, reports, &findings.copies_left, &space);
         (health.bytes_to_move, health.time_to_move) = (backlog.bytes, backlog.time_left());
         let culprits = Culprits::of(state, reports);
         health.has_culprits = !culprits.is_empty();
@@ -206,6 +217,8 @@ impl Health {
         health.level =
             levels.chain((health.slots.degraded > 0).then_some(Level::Degraded)).max().unwrap_or_default();
         health.verdict = health.verdict(&unserved);
+        let of_pool = |(pool, _)| PoolHealth::of(pool, (state, reports), &findings, &culprits);
+        health.pools = state.pools().map(of_pool).collect();
         health
     }
 
@@ -224,15 +237,8 @@ impl Health {
     }
 
     fn count_nodes(&mut self, state: &State, findings: &mut Findings) {
-        for (node, member) in state.members() {
-            match member.state {
-                MemberState::Up => self.nodes.up += 1,
-                MemberState::Away => self.nodes.away += 1,
-                MemberState::CatchingUp => self.nodes.catching_up += 1,
-                MemberState::Out => self.nodes.out += 1,
-            }
-            self.removals_pending |= state.may_retire(node);
-        }
+        self.nodes = NodeCounts::of(state.members().map(|(_, member)| member.state));
+        self.removals_pending = state.members().any(|(node, _)| state.may_retire(node));
         self.removals_pending |= state.drives_to_retire().next().is_some();
         for (drive, record) in state.drives() {
             self.drives.up += usize::from(record.state.is_present());
@@ -260,6 +266,7 @@ impl Health {
             };
             if !state.slot(slot).is_some_and(|it| it.seats.iter().all(is_sound)) {
                 self.slots.degraded += 1;
+                findings.degraded.push(slot);
                 if state.is_stalled(slot) {
                     stalled.push(slot);
                 }
@@ -268,6 +275,7 @@ impl Health {
             let incoming_replicas = target.iter().filter(|drive| !replicas.contains(drive));
             if incoming_replicas.clone().next().is_some() || state.planned_move(slot).is_some() {
                 self.slots.moving += 1;
+                findings.moving.push(slot);
                 for &drive in incoming_replicas {
                     *findings.copies_left.entry(drive.host()).or_default() += 1;
                     findings.incoming.insert(drive);
@@ -281,6 +289,7 @@ impl Health {
             findings.stalls_for_absent_node |= replicas.iter().any(|&drive| !state.is_present(drive));
             if state.has_lost_data(slot) {
                 self.slots.lost += 1;
+                findings.lost.push(slot);
                 for drive in replicas {
                     if state.is_out(drive) {
                         findings.out_of_lost_slots.insert(drive);
@@ -291,6 +300,7 @@ impl Health {
             }
         }
         self.stalled_disks = state.disks_using(&stalled).iter().map(|disk| disk.name.clone()).collect();
+        findings.stalled = stalled;
     }
 
     fn add_reports(&mut self, state: &State, reports: &Reports, findings: &mut Findings) {

@@ -17,7 +17,7 @@ pub struct Preview {
     pub copies: u64,
     /// An estimate, from the mean size of a slot.
     pub bytes: u64,
-    /// Whether the nodes in service afterwards could hold all the data.
+    /// Whether the nodes in service afterwards could hold all the data, in the pools that the command concerns.
     pub fits: bool,
     /// How much data the cluster could hold before, and afterwards, counting one copy.
     pub room_bytes: [u64; 2],
@@ -30,18 +30,18 @@ impl Preview {
     }
 
     /// The same for the join of a node that the cluster does not know yet, or has removed. Unless its size is
-    /// given, that is taken to be the mean of the others'.
+    /// given, that is taken to be the mean of its pool's.
     pub fn of_join(
         state: &State,
         reports: &Reports,
         name: &str,
-        zone: &str,
+        (zone, pool): (&str, Option<&str>),
         weight: u32,
         size_bytes: Option<u64>,
     ) -> Result<Self, Refusal> {
-        let targets = Vec::from_iter(
-            state.members().filter(|(_, it)| it.is_target()).map(|(_, it)| it.stock.capacity_bytes),
-        );
+        let others = state.members_in(state.find_pool(pool)?);
+        let targets =
+            Vec::from_iter(others.filter(|(_, it)| it.is_target()).map(|(_, it)| it.stock.capacity_bytes));
         let mean_bytes = targets.iter().sum::<u64>() / targets.len().max(1) as u64;
         let mut arrival = Arrival {
             name: name.into(),
@@ -52,6 +52,7 @@ impl Preview {
             serial: 0,
             previous_rejoin: None,
             drives: vec![blank_drive(state, NodeId::of(name).drive(1), size_bytes.unwrap_or(mean_bytes))],
+            pool: pool.map(Into::into),
         };
         if let Some((_, removed)) = state.member_named(name) {
             // It comes back with a new credential and a new store.
@@ -74,7 +75,8 @@ impl Preview {
         let member = state.member(node).ok_or(Refusal::NoSuchNode)?;
         let Member { name, zone, weight, address, session, serial, rejoin_epoch, .. } = member.clone();
         let (previous_rejoin, drives) = (Some(rejoin_epoch), vec![blank_drive(state, drive, size_bytes)]);
-        let arrival = Arrival { name, zone, weight, address, session, previous_rejoin, serial, drives };
+        let arrival =
+            Arrival { name, zone, weight, address, session, previous_rejoin, serial, drives, pool: None };
         Ok(Self::between(state, &state.dry_run_join(&arrival)?, reports))
     }
 
@@ -100,11 +102,16 @@ impl Preview {
             let copies = arriving.entry(node).or_default();
             *copies = owed(&space).saturating_sub(owed(&earlier)).max(*copies);
         }
-        let copies = arriving.into_values().sum::<usize>() as u64;
+        let pool_of = |node| after.expect_member(node).pool;
+        let bytes =
+            arriving.iter().map(|(&node, &it)| space.slot_bytes(pool_of(node)).saturating_mul(it as u64));
+        let is_changed = |pool| !state.members_in(pool).eq(after.members_in(pool));
+        let is_concerned =
+            |pool| !after.has_several_pools() || is_changed(pool) || !earlier.is_overcommitted(pool);
         Self {
-            copies,
-            bytes: copies.saturating_mul(space.slot_bytes),
-            fits: !space.overcommitted,
+            copies: arriving.values().sum::<usize>() as u64,
+            bytes: bytes.fold(0, u64::saturating_add),
+            fits: after.pools().all(|(pool, _)| !(space.is_overcommitted(pool) && is_concerned(pool))),
             room_bytes: [state, after].map(|it| Space::room(it, reports)),
         }
     }

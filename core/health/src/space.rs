@@ -1,9 +1,10 @@
-//! How much guests can still write, and how much they have been promised.
+//! How much guests can still write in one pool, and how much they have been promised.
 
 use std::collections::BTreeMap;
 
 use paddock_membership::words::natural;
-use paddock_membership::{Reports, State, store_of};
+use paddock_membership::{Drive, PoolId, Reports, State, store_of};
+use paddock_types::DriveId;
 
 /// A zone whose fullest drive is this many points above every drive of some other zone limits the writes.
 const UNEVEN_PERCENT: u8 = 10;
@@ -32,16 +33,16 @@ pub struct Zone {
 }
 
 impl Space {
-    pub fn of(state: &State, reports: &Reports) -> Self {
-        let mut zones = zones_of(state, reports);
+    pub fn of(state: &State, reports: &Reports, pool: PoolId) -> Self {
+        let mut zones = zones_of(state, reports, pool);
         let room = room_in(&zones);
-        let stores = state.drives().filter(|&(drive, _)| state.is_target(drive));
+        let stores = targets_in(state, pool);
         let left = stores.filter_map(|(drive, _)| store_of(reports, drive)).map(|store| {
             u128::from(room) * u128::from(store.capacity_bytes.saturating_sub(store.used_bytes))
                 / u128::from(store.capacity_bytes.max(1))
         });
         judge(&mut zones, room);
-        let disks = state.disks().filter(|disk| !disk.is_removed());
+        let disks = state.disks().filter(|disk| disk.pool == pool && !disk.is_removed());
         Self {
             writable_bytes: left
                 .min()
@@ -51,15 +52,22 @@ impl Space {
         }
     }
 
-    /// How much data the drives could hold, if they were empty.
+    /// How much data the drives of all pools could hold, if they were empty.
     pub(crate) fn room(state: &State, reports: &Reports) -> u64 {
-        room_in(&zones_of(state, reports))
+        state.pools().map(|(pool, _)| room_in(&zones_of(state, reports, pool))).fold(0, u64::saturating_add)
     }
 }
 
-fn zones_of(state: &State, reports: &Reports) -> Vec<Zone> {
+fn targets_in(state: &State, pool: PoolId) -> impl Iterator<Item = (DriveId, &Drive)> {
+    state
+        .members_in(pool)
+        .flat_map(|(node, _)| state.drives_of(node))
+        .filter(|&(drive, _)| state.is_target(drive))
+}
+
+fn zones_of(state: &State, reports: &Reports, pool: PoolId) -> Vec<Zone> {
     let mut zones = BTreeMap::<&str, Zone>::new();
-    for (drive, record) in state.drives().filter(|&(drive, _)| state.is_target(drive)) {
+    for (drive, record) in targets_in(state, pool) {
         let host = state.host_of(drive);
         let zone = zones.entry(if host.zone.is_empty() { &host.name } else { &host.zone }).or_default();
         let (capacity, used) = store_of(reports, drive)

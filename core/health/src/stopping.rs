@@ -25,8 +25,15 @@ pub fn relied_on_without(state: &State, wave: &[NodeId]) -> BTreeMap<NodeId, &'s
     let named = || wave.iter().filter_map(|&node| state.member(node));
     let is_all_out = named().all(|member| member.state == MemberState::Out);
     let stopping = named().filter(|member| is_all_out || member.state != MemberState::Out);
-    let zones = BTreeSet::from_iter(stopping.map(|member| &member.zone));
-    let elsewhere = state.members().filter(|(_, member)| !zones.contains(&member.zone));
+    let mut zones = BTreeMap::<_, BTreeSet<_>>::new();
+    for member in stopping {
+        zones.entry(member.pool).or_default().insert(&member.zone);
+    }
+    let zones =
+        Vec::from_iter(zones.into_iter().map(|(pool, zones)| (state.pools_rebooting_with(pool), zones)));
+    let elsewhere = state.members().filter(|(_, it)| {
+        zones.iter().any(|(pools, zones)| pools.contains(it.pool) && !zones.contains(&it.zone))
+    });
     // After a change of a node's zone, a slot has two replicas in one zone until it has moved.
     let conflicts = state.zone_conflicts().filter_map(|slot| state.replicas_of(slot));
     let sharing = conflicts
@@ -90,7 +97,8 @@ pub fn reason_not_to_stop(
     if let Some(slow) = culprits.slow_drives.iter().find(|it| relied_on.contains_key(&it.drive.host())) {
         return Some(format!("{} is slow, and every write would wait for it", describe(slow.drive)));
     }
-    let reports = &without_writes_missed_by(wave, reports);
+    let pools = relied_on.keys().chain(wave).filter_map(|&node| Some(state.member(node)?.pool)).collect();
+    let reports = &without_writes_missed_by(wave, &hints::only_within(pools, state, reports));
     let unaccounted = hints::unaccounted_gateways(state, reports, asked);
     if hints::are_overruled(state, reports, &unaccounted, waited, Duration::MAX) {
         return None;

@@ -125,6 +125,7 @@ mod tests {
             previous_rejoin: None,
             drives: Vec::new(),
             serial: 1,
+            pool: None,
         };
         let position = view.position().next();
         let proposals =

@@ -95,6 +95,7 @@ impl Feed {
             weight,
             address,
             digest_key: paddock_types::DigestKey([0; 16]),
+            pool: None,
         };
         let gateway =
             |name: String| (GatewayId::of(&name), start(&name, paddock_consensus::Role::Gateway, &[]));

@@ -111,7 +111,10 @@ commands! {
         /// By default, and at least, the size of what is cloned.
         size: Option<u64>,
         labels: Labels,
-    } => catalogue::clone(*disk, snapshot.as_deref(), name, *size, labels),
+        /// By default, the pool of what is cloned.
+        #[serde(default, with = "paddock_types::added")]
+        pool: Option<String>,
+    } => catalogue::clone(*disk, snapshot.as_deref(), name, *size, labels, pool.as_deref()),
     /// Copies the blocks that a clone reads from its base into the clone, in the background.
     Flatten { disk: DiskId } => catalogue::flatten(*disk),
     /// Has the disk's lost blocks overwritten with the older data that lies beneath their marks (damage rule).
@@ -218,6 +221,15 @@ commands! {
     EncryptDrive { drive: DriveId, how: crate::Conversion } => topology::encrypt_drive(*drive, *how),
     /// [`Self::TrustWholeCopies`], with a delay of its own.
     TrustWholeCopiesAfter(delay: Duration) => topology::trust_whole_copies_after(*delay),
+    /// The pool gets slots enough for this many drives.
+    CreatePool { name: String, drives: u32 } => topology::create_pool(name, *drives),
+    /// Refused while the pool has a disk or a node.
+    RemovePool { name: String } => topology::remove_pool(name),
+    /// Refused while the node has a part in any slot.
+    SetPool { node: NodeId, pool: String } => topology::set_pool(*node, pool),
+    /// [`Self::SetQuota`], for the project's disks in one pool.
+    SetPoolQuota { project: String, pool: String, bytes: Option<u64> }
+        => credentials::set_pool_quota(project, pool, *bytes),
 }
 
 impl Command {
@@ -227,11 +239,18 @@ impl Command {
 
     pub fn clone_snapshot(disk: DiskId, snapshot: &str, name: &str) -> Self {
         let (snapshot, labels) = (Some(snapshot.into()), Labels::default());
-        Self::Clone { disk, snapshot, name: name.into(), size: None, labels }
+        Self::Clone { disk, snapshot, name: name.into(), size: None, labels, pool: None }
     }
 
     pub fn clone_disk(disk: DiskId, name: &str) -> Self {
-        Self::Clone { disk, snapshot: None, name: name.into(), size: None, labels: Labels::default() }
+        Self::Clone {
+            disk,
+            snapshot: None,
+            name: name.into(),
+            size: None,
+            labels: Labels::default(),
+            pool: None,
+        }
     }
 
     /// Removes a disk that has no snapshots, without a stay in the trash.

@@ -1,5 +1,7 @@
 //! Which commands a project's credential may give, and which of them count against a quota.
 
+use std::collections::BTreeSet;
+
 use paddock_catalogue::{Disk, Label, Labels, PROJECT_KEY};
 use paddock_state_base::{Outcome, Refusal, Target, Terms};
 use paddock_types::Scope;
@@ -23,12 +25,14 @@ impl State {
     pub(crate) fn check_quotas(&self, before: &Self, command: &Command) -> Outcome {
         let terms = command.rules().terms;
         let of_disks = terms.target.disks().filter_map(|disk| self.disk(disk)?.project());
-        for project in of_disks.chain(terms.projects.into_iter().flatten()) {
+        let mut checked = BTreeSet::new();
+        for project in of_disks.chain(terms.projects.into_iter().flatten()).filter(|&it| checked.insert(it)) {
             let (had, needed) = (before.project_totals(project).bytes, self.project_totals(project).bytes);
             if let Some(quota) = self.quota(project).filter(|&quota| needed > had.max(quota.into())) {
                 let needed = needed.try_into().unwrap_or(u64::MAX);
                 return Err(Refusal::OverQuota { project: project.to_owned(), quota, needed });
             }
+            self.check_pool_quotas(before, project)?;
         }
         Ok(())
     }

@@ -176,7 +176,7 @@ impl History {
         _ = cluster.command(cluster.state.plan_loss(&[]).unwrap().command());
         NAMES.into_iter().for_each(|name| _ = cluster.verify(name));
         cluster.settle();
-        check_state(&cluster.state, cluster.state.placement().zones() >= 3);
+        check_state(&cluster.state, cluster.state.zones_in(paddock_membership::PoolId::DEFAULT) >= 3);
     }
 }
 

@@ -123,7 +123,7 @@ fn a_gateway_cannot_read_a_project_s_disk_from_before_format_3() {
 fn a_host_that_is_not_trusted_opens_a_private_disk_only_as_its_import_and_only_while_it_is_empty() {
     let (mut cluster, copy) = (Cluster::new(3, 3), CopyId(7));
     let [importer, stranger] = ["g1", "g2"].map(|name| cluster.hello(name, 1));
-    let new = NewDisk { name: "d1".into(), size: GIB, labels: Labels::default() };
+    let new = NewDisk { name: "d1".into(), size: GIB, labels: Labels::default(), pool: None };
     let from = Provenance { seen: cluster.state.position(), era: None, caller: None, time: 0 };
     cluster.order(Event::PrivateCreation(Command::BeginImport { new, copy }, from)).unwrap();
     let try_as = |cluster: &mut Cluster, host: GatewayProcess, key| {

@@ -5,11 +5,13 @@
 //! nothing of epochs, or of which nodes store a slot right now.
 
 mod draw;
+mod pool;
 mod rendezvous;
 mod stripe;
 mod weights;
 
 pub use draw::tie_break;
+pub use pool::{Placements, PoolId, PoolSet, SLOT_LIMIT};
 pub use rendezvous::{Candidate, Placement};
 pub use stripe::{SLOT_COUNT, STRIPE_WIDTH, Salts, Stripes, max_slots};
 pub use weights::chance_of_zone;

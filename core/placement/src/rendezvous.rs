@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::iter::zip;
-use std::sync::OnceLock;
 
 use multiversion::multiversion;
 use paddock_types::{NodeId, Seats, SlotId};
@@ -18,24 +17,14 @@ const SHORTLIST: u32 = 12;
 /// How many nodes' draws are computed at once, in vector code.
 const LANES: usize = 32;
 
-/// The nodes that may hold slots, laid out for ranking.
-#[derive(Clone, Debug, Default)]
+/// The nodes of one pool that may hold slots, laid out for ranking.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Placement {
     batches: Vec<Batch>,
     /// Each with its zone and weight.
     nodes: Vec<(NodeId, usize, u32)>,
     zones: usize,
-    /// See [`Placement::remember_targets`].
-    targets: OnceLock<Vec<Option<Seats<NodeId>>>>,
 }
-
-impl PartialEq for Placement {
-    fn eq(&self, other: &Self) -> bool {
-        (&self.batches, &self.nodes, self.zones) == (&other.batches, &other.nodes, other.zones)
-    }
-}
-
-impl Eq for Placement {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Candidate<'a> {
@@ -69,7 +58,7 @@ impl Placement {
         let total_weight: u64 = nodes.iter().map(|&(.., weight)| u64::from(weight)).sum();
         let max_cost = u64::from(SHORTLIST) * MEAN_COST / total_weight.max(1);
         let batches = nodes.chunks(LANES).map(|nodes| Batch::new(nodes, max_cost)).collect();
-        Self { batches, nodes, zones: zones.len(), targets: OnceLock::new() }
+        Self { batches, nodes, zones: zones.len() }
     }
 
     pub fn zones(&self) -> usize {
@@ -81,11 +70,6 @@ impl Placement {
         self.target_avoiding(slot, |_| false)
     }
 
-    /// Places every slot once, in 4 MiB, for a caller that asks about most of them again and again.
-    pub fn remember_targets(&self) {
-        self.targets.get_or_init(|| (0..crate::SLOT_COUNT).map(|slot| self.target(SlotId(slot))).collect());
-    }
-
     /// As [`Placement::target`], with a shunned node only where no other would make three zones.
     ///
     /// Drawing is cheap and ranking is not, so only the shortlist is ranked at first. All nodes are ranked
@@ -95,11 +79,6 @@ impl Placement {
         slot: SlotId,
         is_shunned: impl Fn(NodeId) -> bool,
     ) -> Option<Seats<NodeId>> {
-        if let Some(&Some(target)) = self.targets.get().and_then(|targets| targets.get(slot.0 as usize))
-            && !target.into_iter().any(&is_shunned)
-        {
-            return Some(target);
-        }
         let likely = top_three(self, slot, 0, &is_shunned).0;
         let ranks =
             if likely[2].is_shunned { top_three(self, slot, u32::MAX, &is_shunned).0 } else { likely };

@@ -12,8 +12,10 @@ use std::ops::Range;
 use paddock_types::{Lineage, OBJECT_BYTES, ObjectIndex, SlotId};
 use serde::{Deserialize, Serialize};
 
+use crate::PoolId;
 use crate::draw::{SLOT_BITS, mix};
 
+/// How many slots the default pool has.
 pub const SLOT_COUNT: u32 = 1 << SLOT_BITS;
 /// The width of new disks' stripes.
 pub const STRIPE_WIDTH: u8 = 8;
@@ -46,12 +48,13 @@ pub struct Stripes<'a> {
     /// How many columns a stripe has. It never changes, and is not zero.
     pub width: u8,
     pub salts: &'a Salts,
+    pub pool: PoolId,
 }
 
 impl Stripes<'_> {
-    /// Those of a new disk that needs no salts.
+    /// Those of a new disk in the default pool that needs no salts.
     pub fn plain(lineage: Lineage) -> Self {
-        Self { lineage, width: STRIPE_WIDTH, salts: Salts::NONE }
+        Self { lineage, width: STRIPE_WIDTH, salts: Salts::NONE, pool: PoolId::DEFAULT }
     }
 
     /// The salts once the disk has grown from the start of `sizes` to its end. Each new column gets a slot that
@@ -97,7 +100,7 @@ impl Stripes<'_> {
 
     fn slot_of_column(self, column: u32, salt: u8) -> SlotId {
         let hash = mix(mix(self.lineage.0) ^ u64::from(column) ^ (u64::from(salt) << u32::BITS));
-        SlotId((hash >> (u64::BITS - SLOT_BITS)).try_into().expect("shifted into range"))
+        self.pool.slot_for(hash)
     }
 
     /// The first object of each column of each stripe.

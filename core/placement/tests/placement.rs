@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_placement::{Candidate, Placement, SLOT_COUNT, Salts, Stripes};
+use paddock_placement::{Candidate, Placement, Placements, PoolId, SLOT_COUNT, SLOT_LIMIT, Salts, Stripes};
 use paddock_types::{Lineage, NodeId, OBJECT_BYTES, ObjectIndex, SlotId};
 
 /// Nodes n1, n2, ..., dealt out to the zones in turn.
@@ -14,7 +14,7 @@ fn cluster(nodes: u32, zones: u32, weight: impl Fn(u32) -> u32) -> Placement {
 }
 
 fn wide(lineage: Lineage, salts: &Salts) -> Stripes<'_> {
-    Stripes { lineage, width: 16, salts }
+    Stripes { lineage, width: 16, salts, pool: PoolId::DEFAULT }
 }
 
 fn node(i: u32) -> NodeId {
@@ -197,12 +197,51 @@ fn a_few_nodes_of_unequal_size_fill_alike_as_far_as_three_zones_allow() {
 
 #[test]
 fn remembering_targets_changes_no_answer() {
-    let (fresh, remembering) = (cluster(12, 4, |i| 1 + i), cluster(12, 4, |i| 1 + i));
+    let (fresh, remembering) = (two_pools().1, two_pools().1);
     remembering.remember_targets();
     assert_eq!(fresh, remembering);
-    assert_eq!(targets(&fresh, 64), targets(&remembering, 64));
-    for slot in (0..SLOT_COUNT).step_by(64).map(SlotId) {
-        let target = |placement: &Placement| placement.target_avoiding(slot, |it| it == node(slot.0 % 11));
+    for slot in (0..SLOT_LIMIT).step_by(64).map(SlotId) {
+        assert_eq!(fresh.target(slot), remembering.target(slot));
+        let target = |placement: &Placements| placement.target_avoiding(slot, |it| it == node(slot.0 % 11));
         assert_eq!(target(&fresh), target(&remembering));
     }
+}
+
+/// Twelve nodes are in the default pool, and six more in another. Both pools use the same four zones.
+fn two_pools() -> (PoolId, Placements) {
+    let other = PoolId::first_free(1, &[]).unwrap();
+    let candidate = |i: u32| {
+        let zone = ["a", "b", "c", "d"][i as usize % 4];
+        (
+            if i < 12 { PoolId::DEFAULT } else { other },
+            Candidate { node: node(i), zone, weight: (1 + i).into() },
+        )
+    };
+    (other, Placements::new((0..18).map(candidate)))
+}
+
+#[test]
+fn a_second_pool_takes_its_own_disks_and_moves_no_slot_of_the_first() {
+    let ((other, both), alone) = (two_pools(), cluster(12, 4, |i| 1 + i));
+    for slot in (0..SLOT_COUNT).step_by(16).map(SlotId) {
+        assert_eq!(both.target(slot), alone.target(slot));
+    }
+    let slots = Stripes { pool: other, ..Stripes::plain(Lineage(1)) }.slots(64 << 40);
+    let nodes = BTreeSet::from_iter(slots.iter().flat_map(|&slot| both.target(slot).unwrap()));
+    assert_eq!(nodes, (12..18).map(node).collect());
+    assert_eq!(slots[..3], [262_147, 262_148, 262_150].map(SlotId), "the slots are part of the data format");
+}
+
+#[test]
+fn no_two_pools_share_a_slot_and_a_removed_pool_s_slots_are_used_again() {
+    let mut pools = Vec::new();
+    for drives in [750, 12_000, 751, 12_000].into_iter().chain([1; 13]) {
+        pools.push(PoolId::first_free(drives, &pools).unwrap());
+        assert!(pools.last().unwrap().drives() >= drives);
+    }
+    assert_eq!(PoolId::first_free(1, &pools), None);
+    let ranges = Vec::from_iter([PoolId::DEFAULT].iter().chain(&pools).map(|it| it.slots()));
+    assert!(ranges.windows(2).all(|pair| pair[0].end == pair[1].start));
+    let freed = pools.remove(2);
+    assert_eq!([3000, 1500].map(|drives| PoolId::first_free(drives, &pools)), [None, Some(freed)]);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paddock_membership::{
-    BlindSpots, Format, GatewayReport, Missing, Probed, Rates, Report, Services, Traffic,
+    BlindSpots, Format, GatewayReport, Missing, PoolSet, Probed, Rates, Report, Services, Traffic,
 };
 use paddock_types::Time;
 
@@ -55,6 +55,7 @@ impl Reports {
             operations: workers().map(|report| report.operations).sum(),
             traffic: workers().filter_map(|report| report.traffic.clone()).reduce(Traffic::plus),
             missing: workers().map(|report| report.missing).fold(Missing::Nobody, Missing::plus),
+            missing_in: workers().fold(PoolSet::default(), |all, report| all.plus(report.missing_in)),
             probed: workers().map(|report| report.probed).reduce(Probed::plus).unwrap_or_default(),
             rolled_back: workers().find_map(|report| report.rolled_back),
         }

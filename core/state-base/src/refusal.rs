@@ -235,6 +235,34 @@ pub enum Refusal {
     BadBackupReport { max: usize },
     #[error("cannot encrypt {drive}\n  cause: {cause}\n  next:  {next}")]
     CannotEncrypt { drive: String, cause: String, next: String },
+    #[error(
+        "there is no pool {name:?}\n  cause: the pools are {pools}\n  next:  name one of those, or paddock pool create NAME"
+    )]
+    NoSuchPool { name: String, pools: String },
+    #[error("a pool named {name} already exists\n  next:  choose another name")]
+    PoolExists { name: String },
+    #[error("a pool is made for 1 to {max} drives\n  next:  give a number in that range")]
+    BadPoolSize { max: u32 },
+    #[error(
+        "too few slots are left for another pool of that size\n  next:  give fewer --drives, or remove a pool"
+    )]
+    NoSlotsForPool,
+    #[error("cannot remove the pool {name}\n  cause: {cause}\n  next:  {next}")]
+    CannotRemovePool { name: String, cause: String, next: String },
+    #[error(
+        "{name} cannot change its pool while it has copies\n  next:  paddock node drain {name} --wait, and then repeat this"
+    )]
+    NodeHasSlots { name: String },
+    #[error(
+        "3 copies need nodes in 3 zones, and the pool {pool} would have {zones}\n  \
+         next:  add or start a node of that pool in another zone"
+    )]
+    TooFewZonesInPool { pool: String, zones: usize },
+    #[error(
+        "project {project} would count for {needed} bytes in the pool {pool}, and its quota there is {quota}\n  \
+         next:  paddock project list"
+    )]
+    OverQuotaInPool { project: String, pool: String, quota: u64, needed: u64 },
 }
 
 /// Why nodes may not stop now.

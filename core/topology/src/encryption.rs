@@ -41,7 +41,9 @@ impl Drive {
 impl Topology {
     /// Whether three zones could still store copies while the drive is empty.
     pub(crate) fn has_somewhere_to_drain(&self, drive: DriveId) -> bool {
-        let others = self.drives().filter(|&(other, _)| other != drive && self.is_target(other));
+        let others = self.drives().filter(|&(other, _)| {
+            other != drive && self.is_target(other) && self.pool_of(other) == self.pool_of(drive)
+        });
         BTreeSet::from_iter(others.map(|(other, _)| &self.host_of(other).zone)).len() >= 3
     }
 

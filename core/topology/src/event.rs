@@ -25,6 +25,9 @@ pub struct Arrival {
     pub serial: u64,
     /// In order of number. If the node itself rejoins, its other drives count as missing.
     pub drives: Vec<DriveArrival>,
+    /// Counts only at the join. `None` means the default pool.
+    #[serde(default, with = "paddock_types::added")]
+    pub pool: Option<String>,
 }
 
 impl Arrival {

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 
 use paddock_types::SlotId;
 
-use crate::{Intent, MemberState, Seat, Topology};
+use crate::{Seat, Topology};
 
 impl Topology {
     pub fn check_members(&self) {
         self.members.check_invariants(self.epoch());
         for (node, member) in self.members() {
-            let is_removed = member.state == MemberState::Out && member.intent == Intent::Remove;
             assert!(
-                !is_removed || self.drives_of(node).all(|(drive, _)| !self.damage.contains_key(&drive)),
+                !self.has_left_for_good(node)
+                    || self.drives_of(node).all(|(drive, _)| !self.damage.contains_key(&drive)),
                 "{} is removed, but lists damage",
                 member.name
             );
@@ -22,6 +22,7 @@ impl Topology {
     /// `users` has the number of disks in each slot.
     pub fn check_slots(&self, users: &BTreeMap<SlotId, u32>) {
         self.slots.check_invariants(users);
+        self.check_pools();
 
         let conflicts = users.keys().filter(|&&slot| self.has_zone_conflict(slot));
         assert!(conflicts.eq(&self.zone_conflicts), "the index of zone conflicts is wrong");

@@ -27,6 +27,7 @@ mod lost_entries;
 mod member;
 mod overtaken;
 mod per_drive;
+mod pool;
 mod quorum;
 mod rejoin;
 mod report;
@@ -66,6 +67,7 @@ pub use member::{
 };
 pub use overtaken::Overtaken;
 pub use per_drive::{PerDrive, Watermarks};
+pub use pool::{DEFAULT_POOL, POOLS};
 pub use quorum::ReplicaSet;
 pub use rejoin::Verdict;
 pub use report::{

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use paddock_placement::PoolId;
 use paddock_state_base::{Feature, Format};
 use paddock_types::{Epoch, NodeId, Position};
 use serde::{Deserialize, Serialize};
@@ -59,6 +60,8 @@ pub struct Member {
     pub heartbeat: Option<(Session, HeartbeatId)>,
     #[serde(default, with = "paddock_types::added")]
     pub suspicion: Suspicion,
+    #[serde(default, with = "paddock_types::added")]
+    pub pool: PoolId,
 }
 
 /// What placement needs to know of a node's drives.

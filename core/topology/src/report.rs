@@ -255,6 +255,9 @@ pub struct GatewayReport {
     /// counts. It is only shown, because a gateway may lie.
     pub rolled_back: Option<DriveId>,
     pub probed: Probed,
+    /// The pools of the nodes that are `missing`. Empty if that is not said.
+    #[serde(default, with = "paddock_types::added")]
+    pub missing_in: paddock_placement::PoolSet,
 }
 
 /// Which nodes miss a gateway's writes. One node alone may stop all the same, since the others have them.

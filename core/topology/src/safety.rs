@@ -4,6 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
+use paddock_placement::PoolId;
 use paddock_state_base::words::natural;
 use paddock_state_base::{Feature, Format, UnsafeToStop};
 use paddock_types::{DriveId, NodeId, Position, Seats, SlotId};
@@ -110,17 +112,14 @@ impl Topology {
         self.members.last_reservation()
     }
 
-    /// Splits the cluster into waves that are safe to stop one at a time. They are its zones. But with no zone to spare,
-    /// a wave is half of a zone's hosts, so that the other half can stand in.
+    /// Splits the cluster into waves that are safe to stop one at a time. They are its zones. But where a pool has no zone to
+    /// spare, a wave has half of its hosts in a zone, so that the other half can stand in.
     pub fn waves(&self) -> Vec<Vec<NodeId>> {
         let mut zones: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
         for (node, member) in self.members().filter(|(_, member)| member.state != MemberState::Out) {
             zones.entry(natural(&member.zone)).or_default().insert(natural(&member.name), node);
         }
         let zones = zones.into_values().map(|zone| Vec::from_iter(zone.into_values()));
-        if self.placement().zones() != ReplicaSet::COPIES {
-            return zones.collect();
-        }
         let (first, second): (Vec<_>, Vec<_>) = zones.map(|zone| self.halves_of(zone)).unzip();
         first.into_iter().chain(second).filter(|wave| !wave.is_empty()).collect()
     }
@@ -128,16 +127,42 @@ impl Topology {
     /// The nodes of one host stay together, since a reboot stops them all.
     fn halves_of(&self, nodes: Vec<NodeId>) -> (Vec<NodeId>, Vec<NodeId>) {
         let host = |&node: &NodeId| self.expect_member(node).host();
-        let mut seen = BTreeSet::new();
-        let hosts = Vec::from_iter(nodes.iter().map(host).filter(|&it| seen.insert(it)));
-        let first = &hosts[..hosts.len().div_ceil(2)];
-        nodes.into_iter().partition(|node| first.contains(&host(node)))
+        let mut is_first = BTreeMap::new();
+        for (pool, _) in self.pools().filter(|&(pool, _)| self.zones_in(pool) == ReplicaSet::COPIES) {
+            let in_pool = nodes.iter().filter(|&&node| self.expect_member(node).pool == pool);
+            let hosts = Vec::from_iter(in_pool.map(host).unique());
+            let mut first = hosts.iter().filter(|&it| is_first.get(it) == Some(&true)).count();
+            for &host in &hosts {
+                is_first.entry(host).or_insert_with(|| {
+                    first += 1;
+                    first <= hosts.len().div_ceil(2)
+                });
+            }
+        }
+        nodes.into_iter().partition(|node| is_first.get(&host(node)) != Some(&false))
     }
 
     /// Checks that every slot keeps a quorum without the wave, the slots of disks yet to be created included.
     pub(crate) fn check_wave(&self, wave: &BTreeSet<NodeId>, renews: bool) -> Result<(), UnsafeToStop> {
-        let Some(first) = wave.first().map(|&node| self.expect_member(node)) else { return Ok(()) };
-        for (id, other) in self.members() {
+        if wave.is_empty() {
+            return Ok(());
+        }
+        self.pools().try_for_each(|(pool, _)| self.check_peers_of_wave(pool, wave, renews))?;
+        // Every node makes this check just before the wave's epoch, and I/O waits for the slowest. So the
+        // usual case must not visit every slot.
+        if self.has_three_copies_in_three_zones() { Ok(()) } else { self.check_quorums_without(wave) }
+    }
+
+    fn check_peers_of_wave(
+        &self,
+        pool: PoolId,
+        wave: &BTreeSet<NodeId>,
+        renews: bool,
+    ) -> Result<(), UnsafeToStop> {
+        let mut stopping = wave.iter().map(|&node| self.expect_member(node));
+        let Some(first) = stopping.find(|it| it.pool == pool) else { return Ok(()) };
+        let pools = self.pools_rebooting_with(pool);
+        for (id, other) in self.members().filter(|(_, it)| pools.contains(it.pool)) {
             let (node, peer) = (first.name.clone(), other.name.clone());
             let elsewhere = other.zone != first.zone;
             match other.state {
@@ -159,9 +184,7 @@ impl Topology {
                 _ => {}
             }
         }
-        // Every node makes this check just before the wave's epoch, and I/O waits for the slowest. So the
-        // usual case must not visit every slot.
-        if self.has_three_copies_in_three_zones() { Ok(()) } else { self.check_quorums_without(wave) }
+        Ok(())
     }
 
     /// Whether every slot would have three intact copies in three zones, if the nodes that are away came

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use paddock_placement::PoolId;
 use paddock_types::{DriveId, Epoch, NodeId, ReserveAccess, Seats, SlotId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -15,10 +16,12 @@ use crate::{MemberState, Move, Reports, Seat, Standing, Topology, UNPLANNED_STAN
 /// The drives that may stand in.
 #[derive(Debug, Default)]
 pub struct Spares {
-    /// Grouped by zone.
+    /// Grouped by pool, and then by zone.
     drives: Vec<DriveId>,
     /// Where the drives of each node's zone are in that list.
     zones: FxHashMap<NodeId, Range<usize>>,
+    /// The same for each pool.
+    pools: BTreeMap<PoolId, Range<usize>>,
     /// A stand-in discards its old copy, which could be needed to repair these.
     damaged: FxHashSet<SlotId>,
     /// The nodes whose stand-ins are to make way for others, in order.
@@ -112,19 +115,20 @@ impl Spares {
     pub fn of(state: &Topology, crowded: &[NodeId]) -> Self {
         let mut by_zone = BTreeMap::<_, Vec<_>>::new();
         for (node, member) in state.members() {
-            by_zone.entry(&member.zone).or_default().push(node);
+            by_zone.entry((member.pool, &member.zone)).or_default().push(node);
         }
         let damaged = state.listed_blocks().map(|block| block.object.slot).collect();
         let mut spares = Self { damaged, epoch: state.epoch(), ..Self::default() };
         if state.has(UNPLANNED_STAND_INS) {
             spares.crowded = crowded.to_vec();
         }
-        for nodes in by_zone.into_values() {
+        for ((pool, _), nodes) in by_zone {
             let (start, roomy) =
                 (spares.drives.len(), nodes.iter().filter(|it| crowded.binary_search(it).is_err()));
             let drives = roomy.flat_map(|&node| state.drives_of(node)).map(|(drive, _)| drive);
             spares.drives.extend(drives.filter(|&drive| state.may_stand_in(drive)));
             let zone = start..spares.drives.len();
+            spares.pools.entry(pool).or_insert(zone.clone()).end = zone.end;
             spares.zones.extend(nodes.into_iter().map(|node| (node, zone.clone())));
         }
         spares
@@ -153,12 +157,13 @@ impl Spares {
     }
 
     fn pick_outside(&self, slot: SlotId, mut taken: Seats<Range<usize>>) -> Option<DriveId> {
+        let (_, pool) = self.pools.iter().find(|(pool, _)| pool.slots().contains(&slot))?;
         taken.sort_by_key(|zone| (zone.start, zone.end));
         // Two homes share a zone after an operator has changed one's.
         let distinct = || taken.chunk_by(PartialEq::eq).map(|same| &same[0]);
-        let left = self.drives.len() - distinct().map(Range::len).sum::<usize>();
+        let left = pool.len() - distinct().map(Range::len).sum::<usize>();
         let draw = xxh3_64_with_seed(&slot.0.to_le_bytes(), self.epoch.0).checked_rem(left as u64)?;
         let skip = |nth, zone: &Range<usize>| if nth < zone.start { nth } else { nth + zone.len() };
-        Some(self.drives[distinct().fold(usize::try_from(draw).ok()?, skip)])
+        Some(self.drives[distinct().fold(pool.start + usize::try_from(draw).ok()?, skip)])
     }
 }

@@ -41,11 +41,11 @@ impl Topology {
     }
 
     /// Whether the node still holds a seat that a stand-in could take. If another zone stops too, so may the whole
-    /// cluster. This visits every slot in use.
+    /// pool. This visits every slot in use.
     pub fn gains_by_waiting_to_stop(&self, node: NodeId) -> bool {
         let stops_elsewhere = |other: NodeId| {
-            let member = self.expect_member(other);
-            member.suspicion == Suspicion::Stopping && member.zone != self.expect_member(node).zone
+            let (member, own) = (self.expect_member(other), self.expect_member(node));
+            member.suspicion == Suspicion::Stopping && member.pool == own.pool && member.zone != own.zone
         };
         if !self.has(UNPLANNED_STAND_INS)
             || !self.is_host_present(node)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
-use paddock_placement::Placement;
+use paddock_placement::{Placements, PoolId};
 use paddock_state_base::{Feature, Format};
 use paddock_types::{DriveId, Epoch, GatewayId, HistoryMark, NodeId, Position, Seats, SlotId, StoreId};
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,9 @@ pub struct Topology {
     pub deposits: OrdMap<GatewayId, crate::Deposits>,
     #[serde(default, with = "paddock_types::added")]
     pub grantors: crate::Grantors,
+    /// The names of the pools other than the default one.
+    #[serde(default, with = "paddock_types::added")]
+    pub pools: OrdMap<PoolId, String>,
 }
 
 impl Topology {
@@ -73,6 +76,7 @@ impl Topology {
             losses_known_before: Era::default(),
             deposits: OrdMap::new(),
             grantors: crate::Grantors::default(),
+            pools: OrdMap::new(),
         }
     }
 
@@ -131,7 +135,7 @@ impl Topology {
     }
 
     /// Where slots should be. [`Topology::slot`] says where they are.
-    pub fn placement(&self) -> &Arc<Placement> {
+    pub fn placement(&self) -> &Arc<Placements> {
         self.members.placement()
     }
 

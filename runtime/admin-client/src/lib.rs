@@ -17,6 +17,7 @@ mod cut_off;
 mod drives;
 mod hedging;
 mod page;
+mod pools;
 mod projects;
 mod snapshots;
 mod transport;

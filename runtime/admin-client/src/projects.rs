@@ -15,11 +15,7 @@ impl Client {
         self.send(&Request::new(Method::PUT, format!("/trusted-gateways/{}", escaped(gateway))).with(trust))
     }
 
-    /// `None` lifts the quota.
-    pub fn set_quota(&self, project: &str, bytes: Option<u64>) -> Result<Project> {
-        self.send(
-            &Request::new(Method::PUT, format!("/projects/{}/quota", escaped(project)))
-                .with(&Quota { bytes }),
-        )
+    pub fn set_quota(&self, project: &str, quota: &Quota) -> Result<Project> {
+        self.send(&Request::new(Method::PUT, format!("/projects/{}/quota", escaped(project))).with(quota))
     }
 }

@@ -15,6 +15,8 @@ super::json! {
         pub label: Option<String>,
         /// Only disks whose names begin with this.
         pub prefix: Option<String>,
+        /// Only disks in this pool.
+        pub pool: Option<String>,
         /// The last name of the page before. In the trash, that is NAME:ID.
         pub after: Option<String>,
         pub limit: Option<usize>,

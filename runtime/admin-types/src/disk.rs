@@ -9,6 +9,8 @@ super::json! {
         pub id: u64,
         /// In bytes.
         pub size: u64,
+        #[serde(default = "crate::default_pool")]
+        pub pool: String,
         /// One copy of the data of the disk and its snapshots, without what a clone shares with its origin. It is given only
         /// with `usage=true`, and only if a current replica of each of the disk's slots answers.
         pub used_bytes: Option<u64>,
@@ -164,6 +166,9 @@ super::json! {
         pub size: u64,
         #[serde(default)]
         pub labels: BTreeMap<String, String>,
+        /// By default, the pool `default`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub pool: Option<String>,
     }
 
     #[serde(deny_unknown_fields)]
@@ -174,6 +179,9 @@ super::json! {
         /// A clone inherits no labels.
         #[serde(default)]
         pub labels: BTreeMap<String, String>,
+        /// By default, the pool of what is cloned. Until it is flattened, a clone needs that pool too.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub pool: Option<String>,
     }
 
     #[serde(deny_unknown_fields)]
@@ -185,6 +193,9 @@ super::json! {
         /// Make the disk private from its first moment, as a project's credential always does.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub private: bool,
+        /// By default, the pool `default`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub pool: Option<String>,
     }
 
     #[serde(deny_unknown_fields)]
@@ -216,12 +227,12 @@ impl Disk {
 
 impl NewDisk {
     pub fn new(name: impl Into<String>, size: u64) -> Self {
-        Self { name: name.into(), size, labels: BTreeMap::new() }
+        Self { name: name.into(), size, labels: BTreeMap::new(), pool: None }
     }
 }
 
 impl NewClone {
     pub fn named(name: impl Into<String>) -> Self {
-        Self { name: name.into(), size: None, labels: BTreeMap::new() }
+        Self { name: name.into(), size: None, labels: BTreeMap::new(), pool: None }
     }
 }

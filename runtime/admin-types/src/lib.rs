@@ -15,6 +15,7 @@ mod drive;
 mod loss;
 mod maintenance;
 mod node;
+mod pool;
 mod problem;
 mod project;
 mod status;
@@ -45,8 +46,10 @@ pub use node::{
     Boot, Diagnostics, EpochRecord, Intent, JoinPreview, NewNode, Node, NodeAddress, NodeChange, NodeState,
     Preview, Scrub, VoterState, WebPageAddress,
 };
+use pool::default_pool;
+pub use pool::{DEFAULT_POOL, NewPool, Pool};
 pub use problem::{Kind, Problem};
-pub use project::{Project, Quota, Trust};
+pub use project::{PoolQuota, Project, Quota, Trust};
 pub use status::{
     Exception, ForceQuorum, Health, NodeCounts, Settings, SettingsChange, SlotCounts, Status, VoterProcess,
     VoterStatus, ZoneSpace,

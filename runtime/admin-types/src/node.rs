@@ -4,6 +4,8 @@ super::json! {
     pub struct Node {
         pub name: String,
         pub zone: String,
+        #[serde(default = "crate::default_pool")]
+        pub pool: String,
         pub weight: u32,
         /// As `host:port`.
         pub address: String,
@@ -71,6 +73,8 @@ super::json! {
         Intent(Intent),
         Weight(u32),
         Zone(String),
+        /// Refused while the node has copies.
+        Pool(String),
     }
 
     /// Where a node has moved to.
@@ -90,6 +94,9 @@ super::json! {
         /// Of all its drives together. If it is absent, the mean of the other nodes' is taken.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub capacity_bytes: Option<u64>,
+        /// Needed once the cluster has several pools.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub pool: Option<String>,
     }
 
     /// What a new node would change.

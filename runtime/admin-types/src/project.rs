@@ -15,6 +15,15 @@ super::json! {
         /// Their clients open the project's private disks without a token.
         #[serde(default)]
         pub trusted_gateways: Vec<String>,
+        /// Further quotas, each for the project's disks in one pool.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub pool_quotas: Vec<PoolQuota>,
+    }
+
+    pub struct PoolQuota {
+        pub pool: String,
+        pub provisioned_bytes: u64,
+        pub quota_bytes: u64,
     }
 
     #[serde(deny_unknown_fields)]
@@ -30,5 +39,8 @@ super::json! {
         #[serde(deserialize_with = "Option::deserialize")]
         #[schema(required)]
         pub bytes: Option<u64>,
+        /// The quota is for the project's disks in this pool, and not for all of them.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub pool: Option<String>,
     }
 }

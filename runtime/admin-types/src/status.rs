@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use super::{DriveCounts, Kind, Problem, VoterState};
+use super::{DriveCounts, Kind, Pool, Problem, VoterState};
 
 super::json! {
     /// The drives of one zone that are meant to hold data. Absent ones count as they were last heard.
     pub struct ZoneSpace {
         pub name: String,
+        #[serde(default = "crate::default_pool")]
+        pub pool: String,
         pub capacity_bytes: u64,
         /// What of that can be filled. A zone holds only one copy, so the other zones must have room for two.
         pub usable_bytes: u64,
@@ -43,9 +45,12 @@ super::json! {
         pub capacity_bytes: u64,
         /// About how much guests can write before the fullest drive is full. Absent drives count as they were last heard.
         pub writable_bytes: u64,
-        /// In order of name. A node without a zone is a zone of its own.
+        /// In order of pool, and then of name. A node without a zone is a zone of its own.
         #[serde(default)]
         pub zones: Vec<ZoneSpace>,
+        /// The default pool first. The other fields cover all pools together.
+        #[serde(default)]
+        pub pools: Vec<Pool>,
         /// The sum of the disks' sizes.
         pub provisioned_bytes: u64,
         /// An estimate of what recovery and rebalancing have yet to copy.
@@ -185,6 +190,21 @@ impl Exception {
 }
 
 impl Status {
+    pub fn pool(&self, name: &str) -> Result<&Pool, Problem> {
+        self.pools.iter().find(|pool| pool.name == name).ok_or_else(|| {
+            let problem = Problem::new(Kind::Invalid, "no_such_pool", format!("there is no pool {name:?}"));
+            problem.next("paddock pool list")
+        })
+    }
+
+    /// This status with the counts of one pool, for a wait that other pools must not hold up.
+    pub fn within(&self, pool: &str) -> Result<Self, Problem> {
+        let &Pool { nodes, slots, settled, .. } = self.pool(pool)?;
+        let mut status = Self { nodes, slots, ..self.clone() };
+        status.settled = settled && status.is_fully_replicated();
+        Ok(status)
+    }
+
     /// Whether every member is up, every voter votes and no slot is degraded. Unlike `settled`, this allows
     /// slots to be moving, and blocks to be lost.
     pub fn is_fully_replicated(&self) -> bool {
@@ -250,6 +270,7 @@ mod tests {
             capacity_bytes: 0,
             writable_bytes: 0,
             zones: Vec::new(),
+            pools: Vec::new(),
             provisioned_bytes: 0,
             bytes_to_move: 0,
             seconds_to_move: None,

@@ -67,6 +67,7 @@ mod tests {
             previous_rejoin: None,
             drives: Vec::new(),
             serial: 1,
+            pool: None,
         }
     }
 

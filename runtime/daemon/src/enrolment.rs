@@ -15,7 +15,7 @@ use paddock_membership::{
     Service, TokenRefusal, View,
 };
 use paddock_net::Directory;
-use paddock_net::enrolment::{Enrolled, Proof, Refusal, Request};
+use paddock_net::enrolment::{Enrolled, PoolFacts, Proof, Refusal, Request};
 use paddock_process::contacts_for_new_host;
 use paddock_types::NodeId;
 use tokio::time::timeout;
@@ -60,9 +60,22 @@ pub(crate) async fn issue(
         contacts.into_iter().filter_map(|node| shared.plane.views.address(node)).collect();
     let members =
         view.members().filter(|(_, it)| role == Role::Node && it.state != membership::MemberState::Out);
-    let zones =
-        members.filter_map(|(node, it)| Some((shared.plane.views.address(node)?.ip(), it.zone.clone())));
-    Ok(Enrolled { grant, contacts, zones: zones.collect() })
+    let zones = members
+        .filter_map(|(node, it)| Some((shared.plane.views.address(node)?.ip(), it.zone.clone())))
+        .collect();
+    let view = shared.plane.views.latest().ok_or(Refusal::NotReady)?;
+    let pools = if role == Role::Node { describe_pools(&view, name) } else { Vec::new() };
+    Ok(Enrolled { grant, contacts, zones, pools })
+}
+
+fn describe_pools(view: &View, joining: &str) -> Vec<PoolFacts> {
+    let member = view.member_named(joining).filter(|&(node, _)| !view.has_left_for_good(node));
+    let describe = |(pool, name): (_, &str)| PoolFacts {
+        name: name.to_owned(),
+        has_the_node: member.is_some_and(|(_, it)| it.pool == pool),
+        read_micros: None,
+    };
+    view.pools().map(describe).collect()
 }
 
 /// Has the log decide whether the token admits this name.

@@ -54,10 +54,22 @@ pub struct Enrolled {
     /// Only a node is told. These travel after the answer.
     #[serde(skip)]
     pub zones: Zones,
+    #[serde(skip)]
+    pub pools: Vec<PoolFacts>,
 }
 
 /// The address and the zone of each node.
 pub type Zones = BTreeSet<(IpAddr, String)>;
+
+/// What a node that joins needs to know of a pool.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PoolFacts {
+    pub name: String,
+    /// A node of the new one's name is in it, and has not been removed.
+    pub has_the_node: bool,
+    /// The median of how long its drives take for a read, if any has been timed.
+    pub read_micros: Option<u32>,
+}
 
 /// What a host has once it has enrolled. See [`Enrolled`].
 #[derive(Debug)]
@@ -65,6 +77,8 @@ pub struct Admission {
     pub credential: Credential,
     pub contacts: Vec<SocketAddr>,
     pub zones: Zones,
+    /// Empty if they are not known.
+    pub pools: Vec<PoolFacts>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -147,9 +161,9 @@ fn ask(
     let request = WireRequest { token, public_key: certificate_request.public_key() };
     let answer =
         exchange(issuer, config, &request).map_err(|source| EnrolError::Unreachable { issuer, source })?;
-    let Enrolled { grant, contacts, zones } =
+    let Enrolled { grant, contacts, zones, pools } =
         answer.map_err(|refusal| EnrolError::Refused { issuer, refusal })?;
-    Ok(Admission { credential: certificate_request.complete(grant)?, contacts, zones })
+    Ok(Admission { credential: certificate_request.complete(grant)?, contacts, zones, pools })
 }
 
 /// Each side ends its message by closing its half of the connection.
@@ -176,10 +190,13 @@ fn exchange(
             error => io::Error::other(error),
         })?;
     // An answer of release 0.3.0 ends here.
-    let node_key =
-        if rest.is_empty() { None } else { postcard::from_bytes(rest).map_err(io::Error::other)? };
+    let (node_key, pools) = if rest.is_empty() {
+        Default::default()
+    } else {
+        postcard::from_bytes(rest).map_err(io::Error::other)?
+    };
     Ok(answer.map(|mut enrolled| {
-        (enrolled.zones, enrolled.grant.node_key) = (zones, node_key);
+        (enrolled.zones, enrolled.grant.node_key, enrolled.pools) = (zones, node_key, pools);
         enrolled
     }))
 }
@@ -196,9 +213,10 @@ pub(crate) async fn answer(mut stream: TlsStream, dispatcher: &dyn Dispatcher) -
     };
     let answer = dispatcher.enrol(Request { proof, public_key }).await;
     let zones = answer.as_ref().map(|enrolled| enrolled.zones.clone()).unwrap_or_default();
+    let pools = answer.as_ref().map(|enrolled| enrolled.pools.clone()).unwrap_or_default();
     let node_key = answer.as_ref().ok().and_then(|enrolled| enrolled.grant.node_key);
     stream
-        .write_all(&postcard::to_stdvec(&(answer, zones, node_key)).expect("an answer can be encoded"))
+        .write_all(&postcard::to_stdvec(&(answer, zones, node_key, pools)).expect("an answer can be encoded"))
         .await?;
     Ok(stream.shutdown().await?)
 }

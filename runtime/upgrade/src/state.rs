@@ -123,6 +123,7 @@ fn member(old: &old::Member, weight: u32) -> Member {
         heartbeat: None,
         reach: Default::default(),
         suspicion: Default::default(),
+        pool: paddock_membership::PoolId::DEFAULT,
     }
 }
 
@@ -195,6 +196,7 @@ fn disk(old: &old::Disk, now: Moment, ids: &Reopened) -> Disk {
             old::Unfinished::Import(copy) => Unfinished::Import(CopyId(copy.0)),
             old::Unfinished::Apply(copy) => Unfinished::Apply { copy: CopyId(copy.0), base: None },
         }),
+        pool: paddock_membership::PoolId::DEFAULT,
     }
 }
 

@@ -139,9 +139,24 @@ impl Cluster {
 
     /// Launches `count` new nodes at once, spread over the zones, and returns their names.
     pub fn add(&self, count: usize) -> Result<Vec<String>, Error> {
-        let names = self.update(|manifest| provision::nodes(&self.dir, manifest, count))?;
+        self.add_to(None, count)
+    }
+
+    /// The same in a pool that exists.
+    pub fn add_to(&self, pool: Option<&str>, count: usize) -> Result<Vec<String>, Error> {
+        let names = self.update(|manifest| provision::nodes(&self.dir, manifest, count, pool))?;
         self.start(&names)?;
         Ok(names)
+    }
+
+    /// Creates the pool unless it exists. Returns whether it did.
+    pub fn ensure_pool(&self, name: &str) -> Result<bool, Error> {
+        let client = self.client()?;
+        let is_new = client.pools()?.iter().all(|pool| pool.name != name);
+        if is_new {
+            client.create_pool(&paddock_admin_types::NewPool { name: name.to_owned(), drives: None })?;
+        }
+        Ok(is_new)
     }
 
     /// Returns once the processes are launched. One that is running already is left to run, or resumed.

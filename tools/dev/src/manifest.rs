@@ -29,6 +29,9 @@ pub struct Node {
     #[serde(flatten)]
     pub process: Process,
     pub zone: String,
+    /// The pool that it has joined, if that was named.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pool: Option<String>,
     /// The folder with all of the node's state, but for what is on a loop device.
     pub data: PathBuf,
     #[serde(default)]

@@ -132,7 +132,7 @@ pub(crate) fn cluster(
     let provisioner =
         Provisioner { dir, program, subnet, options, authority: Authority::generate()?, gives_keys };
     let manifest = Manifest {
-        nodes: (1..=options.nodes).map(|number| provisioner.node(number)).collect::<Result<_, _>>()?,
+        nodes: (1..=options.nodes).map(|number| provisioner.node(number, None)).collect::<Result<_, _>>()?,
         gateways: (1..=options.gateways)
             .map(|number| provisioner.gateway(number))
             .collect::<Result<_, _>>()?,
@@ -159,7 +159,12 @@ pub(crate) fn cluster(
 }
 
 /// Adds nodes to the manifest, and returns their names.
-pub(crate) fn nodes(dir: &Path, manifest: &mut Manifest, count: usize) -> Result<Vec<String>, Error> {
+pub(crate) fn nodes(
+    dir: &Path,
+    manifest: &mut Manifest,
+    count: usize,
+    pool: Option<&str>,
+) -> Result<Vec<String>, Error> {
     let first = &manifest.nodes[0].process;
     let (program, subnet) = (Path::new(&first.command[0]), Subnet::containing(first.address));
     subnet.node(manifest.nodes.len().saturating_add(count))?;
@@ -170,7 +175,7 @@ pub(crate) fn nodes(dir: &Path, manifest: &mut Manifest, count: usize) -> Result
         Credential::load(&folder.join("node.pem")).is_ok_and(|it| node_key_of(&it, &folder).is_some());
     let provisioner = Provisioner { dir, program, subnet, options: &manifest.options, authority, gives_keys };
     let numbers = (manifest.nodes.len() + 1..).take(count);
-    let added: Vec<Node> = numbers.map(|number| provisioner.node(number)).collect::<Result<_, _>>()?;
+    let added: Vec<Node> = numbers.map(|number| provisioner.node(number, pool)).collect::<Result<_, _>>()?;
     let names = added.iter().map(|node| node.process.name.clone()).collect();
     manifest.nodes.extend(added);
     let admin = AdminConfig::path_in(dir);
@@ -248,7 +253,7 @@ struct Provisioner<'a> {
 }
 
 impl Provisioner<'_> {
-    fn node(&self, number: usize) -> Result<Node, Error> {
+    fn node(&self, number: usize, pool: Option<&str>) -> Result<Node, Error> {
         let process = self.process(Role::Node, format!("n{number}"), self.subnet.node(number)?)?;
         let data = self.dir.join(&process.name).join("data");
         // Notes in the cluster's own folder go away with it.
@@ -257,7 +262,8 @@ impl Provisioner<'_> {
         let of_other_drives =
             (2..=self.options.drives.get()).map(|number| notes::path_for_drive(&folder, number));
         let notes = notes::paths(&folder).into_iter().chain(of_other_drives).collect();
-        let node = Node { process, zone: self.options.zone_of(number), data, drives: Vec::new(), notes };
+        let (zone, pool) = (self.options.zone_of(number), pool.map(str::to_owned));
+        let node = Node { process, zone, pool, data, drives: Vec::new(), notes };
         self.configure(Role::Node, &node.process, Some(self.node_config(number, &node)))?;
         Ok(node)
     }
@@ -278,6 +284,7 @@ impl Provisioner<'_> {
         let is_listed = on_loop_devices || drives.get() > 1;
         NodeConfig {
             zone: Some(node.zone.clone()),
+            pool: node.pool.clone(),
             authority: (number == 1).then(|| self.dir.join(AUTHORITY)),
             drives: (1..=drives.get()).filter_map(NonZeroU16::new).filter(|_| is_listed).map(drive).collect(),
             inject_faults: true,

@@ -422,6 +422,7 @@ pub(crate) fn arrival(
             proof,
             ..DriveArrival::default()
         }],
+        pool: None,
     }))
 }
 

@@ -3,6 +3,7 @@
 mod draft;
 mod local_drive;
 mod operator;
+mod pool;
 mod prepare;
 mod replace_drive;
 mod rooted;

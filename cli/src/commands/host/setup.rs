@@ -17,7 +17,7 @@ use serde_json::json;
 use super::draft::Draft;
 use super::service::Service;
 use super::storage::{Storage, StorageArgs};
-use super::{DEFAULT_FOLDER, absolute, zone};
+use super::{DEFAULT_FOLDER, absolute, pool, zone};
 use crate::commands::credential::{IssuedCredential, TokenSource};
 use crate::commands::recovery::WholeCopies;
 use crate::context::{Context, Outcome, failed, spinner};
@@ -66,7 +66,10 @@ pub(crate) enum Join {
         #[command(flatten)]
         host: Host,
         #[command(flatten)]
-        node: NodeArgs,
+        node: Box<NodeArgs>,
+        /// Its pool; needed once the cluster has several
+        #[arg(long, value_name = "NAME", value_parser = parse_name)]
+        pool: Option<String>,
         #[command(flatten)]
         token: TokenSource,
         #[command(flatten)]
@@ -199,15 +202,17 @@ impl Init {
 impl Join {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
-            Self::Node { host, node, token, issued } => {
+            Self::Node { host, node, pool, token, issued } => {
                 let address = node.address;
-                host.join(context, Some(node), |name, check_cluster| match issued.load(name, address)? {
-                    Some(admission) => check_cluster(admission.credential.cluster()).map(|()| admission),
-                    None => token.enrol_node(name, address, check_cluster),
+                host.join(context, Some(*node), pool, |name, check_cluster| {
+                    match issued.load(name, address)? {
+                        Some(admission) => check_cluster(admission.credential.cluster()).map(|()| admission),
+                        None => token.enrol_node(name, address, check_cluster),
+                    }
                 })
             }
             Self::Gateway { host, token } => {
-                host.join(context, None, |name, _| token.enrol(Role::Gateway, name, None))
+                host.join(context, None, None, |name, _| token.enrol(Role::Gateway, name, None))
             }
             Self::Admin { home, token } => {
                 if home.is_done(Role::Admin, None)? {
@@ -303,6 +308,7 @@ impl Host {
         &self,
         context: &Context,
         node: Option<NodeArgs>,
+        pool: Option<String>,
         enrol: impl FnOnce(&str, &dyn Fn(ClusterId) -> Outcome) -> Outcome<Admission>,
     ) -> Outcome {
         let role = if node.is_some() { Role::Node } else { Role::Gateway };
@@ -313,21 +319,26 @@ impl Host {
         let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
         let (node, storage) =
             node.map(|node| node.check(&self.home, Some(NodeId::of(name)))).transpose()?.unzip();
-        let Admission { credential, contacts, zones } =
+        let Admission { credential, contacts, zones, pools } =
             enrol(name, &|cluster| storage.iter().try_for_each(|it| it.check_cluster(cluster)))?;
         self.check_socket()?;
         self.home.save(&credential)?;
-        let with_zone = |node| zone::choose(name, &node, &zones).map(|zone| NodeConfig { zone, ..node });
         // The token admits this name only once, so the next attempt must use what it has given.
-        let node = node.map(with_zone).transpose().map_err(|problem| {
+        let retry_with = |option: &str, problem: Problem| {
             let credential = self.home.dir.join("node.pem");
             let contact = contacts.first().map_or_else(|| "ADDRESS".into(), ToString::to_string);
             problem.next(format!(
-                "run this again, with no token, and add the name of that physical host or of its rack: \
-                 --zone ZONE --credential {} --contact {contact}",
+                "run this again, with no token, and add {option} --credential {} --contact {contact}",
                 credential.display()
             ))
-        })?;
+        };
+        let place = |node: NodeConfig| {
+            let zone = zone::choose(name, &node, &zones)
+                .map_err(|it| retry_with("the name of that physical host or of its rack: --zone ZONE", it))?;
+            let pool = pool::choose(name, pool, &pools).map_err(|it| retry_with("--pool POOL", it))?;
+            Outcome::Ok(NodeConfig { zone, pool, ..node })
+        };
+        let node = node.map(place).transpose()?;
         let storage_note =
             node.as_ref().zip(storage.as_ref()).map(|(node, it)| it.describe(&node.data)).unwrap_or_default();
         if let Some(storage) = storage {

@@ -218,7 +218,7 @@ impl Copier<'_> {
 
     /// The disk for an image, which has no settings of its own.
     pub(super) fn new_image(&self, size: u64) -> NewImport {
-        NewImport { size: in_sectors(size), labels: self.labels.clone().into(), private: false }
+        NewImport { size: in_sectors(size), labels: self.labels.clone().into(), private: false, pool: None }
     }
 
     /// Creates an unfinished disk, and has `fill` write and finish it. Removes it if that fails.

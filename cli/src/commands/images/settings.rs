@@ -46,6 +46,7 @@ impl Restored {
             size,
             labels: self.settings.labels.clone(),
             private: self.settings.privacy != Privacy::Open,
+            pool: None,
         }
     }
 

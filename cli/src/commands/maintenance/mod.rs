@@ -5,6 +5,8 @@ mod reservation;
 mod roll;
 
 use humantime::format_duration;
+use paddock_admin_client::Client;
+use paddock_admin_types::MaintenancePlan;
 use serde_json::json;
 
 pub(crate) use self::reservation::reserve;
@@ -24,7 +26,11 @@ Examples:
 A plain reboot of one node or one zone needs none of these.")]
 pub(crate) enum Command {
     /// Split the cluster into waves that are safe to stop, one at a time
-    Plan,
+    Plan {
+        /// Only the nodes of this pool
+        #[arg(long, value_name = "NAME")]
+        pool: Option<String>,
+    },
     /// Check that nodes are safe to stop, and reserve them; exits with code 3 if they are not
     Begin {
         #[arg(required = true, value_name = "NAME")]
@@ -45,8 +51,8 @@ impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
         match self {
-            Self::Plan => {
-                let plan = client.maintenance_plan()?;
+            Self::Plan { pool } => {
+                let plan = plan(&client, pool.as_deref())?;
                 let rows = (1..).zip(&plan.waves).map(|(number, wave)| [number.to_string(), wave.join(" ")]);
                 context.show(&plan, table(["WAVE", "NODES"], rows));
             }
@@ -72,4 +78,18 @@ impl Command {
         }
         Ok(())
     }
+}
+
+/// The cluster's waves, or the part of each that is in one pool.
+fn plan(client: &Client, pool: Option<&str>) -> Outcome<MaintenancePlan> {
+    let mut plan = client.maintenance_plan()?;
+    if let Some(pool) = pool {
+        client.status()?.pool(pool)?;
+        let nodes = client.nodes()?;
+        for wave in &mut plan.waves {
+            wave.retain(|name| nodes.iter().any(|node| node.name == *name && node.pool == pool));
+        }
+        plan.waves.retain(|wave| !wave.is_empty());
+    }
+    Ok(plan)
 }

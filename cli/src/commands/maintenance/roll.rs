@@ -37,6 +37,9 @@ pub(crate) struct Roll {
     /// The command restarts only the node's process, so do not wait for its host to reboot
     #[arg(long)]
     no_reboot: bool,
+    /// Reboot only the nodes of this pool, whatever state the other pools are in
+    #[arg(long, value_name = "NAME")]
+    pool: Option<String>,
     /// How long a wave may take to rejoin and catch up
     #[arg(long, default_value = "30m", value_name = "TIME", value_parser = parse_time)]
     timeout: Duration,
@@ -64,7 +67,7 @@ impl Roll {
         if self.no_reboot {
             progress.expect_no_reboot();
         }
-        let waves = client.maintenance_plan()?.waves;
+        let waves = super::plan(client, self.pool.as_deref())?.waves;
         let bar = progress_bar(waves.len() as u64);
         settle_request(client, &mut progress)?;
         if self.restart {
@@ -306,9 +309,11 @@ impl Roll {
 
     /// Does not wait for slots that are moving. A move takes no copy away, and may last for days.
     fn await_full_replication(&self, client: &Client, bar: &ProgressBar) -> Outcome {
-        let waited = client.wait_for(self.timeout, is_ready_for_a_wave, |status| {
-            bar.set_message(status.obstacle().to_owned())
-        });
+        let watch = |status: &Status| bar.set_message(status.obstacle().to_owned());
+        let waited = match &self.pool {
+            Some(pool) => client.wait_for_pool(pool, self.timeout, is_ready_for_a_wave, watch),
+            None => client.wait_for(self.timeout, is_ready_for_a_wave, watch),
+        };
         waited.map(drop).map_err(|problem| problem.next(RESUME))
     }
 }

@@ -15,7 +15,7 @@ impl Change<'_> {
             && let Some(Unfinished::Import(earlier)) = disk.unfinished
             && disk.project() == new.labels.project()
         {
-            self.state.check_size(new.size)?;
+            self.state.check_size(new.size, self.state.find_pool(new.pool.as_deref())?)?;
             new.labels.check()?;
             _ = self.abandon_copy(disk.id, earlier);
         }

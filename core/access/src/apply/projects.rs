@@ -53,6 +53,17 @@ impl Change<'_> {
         });
     }
 
+    pub(super) fn set_pool_quota(&mut self, project: &str, pool: &str, bytes: Option<u64>) -> Outcome {
+        check_name(project)?;
+        let key = (project.to_owned(), pool.to_owned());
+        // A quota outlasts its pool, and can still be lifted.
+        if bytes.is_some() || self.state.pool_quotas.remove(&key).is_none() {
+            self.state.find_pool(Some(pool))?;
+        }
+        self.state.pool_quotas.extend(bytes.map(|bytes| (key, bytes)));
+        Ok(())
+    }
+
     pub(super) fn set_quota(&mut self, project: &str, bytes: Option<u64>) -> Outcome {
         check_name(project)?;
         match bytes {

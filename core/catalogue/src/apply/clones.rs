@@ -16,6 +16,7 @@ impl Change<'_> {
         name: &str,
         size: Option<u64>,
         labels: &Labels,
+        pool: Option<&str>,
     ) -> Outcome {
         let disk = self.disk(origin)?;
         let (base, least) = match snapshot {
@@ -32,7 +33,8 @@ impl Change<'_> {
         }
         let is_suspect = disk.suspect_since.is_some() || base.is_some_and(|it| disk.has_lost_data_in(it));
         let access = disk.access.detached();
-        let new = NewDisk { name: name.into(), size: size.unwrap_or(least), labels: labels.clone() };
+        let pool = Some(pool.unwrap_or(self.state.pool_name(disk.pool)).into());
+        let new = NewDisk { name: name.into(), size: size.unwrap_or(least), labels: labels.clone(), pool };
         let id = self.create_disk(&new, base)?;
         self.disk_mut(id).access = access;
         if is_suspect {

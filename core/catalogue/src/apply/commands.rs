@@ -40,21 +40,21 @@ pub fn clone<'a>(
     name: &'a str,
     size: Option<u64>,
     labels: &'a Labels,
+    pool: Option<&'a str>,
 ) -> Rules<'a> {
     let words = move |state: &Catalogue| {
         let snapshot = snapshot.map(|it| format!("@{it}")).unwrap_or_default();
-        labels.in_words(with_option(
-            format!("disk clone {}{snapshot} {name}", state.disk_name(disk)),
-            "--size",
-            size,
-        ))
+        let text = format!("disk clone {}{snapshot} {name}", state.disk_name(disk));
+        labels.in_words(with_option(with_option(text, "--size", size), "--pool", pool))
     };
-    Rules::new(Format::ANY, words, move |change| change.make_clone((disk, snapshot), name, size, labels))
-        .on(snapshot.map_or(Target::Disk(disk), |it| Target::Snapshot(disk, it)))
-        .makes_disk(name, labels.project())
-        .answers(Answer::NewDisk(name))
-        .dropped()
-        .costs(move |state| size.map_or_else(|| state.work_of_disk(disk), max_slots))
+    Rules::new(Format::ANY, words, move |change| {
+        change.make_clone((disk, snapshot), name, size, labels, pool)
+    })
+    .on(snapshot.map_or(Target::Disk(disk), |it| Target::Snapshot(disk, it)))
+    .makes_disk(name, labels.project())
+    .answers(Answer::NewDisk(name))
+    .dropped()
+    .costs(move |state| size.map_or_else(|| state.work_of_disk(disk), max_slots))
 }
 
 pub fn grow_disk(disk: DiskId, size: u64) -> Rules<'static> {

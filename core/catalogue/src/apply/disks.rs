@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use paddock_placement::STRIPE_WIDTH;
+use paddock_placement::{PoolId, STRIPE_WIDTH};
 use paddock_state_base::{Outcome, Refusal, Unfinished, check_name};
-use paddock_topology::ReplicaSet;
 use paddock_types::{DiskId, Generation, LayerId, Lineage, Position};
 
 use super::Change;
@@ -14,9 +13,10 @@ impl Change<'_> {
     /// Creating a disk needs no epoch. Every request for the disk names a later generation, and a replica
     /// holds such a request until it has applied that position.
     pub fn create_disk(&mut self, new: &NewDisk, base: Option<LayerId>) -> Result<DiskId, Refusal> {
-        let &NewDisk { ref name, size, ref labels } = new;
+        let &NewDisk { ref name, size, ref labels, ref pool } = new;
         self.state.check_name_free(name)?;
-        self.state.check_size(size)?;
+        let pool = self.state.find_pool(pool.as_deref())?;
+        self.state.check_size(size, pool)?;
         labels.check()?;
         let (id, era) = (self.state.disks.draw_id(), self.state.era());
         let mut disk = Disk {
@@ -51,6 +51,7 @@ impl Change<'_> {
             suspect_since: None,
             failing_block: None,
             unfinished: None,
+            pool,
         };
         self.extend(&mut disk, size);
         self.state.topology.acquire_slots(&disk.slots(), self.state.epoch());
@@ -72,7 +73,7 @@ impl Change<'_> {
 
     pub fn grow_disk(&mut self, id: DiskId, size: u64) -> Outcome {
         let disk = self.disk(id)?;
-        self.state.check_size(size)?;
+        self.state.check_size(size, disk.pool)?;
         if size < disk.size {
             return Err(Refusal::Shrinks { name: disk.name.clone(), size: disk.size });
         }
@@ -147,12 +148,11 @@ impl Change<'_> {
 }
 
 impl Catalogue {
-    pub fn check_size(&self, size: u64) -> Outcome {
+    pub fn check_size(&self, size: u64, pool: PoolId) -> Outcome {
         if size == 0 || size > Disk::MAX_BYTES || !size.is_multiple_of(Disk::SECTOR_BYTES) {
             return Err(Refusal::BadSize { size });
         }
-        let zones = self.placement().zones();
-        if zones < ReplicaSet::COPIES { Err(Refusal::TooFewZones { zones }) } else { Ok(()) }
+        self.check_zones(pool)
     }
 
     pub fn check_name_free(&self, name: &str) -> Outcome {

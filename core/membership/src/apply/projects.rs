@@ -11,7 +11,7 @@ impl Change<'_> {
     /// A command that breaks a quota is applied and then undone, so no command needs to know of quotas.
     pub(super) fn command_within_limits(&mut self, command: &Command, from: &Provenance) -> Outcome {
         from.caller.as_ref().map_or(Ok(()), |caller| self.state.check_scope(&caller.scope, command))?;
-        if self.state.quotas.is_empty() {
+        if self.state.quotas.is_empty() && self.state.pool_quotas.is_empty() {
             return self.command(command);
         }
         let before = (self.state.clone(), self.of_topology.causes.clone());

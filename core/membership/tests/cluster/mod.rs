@@ -68,6 +68,24 @@ impl Cluster {
         self
     }
 
+    /// With a further pool of nodes s1, s2, ..., in the zones z1, z2, ... in turn.
+    pub fn with_pool(mut self, name: &str, nodes: usize, zones: usize) -> Self {
+        self.command(Command::CreatePool { name: name.into(), drives: 1 }).unwrap();
+        for i in 0..nodes {
+            self.join_pool(&format!("s{}", i + 1), &format!("z{}", i % zones + 1), name).unwrap();
+        }
+        self
+    }
+
+    pub fn join_pool(&mut self, name: &str, zone: &str, pool: &str) -> Outcome {
+        let arrival = self.arrival(name, zone);
+        self.arrive(Arrival { pool: Some(pool.into()), ..arrival })
+    }
+
+    pub fn create_in(&mut self, pool: &str, name: &str, size: u64) -> Outcome {
+        self.command(Command::CreateDisk(NewDisk { pool: Some(pool.into()), ..NewDisk::new(name, size) }))
+    }
+
     pub fn propose(&mut self, event: Event) -> Proposal {
         self.proposals += 1;
         Proposal { id: ProposalId(self.proposals), event }
@@ -136,6 +154,7 @@ impl Cluster {
             serial: 0,
             previous_rejoin: self.state.member(id(name)).map(|member| member.rejoin_epoch),
             drives,
+            pool: None,
         }
     }
 

@@ -7,7 +7,7 @@ use paddock_state_base::words::{flag, span};
 use paddock_state_base::{Feature, Format, Topic};
 use paddock_types::{DriveId, NodeId};
 
-use crate::{Conversion, ENCRYPTED_DRIVES, Intent, RECORDED_LOSSES, Settings, Topology};
+use crate::{Conversion, ENCRYPTED_DRIVES, Intent, POOLS, RECORDED_LOSSES, Settings, Topology};
 
 pub type Rules<'a> = paddock_state_base::Rules<'a, Topology>;
 
@@ -51,6 +51,29 @@ pub fn set_zone(node: NodeId, zone: &str) -> Rules<'_> {
     )
     .sets(Topic::of("the zone of a node", node.0))
     .costs(|_| SLOT_COUNT as usize)
+}
+
+pub fn set_pool(node: NodeId, pool: &str) -> Rules<'_> {
+    Rules::new(
+        POOLS.format(),
+        move |state| format!("node pool {} {pool}", state.name_of(node)),
+        move |change| change.set_pool(node, pool),
+    )
+    .sets(Topic::of("the pool of a node", node.0))
+}
+
+pub fn create_pool(name: &str, drives: u32) -> Rules<'_> {
+    Rules::new(
+        POOLS.format(),
+        move |_| format!("pool create {name} --drives {drives}"),
+        move |change| change.create_pool(name, drives),
+    )
+    .sets(existence_of_pool(name))
+}
+
+pub fn remove_pool(name: &str) -> Rules<'_> {
+    Rules::new(POOLS.format(), move |_| format!("pool remove {name}"), move |change| change.remove_pool(name))
+        .sets(existence_of_pool(name))
 }
 
 pub fn remove_drive(drive: DriveId) -> Rules<'static> {
@@ -194,6 +217,10 @@ pub fn trust_whole_copies_after(delay: Duration) -> Rules<'static> {
         },
     )
     .sets(Topic::new(TRUST_IN_WHOLE_COPIES))
+}
+
+fn existence_of_pool(name: &str) -> Topic<'_> {
+    Topic::new("the existence of a pool").named(name)
 }
 
 fn intent_of(node: NodeId) -> Topic<'static> {

@@ -73,6 +73,7 @@ impl Change<'_> {
         check_name(&arrival.name)?;
         check_name(zone)?;
         check_weight(arrival.weight)?;
+        let pool = self.state.find_pool(arrival.pool.as_deref())?;
         // Revocations are also recorded by id, so the others would not listen to this node.
         if let Some(other) = self.credentials.revoked_with_id_of(&arrival.name, arrival.serial) {
             return Err(Refusal::NameCollides { name: arrival.name.clone(), other: other.to_owned() });
@@ -101,6 +102,7 @@ impl Change<'_> {
 
             heartbeat: None,
             suspicion: Suspicion::Clear,
+            pool,
         };
         self.credentials.record(&subject_of(&member), arrival.serial);
         self.state.members.insert(node, member);
@@ -278,18 +280,18 @@ impl Change<'_> {
         Ok(())
     }
 
-    fn reconfigure(
+    pub(super) fn reconfigure(
         &mut self,
         node: NodeId,
         action: &'static str,
         change: impl FnOnce(&mut Member),
     ) -> Outcome {
-        self.member(node)?;
+        let pool = self.member(node)?.pool;
         let mut members = self.state.members.clone();
         members.update(node, change);
-        let zones = members.placement().zones();
-        if zones < self.state.placement().zones().min(SEATS) && self.state.slots().next().is_some() {
-            return Err(Refusal::TooFewZones { zones });
+        let zones = members.placement().zones(pool);
+        if zones < self.state.zones_in(pool).min(SEATS) && self.state.slots_in(pool).next().is_some() {
+            return Err(self.state.too_few_zones(pool, zones));
         }
         if members.get(node) != self.state.member(node) {
             self.state.members = members;

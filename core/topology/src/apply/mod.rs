@@ -17,6 +17,7 @@ mod maintenance;
 mod members;
 mod move_index;
 mod moves;
+mod pools;
 mod seats;
 mod signed_watermarks;
 mod suspicion;

@@ -1,10 +1,10 @@
 //! The members and their drives, with the placement, the indexes and the digest that are derived from them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, OrdSet};
-use paddock_placement::{Candidate, Placement};
+use paddock_placement::{Candidate, Placements, PoolId};
 use paddock_types::{Digest, DriveId, Epoch, NodeId, Position};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,7 +21,7 @@ pub struct Members {
     by_first_drive: DriveMap<Arc<Member>>,
     /// Computed when it is first needed, and so only once for a whole storm of joins. It is replaced whenever a slot's
     /// target may have changed, if only from one drive of a node to another.
-    placement: Arc<OnceLock<Arc<Placement>>>,
+    placement: Arc<OnceLock<Arc<Placements>>>,
     /// The last epochs in which a drive left, and rejoined. Every replica asks for those in every epoch.
     last_changes: Arc<OnceLock<(Epoch, Epoch)>>,
     impaired: OrdSet<NodeId>,
@@ -88,19 +88,24 @@ impl Members {
         self.last_changes().1
     }
 
-    pub(crate) fn placement(&self) -> &Arc<Placement> {
-        self.placement.get_or_init(|| Arc::new(Placement::new(self.candidates())))
+    pub(crate) fn placement(&self) -> &Arc<Placements> {
+        self.placement.get_or_init(|| Arc::new(Placements::new(self.candidates())))
     }
 
-    /// The placement among the nodes that have a running drive. If those are in too few zones, other nodes stand for the
+    /// The placement among the nodes that have a running drive. If a pool's are in too few zones, other nodes stand for the
     /// zones in which none is.
-    pub(crate) fn placement_around_absences(&self) -> Placement {
-        let runs = |it: &Candidate| {
+    pub(crate) fn placement_around_absences(&self) -> Placements {
+        let runs = |(_, it): &(PoolId, Candidate)| {
             self.drives_of(it.node).any(|(_, drive)| drive.state.is_present() && drive.is_in_service())
         };
-        let zones = BTreeSet::from_iter(self.candidates().filter(runs).map(|it| it.zone));
-        let is_needed = |it: &Candidate| zones.len() < ReplicaSet::COPIES && !zones.contains(it.zone);
-        Placement::new(self.candidates().filter(|it| runs(it) || is_needed(it)))
+        let mut zones = BTreeMap::<_, BTreeSet<_>>::new();
+        for (pool, it) in self.candidates().filter(runs) {
+            zones.entry(pool).or_default().insert(it.zone);
+        }
+        let is_needed = |(pool, it): &(PoolId, Candidate)| {
+            zones.get(pool).is_none_or(|zones| zones.len() < ReplicaSet::COPIES && !zones.contains(it.zone))
+        };
+        Placements::new(self.candidates().filter(|it| runs(it) || is_needed(it)))
     }
 
     /// True only if nothing has changed since one was cloned from the other. It looks at no record.
@@ -200,7 +205,7 @@ impl Members {
         }
     }
 
-    fn candidates(&self) -> impl Iterator<Item = Candidate<'_>> {
+    fn candidates(&self) -> impl Iterator<Item = (PoolId, Candidate<'_>)> {
         self.iter().filter_map(|(node, member)| candidate(node, member))
     }
 
@@ -253,15 +258,16 @@ fn include<T: Copy + Ord>(set: &mut OrdSet<T>, item: T, belongs: bool) {
 }
 
 /// All that placement depends on in a member.
-fn candidate(node: NodeId, member: &Member) -> Option<Candidate<'_>> {
+fn candidate(node: NodeId, member: &Member) -> Option<(PoolId, Candidate<'_>)> {
     let weight = u128::from(member.weight) * u128::from(member.stock.capacity_bytes.max(1));
-    member.is_target().then_some(Candidate { node, zone: &member.zone, weight })
+    member.is_target().then_some((member.pool, Candidate { node, zone: &member.zone, weight }))
 }
 
 fn share_of(node: NodeId, member: &Member) -> Digest {
     let Member { state, intent, weight, rejoin_epoch, .. } = *member;
-    let zone = xxh3_64(member.zone.as_bytes());
-    share([node.0.into(), state as u64, intent as u64, zone, weight.into(), rejoin_epoch.0])
+    // The default pool adds nothing, so that a log from before there were pools yields the same digests.
+    let place = xxh3_64(member.zone.as_bytes()) ^ u64::from(member.pool.slots().start.0);
+    share([node.0.into(), state as u64, intent as u64, place, weight.into(), rejoin_epoch.0])
 }
 
 fn share_of_drive(drive: DriveId, record: &Drive) -> Digest {

@@ -88,7 +88,7 @@ impl Controller {
                 "a clone has at least the {source_bytes} bytes of its source"
             )));
         }
-        let clone = NewClone { name, size: Some(source_bytes.max(*sizes.start())), labels };
+        let clone = NewClone { name, size: Some(source_bytes.max(*sizes.start())), labels, pool: None };
         self.ask(|client| client.create_clone(&disk, snapshot.as_deref(), &clone))
     }
 

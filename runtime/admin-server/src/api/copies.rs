@@ -22,7 +22,8 @@ pub(super) async fn begin_import(
     key: IdempotencyKey,
     Json(import): Json<NewImport>,
 ) -> JsonResult<Disk> {
-    let new = NewDisk { name, size: import.size, labels: parse_labels(&import.labels) };
+    let pool = super::pools::of_new_disk(import.pool.as_ref());
+    let new = NewDisk { name, size: import.size, labels: parse_labels(&import.labels), pool };
     let command = Command::BeginImport { new, copy: CopyId(copy) };
     let cluster = Cluster { makes_private_disks: import.private, ..cluster };
     changed_disk(&cluster.command(key.with(&import), |_| Ok(command)).await?)

@@ -216,7 +216,8 @@ pub(super) async fn locate(
 }
 
 fn new_disk(new: &NewDisk) -> membership::NewDisk {
-    membership::NewDisk { name: new.name.clone(), size: new.size, labels: parse_labels(&new.labels) }
+    let (labels, pool) = (parse_labels(&new.labels), super::pools::of_new_disk(new.pool.as_ref()));
+    membership::NewDisk { name: new.name.clone(), size: new.size, labels, pool }
 }
 
 pub(super) fn parse_labels(labels: &BTreeMap<String, String>) -> Labels {
@@ -299,6 +300,7 @@ pub(super) fn describe(view: &View, disk: &membership::Disk, used: &Used) -> Dis
         name: disk.plain_name().to_owned(),
         id: disk.id.0,
         size: disk.size,
+        pool: view.pool_name(disk.pool).to_owned(),
         used_bytes: used.by_disk(disk),
         created: disk.created_at,
         labels: describe_labels(&disk.labels),

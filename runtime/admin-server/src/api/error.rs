@@ -43,7 +43,9 @@ impl From<Refusal> for ApiError {
             Refusal::Forgotten => (Kind::TimedOut, "outcome_unknown"),
             Refusal::Revoked { .. } => (Kind::Failed, "revoked"),
             Refusal::Forbidden { .. } => (Kind::Failed, FORBIDDEN),
-            Refusal::OverQuota { .. } | Refusal::FootprintOverQuota { .. } => (Kind::Conflict, "over_quota"),
+            Refusal::OverQuota { .. }
+            | Refusal::OverQuotaInPool { .. }
+            | Refusal::FootprintOverQuota { .. } => (Kind::Conflict, "over_quota"),
             Refusal::HostRevoked { .. } => (Kind::Conflict, "host_revoked"),
             Refusal::NoSuchJoinToken => (Kind::NotFound, "no_such_token"),
             Refusal::Join(_) => (Kind::Failed, "not_enrolled"),
@@ -55,6 +57,11 @@ impl From<Refusal> for ApiError {
             Refusal::NoSuchDrive => (Kind::NotFound, "no_such_drive"),
             Refusal::LastDrive { .. } => (Kind::Conflict, "last_drive"),
             Refusal::CannotEncrypt { .. } => (Kind::Unsafe, "cannot_encrypt"),
+            Refusal::NoSuchPool { .. } => (Kind::Invalid, "no_such_pool"),
+            Refusal::PoolExists { .. } => (Kind::Conflict, "pool_exists"),
+            Refusal::BadPoolSize { .. } | Refusal::NoSlotsForPool => (Kind::Invalid, "bad_pool_size"),
+            Refusal::CannotRemovePool { .. } => (Kind::Conflict, "pool_in_use"),
+            Refusal::NodeHasSlots { .. } => (Kind::Conflict, "node_has_slots"),
             Refusal::NoSuchDisk => (Kind::NotFound, "no_such_disk"),
             Refusal::BadName { .. } => (Kind::Invalid, "bad_name"),
             Refusal::BadSize { .. } => (Kind::Invalid, "bad_size"),
@@ -82,7 +89,9 @@ impl From<Refusal> for ApiError {
             Refusal::CopyLostDisk { .. } => (Kind::Conflict, "copy_lost_disk"),
             Refusal::NotMigrating { .. } => (Kind::Conflict, "not_migrating"),
             Refusal::AttachedElsewhere { .. } => (Kind::Conflict, "attached_elsewhere"),
-            Refusal::TooFewZones { .. } => (Kind::Unsafe, "too_few_zones"),
+            Refusal::TooFewZones { .. } | Refusal::TooFewZonesInPool { .. } => {
+                (Kind::Unsafe, "too_few_zones")
+            }
             Refusal::NothingLost => (Kind::Failed, "nothing_lost"),
             Refusal::NoWholeCopies => (Kind::Failed, "no_whole_copies"),
             Refusal::NoReplacements => (Kind::Failed, "no_replacements"),

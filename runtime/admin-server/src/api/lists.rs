@@ -76,6 +76,9 @@ pub(super) fn page_of_disks<'a>(
     let [prefix, after] = [&filter.prefix, &filter.after].map(|it| it.as_deref().unwrap_or_default());
     let disks = labelled(view, filter.label.as_deref(), prefix.max(after))?;
     let disks = disks.take_while(move |disk| disk.name.starts_with(prefix));
+    let pool = filter.pool.as_deref().map(|name| view.find_pool(Some(name))).transpose();
+    let pool = pool.map_err(|refusal| ApiError::from(refusal).0)?;
+    let disks = disks.filter(move |disk| pool.is_none_or(|pool| pool == disk.pool));
     Ok(disks.filter(move |disk| disk.name != after && counts(disk)).take(filter.limit.unwrap_or(usize::MAX)))
 }
 

@@ -21,6 +21,7 @@ mod maintenance;
 mod migration_source;
 mod nodes;
 mod outages;
+mod pools;
 mod projects;
 mod retention;
 mod scopes;
@@ -186,6 +187,8 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(addresses::set))
         .routes(routes!(nodes::preview))
         .routes(routes!(nodes::preview_join))
+        .routes(routes!(pools::list, pools::create))
+        .routes(routes!(pools::remove))
         .routes(routes!(drives::list))
         .routes(routes!(drives::add))
         .routes(routes!(drives::replace))

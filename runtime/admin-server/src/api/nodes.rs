@@ -42,7 +42,7 @@ pub(crate) fn nodes_in(report: &ClusterReport) -> Vec<Node> {
     nodes
 }
 
-/// Drain or remove a node, or change its weight or zone
+/// Drain or remove a node, or change its weight, zone or pool
 #[utoipa::path(
     patch, path = "/nodes/{name}", operation_id = "change_node", request_body = NodeChange,
     params(("name" = String, Path), Removal, IdempotencyKeyHeader), responses((status = OK))
@@ -97,9 +97,7 @@ fn check_guests(view: &View, node: NodeId) -> Result<(), Problem> {
 
 /// Whether the node's removal is complete.
 fn is_removed(view: &View, node: NodeId) -> bool {
-    view.member(node)
-        .is_some_and(|it| it.intent == membership::Intent::Remove && it.state == MemberState::Out)
-        && view.host_slot_count(node) == 0
+    view.has_left_for_good(node) && view.host_slot_count(node) == 0
 }
 
 /// Show how much a change would move, without making it
@@ -126,7 +124,7 @@ pub(super) async fn preview_join(
     Json(node): Json<NewNode>,
 ) -> JsonResult<JoinPreview> {
     let ClusterReport { view, reports, .. } = cluster.report(Freshness::default()).await?;
-    let NewNode { name, zone, weight, capacity_bytes } = node;
+    let NewNode { name, zone, weight, capacity_bytes, pool } = node;
     if view.member_named(&name).is_some_and(|(node, _)| !is_removed(&view, node)) {
         let problem =
             Problem::new(Kind::Conflict, "node_exists", format!("there is a node named {name} already"));
@@ -134,9 +132,24 @@ pub(super) async fn preview_join(
             .next("choose another name; to give that one a new drive, paddock node replace-drive")
             .into());
     }
+    if pool.is_none() && view.has_several_pools() {
+        let problem = Problem::new(Kind::Invalid, "pool_needed", format!("{name} needs a pool"));
+        return Err(problem
+            .because("the cluster has several")
+            .next("paddock pool list, and add --pool")
+            .into());
+    }
     let zone = zone.unwrap_or_default();
-    let preview =
-        move || paddock_health::Preview::of_join(&view, &reports, &name, &zone, weight, capacity_bytes);
+    let preview = move || {
+        paddock_health::Preview::of_join(
+            &view,
+            &reports,
+            &name,
+            (&zone, pool.as_deref()),
+            weight,
+            capacity_bytes,
+        )
+    };
     let preview = run_blocking(preview).await?;
     let [earlier_room_bytes, room_bytes] = preview.room_bytes;
     Ok(Json(JoinPreview { moves: describe_preview(preview), room_bytes, earlier_room_bytes }))
@@ -176,6 +189,7 @@ fn command(view: &View, name: &str, change: NodeChange, force: bool) -> Result<C
         NodeChange::Intent(Intent::Remove) => Command::RemoveNode { node, force, clock: Serial::now().0 },
         NodeChange::Weight(weight) => Command::SetWeight { node, weight },
         NodeChange::Zone(zone) => Command::SetZone { node, zone },
+        NodeChange::Pool(pool) => Command::SetPool { node, pool },
     })
 }
 
@@ -189,6 +203,7 @@ fn describe(report: &ClusterReport, node: NodeId, member: &Member) -> Node {
     Node {
         name: member.name.clone(),
         zone: member.zone.clone(),
+        pool: report.view.pool_name(member.pool).to_owned(),
         weight: member.weight,
         address: member.address.clone(),
         state: describe_state(member.state),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use paddock_admin_types::{Kind, Problem, Project, Quota, Trust};
+use paddock_admin_types::{Kind, PoolQuota, Problem, Project, Quota, Trust};
 use paddock_membership::{Command, View};
 use paddock_types::GatewayId;
 
@@ -28,10 +28,14 @@ pub(super) async fn set_quota(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
     key: IdempotencyKey,
-    Json(Quota { bytes }): Json<Quota>,
+    Json(quota): Json<Quota>,
 ) -> JsonResult<Project> {
-    let command = |_: &View| Ok(Command::SetQuota { project: name.clone(), bytes });
-    Ok(Json(describe(&*cluster.command(key.with(&bytes), command).await?, &name)))
+    let (project, bytes) = (name.clone(), quota.bytes);
+    let command = |_: &View| match quota.pool.clone() {
+        Some(pool) => Ok(Command::SetPoolQuota { project, pool, bytes }),
+        None => Ok(Command::SetQuota { project, bytes }),
+    };
+    Ok(Json(describe(&*cluster.command(key.with(&quota), command).await?, &name)))
 }
 
 /// Say whether a gateway's clients may open a project's private disks without a token
@@ -57,6 +61,11 @@ pub(super) async fn set_trust(
 fn describe(view: &View, name: &str) -> Project {
     let trusted = BTreeSet::from_iter(view.trusted_by(name).map(|host| view.host_name(host)));
     let totals = view.project_totals(name);
+    let in_pool = |(pool, quota_bytes): (&str, u64)| PoolQuota {
+        pool: pool.to_owned(),
+        provisioned_bytes: view.bytes_in_pool(name, pool),
+        quota_bytes,
+    };
     Project {
         name: name.to_owned(),
         disks: totals.disks,
@@ -64,5 +73,6 @@ fn describe(view: &View, name: &str) -> Project {
         footprint_bytes: view.footprint(name),
         quota_bytes: view.quota(name),
         trusted_gateways: Vec::from_iter(trusted),
+        pool_quotas: view.pool_quotas_of(name).map(in_pool).collect(),
     }
 }

@@ -19,6 +19,7 @@ const PROJECTS_ROUTES: &[&str] = &[
     "disk-batches",
     "disk-metrics",
     "disks",
+    "pools",
     "position",
     "projects",
     "self/credentials",

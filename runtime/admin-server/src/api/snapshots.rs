@@ -144,8 +144,10 @@ async fn make_clone(
     new: NewClone,
 ) -> JsonResult<Disk> {
     let committed = cluster.command(key.with(&new), |view| {
-        let (disk, labels) = (find_disk_of_snapshots(view, disk)?.id, parse_labels(&new.labels));
-        Ok(Command::Clone { disk, snapshot, name: new.name, size: new.size, labels })
+        let (origin, labels) = (find_disk_of_snapshots(view, disk)?, parse_labels(&new.labels));
+        // A format without pools has no room for the name.
+        let pool = new.pool.filter(|name| name != view.pool_name(origin.pool));
+        Ok(Command::Clone { disk: origin.id, snapshot, name: new.name, size: new.size, labels, pool })
     });
     respond_once_sealed(cluster, committed.await?).await
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use paddock_admin_types::{
-    DriveCounts, Exception, Health, NodeCounts, Preview, Settings, SettingsChange, SlotCounts, Status,
+    DriveCounts, Exception, Health, NodeCounts, Pool, Preview, Settings, SettingsChange, SlotCounts, Status,
     VoterState, VoterStatus, ZoneSpace,
 };
 use paddock_credentials::Identity;
@@ -21,7 +21,7 @@ use utoipa::IntoParams;
 
 use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
 use super::nodes::describe_preview;
-use super::{ApiError, JsonResult, backup_reports};
+use super::{ApiError, JsonResult, backup_reports, pools};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -170,6 +170,7 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
     voters.sort_by(|a, b| natural(&a.node).cmp(&natural(&b.node)));
     let of_voters = voter_exception(&voters, report);
     let of_grantors = grantor_exception(report);
+    let has_control = report.has_quorum && of_grantors.is_none();
     let settled = of_voters.is_none() && of_grantors.is_none() && health.is_settled(Duration::MAX);
 
     let mut exceptions: Vec<Exception> =
@@ -200,30 +201,35 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
     exceptions.extend(by_date.into_iter().flatten());
     // They name other projects' disks.
     exceptions.retain(|_| admin.is_none_or(|admin| admin.scope.project.is_none()));
-    let paddock_health::NodeCounts { up, away, catching_up, out } = health.nodes;
-    let paddock_health::SlotCounts { in_use, degraded, with_stand_in, moving, stalled, lost } = health.slots;
-    let paddock_health::Space { writable_bytes, provisioned_bytes, zones } =
-        paddock_health::Space::of(&report.view, &report.reports);
+    let (mut pools, mut zones) = (Vec::new(), Vec::new());
+    for of_pool in &health.pools {
+        let space = paddock_health::Space::of(&report.view, &report.reports, of_pool.pool);
+        let mut pool = pools::describe(&report.view, of_pool, &space);
+        // No pool is served, or repaired, without the voters and grantors.
+        if !has_control {
+            (pool.health, pool.settled) = (Health::Stalled, false);
+        }
+        zones.extend(space.zones.into_iter().map(|zone| describe_zone(zone, &pool.name)));
+        pools.push(pool);
+    }
+    let sum = |of: fn(&Pool) -> u64| pools.iter().map(of).fold(0, u64::saturating_add);
+    let (writable_bytes, provisioned_bytes) = (sum(|it| it.writable_bytes), sum(|it| it.provisioned_bytes));
     Status {
         epoch: health.epoch.0,
         retired_epoch: report.view.retired_epoch(&report.reports).0,
         format: report.view.format().0,
-        health: match level {
-            Level::Ok => Health::Ok,
-            Level::Warning => Health::Warning,
-            Level::Degraded => Health::Degraded,
-            Level::Stalled => Health::Stalled,
-        },
+        health: describe_level(level),
         verdict,
         quorum: report.has_quorum,
-        nodes: NodeCounts { up, away, catching_up, out },
+        nodes: describe_nodes(health.nodes),
         drives: DriveCounts { up: health.drives.up, failed: health.drives.failed },
-        slots: SlotCounts { in_use, degraded, with_stand_in, moving, stalled, lost },
+        slots: describe_slots(health.slots),
         voters,
         grantors: names_of(report.view.grantors().filter(|_| report.view.names_grantors()), report),
         disks: health.disks,
         writable_bytes,
-        zones: zones.into_iter().map(describe_zone).collect(),
+        zones,
+        pools,
         provisioned_bytes,
         used_bytes: health.used_bytes,
         capacity_bytes: health.capacity_bytes,
@@ -239,7 +245,26 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
     }
 }
 
-fn describe_zone(zone: paddock_health::Zone) -> ZoneSpace {
+pub(super) fn describe_level(level: Level) -> Health {
+    match level {
+        Level::Ok => Health::Ok,
+        Level::Warning => Health::Warning,
+        Level::Degraded => Health::Degraded,
+        Level::Stalled => Health::Stalled,
+    }
+}
+
+pub(super) fn describe_nodes(nodes: paddock_health::NodeCounts) -> NodeCounts {
+    let paddock_health::NodeCounts { up, away, catching_up, out } = nodes;
+    NodeCounts { up, away, catching_up, out }
+}
+
+pub(super) fn describe_slots(slots: paddock_health::SlotCounts) -> SlotCounts {
+    let paddock_health::SlotCounts { in_use, degraded, with_stand_in, moving, stalled, lost } = slots;
+    SlotCounts { in_use, degraded, with_stand_in, moving, stalled, lost }
+}
+
+fn describe_zone(zone: paddock_health::Zone, pool: &str) -> ZoneSpace {
     let paddock_health::Zone {
         name,
         capacity_bytes,
@@ -248,7 +273,15 @@ fn describe_zone(zone: paddock_health::Zone) -> ZoneSpace {
         fullest_percent,
         limits_writes,
     } = zone;
-    ZoneSpace { name, capacity_bytes, usable_bytes, used_bytes, fullest_percent, limits_writes }
+    ZoneSpace {
+        name,
+        pool: pool.to_owned(),
+        capacity_bytes,
+        usable_bytes,
+        used_bytes,
+        fullest_percent,
+        limits_writes,
+    }
 }
 
 /// Every exception code that a status can show: those about voters, backups and credentials, and those that the membership defines.

@@ -57,6 +57,8 @@ pub struct NodeConfig {
     #[serde(rename = "capacity", default, deserialize_with = "size")]
     pub capacity_bytes: Option<u64>,
     pub zone: Option<String>,
+    /// Counts only when the node joins.
+    pub pool: Option<String>,
     #[serde(default = "NodeConfig::default_weight")]
     pub weight: u32,
     /// A short way to list drive 1.
@@ -173,12 +175,13 @@ impl NodeConfig {
     pub fn new(address: SocketAddr, data: PathBuf, capacity_bytes: Option<u64>) -> Self {
         let weight = Self::default_weight();
         let (zone, device, authority, notes, store_memory_bytes, inject_faults, drives) = Default::default();
-        let (cores, poll_microseconds) = Default::default();
+        let (pool, cores, poll_microseconds) = Default::default();
         Self {
             address,
             data,
             capacity_bytes,
             zone,
+            pool,
             weight,
             device,
             authority,

@@ -134,7 +134,7 @@ impl CopyLoad {
                 return world.command_anywhere(Command::purge(disk.id, true));
             }
             Some(_) if !awaits_import => (Key::Copy(copy), Stage::Opening),
-            _ if world.head().placement().zones() < 3 => return,
+            _ if world.head().zones_in(paddock_membership::PoolId::DEFAULT) < 3 => return,
             _ => (Key::Copy(copy), Stage::AwaitsDisk),
         };
         trace!(world, Events, "the copy load starts {key:?} on {}", world.host(host).name);

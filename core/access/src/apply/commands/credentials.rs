@@ -75,6 +75,15 @@ pub fn set_quota(project: &str, bytes: Option<u64>) -> Rules<'_> {
     )
 }
 
+pub fn set_pool_quota<'a>(project: &'a str, pool: &'a str, bytes: Option<u64>) -> Rules<'a> {
+    let size = bytes.map_or("none".into(), |it| it.to_string());
+    Rules::new(
+        paddock_topology::POOLS.format(),
+        move |_| format!("project quota {project} {size} --pool {pool}"),
+        move |change| change.set_pool_quota(project, pool, bytes),
+    )
+}
+
 pub fn set_trust(project: &str, host: GatewayId, is_trusted: bool) -> Rules<'_> {
     let verb = if is_trusted { "trust" } else { "distrust" };
     Rules::new(

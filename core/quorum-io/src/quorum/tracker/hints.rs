@@ -59,7 +59,7 @@ impl ReplicaTracker {
                 self.replicas.iter().filter_map(|(&drive, it)| Some((drive, now - it.hint_accepted_at?)));
             ages.filter(|&(_, age)| age < 2 * cx.view.settings().lease)
         };
-        let drives = self.debts(cx, now).map(|(drive, _)| drive).chain(accepted().map(|(drive, _)| drive));
+        let drives = || self.debts(cx, now).map(|(drive, _)| drive).chain(accepted().map(|(drive, _)| drive));
         GatewayReport {
             hints_owed: self
                 .debts(cx, now)
@@ -73,7 +73,8 @@ impl ReplicaTracker {
                 .next()
                 .map_or(Duration::ZERO, |sent| cx.tuning.silence.min(now - sent.at)),
             last_hint_age: accepted().map(|(_, age)| age).min(),
-            missing: drives.map(|drive| Missing::Only(drive.host())).fold(Missing::Nobody, Missing::plus),
+            missing_in: drives().filter_map(|drive| Some(cx.view.member(drive.host())?.pool)).collect(),
+            missing: drives().map(|drive| Missing::Only(drive.host())).fold(Missing::Nobody, Missing::plus),
             ..GatewayReport::default()
         }
     }

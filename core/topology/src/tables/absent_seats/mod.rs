@@ -14,7 +14,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use itertools::{Itertools, izip};
-use paddock_placement::SLOT_COUNT;
+use paddock_placement::SLOT_LIMIT;
 use paddock_types::{DriveId, Epoch, SEATS, SlotId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -271,7 +271,7 @@ impl<'de> Deserialize<'de> for AbsentSeats {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let seats = Vec::<(Plan, Stage)>::deserialize(deserializer)?;
         if !seats.is_sorted_by(|a, b| a.0.slot < b.0.slot)
-            || seats.iter().any(|(plan, _)| plan.slot.0 >= SLOT_COUNT || usize::from(plan.seat) >= SEATS)
+            || seats.iter().any(|(plan, _)| plan.slot.0 >= SLOT_LIMIT || usize::from(plan.seat) >= SEATS)
         {
             return Err(de::Error::custom("an absent seat is out of range"));
         }

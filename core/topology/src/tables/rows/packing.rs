@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use paddock_placement::SLOT_COUNT;
+use paddock_placement::SLOT_LIMIT;
 use paddock_types::{DriveId, Epoch, Seats, SlotId};
 use rustc_hash::FxHashMap;
 use serde::de::{self, SeqAccess, Visitor};
@@ -77,7 +77,7 @@ impl<'de> Visitor<'de> for Unpacker {
             mentioned.extend(first_mentions);
             let slot = SlotId(gap.saturating_add(next));
             let are_known = drives.iter().all(|&place| place < mentioned.len());
-            if slot.0 >= SLOT_COUNT
+            if slot.0 >= SLOT_LIMIT
                 || users == 0
                 || !are_known
                 || standings >> 6 != 0

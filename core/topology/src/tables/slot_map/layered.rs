@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use paddock_types::SlotId;
 
-use super::{PAGE_WORDS, PAGES, Page, SlotMap, capacity_for, find, page_of, slots_in};
+use super::{PAGE_WORDS, Page, SlotMap, capacity_for, find, page_of, slots_in};
 
 /// How many changes may gather for one page.
 const MAX_RECENT: usize = 64;
@@ -72,8 +72,8 @@ impl<T: Copy + Eq> Layered<T> {
     }
 
     pub(in crate::tables) fn starting_at(&self, first: SlotId) -> impl Iterator<Item = (SlotId, &T)> {
-        let pages =
-            (page_of(first)..PAGES).filter(|&it| self.recent.page(it).or(self.settled.page(it)).is_some());
+        let numbers = page_of(first)..self.settled.page_count().max(self.recent.page_count());
+        let pages = numbers.filter(|&it| self.recent.page(it).or(self.settled.page(it)).is_some());
         let slots = pages.flat_map(|number| slots_in(self.used(number), number));
         slots.filter(move |&slot| slot >= first).filter_map(|slot| Some((slot, self.get(slot)?)))
     }

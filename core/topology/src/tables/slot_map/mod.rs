@@ -9,7 +9,7 @@ mod layered;
 use std::sync::Arc;
 use std::{array, fmt, iter, mem};
 
-use paddock_placement::SLOT_COUNT;
+use paddock_placement::{SLOT_COUNT, SLOT_LIMIT};
 use paddock_types::SlotId;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -18,7 +18,8 @@ pub(super) use self::layered::Layered;
 
 const PAGE_SLOTS: u32 = 512;
 const PAGE_WORDS: usize = (PAGE_SLOTS / u64::BITS) as usize;
-const PAGES: usize = SLOT_COUNT.div_ceil(PAGE_SLOTS) as usize;
+/// The list of pages starts with those of the default pool, and grows by this many for the slots of others.
+const PAGES_ADDED: usize = 32;
 /// Pages grow by at most this many values at a time. With few sizes, the memory that one page frees fits
 /// another.
 const GROWTH: usize = 64;
@@ -28,7 +29,7 @@ const MIN_GROWTH: usize = 16;
 #[derive(Clone)]
 pub(super) struct SlotMap<T> {
     /// A page that would be empty is absent, and an empty map has no list of pages.
-    pages: Option<Arc<[Option<Page<T>>; PAGES]>>,
+    pages: Option<Arc<[Option<Page<T>>]>>,
     len: usize,
 }
 
@@ -134,7 +135,7 @@ impl<T: Copy + PartialEq> SlotMap<T> {
     /// share are skipped unread.
     pub(super) fn changed_since(&self, earlier: &Self, alike: impl Fn(&T, &T) -> bool) -> Vec<SlotId> {
         let mut changed = Vec::new();
-        for number in 0..PAGES {
+        for number in 0..self.page_count().max(earlier.page_count()) {
             match (self.page(number), earlier.page(number)) {
                 (None, None) => {}
                 (Some(only), None) | (None, Some(only)) => changed.extend(slots_in(only.used, number)),
@@ -150,8 +151,12 @@ impl<T: Copy + PartialEq> SlotMap<T> {
     }
 
     fn pages(&self) -> impl Iterator<Item = (usize, &Page<T>)> {
-        let pages = self.pages.as_deref().map_or(&[][..], |pages| pages).iter().enumerate();
+        let pages = self.pages.as_deref().unwrap_or_default().iter().enumerate();
         pages.filter_map(|(number, page)| Some((number, page.as_ref()?)))
+    }
+
+    fn page_count(&self) -> usize {
+        self.pages.as_ref().map_or(0, |pages| pages.len())
     }
 
     #[inline]
@@ -160,8 +165,11 @@ impl<T: Copy + PartialEq> SlotMap<T> {
     }
 
     fn page_mut(&mut self, slot: SlotId) -> &mut Option<Page<T>> {
-        let pages = self.pages.get_or_insert_with(|| Arc::new([const { None }; PAGES]));
-        &mut Arc::make_mut(pages)[page_of(slot)]
+        if page_of(slot) >= self.page_count() {
+            let count = (page_of(slot) + 1).next_multiple_of(PAGES_ADDED).max(page_of(SlotId(SLOT_COUNT)));
+            self.pages = Some((0..count).map(|number| self.page(number).cloned()).collect());
+        }
+        &mut Arc::make_mut(self.pages.as_mut().expect("the list has that page"))[page_of(slot)]
     }
 }
 
@@ -257,7 +265,7 @@ impl<'de, T: Copy + PartialEq + Deserialize<'de>> Deserialize<'de> for SlotMap<T
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut map = Self::default();
         for (slot, value) in Vec::<(SlotId, T)>::deserialize(deserializer)? {
-            if slot.0 >= SLOT_COUNT {
+            if slot.0 >= SLOT_LIMIT {
                 return Err(de::Error::custom("a slot is out of range"));
             }
             map.insert(slot, value);
@@ -296,7 +304,7 @@ mod tests {
         for _ in 0..200 {
             let (earlier, earlier_model) = (map.clone(), model.clone());
             for _ in 0..random.usize(..40) {
-                let (first, count) = random.choice([(0, 600), (5000, 2), (SLOT_COUNT - 600, 600)]).unwrap();
+                let (first, count) = random.choice([(0, 600), (5000, 2), (SLOT_LIMIT - 600, 600)]).unwrap();
                 let slot = SlotId(first + random.u32(..count));
                 match random.u32(..3) {
                     0 => assert_eq!(map.remove(slot), model.remove(&slot)),
@@ -316,7 +324,7 @@ mod tests {
 
     #[test]
     fn a_slot_beyond_the_last_is_not_decoded() {
-        let bytes = postcard::to_stdvec(&vec![(SlotId(SLOT_COUNT), 1_u8)]).unwrap();
+        let bytes = postcard::to_stdvec(&vec![(SlotId(SLOT_LIMIT), 1_u8)]).unwrap();
         assert!(postcard::from_bytes::<SlotMap<u8>>(&bytes).is_err());
     }
 }

@@ -43,7 +43,7 @@ impl Run {
             world.command(through, world.head().acceptance_of_lost_entries());
         } else if let Some(drive) = unreleased {
             world.command(through, Command::ReleaseDrive { drive });
-        } else if world.head().placement().zones() < 3 && is_complete(world) {
+        } else if world.head().zones_in(paddock_membership::PoolId::DEFAULT) < 3 && is_complete(world) {
             let host = world.add_node(Some(format!("spare{}", world.hosts.len())));
             world.start(host)?;
         } else if is_complete(world) && may_accept_loss(world) {

@@ -76,7 +76,7 @@ impl Vms {
     pub(super) fn operate(&mut self, world: &mut World, at: usize) {
         let head = world.head().clone();
         let command = match head.disk_named(&self.disks[at].name) {
-            None if head.placement().zones() < 3 => None,
+            None if head.zones_in(paddock_membership::PoolId::DEFAULT) < 3 => None,
             None => Some(Command::create_disk(&self.disks[at].name, OBJECT_BYTES)),
             Some(disk) => {
                 self.draw_intervention(disk, at).and_then(|chosen| self.make(world, chosen, disk, at))
