@@ -142,9 +142,9 @@ impl<M: ControlMachine> LivenessThread<M> {
                         node.set_lease(until);
                     }
                 }
-                LivenessEffect::Answered(sent) => {
+                LivenessEffect::Answered(answered) => {
                     if let Some(node) = &self.plane.node {
-                        node.heartbeat_answered(sent);
+                        node.heartbeat_answered(answered);
                     }
                 }
                 LivenessEffect::ToControl(input) => self.plane.tell_control(input),

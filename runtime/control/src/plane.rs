@@ -14,7 +14,7 @@ use paddock_net::{Accepted, Endpoint, Residence};
 use paddock_process::{
     ControlMachine, ControlRequest, ControlTask, DriveStatus, LivenessTask, Reports, ToControl, ToLiveness,
 };
-use paddock_types::{DriveId, Epoch, GatewayId, Position, Time};
+use paddock_types::{Answered, DriveId, Epoch, GatewayId, Position, Time};
 use tokio::sync::oneshot;
 
 use crate::control::ControlInput;
@@ -61,8 +61,8 @@ pub trait NodeDriver<M: ControlMachine>: Send + Sync {
 
     fn set_lease(&self, until: Time);
 
-    /// A majority of the voters has answered a heartbeat that was sent then.
-    fn heartbeat_answered(&self, sent: Time);
+    /// A majority of the grantors has answered a later heartbeat or revert check.
+    fn heartbeat_answered(&self, answered: Answered);
 
     /// What an earlier process left in the host's memory.
     fn read_heartbeat_note(&self) -> Option<HeartbeatNote>;

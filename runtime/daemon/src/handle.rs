@@ -18,7 +18,7 @@ use paddock_membership::{EpochRecord, Event, GatewayProcess, Outcome, ProposalId
 use paddock_net::Directory;
 use paddock_process::{ControlRequest, ToNodeControl};
 use paddock_replica::ScrubProgress;
-use paddock_types::{Epoch, NodeId, Position, SlotId, Time};
+use paddock_types::{Epoch, NodeId, Peer, Position, SlotId, Time};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -103,6 +103,11 @@ impl Handle {
     /// What the voters know, from a round of questions that began after this call. Its times are of [`Self::clock`].
     pub async fn quorum_status(&self) -> Result<Arc<QuorumStatus>, Unavailable> {
         self.0.plane.quorum_status().await
+    }
+
+    /// Has these processes send the leader their reports before those are due. That may fail unnoticed.
+    pub fn summon(&self, leader: NodeId, peers: Vec<Peer>) {
+        self.0.plane.tell_liveness(paddock_process::ToLiveness::Summon { leader, peers });
     }
 
     /// This process's own record of the latest epochs.

@@ -7,7 +7,7 @@ use paddock_consensus::{Control, HeardNote, HeartbeatNote};
 use paddock_control::{ControlPlane, NodeDriver};
 use paddock_membership::Session;
 use paddock_process::{DriveStatus, StorageEffect, ToNodeControl, ToReplica};
-use paddock_types::{DriveId, Epoch, Time};
+use paddock_types::{Answered, DriveId, Epoch, Time};
 
 use crate::DaemonError;
 use crate::drives::{DriveInput, Drives};
@@ -58,10 +58,10 @@ impl NodeDriver<Control> for Node {
         }
     }
 
-    fn heartbeat_answered(&self, sent: Time) {
+    fn heartbeat_answered(&self, answered: Answered) {
         // A drive may hang for months, and a later answer says all that an earlier one did.
         for drive in self.drives.all_open() {
-            drive.mailbox().offer(DriveInput::Task(ToReplica::HeartbeatAnswered(sent)));
+            drive.mailbox().offer(DriveInput::Task(ToReplica::HeartbeatAnswered(answered)));
         }
     }
 

@@ -17,7 +17,8 @@ use paddock_page_store::Store;
 use paddock_replica::{self as replica, Caller, Replica};
 use paddock_store_api::{BlockStore, Identity, MemoryDevice};
 use paddock_types::{
-    BLOCK_BYTES, DiskId, DriveProof, GatewayId, Losses, NodeId, OBJECT_BYTES, Peer, StoreId, Time, Watermark,
+    Answered, BLOCK_BYTES, DiskId, DriveProof, GatewayId, Losses, NodeId, OBJECT_BYTES, Peer, StoreId, Time,
+    Watermark,
 };
 use paddock_wire::{Reply, ReplyBody, Request};
 
@@ -279,7 +280,7 @@ impl Cluster {
         let mut replica =
             Replica::new(id.drive(1), store, self.view.clone(), self.now, replica::Tuning::default());
         replica.set_lease(Time::NEVER);
-        replica.heartbeat_answered(self.now, Time::NEVER);
+        replica.heartbeat_answered(self.now, Answered::ALWAYS);
         self.nodes.insert(index, Node { id, device, replica, session });
         self.start_gateway(FIRST_NODE_GATEWAY + index, session);
     }
@@ -360,7 +361,7 @@ impl Cluster {
             replica::Output::Propose(event) => self.events.push_back(event),
             replica::Output::Behind(_) | replica::Output::LinksIdle => {}
             replica::Output::HeartbeatWanted { .. } => {
-                self.nodes[index].replica.heartbeat_answered(now, Time::NEVER)
+                self.nodes[index].replica.heartbeat_answered(now, Answered::ALWAYS)
             }
             replica::Output::Closed | replica::Output::Reverted => {
                 unreachable!("no replica is closed or reverted")

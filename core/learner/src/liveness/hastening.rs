@@ -1,4 +1,5 @@
-//! Decides when a heartbeat is sent before it is due, because a request waits for the answer (rejoin rule).
+//! Decides when a [revert check](super::checks) is sent, or a heartbeat before it is due, because a request waits for the
+//! answer. This file says *heartbeat* for both.
 //!
 //! Nothing here depends on the cluster's size. A process has one such heartbeat under way, and sends the next when that is
 //! answered. So a guest waits for at most two round trips, and the voters set the pace: if all nodes ask at once, each
@@ -6,11 +7,11 @@
 //!
 //! Each peer has an allowance of its own, so one that asks without end neither busies the voters nor delays another's guests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_membership::State;
-use paddock_types::{NodeId, Peer, Position, Time};
+use paddock_types::{Hastened, NodeId, Peer, Position, Time};
 
 use super::heartbeat_interval;
 
@@ -29,8 +30,8 @@ const MAX_BACKGROUND_GAP: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub(super) struct Hastening {
-    /// When each peer that waits may have its heartbeat.
-    wishes: BTreeMap<Peer, Time>,
+    /// When each peer that waits may have what it waits for.
+    wishes: BTreeMap<(Peer, Hastened), Time>,
     /// By when the heartbeats that each peer has caused would have been sent at its lasting rate.
     spent_until: BTreeMap<Peer, Time>,
     /// When the last hastened heartbeat was sent, and how far the log had come.
@@ -49,15 +50,14 @@ struct Exchange {
 }
 
 impl Hastening {
-    /// `may_wait` says that no guest waits for the answer.
-    pub(super) fn want(&mut self, now: Time, peer: Peer, may_wait: bool, state: &State) {
+    pub(super) fn want(&mut self, now: Time, peer: Peer, kind: Hastened, state: &State) {
         let debt = self.spent_until.get(&peer).map_or(Duration::ZERO, |&until| until - now);
         let mut at = now + debt.saturating_sub(heartbeat_interval(state) * BURST_INTERVALS);
-        if let (true, Some((last, _))) = (may_wait, self.last) {
+        if let (Hastened::BackgroundCheck, Some((last, _))) = (kind, self.last) {
             let gap = self.round_trip * BACKGROUND_ROUND_TRIPS;
             at = at.max(last + gap.clamp(MIN_BACKGROUND_GAP, MAX_BACKGROUND_GAP));
         }
-        self.wishes.entry(peer).and_modify(|earlier| *earlier = at.min(*earlier)).or_insert(at);
+        self.wishes.entry((peer, kind)).and_modify(|earlier| *earlier = at.min(*earlier)).or_insert(at);
     }
 
     pub(super) fn deadline(&self) -> Time {
@@ -66,20 +66,24 @@ impl Hastening {
         under_way.map_or(wanted, |(sent, _)| wanted.max(sent + PATIENCE))
     }
 
-    /// Charges the peers whose heartbeat is due, and returns the listeners that are to get it.
-    ///
-    /// The pace is the majority's, so a slower voter would fall ever further behind. It is left out while it lags by two
-    /// heartbeats, unless the others would be too few.
-    pub(super) fn begin(&mut self, now: Time, drives: usize, state: &State) -> Vec<NodeId> {
+    /// Charges the peers whose wishes are due. Returns whether a revert check is too little for any of them.
+    pub(super) fn begin(&mut self, now: Time, drives: usize, state: &State) -> bool {
         let follows_entries = self.last.is_none_or(|(_, position)| position < state.position());
         let for_links = PER_INTERVAL_AND_DRIVE.saturating_mul(drives.max(1).try_into().unwrap_or(u32::MAX));
         let rate = if follows_entries { MAX_PER_INTERVAL } else { for_links.min(MAX_PER_INTERVAL) };
         self.spent_until.retain(|_, until| now < *until);
-        for (&peer, _) in self.wishes.iter().filter(|&(_, &at)| at <= now) {
+        let due = || self.wishes.iter().filter(|&(_, &at)| at <= now).map(|(&wish, _)| wish);
+        for peer in BTreeSet::from_iter(due().map(|(peer, _)| peer)) {
             let until = self.spent_until.entry(peer).or_insert(now);
             *until += heartbeat_interval(state) / rate;
         }
         self.last = Some((now, state.position()));
+        due().any(|(_, kind)| kind == Hastened::Heartbeat)
+    }
+
+    /// The pace is the majority's, so a slower voter would fall ever further behind. It is left out while it lags by two
+    /// heartbeats, unless the others would be too few.
+    pub(super) fn prompt_listeners(&self, now: Time, state: &State) -> Vec<NodeId> {
         let keeps_up = |voter: &NodeId| {
             self.voters.get(voter).is_none_or(|it| it.sent[0] <= it.answered || it.sent[1] + PATIENCE <= now)
         };
@@ -97,6 +101,14 @@ impl Hastening {
             let exchange = self.voters.entry(voter).or_default();
             exchange.sent = [exchange.sent[1], now];
         }
+    }
+
+    pub(super) fn check_sent(&mut self) {
+        self.wishes.retain(|&(_, kind), _| kind == Hastened::Heartbeat);
+    }
+
+    pub(super) fn round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     pub(super) fn answered_by(&mut self, voter: NodeId, sent: Time) {

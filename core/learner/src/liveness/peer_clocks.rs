@@ -10,7 +10,7 @@ use paddock_membership::State;
 use paddock_types::{NodeId, Time};
 
 use super::echoes::ClockReading;
-use super::message::HeartbeatReply;
+use super::message::ReplyStamp;
 use super::with_margin;
 use crate::majority;
 
@@ -31,7 +31,7 @@ impl PeerClocks {
         &mut self,
         now: Time,
         voter: NodeId,
-        reply: &HeartbeatReply,
+        reply: ReplyStamp,
         state: &State,
     ) -> bool {
         self.ahead.remove(&voter);

@@ -3,7 +3,7 @@
 use paddock_membership::{State, Watermarks};
 use paddock_types::{NodeId, Peer, Time, Watermark};
 
-use super::message::{HeartbeatReply, Progress};
+use super::message::{CheckReply, HeartbeatReply, Progress, ReplyStamp};
 use super::{HeartbeatNote, Liveness, LivenessOutput, LivenessUpdate, Note};
 
 impl Liveness {
@@ -17,11 +17,8 @@ impl Liveness {
         if reply.session != self.session || self.is_reverted {
             return;
         }
-        if !self.remembers(&reply.furthest) {
-            return self.stop_reverted();
-        }
-        if matches!(self.me, Peer::Node(_)) && self.peer_clocks.show_lost_time(now, voter, &reply, state) {
-            return self.stop(LivenessUpdate::LostTime);
+        if self.stops_after(now, voter, &reply.furthest, reply.stamp(), state) {
+            return;
         }
         if self.status.is_voter()
             && state.is_voter(voter)
@@ -29,28 +26,18 @@ impl Liveness {
         {
             self.tell_control(LivenessUpdate::Timed(voter, timing));
         }
-        // A voter of another history must not keep this process serving.
-        let is_forked = reply.position <= state.position() && reply.era != state.era_at(reply.position);
-        if reply.sent > now || is_forked {
-            return;
-        }
-        if reply.position > state.position() {
-            self.tell_control(LivenessUpdate::VoterAhead { voter, position: reply.position });
-        }
-        // The lease would wait for that position, which this history may never reach.
-        if reply.position > state.position() && reply.era < state.era() {
+        if !self.counts(now, voter, reply.stamp(), state) {
             return;
         }
         self.echoes.note_reply(now, voter, reply.replied, state);
         self.suspicions.reply_received(voter, reply.sent);
         self.hastening.answered_by(voter, reply.sent);
-        if let Some(sent) = self.answers.add(voter, reply.sent, state) {
-            self.hastening.answered_by_majority(now, sent);
+        let heard = self.answers.add(voter, reply.sent, state);
+        if let Some(sent) = heard {
             self.trail.drop_answered(sent);
-            if matches!(self.me, Peer::Node(_)) {
-                self.outputs.push_back(LivenessOutput::Answered(sent));
-            }
         }
+        let checked = self.checks.add(voter, reply.sent, state);
+        self.tell_drives(now, heard, checked);
         if self.answers.review_reservation(state) {
             (self.heartbeat_at, self.may_skip) = (now, 0);
         }
@@ -59,6 +46,73 @@ impl Liveness {
         }
         self.lease.add(voter, &reply);
         self.renew_lease(now, state);
+    }
+
+    pub(super) fn check_reply_received(
+        &mut self,
+        now: Time,
+        grantor: NodeId,
+        reply: &CheckReply,
+        state: &State,
+    ) {
+        if reply.session != self.session || self.is_reverted {
+            return;
+        }
+        if reply.logged.is_some_and(|id| !self.trail.covers(id)) {
+            return self.stop_reverted();
+        }
+        if !self.stops_after(now, grantor, &reply.furthest, reply.stamp, state)
+            && self.counts(now, grantor, reply.stamp, state)
+        {
+            let checked = self.checks.add(grantor, reply.stamp.sent, state);
+            self.tell_drives(now, None, checked);
+        }
+    }
+
+    /// Stops the process if the reply shows that it was reverted, or may have been.
+    fn stops_after(
+        &mut self,
+        now: Time,
+        voter: NodeId,
+        heard: &Progress,
+        reply: ReplyStamp,
+        state: &State,
+    ) -> bool {
+        if !self.remembers(heard) {
+            self.stop_reverted();
+        } else if matches!(self.me, Peer::Node(_))
+            && self.peer_clocks.show_lost_time(now, voter, reply, state)
+        {
+            self.stop(LivenessUpdate::LostTime);
+        }
+        self.is_reverted
+    }
+
+    /// Whether the reply is of this process's history. Has control fetch what the voter has more of that.
+    fn counts(&mut self, now: Time, voter: NodeId, reply: ReplyStamp, state: &State) -> bool {
+        // A voter of another history must not keep this process serving.
+        let is_forked = reply.position <= state.position() && reply.era != state.era_at(reply.position);
+        if reply.sent > now || is_forked {
+            return false;
+        }
+        if reply.position > state.position() {
+            self.tell_control(LivenessUpdate::VoterAhead { voter, position: reply.position });
+        }
+        // The lease would wait for that position, which this history may never reach.
+        reply.position <= state.position() || reply.era >= state.era()
+    }
+
+    /// Takes when the heartbeat and the check were sent that a majority has only just answered, if any.
+    fn tell_drives(&mut self, now: Time, heartbeat: Option<Time>, check: Option<Time>) {
+        if let Some(sent) = check {
+            self.hastening.answered_by_majority(now, sent);
+        }
+        let before = self.answered;
+        self.answered.heartbeat = heartbeat.unwrap_or(before.heartbeat);
+        self.answered.check = check.unwrap_or(before.check);
+        if self.answered != before && matches!(self.me, Peer::Node(_)) {
+            self.outputs.push_back(LivenessOutput::Answered(self.answered));
+        }
     }
 
     fn remembers(&self, heard: &Progress) -> bool {

@@ -3,8 +3,9 @@
 use paddock_membership::{Report, State, UNPLANNED_STAND_INS};
 use paddock_types::{NodeId, Peer, Position, Time};
 
+use super::checks::REVERT_CHECKS;
 use super::intervals::skippable_heartbeats;
-use super::message::{Body, Heartbeat};
+use super::message::{Body, Check, Heartbeat};
 use super::{
     HeartbeatNote, Incarnation, Liveness, LivenessOutput, LivenessUpdate, Note, Timing, heartbeat_interval,
 };
@@ -42,28 +43,60 @@ impl Liveness {
         }
     }
 
-    /// It takes the place of the next regular round if it goes to all listeners. A voter's table, which is costly, is made no
-    /// sooner for that.
+    /// Sends a revert check, if that is enough. A heartbeat takes the place of the next regular round if it goes to all
+    /// listeners. A voter's table, which is costly, is made no sooner for that.
     pub(super) fn hastened_round(&mut self, now: Time, state: &State) {
-        let voters = self.hastening.begin(now, self.report.stores.values().count(), state);
+        let needs_heartbeat = self.hastening.begin(now, self.report.stores.values().count(), state);
+        if let Peer::Node(me) = self.me
+            && !needs_heartbeat
+            && state.has(REVERT_CHECKS)
+        {
+            self.hastening.check_sent();
+            let grantors = self.checks.begin(now, me, self.hastening.round_trip(), state);
+            return self.send_check(now, now, &grantors);
+        }
+        let voters = self.hastening.prompt_listeners(now, state);
+        self.may_skip = 0;
         if voters.len() < state.listeners().count() {
             return self.send_round(now, &voters, state);
         }
         let table_at = self.table_at.min(self.heartbeat_at);
-        self.may_skip = 0;
         self.round(now, state);
         if self.status.is_voter() {
             self.table_at = table_at;
         }
     }
 
+    /// Asks the grantors that the open check has left out. If those fail too, the next regular heartbeat has to do.
+    pub(super) fn widen_check(&mut self, now: Time) {
+        if let Some((sent, grantors)) = self.checks.widen(now) {
+            self.may_skip = 0;
+            self.send_check(now, sent, &grantors);
+        }
+    }
+
+    fn send_check(&mut self, now: Time, sent: Time, grantors: &[NodeId]) {
+        if self.is_stuck {
+            return;
+        }
+        let check = Check { session: self.session, sent, installed: self.installed };
+        for &grantor in grantors {
+            self.send(now, Peer::Node(grantor), Body::Check(check));
+        }
+    }
+
     fn send_round(&mut self, now: Time, voters: &[NodeId], state: &State) {
+        self.hastening.sent(now, voters, state);
+        self.send_with_silent(now, voters, state);
+    }
+
+    /// A grantor's heartbeat without its list of silent processes would withdraw the last one.
+    pub(super) fn send_with_silent(&mut self, now: Time, voters: &[NodeId], state: &State) {
         let mut silent = Vec::new();
         if self.status.grants(self.me, state) {
             silent = self.detector.silent(now, state);
         }
         self.suspicions.report(now, &silent, state);
-        self.hastening.sent(now, voters, state);
         self.send_heartbeats(now, voters, &silent);
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use paddock_membership::{Event, View};
-use paddock_types::{DriveId, NodeId, Peer, Position, Time};
+use paddock_types::{Answered, DriveId, NodeId, Peer, Position, Time};
 
 use super::{
     Attendance, Grant, HeardNote, HeartbeatNote, KnownBoots, LivenessMessage, LivenessTable, ProcessStatus,
@@ -25,9 +25,9 @@ pub enum LivenessOutput {
     },
     /// The node may serve until then (lease rule).
     Lease(Time),
-    /// A majority of the grantors has answered a heartbeat that was sent then, and none of them has heard more from
+    /// A majority of the grantors has answered a later heartbeat or revert check, and none of them has heard more from
     /// this process than it remembers (rejoin rule). Only a node is told.
-    Answered(Time),
+    Answered(Answered),
     /// Pass the update to the control machine's `liveness_update`.
     Control(LivenessUpdate),
 }

@@ -1,9 +1,9 @@
-//! Asks for the heartbeats that held requests wait for, once for each peer, since each has its own allowance.
+//! Asks for the revert checks and heartbeats that held requests wait for, once for each peer, since each has its own allowance.
 
 use std::collections::BTreeMap;
 
 use paddock_store_api::BlockStore;
-use paddock_types::{Peer, Time};
+use paddock_types::{Answered, Hastened, Peer, Time};
 use paddock_wire::{Class, Request, RequestBody};
 
 use crate::Output;
@@ -11,12 +11,13 @@ use crate::context::Context;
 
 #[derive(Debug, Default)]
 pub(super) struct Heartbeats {
-    /// When one was last asked for, by peer and by whether it may wait.
-    asked_at: BTreeMap<(Peer, bool), Time>,
+    /// When each was last asked for.
+    asked_at: BTreeMap<(Peer, Hastened), Time>,
+    pub answered: Answered,
 }
 
 impl Heartbeats {
-    /// Sees to it that a heartbeat is sent at or after `since`.
+    /// Sees to it that what the request needs is sent at or after `since`.
     pub(super) fn want(
         &mut self,
         cx: &mut Context<impl BlockStore>,
@@ -24,14 +25,19 @@ impl Heartbeats {
         peer: Peer,
         request: &Request,
     ) {
-        let may_wait = request.class == Class::Background && matches!(request.body, RequestBody::Resync(_));
-        if self.asked_at.get(&(peer, may_wait)).is_none_or(|&at| at < since) {
-            self.asked_at.insert((peer, may_wait), cx.now);
-            cx.out.push_back(Output::HeartbeatWanted { peer, may_wait });
+        let kind = match request.body {
+            RequestBody::AwaitHeartbeat { .. } => Hastened::Heartbeat,
+            RequestBody::Resync(_) if request.class == Class::Background => Hastened::BackgroundCheck,
+            _ => Hastened::Check,
+        };
+        if self.asked_at.get(&(peer, kind)).is_none_or(|&at| at < since) {
+            self.asked_at.insert((peer, kind), cx.now);
+            cx.out.push_back(Output::HeartbeatWanted { peer, kind });
         }
     }
 
-    pub(super) fn heartbeat_answered(&mut self, sent: Time) {
-        self.asked_at.retain(|_, at| sent < *at);
+    pub(super) fn heartbeat_answered(&mut self, answered: Answered) {
+        self.answered = answered;
+        self.asked_at.retain(|&(_, kind), at| answered.of(kind) < *at);
     }
 }

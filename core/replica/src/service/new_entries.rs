@@ -4,8 +4,8 @@
 //! Such a link has carried nothing since the snapshot, so the writes that the node has forgotten came over another. A
 //! gateway that sent them itself sees the watermark fall. Anyone else is owed them only after an entry of the log, such
 //! as the one that gave it the disk, and the node can have installed that entry only after the revert. So a read waits
-//! until a majority of the voters has answered a heartbeat that was sent after the entries on which it depends. A
-//! guest's reads depend on no snapshot, no reconciliation of its own writes and no coalesce.
+//! until a majority of the grantors has answered a revert check or a heartbeat that was sent after the entries on which it
+//! depends. A guest's reads depend on no snapshot, no reconciliation of its own writes and no coalesce.
 
 use std::sync::Arc;
 

@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -12,7 +12,8 @@ use paddock_consensus::{self as consensus, QuorumStatus, fits_an_entry};
 use paddock_credentials::Identity;
 use paddock_daemon::{Handle, unix_time};
 use paddock_membership::{
-    Caller, Command, Disk, Era, Event, JoinToken, Outcome, ProposalId, Provenance, Reports, View,
+    Caller, Command, Disk, Era, Event, JoinToken, Outcome, ProposalId, Provenance, ReceivedReport, Reports,
+    View,
 };
 use paddock_types::{Generation, NodeId, Position, Scope};
 use serde::{Deserialize, Serialize};
@@ -179,6 +180,18 @@ impl Cluster {
         let now = self.handle.now();
         let reports = quorum_status.heard.iter().map(|heard| (heard.peer, heard.as_of(now)));
         Ok(ClusterReport { view: self.handle.view(), reports: reports.collect(), has_quorum, quorum_status })
+    }
+
+    /// Has the running processes report at once whose reports do not account for all that happened before `began`.
+    pub(super) fn summon_older(&self, report: &ClusterReport, began: Instant) {
+        let waited = began.elapsed();
+        let is_older = |it: &ReceivedReport| it.greatest_age().saturating_add(it.report.gateway.lag) > waited;
+        let runs = |it: &ReceivedReport| it.age < report.view.settings().lease;
+        let older = report.reports.iter().filter(|(_, it)| runs(it) && is_older(it));
+        let peers = Vec::from_iter(older.map(|(&peer, _)| peer));
+        if let Some(leader) = report.leader().filter(|_| !peers.is_empty()) {
+            self.handle.summon(leader, peers);
+        }
     }
 
     /// Commits the command that `make_command` builds from a current view, unless a command with this key was

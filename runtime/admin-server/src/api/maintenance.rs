@@ -155,6 +155,7 @@ pub(super) async fn await_other_zones(
         if waited > report.heartbeat_wait() {
             return Err(problem.into());
         }
+        cluster.summon_older(&report, began);
         sleep(POLL_INTERVAL).await;
     }
 }

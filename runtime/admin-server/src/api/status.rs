@@ -78,6 +78,7 @@ async fn await_gateways(
     while asked <= report.heartbeat_wait()
         && !unaccounted_gateways(&report.view, &report.reports, asked).is_empty()
     {
+        cluster.summon_older(&report, began);
         sleep(POLL_INTERVAL).await;
         asked = began.elapsed();
         report = cluster.report(Freshness { last_known: true }).await?;

@@ -308,8 +308,9 @@ fn a_read_waits_for_a_write_that_was_admitted_under_what_has_since_become_an_ali
     cluster.write(guest, blocks(block).last().unwrap(), "wednesday");
     cluster.run_for(MOMENT);
     let tuesday = cluster.version_at(slow, block);
-    // A new link, or a reader that is not the writer, would be held until the write has ended.
-    assert!(cluster.ask_as(guest.gateway, slow, RequestBody::Ping).is_done());
+    // A new link, or a reader that is not the writer, would be held until the write has ended. And the next heartbeat, which
+    // gets the hung drive its stand-ins, must be a whole interval away.
+    assert!(!cluster.ask_as(guest.gateway, slow, RequestBody::AwaitHeartbeat { round: 0 }).is_refusal());
     cluster.hang_drive(slow);
     cluster.write(guest, block, "wednesday");
     cluster.run_for(MOMENT / 10);
@@ -322,6 +323,7 @@ fn a_read_waits_for_a_write_that_was_admitted_under_what_has_since_become_an_ali
     cluster.begin_ask(guest.gateway, slow, cluster.state().epoch(), read);
     cluster.run_for(MOMENT);
     cluster.resume(slow);
-    let paddock_wire::ReplyBody::Blocks(found) = cluster.answer() else { panic!("the read was refused") };
+    let answer = cluster.answer();
+    let paddock_wire::ReplyBody::Blocks(found) = answer else { panic!("the read got {answer:?}") };
     assert!(found.spans[0].version > tuesday);
 }

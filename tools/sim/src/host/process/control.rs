@@ -77,8 +77,8 @@ impl Process {
                     self.tell_drives(&ToData::Lease(until), out);
                     continue;
                 }
-                LivenessEffect::Answered(sent) => {
-                    self.tell_drives(&ToData::Replica(ToReplica::HeartbeatAnswered(sent)), out);
+                LivenessEffect::Answered(answered) => {
+                    self.tell_drives(&ToData::Replica(ToReplica::HeartbeatAnswered(answered)), out);
                     continue;
                 }
                 LivenessEffect::ToControl(input) => Effect::Enqueue(Input::Control(input)),

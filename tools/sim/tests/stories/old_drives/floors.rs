@@ -8,6 +8,7 @@ use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event, Floor, MemberState, Removal};
 use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Traffic};
 use paddock_types::{Generation, OBJECT_BLOCKS, OBJECT_BYTES, Stamp};
+use paddock_wire::RequestBody;
 
 use super::Scene;
 use crate::damage::lost_blocks;
@@ -46,6 +47,10 @@ fn lose_twice(cluster: &mut Cluster, block: Block, step: impl FnOnce(&mut Cluste
 pub(super) fn two_losers(cluster: &mut Cluster, block: Block) -> [(HostId, Backup); 2] {
     let [first, second, _] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
+    // Each has then just sent a heartbeat, so a whole interval passes before the next.
+    for node in [first, second] {
+        cluster.ask_as(cluster.gateway(1), node, RequestBody::AwaitHeartbeat { round: 0 });
+    }
     [first, second].map(|node| (node, cluster.back_up(node)))
 }
 

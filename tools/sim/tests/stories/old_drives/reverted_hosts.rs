@@ -417,6 +417,23 @@ fn a_reverted_node_stops_although_the_voters_restart_before_they_have_logged_wha
     }
 }
 
+/// The first that the restarted voters get from the node is the revert check for a new link.
+#[test]
+fn a_revert_check_stops_a_reverted_node_although_the_voters_have_only_their_notes_or_their_log() {
+    let meanwhile: [fn(&mut Cluster, HostId); 2] = [send_a_heartbeat, log_a_watermark];
+    for (meanwhile, restart) in meanwhile.into_iter().zip([Restart::Kill, Restart::WithOnlyTheLog]) {
+        let (mut cluster, _, reverted, [heartbeats, _]) =
+            restart_the_voters_after_a_revert(meanwhile, restart);
+        cluster.run_for(MOMENT);
+        let lost = cluster.intercepted(heartbeats);
+        cluster.wait_until(|cluster| cluster.intercepted(heartbeats) > lost);
+        cluster.lose(heartbeats);
+        cluster.begin_ask(cluster.gateway(2), reverted, cluster.state().epoch(), RequestBody::Ping);
+
+        assert!(cluster.comes_within(MOMENT / 10, |cluster| cluster.control(reverted).is_none()));
+    }
+}
+
 fn assert_stops_after_the_voters_restart(meanwhile: fn(&mut Cluster, HostId), restart: Restart) {
     let (mut cluster, _, reverted, [heartbeats, _]) = restart_the_voters_after_a_revert(meanwhile, restart);
     cluster.lose(heartbeats);
