@@ -377,12 +377,14 @@ impl Client {
     }
 
     pub fn send_reservation(&self, prepared: &PreparedReservation) -> Result<StandIns> {
-        let request = Request::new(Method::POST, "/maintenance/begin").with(&prepared.reservation);
+        let request = Request::new(Method::POST, "/maintenance/begin").long().with(&prepared.reservation);
         self.send_command(&request.with_key(prepared.key).seen_at(prepared.seen))
     }
 
     pub fn end_maintenance(&self, nodes: &[String]) -> Result<()> {
-        self.send(&Request::new(Method::POST, "/maintenance/end").with(&Wave { nodes: nodes.to_vec() }))
+        self.send(
+            &Request::new(Method::POST, "/maintenance/end").long().with(&Wave { nodes: nodes.to_vec() }),
+        )
     }
 
     /// The tokens with which hosts can still join.

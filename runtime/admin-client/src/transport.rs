@@ -1,6 +1,7 @@
 //! Gets a response from whichever node can give one.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::error::Error;
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -14,7 +15,7 @@ use http::{Method, Response, StatusCode};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper_rustls::HttpsConnector;
-use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::{HttpConnector, capture_connection};
 use hyper_util::rt::TokioExecutor;
 use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODE_SIGNATURE_HEADER, NODES_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, KnownCredentials, Problem, Revocation, Role};
@@ -22,11 +23,10 @@ use paddock_credentials::{
     Credential, Identity, MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNode, RevokedNodes, SignedRequest, Testimony,
 };
 use serde::Serialize;
-use tokio::sync::Notify;
 use tokio::time::{self, Instant};
 
 use crate::contacts::{Contacts, locked};
-use crate::hedging::{self, NodeFailure, RETRY_DELAY};
+use crate::hedging::{self, NodeFailure, Progress, RETRY_DELAY};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The most nodes that [`Transport::ask_all`] asks.
@@ -61,6 +61,8 @@ pub(crate) struct Request {
     method: Method,
     path: String,
     is_read: bool,
+    /// The answer comes only once the cluster has done something, which can take many seconds.
+    is_long: bool,
     body: Bytes,
     idempotency_key: u128,
     seen: Option<u64>,
@@ -80,7 +82,16 @@ pub(crate) struct Answers {
 impl Request {
     pub(crate) fn new(method: Method, path: impl Into<String>) -> Self {
         let (path, is_read, idempotency_key) = (path.into(), method == Method::GET, rand::random());
-        Self { method, path, is_read, body: Bytes::new(), idempotency_key, seen: None, addressee: None }
+        Self {
+            method,
+            path,
+            is_read,
+            is_long: false,
+            body: Bytes::new(),
+            idempotency_key,
+            seen: None,
+            addressee: None,
+        }
     }
 
     pub(crate) fn get(path: impl Into<String>) -> Self {
@@ -102,6 +113,10 @@ impl Request {
         self.path.starts_with("/self/")
             || self.path.starts_with("/page/")
             || self.path.ends_with("last_known=true")
+    }
+
+    pub(crate) fn long(self) -> Self {
+        Self { is_long: true, ..self }
     }
 
     pub(crate) fn seen_at(&self, position: u64) -> Self {
@@ -180,8 +195,10 @@ impl Transport {
         let tls = self
             .credential
             .client_config_without(move |node| revoked.is_confirmed(shown.get_or_init(|| node.clone())));
-        let response =
-            self.exchange(&http_client(tls), address, &Request::get(CREDENTIALS_PATH)).await.ok()?;
+        let response = self
+            .exchange(&http_client(tls), address, &Request::get(CREDENTIALS_PATH), &Progress::default())
+            .await
+            .ok()?;
         let response = with_whole_body(response).await.ok()?;
         let KnownCredentials { revocations, min_bases, .. } = serde_json::from_slice(response.body()).ok()?;
         self.witnesses.add(voters_named(&response));
@@ -226,19 +243,19 @@ impl Transport {
         request: &Request,
         deadline: Instant,
     ) -> Result<Bytes, Problem> {
-        let (addresses, begun) = (contacts.in_order(), Notify::new());
-        let attempt = |index: usize| self.attempt(contacts, &addresses[index], request, &begun);
-        hedging::in_turn(addresses.len(), deadline, &begun, attempt).await.map_err(unanswered)?
+        let (addresses, progress) = (contacts.in_order(), Progress::new(request.is_long));
+        let attempt = |index: usize| self.attempt(contacts, &addresses[index], request, &progress);
+        hedging::in_turn(addresses.len(), deadline, &progress, attempt).await.map_err(unanswered)?
     }
 
     /// Asks many nodes at once, and returns the answers that come in time.
     pub(crate) async fn ask_all(&self, contacts: &Contacts, request: &Request, timeout: Duration) -> Answers {
         let is_unconfirmed = !self.inquire_if_due().await && self.needs_two_witnesses();
-        let (addresses, begun) = (contacts.in_order(), Notify::new());
+        let (addresses, progress) = (contacts.in_order(), Progress::default());
         let attempts = addresses
             .iter()
             .take(MAX_BROADCAST_NODES)
-            .map(|address| time::timeout(timeout, self.attempt(contacts, address, request, &begun)));
+            .map(|address| time::timeout(timeout, self.attempt(contacts, address, request, &progress)));
         let mut answers = Answers { bodies: Vec::new(), is_unconfirmed, refusal: None };
         for outcome in futures_util::future::join_all(attempts).await.into_iter().flatten() {
             match outcome {
@@ -256,12 +273,12 @@ impl Transport {
         contacts: &Contacts,
         address: &str,
         request: &Request,
-        begun: &Notify,
+        progress: &Progress,
     ) -> Result<Result<Bytes, Problem>, NodeFailure> {
         let exchange = async {
-            let response = self.deliver(address, request).await?;
+            let response = self.deliver(address, request, progress).await?;
             if response.status().is_success() {
-                begun.notify_one();
+                progress.begun.notify_one();
             }
             with_whole_body(response).await
         };
@@ -296,9 +313,10 @@ impl Transport {
         &self,
         address: &str,
         request: &Request,
+        progress: &Progress,
     ) -> Result<Response<Incoming>, Box<dyn Error + Send + Sync>> {
         let Some(addressee) = request.addressee.clone() else {
-            return self.exchange(&self.http, address, request).await;
+            return self.exchange(&self.http, address, request, progress).await;
         };
         let stranger = Arc::new(OnceLock::new());
         let (shown, revoked) = (Arc::clone(&stranger), Arc::clone(&self.revoked));
@@ -308,7 +326,7 @@ impl Transport {
             }
             node.name != addressee || revoked.contains(node)
         });
-        let response = self.exchange(&http_client(tls), address, request).await;
+        let response = self.exchange(&http_client(tls), address, request, progress).await;
         stranger.get().map_or(response, |name| Err(format!("{name} answers there").into()))
     }
 
@@ -317,6 +335,7 @@ impl Transport {
         http: &Http,
         address: &str,
         request: &Request,
+        progress: &Progress,
     ) -> Result<Response<Incoming>, Box<dyn Error + Send + Sync>> {
         let path = format!("/v1{}", request.path);
         let mut builder = http::Request::builder()
@@ -334,7 +353,17 @@ impl Transport {
         {
             builder = builder.header(NODE_SIGNATURE_HEADER, signature);
         }
-        Ok(http.request(builder.body(Full::new(request.body.clone()))?).await?)
+        let mut request = builder.body(Full::new(request.body.clone()))?;
+        let mut connection = capture_connection(&mut request);
+        let note_taking = async {
+            let is_connected = connection.wait_for_connection_metadata().await.is_some();
+            let _taken = is_connected.then(|| progress.taken());
+            std::future::pending::<Infallible>().await
+        };
+        tokio::select! {
+            response = http.request(request) => Ok(response?),
+            never = note_taking => match never {},
+        }
     }
 }
 
