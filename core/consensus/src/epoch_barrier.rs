@@ -26,6 +26,9 @@ struct Wait {
     allowance: Duration,
     /// `None` until the barrier is committed.
     missing: Option<BTreeSet<NodeId>>,
+    /// The position and the leaving nodes with which those were last found to be a quorum. Finding that out visits many
+    /// slots, and the leader asks in every turn.
+    blocked: Option<(Position, BTreeSet<NodeId>)>,
 }
 
 /// What the leader's next entry may be.
@@ -49,7 +52,7 @@ impl EpochBarrier {
 
     pub(crate) fn attendance_changed(&mut self, Attendance { barrier, missing }: Attendance) {
         if let Some(wait) = self.wait.as_mut().filter(|_| self.latest == Some(barrier)) {
-            wait.missing = Some(missing);
+            (wait.missing, wait.blocked) = (Some(missing), None);
         }
     }
 
@@ -64,8 +67,12 @@ impl EpochBarrier {
             self.wait = None;
             return NextEntry::MayBeginEpoch;
         }
-        if let Some(wait) = &self.wait {
-            if wait.missing.as_ref().is_none_or(|missing| include_a_quorum(&(missing - leaving), state)) {
+        if let Some(wait) = &mut self.wait {
+            let asked = Some((state.position(), leaving.clone()));
+            if wait.blocked == asked
+                || wait.missing.as_ref().is_none_or(|missing| include_a_quorum(&(missing - leaving), state))
+            {
+                wait.blocked = asked;
                 return NextEntry::NoEpoch;
             }
             // Nodes that confirmed early in a long wait may have been cut off since.
@@ -76,7 +83,7 @@ impl EpochBarrier {
         }
         // A fixed allowance would starve the epochs of a slow cluster.
         let allowance = self.wait.as_ref().map_or(heartbeat_interval(state), |last| last.allowance * 2);
-        self.wait = Some(Wait { since: now, allowance, missing: None });
+        self.wait = Some(Wait { since: now, allowance, missing: None, blocked: None });
         self.latest = Some(state.position().next());
         NextEntry::Barrier
     }
@@ -109,8 +116,13 @@ fn include_a_quorum(nodes: &BTreeSet<NodeId>, state: &State) -> bool {
     let mut zones = Vec::from_iter(zones.into_values());
     zones.sort_by_key(Vec::len);
     zones.pop();
-    let drives = zones.into_iter().flatten().flat_map(|node| state.drives_of(node));
-    let slots = drives.flat_map(|(drive, _)| state.slots_of(drive).chain(state.stand_in_slots(drive)));
+    let others = BTreeSet::from_iter(zones.into_iter().flatten());
+    // One pass, which soon ends if many are missing. A pass for each of their drives would take a large cluster's leader 100 ms.
+    let homes = (!others.is_empty()).then(|| state.slots()).into_iter().flatten();
+    let at_home = homes.filter(|(_, homes)| homes.iter().any(|it| others.contains(&it.host())));
+    let drives = others.iter().flat_map(|&node| state.drives_of(node));
+    let slots =
+        at_home.map(|(slot, _)| slot).chain(drives.flat_map(|(drive, _)| state.stand_in_slots(drive)));
     let mut slots = slots.chain(state.zone_conflicts()).filter_map(|slot| state.slot(slot));
     nodes.len() > 1 && slots.any(|slot| slot.replica_set().is_write_quorum(|it| nodes.contains(&it.host())))
 }
