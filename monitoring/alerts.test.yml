@@ -121,6 +121,8 @@ tests:
       - { series: 'paddock_cluster_voters_voting{instance="a"}', values: '2x300' }
       - { series: 'paddock_cluster_exception{code="RECOVERY_PAUSED",instance="a"}', values: '1x300' }
       - { series: 'paddock_cluster_exception{code="BACKUP_OVERDUE",instance="a"}', values: '0x200 1x100' }
+      - { series: 'paddock_cluster_exception{code="MIRROR_LAGGING",instance="a"}', values: '0x200 1x100' }
+      - { series: 'paddock_cluster_exception{code="MIRROR_SPLIT",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="TOO_FEW_ZONES",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="UPGRADE_STUCK",instance="a"}', values: '0x200 1x100' }
       - { series: 'paddock_cluster_exception{code="ZONES_ASSUMED",instance="a"}', values: '0x200 1x100' }
@@ -140,6 +142,8 @@ tests:
           - { labels: '{alertname="PaddockVoterSilent"}', value: 1 }
           - { labels: '{alertname="PaddockRecoveryPaused"}', value: 1 }
           - { labels: '{alertname="PaddockBackupOverdue"}', value: 1 }
+          - { labels: '{alertname="PaddockMirrorLagging"}', value: 1 }
+          - { labels: '{alertname="PaddockMirrorSplit"}', value: 1 }
           - { labels: '{alertname="PaddockTooFewZones"}', value: 1 }
           - { labels: '{alertname="PaddockUpgradeStuck"}', value: 1 }
           - { labels: '{alertname="PaddockHostSpansZones"}', value: 1 }

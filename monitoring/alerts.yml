@@ -230,6 +230,22 @@ groups:
           summary: "A disk's backup is half a period late, or its runner has stopped."
           runbook: runbooks.md#backup_overdue
 
+      - alert: PaddockMirrorLagging
+        expr: max(paddock_cluster_exception{code="MIRROR_LAGGING"}) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "A standby is further behind than its mirror allows, or a runner has stopped."
+          runbook: runbooks.md#mirror_lagging
+
+      - alert: PaddockMirrorSplit
+        expr: max(paddock_cluster_exception{code="MIRROR_SPLIT"}) == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Guests can write the same disks at both sites."
+          runbook: runbooks.md#mirror_split
+
       - alert: PaddockSlowRequests
         expr: histogram_quantile(0.99, sum by (le) (rate(paddock_gateway_request_seconds_bucket[5m]))) > 0.25
         for: 15m

@@ -357,6 +357,9 @@ fn attachment(disk: &Disk) -> String {
         let state = if disk.in_use { "is running" } else { "is not running" };
         return format!("UNFINISHED: its {} {state}", unfinished.command);
     }
+    if disk.mirror.as_ref().is_some_and(|mark| mark.side != paddock_admin_types::MirrorSide::Source) {
+        return "STANDBY of a mirror: it admits no guest".to_owned();
+    }
     let only = if disk.restricted { " only" } else { "" };
     match (&disk.attached_to, disk.restricted) {
         (Some(gateway), _) if disk.needs_token => format!("{gateway}{only}, by a token"),

@@ -136,6 +136,7 @@ impl Admissions {
                 | Obstacle::Revoked(_)
                 | Obstacle::LostHereBefore
                 | Obstacle::TooManyKeys
+                | Obstacle::Standby
                 | Obstacle::Unfinished(_)),
             ) if snapshot.is_none() => {
                 return probe_owner(cx, disk, None, opening, self.error(cx, connection.key, obstacle));
@@ -294,6 +295,7 @@ impl Admissions {
             Obstacle::LostHereBefore => OpenError::LostHereBefore { name, host },
             Obstacle::TooManyKeys => OpenError::TooManyKeys { name, host },
             Obstacle::TooManySnapshots => OpenError::TooManyClients { name },
+            Obstacle::Standby => OpenError::Standby { name },
             Obstacle::Unfinished(unfinished) => OpenError::Unfinished { name, unfinished },
             Obstacle::InUse(rival) => {
                 let owner = cx.view.host_name(rival.host);

@@ -75,6 +75,9 @@ pub struct Disk {
     /// It never changes.
     #[serde(default, with = "paddock_types::added")]
     pub pool: PoolId,
+    /// Unless the disk has only ever been a mirror's source, or is in none.
+    #[serde(default, with = "paddock_types::added")]
+    pub mirror: Option<Box<crate::MirrorMark>>,
 }
 
 // Off by default, because the scheduler already shields a quiet disk, and a limit holds a disk back even on an idle

@@ -22,6 +22,7 @@ mod levelling;
 mod logged_floors;
 mod loss;
 mod lost_hints;
+mod mirror;
 mod owners;
 mod removal;
 mod tables;
@@ -37,6 +38,7 @@ pub use labels::{Label, LabelTotals, Labels, PROJECT_KEY};
 pub use lazy_box::{LazyBox, StaticDefault};
 pub use logged_floors::{FAILING_BLOCKS, Floor, LoggedFloors};
 pub use lost_hints::LostHints;
+pub use mirror::{MIRRORS, MirrorMark, MirrorPoint, MirrorSide, UNAUDITED_ROUTINE, is_scheduled};
 pub use owners::{
     Access, Attachment, BitmapBase, Hold, Key, KeyState, LatestClient, Migration, OwnerChange, Ownership,
     Process, Program, Role, Step, TokenId,

@@ -110,6 +110,10 @@ pub enum OpenError {
          many bitmaps as can be remembered for it; start a new client, with a new name or token if it has one"
     )]
     NewerBase { name: String, since: String },
+    #[error(
+        "disk {name} is a mirror's standby, and admits no guest; see `paddock mirror promote` and `rehearse`"
+    )]
+    Standby { name: String },
 }
 
 impl OpenError {

@@ -1,4 +1,4 @@
-//! What the runners of backups have said of their policies. The cluster keeps it only for `paddock status`.
+//! What the runners of backups and mirrors have said of their policies. The cluster keeps it only for `paddock status`.
 
 use paddock_state_base::{Feature, Format, Outcome, Refusal, Rules};
 use paddock_types::is_plain_name;
@@ -16,6 +16,9 @@ pub struct BackupReport {
     pub overdue: u64,
     /// The names of some of those disks.
     pub examples: Vec<String>,
+    /// Set if the report is of a mirror: how many of its disks have a source at both sites.
+    #[serde(default, with = "paddock_types::added")]
+    pub split: Option<u64>,
 }
 
 impl BackupReport {
@@ -46,11 +49,13 @@ impl State {
 }
 
 pub(crate) fn report_backups<'a>(runner: &'a str, report: Option<&'a BackupReport>) -> Rules<'a, State> {
-    let words = move |_: &State| match report {
-        Some(report) => format!("backup run {runner}: {} overdue", report.overdue),
-        None => format!("backup forget --runner {runner}"),
+    let words = move |state: &State| match report {
+        // A runner repeats itself for as long as it runs.
+        Some(_) if state.backup_reports.contains_key(runner) => Vec::new(),
+        Some(_) => vec![format!("first report of the runner {runner}")],
+        None => vec![format!("backup forget --runner {runner}")],
     };
-    Rules::<State>::new(BACKUP_REPORTS.format(), words, move |change| {
+    Rules::<State>::with_records(BACKUP_REPORTS.format(), words, move |change| {
         change.state.set_backup_report(runner, report)
     })
     .dropped()

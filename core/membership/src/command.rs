@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_access::commands::{credentials, disks, hosts};
+use paddock_access::commands::{credentials, disks, hosts, mirrors};
 use paddock_access::{Caller, Enrolment, JoinToken, NewToken};
 use paddock_catalogue::{Access, Labels, Limits, NewDisk, Removal, Retention, commands as catalogue};
 use paddock_state_base::{CopyId, Format, Rules, SnapshotId, Token};
@@ -230,6 +230,13 @@ commands! {
     /// [`Self::SetQuota`], for the project's disks in one pool.
     SetPoolQuota { project: String, pool: String, bytes: Option<u64> }
         => credentials::set_pool_quota(project, pool, *bytes),
+    /// Takes a group of disks to the next step of its mirror: all of them, or none.
+    SetMirrorMark { disks: Vec<DiskId>, mark: crate::MirrorMark } => mirrors::set_mirror_mark(disks, *mark),
+    /// [`Self::BeginApply`], for a standby only.
+    BeginMirrorDiff { disk: DiskId, size: u64, copy: CopyId, base: Option<SnapshotId> }
+        => mirrors::begin_mirror_diff(*disk, *size, *copy, *base),
+    /// A runner removes one of its own snapshots, unless that is in use.
+    ExpireSnapshot { disk: DiskId, name: String } => mirrors::expire_snapshot(*disk, name),
 }
 
 impl Command {

@@ -263,6 +263,18 @@ pub enum Refusal {
          next:  paddock project list"
     )]
     OverQuotaInPool { project: String, pool: String, quota: u64, needed: u64 },
+    #[error(
+        "{name} is a mirror's standby, and admits no guest\n  next:  paddock mirror promote, or rehearse"
+    )]
+    Standby { name: String },
+    #[error(
+        "{name} is not, or no longer, at the step of its mirror that this was meant for\n  next:  paddock mirror status"
+    )]
+    MirrorMovedOn { name: String },
+    #[error(
+        "{name} may have data that no snapshot keeps\n  next:  take a snapshot of it, and run paddock mirror rejoin"
+    )]
+    Diverged { name: String },
 }
 
 /// Why nodes may not stop now.

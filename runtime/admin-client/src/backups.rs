@@ -1,7 +1,7 @@
-//! The reports of backups' runners.
+//! The requests of the runners of backups and mirrors.
 
 use http::Method;
-use paddock_admin_types::BackupReport;
+use paddock_admin_types::{BackupReport, Disk, NewMirrorMark};
 
 use crate::transport::Request;
 use crate::{Client, Result, escaped};
@@ -13,5 +13,15 @@ impl Client {
 
     pub fn forget_backup_runner(&self, runner: &str) -> Result<()> {
         self.send(&Request::new(Method::DELETE, format!("/backup-reports/{}", escaped(runner))))
+    }
+
+    pub fn set_mirror_mark(&self, new: &NewMirrorMark) -> Result<()> {
+        self.send(&Request::new(Method::POST, "/mirror-marks").with(new))
+    }
+
+    /// Removes a runner's own snapshot, unless that is being read. No project's credential may ask for this.
+    pub fn expire_snapshot(&self, disk: &str, snapshot: &str) -> Result<Disk> {
+        let path = format!("/scheduled-snapshots/{}/{}", escaped(disk), escaped(snapshot));
+        self.send(&Request::new(Method::DELETE, path))
     }
 }

@@ -13,5 +13,8 @@ super::json! {
         /// An earlier report stays, since the runner cannot reach its store.
         #[serde(default)]
         pub only_if_new: bool,
+        /// Set if the report is of a mirror: how many of its disks have a source at both sites.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub split: Option<u64>,
     }
 }

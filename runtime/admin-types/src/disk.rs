@@ -75,6 +75,9 @@ super::json! {
         /// What the last such recovery did, once it has ended.
         #[serde(default)]
         pub recovered: Option<Recovered>,
+        /// Unless the disk has only ever been a mirror's source, or is in none.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub mirror: Option<crate::MirrorMark>,
     }
 
     /// What became of a disk's lost blocks.
@@ -133,6 +136,9 @@ super::json! {
         /// The id of the snapshot to which the disk is rolled back if the diff is not finished.
         #[serde(default)]
         pub base: Option<u64>,
+        /// It is a mirror's diff, which only a standby takes. A standby takes no other.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub for_standby: bool,
     }
 
     #[serde(deny_unknown_fields)]

@@ -14,6 +14,7 @@ mod disk;
 mod drive;
 mod loss;
 mod maintenance;
+mod mirror;
 mod node;
 mod pool;
 mod problem;
@@ -42,6 +43,7 @@ pub use disk::{
 pub use drive::{Drive, DriveCounts, Growth, NewDrive};
 pub use loss::{Loss, LossAcceptance};
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, StandIns, Wave};
+pub use mirror::{MirrorMark, MirrorSide, NewMirrorMark};
 pub use node::{
     Boot, Diagnostics, EpochRecord, Intent, JoinPreview, NewNode, Node, NodeAddress, NodeChange, NodeState,
     Preview, Scrub, VoterState, WebPageAddress,

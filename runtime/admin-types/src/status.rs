@@ -185,6 +185,8 @@ impl Exception {
     pub const NO_LEASES: &str = "NO_LEASES";
     pub const AWAITING_FORCE_QUORUM: &str = "AWAITING_FORCE_QUORUM";
     pub const BACKUP_OVERDUE: &str = "BACKUP_OVERDUE";
+    pub const MIRROR_LAGGING: &str = "MIRROR_LAGGING";
+    pub const MIRROR_SPLIT: &str = "MIRROR_SPLIT";
     pub const CREDENTIALS_EXPIRING: &str = "CREDENTIALS_EXPIRING";
     pub const VOTERS_HEALING: &str = "VOTERS_HEALING";
 }

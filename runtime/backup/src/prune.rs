@@ -173,7 +173,14 @@ pub(crate) fn remove_snapshots<'a>(
     snapshots: impl IntoIterator<Item = &'a Snapshot>,
 ) -> Result<()> {
     for snapshot in snapshots {
-        match cluster.admin().remove_snapshot(&disk.exact_name(), &snapshot.name) {
+        let (admin, disk) = (cluster.admin(), disk.exact_name());
+        let remove = || admin.remove_snapshot(&disk, &snapshot.name);
+        let outcome = match admin.project().is_none().then(|| admin.expire_snapshot(&disk, &snapshot.name)) {
+            // A cluster that has yet to reach format 4 knows only the removal that it audits.
+            Some(Err(problem)) if ["bad_request", "needs_format"].contains(&&*problem.code) => remove(),
+            outcome => outcome.unwrap_or_else(remove),
+        };
+        match outcome {
             Err(problem) if !matches!(problem.kind, Kind::Conflict | Kind::NotFound) => return Err(problem),
             _ => {}
         }

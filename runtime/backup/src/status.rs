@@ -133,6 +133,7 @@ impl Backups<'_> {
             overdue: promise.overdue.len() as u64,
             examples: promise.overdue.iter().take(3).cloned().collect(),
             only_if_new: promise.is_guess,
+            split: None,
         };
         let admin = cluster.admin();
         let outcome = if admin.project().is_some() {
@@ -146,6 +147,7 @@ impl Backups<'_> {
                 overdue: 0,
                 examples: Vec::new(),
                 only_if_new: true,
+                split: None,
             };
             let send = |shard, report| admin.report_backups(&self.runner_name(policy, shard), report);
             let own = self.config.shard;

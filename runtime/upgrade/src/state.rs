@@ -180,6 +180,7 @@ fn disk(old: &old::Disk, now: Moment, ids: &Reopened) -> Disk {
         drain: None,
         suspect_since: None,
         failing_block: None,
+        mirror: None,
         last_owner_change: match old.last_owner_change {
             old::OwnerChange::Ordinary => OwnerChange::Ordinary,
             old::OwnerChange::Migrated => OwnerChange::Migrated,

@@ -144,7 +144,7 @@ impl Copier<'_> {
         file: &mut R,
         check_rest: impl FnOnce(&mut R) -> Outcome,
     ) -> Outcome<u64> {
-        self.while_applying(name, &NewDiff { size: in_sectors(heading.size), base: Some(base) }, || {
+        self.while_applying(name, &NewDiff { size: in_sectors(heading.size), base: Some(base), for_standby: false }, || {
             // A connection keeps the size that it was opened with, and the disk may have grown.
             let mut disk = self.open(name)?;
             check_still_open(&mut held)?;

@@ -286,7 +286,7 @@ impl Copier<'_> {
             backup = spool(backup, name)?;
         }
         input.catch_signals()?;
-        let new = NewDiff { size: diff.size, base: Some(base.snapshot.id) };
+        let new = NewDiff { size: diff.size, base: Some(base.snapshot.id), for_standby: false };
         self.while_applying(name, &new, || self.write_diff(name, held, base, &diff, backup))
     }
 

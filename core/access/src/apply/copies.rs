@@ -1,6 +1,6 @@
 //! Applies the commands of imports and of diffs. `copy.rs` in the parent folder explains the model.
 
-use paddock_catalogue::{Key, NewDisk, Removal};
+use paddock_catalogue::{Key, MirrorSide, NewDisk, Removal};
 use paddock_state_base::{CopyId, Outcome, Refusal, SnapshotId, Unfinished};
 use paddock_types::DiskId;
 
@@ -25,14 +25,22 @@ impl Change<'_> {
     }
 
     /// The copy must have the disk open. Nobody else can then have written it since the copy checked it.
+    ///
+    /// A mirror's diff is for a standby, and any other for a source. So a promoted disk takes no late diff.
     pub(super) fn begin_apply(
         &mut self,
         id: DiskId,
         size: u64,
         copy: CopyId,
         base: Option<SnapshotId>,
+        side: MirrorSide,
     ) -> Outcome {
         let disk = self.disk(id)?;
+        if side == MirrorSide::Source {
+            disk.check_admits_guests()?;
+        } else if disk.mirror_side() != side {
+            return Err(Refusal::MirrorMovedOn { name: disk.name.clone() });
+        }
         disk.check_finished()?;
         self.check_open(id, copy)?;
         self.state.check_may_snapshot(disk)?;

@@ -9,6 +9,7 @@ mod import;
 mod keys;
 mod losses;
 mod migration;
+mod mirrors;
 mod names;
 mod ownership;
 mod projects;

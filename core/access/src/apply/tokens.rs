@@ -58,6 +58,7 @@ impl Change<'_> {
         let (disk, ownership) = (status.disk, &status.disk.ownership);
         if status.snapshot.is_none() {
             disk.check_finished()?;
+            disk.check_admits_guests()?;
         }
         if status.records.iter().filter(|it| it.key.is_token()).count() >= MAX_TOKENS {
             return Err(Refusal::TooManyTokens { name: name.into(), max: MAX_TOKENS });

@@ -44,6 +44,8 @@ pub enum Obstacle<'a> {
     TooManyKeys,
     TooManySnapshots,
     Unfinished(Unfinished),
+    /// The disk is a mirror's standby, or has been demoted. Only copies may open it.
+    Standby,
     /// Another key protects the disk. If that is the writer, nothing else stands in the way.
     InUse(&'a Attachment),
 }
@@ -115,6 +117,9 @@ impl<'a> ExportStatus<'a> {
         if self.snapshot.is_some() {
             return Ok(Role::Reader);
         }
+        if !key.is_copy() && !self.disk.admits_guests() {
+            return Err(Obstacle::Standby);
+        }
         if let Some(unfinished) = self.disk.unfinished_for(key) {
             return Err(Obstacle::Unfinished(unfinished));
         }
@@ -156,7 +161,9 @@ impl<'a> ExportStatus<'a> {
     }
 
     pub(crate) fn is_open(&self) -> bool {
-        self.disk.is_open_to(self.host) || (self.snapshot.is_some() && self.state.is_of_node(self.host))
+        // A mirror's runner must be able to write a standby that is attached to no gateway.
+        let is_open_to_nodes = self.snapshot.is_some() || !self.disk.admits_guests();
+        self.disk.is_open_to(self.host) || (is_open_to_nodes && self.state.is_of_node(self.host))
     }
 
     /// Whether the host may put a key on record that no admin has issued.

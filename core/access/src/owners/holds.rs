@@ -44,7 +44,7 @@ impl AccessControl {
     }
 
     /// A reader of the snapshot that is a token, or that a running gateway has connected.
-    pub(crate) fn active_reader(&self, snapshot: SnapshotId) -> Option<&Attachment> {
+    pub fn active_reader(&self, snapshot: SnapshotId) -> Option<&Attachment> {
         let is_active = |it: &&Attachment| it.key.is_token() || self.next_hold(it) == Hold::Unneeded;
         self.owners.readers_of(snapshot).find(is_active)
     }

@@ -69,7 +69,7 @@ impl AccessControl {
             }
         }
         assert!(
-            owner.is_none_or(|host| access.allows(host)),
+            owner.is_none_or(|host| access.allows(host) || !disk.admits_guests()),
             "{name} is served by a host that may not use it"
         );
         if let Some(standby) = ownership.standby() {

@@ -123,12 +123,15 @@ pub fn snapshot(disk: DiskId, name: &str) -> Rules<'_> {
 }
 
 pub fn record_checksum(disk: DiskId, snapshot: SnapshotId, checksum: [u8; 16]) -> Rules<'static> {
-    Rules::new(
-        Format::FIRST,
-        move |state| format!("disk export {}: record a checksum", state.disk_name(disk)),
-        move |change| change.record_checksum(disk, snapshot, checksum),
-    )
-    .on(Target::Disk(disk))
+    let words = move |state: &crate::Catalogue| {
+        let named = state.disk(disk).and_then(|it| it.history.snapshot(snapshot));
+        if state.has(crate::UNAUDITED_ROUTINE) && named.is_some_and(|it| crate::is_scheduled(&it.name)) {
+            return Vec::new();
+        }
+        vec![format!("disk export {}: record a checksum", state.disk_name(disk))]
+    };
+    Rules::with_records(Format::FIRST, words, move |change| change.record_checksum(disk, snapshot, checksum))
+        .on(Target::Disk(disk))
 }
 
 pub fn flatten(disk: DiskId) -> Rules<'static> {

@@ -50,6 +50,7 @@ impl Change<'_> {
             access: Access::Anyone,
             suspect_since: None,
             failing_block: None,
+            mirror: None,
             unfinished: None,
             pool,
         };

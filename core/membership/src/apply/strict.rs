@@ -65,7 +65,10 @@ impl Change<'_> {
             Command::LimitDisk { disk, .. } if project.is_some() => self.access().hold_to_ceiling(disk),
             Command::LimitDisk { disk, limits } => self.access().set_ceiling(disk, limits),
             // An operator's snapshot counts once only a clone keeps it, but that must not prevent its removal.
-            Command::RemoveSnapshot { .. } | Command::RemoveDisk { .. } | Command::PurgeDisk { .. } => {
+            Command::RemoveSnapshot { .. }
+            | Command::ExpireSnapshot { .. }
+            | Command::RemoveDisk { .. }
+            | Command::PurgeDisk { .. } => {
                 return Ok(());
             }
             _ => {}

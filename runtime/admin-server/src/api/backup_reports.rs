@@ -1,4 +1,4 @@
-//! The reports of backups' runners, and the exception that follows from them.
+//! The reports of the runners of backups and mirrors, and the exceptions that follow from them.
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -27,6 +27,7 @@ pub(super) async fn put(
     let report = Some(membership::BackupReport {
         valid_until: unix_time().saturating_add(said.valid_for_seconds),
         overdue: said.overdue,
+        split: said.split,
         examples: said.examples.iter().take(membership::BackupReport::MAX_EXAMPLES).cloned().collect(),
     });
     cluster.command(key.with(&said), |_| Ok(Command::ReportBackups { runner, report })).await.map(drop)
@@ -62,28 +63,74 @@ pub(super) async fn remove(
     cluster.command(key, command).await.map(drop)
 }
 
-pub(super) fn exception(view: &View) -> Option<Exception> {
-    let (mut overdue, mut examples, mut silent, mut names) = (0_u64, Vec::new(), Vec::new(), Vec::new());
-    for (runner, report) in view.backup_reports() {
-        let has_run_out = report.valid_until < unix_time();
-        if has_run_out {
-            silent.push(runner.to_owned());
-        } else {
-            overdue = overdue.saturating_add(report.overdue);
-            examples.extend(report.examples.iter().take(3_usize.saturating_sub(examples.len())).cloned());
+pub(super) fn exceptions(view: &View) -> [Option<Exception>; 3] {
+    let (backups, mirrors) = (Lateness::of(view, false), Lateness::of(view, true));
+    let split = view.backup_reports().filter(|(_, report)| report.split > Some(0));
+    let split = Vec::from_iter(split.map(|(runner, _)| runner.to_owned()));
+    [
+        backups.exception(
+            Exception::BACKUP_OVERDUE,
+            &format!("overdue: {}, among them those of", count(backups.overdue, "backup")),
+            "a backup is overdue",
+            "on the runner's host, paddock backup status, and look at the log of paddock-backup",
+        ),
+        mirrors.exception(
+            Exception::MIRROR_LAGGING,
+            &format!("the standby lags for {}, among them", count(mirrors.overdue, "disk")),
+            "a mirror may lag",
+            "at both sites, paddock mirror status, and look at the log of paddock-mirror",
+        ),
+        (!split.is_empty()).then(|| Exception {
+            code: Exception::MIRROR_SPLIT.to_owned(),
+            message: format!(
+                "the other site has been promoted, so nothing is sent for some disks of {}",
+                list(&split)
+            ),
+            next: "stop their VMs at one site, and run paddock mirror rejoin there".to_owned(),
+            names: split,
+        }),
+    ]
+}
+
+/// The reports of backups, or those of mirrors, added up.
+#[derive(Default)]
+struct Lateness {
+    overdue: usize,
+    examples: Vec<String>,
+    /// The runners whose reports have run out.
+    silent: Vec<String>,
+    /// Those, and the ones that have something overdue.
+    runners: Vec<String>,
+}
+
+impl Lateness {
+    fn of(view: &View, mirrors: bool) -> Self {
+        let mut all = Self::default();
+        for (runner, report) in view.backup_reports().filter(|(_, it)| it.split.is_some() == mirrors) {
+            let has_run_out = report.valid_until < unix_time();
+            if has_run_out {
+                all.silent.push(runner.to_owned());
+            } else {
+                all.overdue = all.overdue.saturating_add(report.overdue.try_into().unwrap_or(usize::MAX));
+                all.examples.extend(report.examples.iter().cloned());
+            }
+            all.runners.extend((has_run_out || report.overdue > 0).then(|| runner.to_owned()));
         }
-        names.extend((has_run_out || report.overdue > 0).then(|| runner.to_owned()));
+        all.examples.truncate(3);
+        all
     }
-    let backups = count(overdue.try_into().unwrap_or(usize::MAX), "backup");
-    let parts = [
-        (overdue > 0).then(|| format!("overdue: {backups}, among them those of {}", examples.join(", "))),
-        (!silent.is_empty())
-            .then(|| format!("a backup is overdue, and there is no word of it from {}", list(&silent))),
-    ];
-    (!names.is_empty()).then(|| Exception {
-        code: Exception::BACKUP_OVERDUE.to_owned(),
-        message: Vec::from_iter(parts.into_iter().flatten()).join("; "),
-        next: "on the runner's host, paddock backup status, and look at the log of paddock-backup".to_owned(),
-        names,
-    })
+
+    fn exception(&self, code: &str, if_overdue: &str, if_silent: &str, next: &str) -> Option<Exception> {
+        let parts = [
+            (self.overdue > 0).then(|| format!("{if_overdue} {}", self.examples.join(", "))),
+            (!self.silent.is_empty())
+                .then(|| format!("{if_silent}, and there is no word of it from {}", list(&self.silent))),
+        ];
+        (!self.runners.is_empty()).then(|| Exception {
+            code: code.to_owned(),
+            message: Vec::from_iter(parts.into_iter().flatten()).join("; "),
+            next: next.to_owned(),
+            names: self.runners.clone(),
+        })
+    }
 }

@@ -77,7 +77,12 @@ pub(super) async fn begin_apply(
 ) -> JsonResult<Disk> {
     let (size, copy, base) = (diff.size, CopyId(copy), diff.base.map(SnapshotId));
     let committed = cluster.command(key.with(&diff), |view| {
-        Ok(Command::BeginApply { disk: find_disk(view, &name)?.id, size, copy, base })
+        let disk = find_disk(view, &name)?.id;
+        Ok(if diff.for_standby {
+            Command::BeginMirrorDiff { disk, size, copy, base }
+        } else {
+            Command::BeginApply { disk, size, copy, base }
+        })
     });
     changed_disk(&committed.await?)
 }

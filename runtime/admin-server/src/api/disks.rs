@@ -316,6 +316,7 @@ pub(super) fn describe(view: &View, disk: &membership::Disk, used: &Used) -> Dis
         pending_snapshot: history.pending.clone(),
         clone_of,
         flattening: history.flattening,
+        mirror: disk.mirror.as_deref().map(super::mirrors::describe),
         may_have_lost_data: disk.suspect_since.is_some(),
         coalescing: view.is_coalescing(disk),
         recovering: history.pending_recovery().is_some(),

@@ -19,6 +19,7 @@ mod long_list;
 mod loss;
 mod maintenance;
 mod migration_source;
+mod mirrors;
 mod nodes;
 mod outages;
 mod pools;
@@ -177,6 +178,8 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(copies::note_checksum))
         .routes(routes!(copies::finish_apply))
         .routes(routes!(backup_reports::put, backup_reports::remove))
+        .routes(routes!(mirrors::set_mark))
+        .routes(routes!(snapshots::expire_snapshot))
         .routes(routes!(loss::show))
         .routes(routes!(loss::accept))
         .routes(routes!(loss::acknowledge))

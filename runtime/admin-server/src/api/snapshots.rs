@@ -92,6 +92,28 @@ pub(super) async fn remove_snapshot(
     changed_disk(&committed.await?)
 }
 
+/// Delete a snapshot whose name begins with "auto.", unless it is being read. This is not entered in the audit log
+#[utoipa::path(
+    delete, path = "/scheduled-snapshots/{name}/{snapshot}",
+    params(("name" = String, Path), ("snapshot" = String, Path), IdempotencyKeyHeader),
+    responses((status = OK, body = Disk))
+)]
+pub(super) async fn expire_snapshot(
+    State(cluster): State<Cluster>,
+    Path((disk, name)): Path<(String, String)>,
+    key: IdempotencyKey,
+) -> JsonResult<Disk> {
+    // The runner itself may have closed it only a moment ago.
+    await_gateway(&cluster, |view| {
+        let snapshot = find_disk(view, &disk)?.history.snapshot_named(&name);
+        Ok(snapshot.and_then(|it| view.active_reader(it.id)).is_some_and(|reader| reader.key.is_copy()))
+    })
+    .await;
+    let committed =
+        cluster.command(key, |view| Ok(Command::ExpireSnapshot { disk: find_disk(view, &disk)?.id, name }));
+    changed_disk(&committed.await?)
+}
+
 /// Roll a disk back to one of its snapshots. All snapshots stay
 #[utoipa::path(
     post, path = "/disks/{name}/snapshots/{snapshot}/rollback",

@@ -196,8 +196,9 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
         };
         (Level::Stalled, format!("The cluster has no quorum, so {effect}. The rest is as last known."))
     };
-    // These two need a calendar, which the cores lack.
-    let by_date = [backup_reports::exception(&report.view), expiry_exception(report, admin)];
+    // These need a calendar, which the cores lack.
+    let by_date =
+        [&backup_reports::exceptions(&report.view)[..], &[expiry_exception(report, admin)]].concat();
     let level = if by_date.iter().any(Option::is_some) { level.max(Level::Warning) } else { level };
     exceptions.extend(by_date.into_iter().flatten());
     // They name other projects' disks.
@@ -295,7 +296,12 @@ pub fn exception_codes() -> impl Iterator<Item = &'static str> {
     ];
     of_voters
         .into_iter()
-        .chain([Exception::BACKUP_OVERDUE, Exception::CREDENTIALS_EXPIRING])
+        .chain([
+            Exception::BACKUP_OVERDUE,
+            Exception::MIRROR_LAGGING,
+            Exception::MIRROR_SPLIT,
+            Exception::CREDENTIALS_EXPIRING,
+        ])
         .chain(Code::ALL.iter().map(|code| code.name()))
 }
 

@@ -1,6 +1,8 @@
 //! The commands that change a disk, and must first deal with its clients.
 
-use paddock_catalogue::{NewDisk, Removal, Retention, SnapshotsFate};
+use paddock_catalogue::{
+    MirrorSide, NewDisk, Removal, Retention, SnapshotsFate, UNAUDITED_ROUTINE, is_scheduled,
+};
 use paddock_state_base::words::{flag, with_option};
 use paddock_state_base::{Answer, CopyId, Format, SnapshotId, Target, Topic};
 use paddock_types::{DiskId, Position};
@@ -77,7 +79,7 @@ pub fn snapshot_disks<'a>(
 ) -> Rules<'a> {
     let target = Target::Batch(groups);
     let words = move |state: &AccessControl| {
-        if groups.is_empty() {
+        if groups.is_empty() || (state.has(UNAUDITED_ROUTINE) && is_scheduled(name) && retention.is_none()) {
             return Vec::new();
         }
         let text = with_option(format!("disk snapshot {name}"), "--keep", retention.map(|it| it.keep));
@@ -106,21 +108,22 @@ pub fn begin_apply(disk: DiskId, size: u64, copy: CopyId, base: Option<SnapshotI
     Rules::new(
         Format::FIRST,
         move |state| format!("disk apply {}: begin", state.disk_name(disk)),
-        move |change| change.begin_apply(disk, size, copy, base),
+        move |change| change.begin_apply(disk, size, copy, base, MirrorSide::Source),
     )
     .on(Target::Disk(disk))
 }
 
 pub fn finish_copy(disk: DiskId, copy: CopyId, snapshot: Option<&str>) -> Rules<'_> {
     let words = move |state: &AccessControl| {
-        with_option(
-            format!("disk import or apply {}: finish", state.disk_name(disk)),
-            "with snapshot",
-            snapshot,
-        )
+        if state.disk(disk).is_some_and(|it| it.mirror_side() == MirrorSide::Standby) {
+            return Vec::new();
+        }
+        let text = format!("disk import or apply {}: finish", state.disk_name(disk));
+        vec![with_option(text, "with snapshot", snapshot)]
     };
     let format = if snapshot.is_some() { Format::FIRST } else { Format::ANY };
-    Rules::new(format, words, move |change| change.finish_copy(disk, copy, snapshot)).on(Target::Disk(disk))
+    Rules::with_records(format, words, move |change| change.finish_copy(disk, copy, snapshot))
+        .on(Target::Disk(disk))
 }
 
 pub fn abandon_copy(disk: DiskId, copy: CopyId) -> Rules<'static> {

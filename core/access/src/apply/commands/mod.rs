@@ -3,6 +3,7 @@
 pub mod credentials;
 pub mod disks;
 pub mod hosts;
+pub mod mirrors;
 
 use paddock_state_base::Topic;
 use paddock_types::{DiskId, Position};

@@ -1,0 +1,51 @@
+//! The commands of mirrors, and the removals of runners.
+
+use std::slice;
+
+use paddock_catalogue::{MIRRORS, MirrorMark, MirrorSide, UNAUDITED_ROUTINE};
+use paddock_state_base::{CopyId, SnapshotId, Target};
+use paddock_types::DiskId;
+
+use super::{Rules, was_opened};
+use crate::AccessControl;
+
+#[expect(clippy::ptr_arg, reason = "a batch is a slice of vectors")]
+pub fn set_mirror_mark(disks: &Vec<DiskId>, mark: MirrorMark) -> Rules<'_> {
+    let words = move |state: &AccessControl| {
+        let changes_side = |&id: &DiskId| state.disk(id).is_none_or(|it| it.mirror_side() != mark.side);
+        let verb = match mark.side {
+            MirrorSide::Source => "promote",
+            MirrorSide::Demoted => "demote",
+            MirrorSide::Standby if disks.iter().any(changes_side) => "follow",
+            MirrorSide::Standby => return Vec::new(),
+        };
+        let names = Vec::from_iter(disks.iter().map(|&disk| state.disk_name(disk)));
+        vec![format!("mirror {verb} {}, in term {}", names.join(" "), mark.term)]
+    };
+    Rules::with_records(MIRRORS.format(), words, move |change| change.set_mirror_mark(disks, mark))
+        .on(Target::Batch(slice::from_ref(disks)))
+        .overtaken_if(move |state, seen| {
+            mark.side == MirrorSide::Demoted && disks.iter().any(|&disk| was_opened(state, disk, seen))
+        })
+        .dropped()
+}
+
+pub fn begin_mirror_diff(disk: DiskId, size: u64, copy: CopyId, base: Option<SnapshotId>) -> Rules<'static> {
+    Rules::with_records(
+        MIRRORS.format(),
+        |_| Vec::new(),
+        move |change| change.begin_apply(disk, size, copy, base, MirrorSide::Standby),
+    )
+    .on(Target::Disk(disk))
+    .dropped()
+}
+
+pub fn expire_snapshot(disk: DiskId, name: &str) -> Rules<'_> {
+    Rules::with_records(
+        UNAUDITED_ROUTINE.format(),
+        |_| Vec::new(),
+        move |change| change.expire_snapshot(disk, name),
+    )
+    .on(Target::DiskAndSnapshot(disk, name))
+    .dropped()
+}
