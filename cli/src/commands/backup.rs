@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use paddock_admin_types::{Kind, Problem};
 use paddock_backup::{
-    Backups, Bucket, Condition, Listed, NewKey, PolicyStatus, Restored, Selection, Watcher,
+    Backups, Bucket, Condition, Listed, NewKey, Place, PolicyStatus, Restored, Selection, Watcher,
 };
 use serde_json::json;
 
@@ -91,18 +91,24 @@ struct Init {
     /// A folder, or s3://BUCKET/PREFIX
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     store: String,
-    /// The S3 server, if not Amazon's
-    #[arg(long, value_name = "URL")]
-    endpoint: Option<String>,
-    /// The bucket's region [default: us-east-1]
-    #[arg(long)]
-    region: Option<String>,
+    #[command(flatten)]
+    server: Server,
     /// Also write the new key to this file, which must outlast this host
     #[arg(long, value_name = "FILE")]
     key_copy: Option<PathBuf>,
     /// The copy of the key of a store that has backups already
     #[arg(long, value_name = "FILE", conflicts_with = "key_copy")]
     key: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Server {
+    /// The S3 server, if not Amazon's
+    #[arg(long, value_name = "URL")]
+    endpoint: Option<String>,
+    /// The bucket's region [default: us-east-1]
+    #[arg(long)]
+    region: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -160,7 +166,7 @@ struct Forget {
     confirmation: Confirmation,
 }
 
-struct Operator;
+pub(super) struct Operator;
 
 impl Watcher for Operator {
     fn remark(&self, text: &str) {
@@ -178,13 +184,7 @@ impl Args {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let config = self.backup_config.unwrap_or_else(|| context.config().with_file_name("backup.toml"));
         let backups = || Backups::open(&config, &Operator);
-        let cluster = || {
-            let admin = context.client()?;
-            Ok::<_, Problem>(Disks {
-                socket: self.socket.clone().unwrap_or_else(|| admin.socket().to_owned()),
-                admin,
-            })
-        };
+        let cluster = || Disks::open(context, self.socket.clone());
         match self.command {
             Command::Init(init) => init.run(context, &config)?,
             Command::CheckKey { copy } => {
@@ -219,16 +219,16 @@ impl Args {
     }
 }
 
-impl Init {
-    fn run(self, context: &Context, config: &Path) -> Outcome {
-        let Self { store, endpoint, region, key_copy, key } = self;
+impl Server {
+    pub(super) fn place<'a>(self, store: &'a str, key: NewKey<'a>) -> Outcome<Place<'a>> {
+        let Self { endpoint, region } = self;
         let secret = |name| {
             std::env::var(name).map_err(|_| {
                 Problem::new(Kind::Invalid, "no_s3_key", format!("{name} is not set"))
                     .next("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to the bucket's keys")
             })
         };
-        let bucket = if store.starts_with("s3://") {
+        let s3 = if store.starts_with("s3://") {
             let (access_key_id, secret_access_key) =
                 (secret("AWS_ACCESS_KEY_ID")?, secret("AWS_SECRET_ACCESS_KEY")?);
             Some(Bucket { endpoint, region, access_key_id, secret_access_key })
@@ -238,8 +238,15 @@ impl Init {
         } else {
             None
         };
+        Ok(Place { store, s3, key })
+    }
+}
+
+impl Init {
+    fn run(self, context: &Context, config: &Path) -> Outcome {
+        let Self { store, server, key_copy, key } = self;
         let new_key = key.as_deref().map_or(NewKey::Generated { copy: key_copy.as_deref() }, NewKey::From);
-        let written = paddock_backup::init(config, &store, bucket, new_key, &Operator)?;
+        let written = paddock_backup::init(config, server.place(&store, new_key)?, &Operator)?;
         let next = match (&key, &key_copy) {
             (Some(_), _) => "paddock backup list".to_owned(),
             (_, Some(copy)) => {

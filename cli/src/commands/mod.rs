@@ -17,6 +17,7 @@ mod labels;
 mod last_resorts;
 mod maintenance;
 mod map;
+mod mirror;
 mod node;
 mod pool;
 mod project;
@@ -52,6 +53,8 @@ pub(crate) enum Command {
     Trash(trash::Command),
     /// Back disks up to S3 or a folder, by policy or at once, and restore them
     Backup(backup::Args),
+    /// Keep disks at a second cluster, and let that take over
+    Mirror(mirror::Args),
     /// Issue and remove the tokens with which clients use disks
     #[command(subcommand)]
     Attachment(attachment::Command),
@@ -129,6 +132,7 @@ impl Command {
             Self::Disk(command) => command.run(context),
             Self::Trash(command) => command.run(context),
             Self::Backup(command) => command.run(context),
+            Self::Mirror(command) => command.run(context),
             Self::Attachment(command) => command.run(context),
             Self::Node(command) => command.run(context),
             Self::Drive(command) => command.run(context),

@@ -1,4 +1,4 @@
-//! `backup.toml`: where the store is, and which disks go there when.
+//! `backup.toml` and `mirror.toml`: where the store is, and which disks go there when.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -8,7 +8,7 @@ use paddock_admin_types::{Kind, Problem};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Result, digest};
+use crate::{Mirror, Result, digest_number};
 
 /// Stands for the policy of the points that `paddock backup now` makes.
 pub(crate) const MANUAL: &str = "now";
@@ -31,6 +31,8 @@ pub struct Config {
     pub shard: Shard,
     #[serde(default, rename = "policy")]
     pub policies: BTreeMap<String, Policy>,
+    #[serde(default, rename = "mirror")]
+    pub mirrors: BTreeMap<String, Mirror>,
 }
 
 /// How to reach an S3 server. The keys are never looked for anywhere else.
@@ -103,25 +105,42 @@ impl Config {
             config.store = folder.join(&config.store).to_string_lossy().into_owned();
         }
         for (name, policy) in &mut config.policies {
-            policy.label = Vec::from_iter(policy.label.split(',').map(str::trim)).join(",");
-            policy.group_by = policy.group_by.as_deref().map(|key| key.trim().to_owned());
-            policy.check(name).map_err(|cause| format!("policy {name:?}: {cause}"))?;
+            check_selection(name, &mut policy.label, &mut policy.group_by)
+                .and_then(|()| policy.check())
+                .map_err(|cause| format!("policy {name:?}: {cause}"))?;
+        }
+        for (name, mirror) in &mut config.mirrors {
+            check_selection(name, &mut mirror.label, &mut mirror.group_by)
+                .map_err(|cause| format!("mirror {name:?}: {cause}"))?;
         }
         Ok(config)
     }
 }
 
+/// Checks the name of a policy or mirror, and how that chooses its disks. It removes stray spaces.
+pub(crate) fn check_selection(
+    name: &str,
+    label: &mut String,
+    group_by: &mut Option<String>,
+) -> std::result::Result<(), String> {
+    *label = Vec::from_iter(label.split(',').map(str::trim)).join(",");
+    *group_by = group_by.as_deref().map(|key| key.trim().to_owned());
+    // With a dot, one policy's snapshots could pass for another's.
+    let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
+    if !is_plain || !(1..=32).contains(&name.len()) || name == MANUAL {
+        Err(format!("a name has 1 to 32 letters, digits, '-' or '_', and is not {MANUAL:?}"))
+    } else if label.is_empty() {
+        Err("label is empty; write it as in \"backup=nightly\"".to_owned())
+    } else if group_by.as_ref().is_some_and(|key| key.is_empty() || key.contains(['=', ',', ' '])) {
+        Err("group_by is the key of one label, as in \"vm\"".to_owned())
+    } else {
+        Ok(())
+    }
+}
+
 impl Policy {
-    fn check(&self, name: &str) -> std::result::Result<(), String> {
-        // With a dot, one policy's snapshots could pass for another's.
-        let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
-        let complaint = if !is_plain || !(1..=32).contains(&name.len()) || name == MANUAL {
-            format!("a name has 1 to 32 letters, digits, '-' or '_', and is not {MANUAL:?}")
-        } else if self.label.is_empty() {
-            "label is empty; write it as in \"backup=nightly\"".to_owned()
-        } else if self.group_by.as_ref().is_some_and(|key| key.is_empty() || key.contains(['=', ',', ' '])) {
-            "group_by is the key of one label, as in \"vm\"".to_owned()
-        } else if !(1..=MAX_SNAPSHOTS).contains(&self.snapshots) {
+    fn check(&self) -> std::result::Result<(), String> {
+        let complaint = if !(1..=MAX_SNAPSHOTS).contains(&self.snapshots) {
             format!("snapshots must be from 1 to {MAX_SNAPSHOTS}")
         } else if self.backups == Some(0) {
             "backups must be at least 1; leave it out for snapshots only".to_owned()
@@ -154,9 +173,12 @@ impl Shard {
         (self.count > 1).then_some(Self { number: self.number % self.count + 1, ..self })
     }
 
+    pub(crate) fn count(self) -> u64 {
+        self.count
+    }
+
     pub(crate) fn includes(self, group: &str) -> bool {
-        let hash = u64::from_str_radix(&digest(group), 16).expect("a digest has 64 bits");
-        hash % self.count + 1 == self.number
+        digest_number(group) % self.count + 1 == self.number
     }
 }
 
@@ -188,13 +210,16 @@ fn two_numbers(text: &str, separator: char) -> Option<(u64, u64)> {
     first.trim().parse().ok().zip(second.trim().parse().ok())
 }
 
-fn period<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<u64, D::Error> {
-    let text = String::deserialize(input)?;
+pub(crate) fn period<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<u64, D::Error> {
+    parse_period(&String::deserialize(input)?).map_err(D::Error::custom)
+}
+
+/// In seconds.
+pub fn parse_period(text: &str) -> std::result::Result<u64, &'static str> {
     // The library would read `5M` as five months.
     let time = humantime::parse_duration(text.trim()).ok().filter(|_| !text.contains('M'));
     let seconds = time.map(|time| time.as_secs()).filter(|seconds| (1..=366 * DAY).contains(seconds));
-    seconds
-        .ok_or_else(|| D::Error::custom("write a period of up to a year, as in \"15m\", \"6h\" or \"1day\""))
+    seconds.ok_or("write a period of up to a year, as in \"15m\", \"6h\" or \"1day\"")
 }
 
 fn time_of_day<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<u64, D::Error> {

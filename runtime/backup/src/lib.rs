@@ -9,12 +9,13 @@
 //! - Chains share nothing, and only whole chains are deleted.
 //! - A chain is deleted because newer ones have been read back, and never because something is missing.
 //!
-//! [`layout`] names the objects, [`send`] makes points, and [`prune`] deletes them.
+//! [`layout`] names the objects, [`send`] makes points, and [`prune`] deletes them. A [`mirror`] is a backup with a follower.
 
 mod config;
 mod history;
 mod keys;
 mod layout;
+mod mirror;
 mod objects;
 mod prune;
 mod restore;
@@ -36,16 +37,19 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Disk, Kind, Problem, Snapshot};
+use paddock_admin_types::{Disk, Kind, MirrorMark, Problem, Snapshot};
 use paddock_diff::{Changes, Checksum};
 
-pub use self::config::{Bucket, Config, Policy, Shard};
+pub use self::config::{Bucket, Config, Policy, Shard, parse_period};
 pub use self::history::Condition;
+pub use self::mirror::{
+    Choice, GroupState, GroupStatus, Mirror, Mirrors, enable as enable_mirror, follow as follow_mirror,
+};
 pub use self::prune::Doomed;
 pub use self::restore::{Restored, unreadable};
 pub use self::select::{Listed, Selection};
-pub use self::send::settings_of;
-pub use self::setup::{NewKey, check_key, init};
+pub use self::send::{limits_of, settings_of};
+pub use self::setup::{NewKey, Place, check_key, init};
 pub use self::status::{DiskStatus, PolicyStatus};
 pub use self::verify::Verified;
 
@@ -64,17 +68,21 @@ pub trait Cluster: Sync {
     fn admin(&self) -> &Client;
 
     /// Writes the snapshot as a full backup, or as a diff from a base. That is refused as a conflict unless the base has
-    /// this checksum.
+    /// the checksum, if one is given.
     fn export(
         &self,
         disk: &Disk,
         snapshot: &Snapshot,
-        base: Option<(&Snapshot, Checksum)>,
+        base: Option<(&Snapshot, Option<Checksum>)>,
         output: &mut dyn Write,
     ) -> Result<Exported>;
 
     /// Makes a disk from a full backup, and returns its id. No disk is left unless the backup turns out to be whole.
-    fn import(&self, name: &str, backup: &mut dyn Changes) -> Result<u64>;
+    /// It has the mark before any guest could open it.
+    fn import(&self, name: &str, backup: &mut dyn Changes, mark: Option<MirrorMark>) -> Result<u64>;
+
+    /// Applies a diff to a mirror's standby, or replaces its data by a full backup's, and takes the backup's snapshot.
+    fn change_standby(&self, disk: &Disk, backup: &mut dyn Changes) -> Result<()>;
 }
 
 pub struct Exported {
@@ -108,6 +116,10 @@ fn now() -> u64 {
 /// Stands for a text that the store must not show.
 fn digest(text: &str) -> String {
     hex::encode(&ring::digest::digest(&ring::digest::SHA256, text.as_bytes()).as_ref()[..8])
+}
+
+fn digest_number(text: &str) -> u64 {
+    u64::from_str_radix(&digest(text), 16).expect("a digest has 64 bits")
 }
 
 const DAMAGED: &str = "backup_damaged";

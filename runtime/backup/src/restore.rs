@@ -156,7 +156,7 @@ impl Backups<'_> {
             let lineage = self.read_lineage(history, point)?;
             let manifest = lineage.last().expect("a lineage has its own point").1.clone();
             let merge = self.merge(&history.source, &lineage, &|_| ());
-            let id = cluster.import(name, &mut merge?.with_settings(manifest.settings.clone()))?;
+            let id = cluster.import(name, &mut merge?.with_settings(manifest.settings.clone()), None)?;
             Ok(Restored {
                 name: name.to_owned(),
                 id,
@@ -216,10 +216,14 @@ fn newest_first<'h>(mut times: Vec<Vec<(&'h History, &'h Point)>>) -> Vec<Vec<(&
 /// Without those disks, the VM would look whole.
 fn joined_later(disks: impl Iterator<Item = String>, time: u64) -> Problem {
     let disks = Vec::from_iter(disks).join(", ");
-    let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time.min(LAST_DATE)));
+    let time = date(time);
     Problem::new(Kind::Conflict, INCOMPLETE, format!("the group's newest whole moment lacks {disks}"))
         .because("the group has not been stored at one moment since it got more disks")
         .next(format!("add --at {time} for the other disks, and restore by itself what you need of {disks}"))
+}
+
+pub(crate) fn date(time: u64) -> humantime::Rfc3339Timestamp {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time.min(LAST_DATE)))
 }
 
 /// Two runners may each have stored the newest snapshot.

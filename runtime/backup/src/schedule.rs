@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
 
-use paddock_admin_types::{Disk, DiskFilter, Kind, Problem, Snapshot, SnapshotBatch};
+use paddock_admin_types::{Disk, DiskFilter, Kind, MirrorSide, Problem, Snapshot, SnapshotBatch};
 
 use crate::config::{MANUAL, MAX_CLOCK_SKEW, Policy};
 use crate::layout::Group;
@@ -24,6 +24,13 @@ pub(crate) struct Unit {
 pub(crate) fn snapshot_name(policy: &str, time: u64) -> String {
     let date = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(time));
     format!("auto.{policy}.{}", date.to_string().replace(['-', ':'], ""))
+}
+
+/// Projects choose their own labels, so two may each have a VM of one name.
+pub(crate) fn group_name(group_by: Option<&str>, disk: &Disk) -> Option<String> {
+    let value = disk.labels.get(group_by?)?;
+    let project = disk.labels.get("project").filter(|_| group_by != Some("project"));
+    Some(project.map_or_else(|| value.clone(), |project| format!("{project}/{value}")))
 }
 
 /// Oldest first. A name that only begins like the policy's is somebody else's.
@@ -60,23 +67,19 @@ impl Unit {
 }
 
 impl Backups<'_> {
-    /// A disk that is being restored is left out until it is whole.
+    /// A disk that is being restored is left out until it is whole. So is a mirror's standby, whose group's disks move to
+    /// their next point one by one.
     pub(crate) fn units(&self, cluster: &dyn Cluster, policy: &Policy) -> Result<Vec<Unit>> {
         let filter = DiskFilter { label: Some(policy.label.clone()), ..DiskFilter::default() };
         let (mut units, mut groups) = (Vec::new(), BTreeMap::<String, Vec<Disk>>::new());
         let unit = |group, disks| Unit { group, disks, elsewhere: BTreeMap::new() };
-        for disk in cluster.admin().find_disks(&filter)?.into_iter().filter(|it| it.unfinished.is_none()) {
-            let value = policy.group_by.as_ref().and_then(|key| disk.labels.get(key));
-            // Projects choose their own labels, so two may each have a VM of one name.
-            match (
-                value,
-                disk.labels.get("project").filter(|_| policy.group_by.as_deref() != Some("project")),
-            ) {
-                (Some(value), Some(project)) => {
-                    groups.entry(format!("{project}/{value}")).or_default().push(disk)
-                }
-                (Some(value), None) => groups.entry(value.clone()).or_default().push(disk),
-                (None, _) => units.push(unit(None, vec![disk])),
+        let is_whole = |disk: &Disk| {
+            disk.unfinished.is_none() && disk.mirror.as_ref().is_none_or(|it| it.side != MirrorSide::Standby)
+        };
+        for disk in cluster.admin().find_disks(&filter)?.into_iter().filter(is_whole) {
+            match group_name(policy.group_by.as_deref(), &disk) {
+                Some(name) => groups.entry(name).or_default().push(disk),
+                None => units.push(unit(None, vec![disk])),
             }
         }
         units.extend(groups.into_iter().map(|(name, disks)| unit(Some(name), disks)));

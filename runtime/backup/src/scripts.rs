@@ -47,7 +47,7 @@ impl Backups<'_> {
             if chain.last().and_then(|(reader, _)| reader.header().snapshot()) != Some(night) {
                 return Err(damaged(list, "does not end with its own night"));
             }
-            let id = cluster.import(name, &mut Merge::new(chain).map_err(unreadable)?)?;
+            let id = cluster.import(name, &mut Merge::new(chain).map_err(unreadable)?, None)?;
             Ok(Restored { name: name.to_owned(), id, from: None })
         };
         restore().map_err(|problem| during(format!("cannot restore {name} from {list}"), problem))

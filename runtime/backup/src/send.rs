@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, SystemTime};
 
 use paddock_admin_types::{Disk, Kind, Limits, Problem, Snapshot};
-use paddock_diff::{Privacy, Settings};
+use paddock_diff::{Checksum, Privacy, Settings};
 
 use crate::config::MANUAL;
 use crate::history::History;
@@ -54,6 +54,11 @@ pub fn settings_of(disk: &Disk) -> Settings {
     Settings { labels: disk.labels.clone(), privacy, operations_per_second, bytes_per_second, burst_seconds }
 }
 
+pub fn limits_of(settings: &Settings) -> Limits {
+    let &Settings { operations_per_second, bytes_per_second, burst_seconds, .. } = settings;
+    Limits { operations_per_second, bytes_per_second, burst_seconds }
+}
+
 impl Backups<'_> {
     pub(crate) fn send(
         &self,
@@ -77,7 +82,7 @@ impl Backups<'_> {
             let diff = cluster.export(
                 disk,
                 snapshot,
-                Some((base.snapshot, base.manifest.checksum)),
+                Some((base.snapshot, Some(base.manifest.checksum))),
                 &mut io::sink(),
             );
             Some((base.point.chain, diff.ok()?.checksum))
@@ -168,31 +173,12 @@ impl Backups<'_> {
             name_digest: digest(&disk.name),
             group_digest: group.map(|group| digest(&group.name)),
         };
-        let object_bytes = if base.is_some() { DIFF_OBJECT_BYTES } else { FULL_OBJECT_BYTES };
         let folder = source.data_of(point.chain, id);
-        let mut upload = Upload::new(self, folder.clone(), object_bytes);
-        let exported =
-            cluster.export(disk, snapshot, base.map(|it| (it.snapshot, it.manifest.checksum)), &mut upload);
-        let last_write = SystemTime::now();
-        let stored = upload.failure.take().map_or(exported, Err).and_then(|exported| {
-            let (objects, stored_bytes) = upload.finish()?;
-            self.check_upload(&folder, (objects, stored_bytes), last_write)?;
-            Ok(Manifest {
-                version: VERSION,
-                disk: disk.name.clone(),
-                snapshot: snapshot.name.clone(),
-                size: snapshot.size,
-                checksum: exported.checksum,
-                settings: settings_of(disk),
-                group: group.cloned(),
-                key: self.keys.fingerprint(),
-                data_bytes: exported.data_bytes,
-                objects,
-                object_bytes,
-                stored_bytes,
-            })
-        });
-        let manifest = stored.inspect_err(|_| upload.abandon())?;
+        let since = base.map(|it| (it.snapshot, Some(it.manifest.checksum)));
+        let manifest = Manifest {
+            group: group.cloned(),
+            ..self.store_snapshot(cluster, &folder, disk, snapshot, since)?
+        };
         // If this fails, the manifest may be there all the same. So the data stays.
         self.put_sealed(
             &source.manifest_of(&point),
@@ -213,6 +199,40 @@ impl Backups<'_> {
             ));
         }
         Ok((point, manifest))
+    }
+
+    /// Uploads a full backup or a diff into a new folder, and returns the manifest that has yet to be written.
+    pub(crate) fn store_snapshot(
+        &self,
+        cluster: &dyn Cluster,
+        folder: &str,
+        disk: &Disk,
+        snapshot: &Snapshot,
+        base: Option<(&Snapshot, Option<Checksum>)>,
+    ) -> Result<Manifest> {
+        let object_bytes = if base.is_some() { DIFF_OBJECT_BYTES } else { FULL_OBJECT_BYTES };
+        let mut upload = Upload::new(self, folder.to_owned(), object_bytes);
+        let exported = cluster.export(disk, snapshot, base, &mut upload);
+        let last_write = SystemTime::now();
+        let stored = upload.failure.take().map_or(exported, Err).and_then(|exported| {
+            let (objects, stored_bytes) = upload.finish()?;
+            self.check_upload(folder, (objects, stored_bytes), last_write)?;
+            Ok(Manifest {
+                version: VERSION,
+                disk: disk.name.clone(),
+                snapshot: snapshot.name.clone(),
+                size: snapshot.size,
+                checksum: exported.checksum,
+                settings: settings_of(disk),
+                group: None,
+                key: self.keys.fingerprint(),
+                data_bytes: exported.data_bytes,
+                objects,
+                object_bytes,
+                stored_bytes,
+            })
+        });
+        stored.inspect_err(|_| upload.abandon())
     }
 
     fn check_upload(&self, folder: &str, sent: (u64, u64), last_write: SystemTime) -> Result<()> {

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use paddock_admin_types::{Kind, Problem};
 use serde::Serialize;
@@ -16,6 +17,8 @@ use crate::objects::WRONG_KEY;
 use crate::store::Store;
 use crate::{Backups, Result, Watcher, file_error};
 
+/// A promotion must not wait for long on a store that was lost with the other site.
+const STORE_PATIENCE: Duration = Duration::from_secs(30);
 const FIRST_POLICY: &str = r#"
 [policy.nightly]
 label = "backup=nightly"
@@ -35,13 +38,37 @@ pub enum NewKey<'a> {
     From(&'a Path),
 }
 
-/// Writes a configuration and its key, and returns the key's path. It replaces no file, and leaves none if it fails.
-pub fn init(
+/// The store of a new configuration.
+pub struct Place<'a> {
+    pub store: &'a str,
+    pub s3: Option<Bucket>,
+    pub key: NewKey<'a>,
+}
+
+impl Place<'_> {
+    /// The store as the configuration names it.
+    pub(crate) fn absolute(&self) -> Result<String> {
+        if self.store.contains("://") {
+            return Ok(self.store.to_owned());
+        }
+        Ok(std::path::absolute(self.store)
+            .map_err(file_error(self.store.as_ref()))?
+            .to_string_lossy()
+            .into_owned())
+    }
+}
+
+/// Writes a configuration with a first policy, and its key. Returns the key's path.
+pub fn init(path: &Path, place: Place, watcher: &dyn Watcher) -> Result<PathBuf> {
+    create_config(path, place, watcher, |_| Ok(FIRST_POLICY.to_owned()))
+}
+
+/// `tables` gives the rest of the file, and may ask the store. This replaces no file, and leaves none if it fails.
+pub(crate) fn create_config(
     path: &Path,
-    store: &str,
-    s3: Option<Bucket>,
-    key: NewKey,
+    place: Place,
     watcher: &dyn Watcher,
+    tables: impl FnOnce(&Backups) -> Result<String>,
 ) -> Result<PathBuf> {
     #[derive(Serialize)]
     struct Head<'a> {
@@ -49,6 +76,7 @@ pub fn init(
         key: &'a Path,
         s3: Option<Bucket>,
     }
+    let (store, Place { s3, key, .. }) = (place.absolute()?, place);
     let key_path = path.with_extension("key");
     let (keys, copy) = match key {
         NewKey::Generated { copy } => (Keys::generate(), copy),
@@ -65,20 +93,19 @@ pub fn init(
         )
         .next("edit the configuration, or name a new one with --backup-config"));
     }
-    let mut store = store.to_owned();
     if !store.contains("://") {
-        let folder = std::path::absolute(&store).map_err(file_error(store.as_ref()))?;
+        let folder = PathBuf::from(&store);
         fs::create_dir_all(&folder)
             .and_then(|()| paddock_durable::sync_name(&folder))
             .map_err(file_error(&folder))?;
-        store = folder.to_string_lossy().into_owned();
     }
     let head = Head { store: &store, key: key_path.file_name().unwrap_or_default().as_ref(), s3 };
     let invalid =
         |cause| Problem::new(Kind::Invalid, "bad_config", "cannot write that configuration").because(cause);
-    let text = toml::to_string(&head).map_err(|error| invalid(error.to_string()))? + FIRST_POLICY;
+    let text = toml::to_string(&head).map_err(|error| invalid(error.to_string()))?;
     let config = Config::parse(&text, path).map_err(invalid)?;
     let backups = Backups { store: Store::open(&config)?, config, keys: Arc::new(keys), watcher };
+    let text = text + &tables(&backups)?;
     let needs_sign = backups.may_join(matches!(key, NewKey::Generated { .. }))?;
 
     let mut files =
@@ -153,7 +180,7 @@ impl Backups<'_> {
     /// Fails unless this is the store that `init` has prepared, for these keys. A folder that is not mounted is empty.
     pub(crate) fn check_store(&self) -> Result<()> {
         let mut signs = Vec::new();
-        self.store.list(SIGNS, |object| signs.push(object.location.to_string()))?;
+        self.store.list_within(STORE_PATIENCE, SIGNS, |object| signs.push(object.location.to_string()))?;
         let mut outcome = Err(Problem::new(
             Kind::NotFound,
             "no_store",

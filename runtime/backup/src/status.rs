@@ -126,6 +126,19 @@ impl Backups<'_> {
         }
     }
 
+    /// A shard whose runner never starts would be missed by nobody, so each announces the next with a guess.
+    pub(crate) fn send_report(
+        &self,
+        cluster: &dyn Cluster,
+        runner_name: impl Fn(Shard) -> String,
+        report: &BackupReport,
+        guess: &BackupReport,
+    ) -> Result<()> {
+        let (send, own) =
+            (|shard, report| cluster.admin().report_backups(&runner_name(shard), report), self.config.shard);
+        send(own, report).and_then(|()| own.next().map_or(Ok(()), |next| send(next, guess)))
+    }
+
     /// Returns whether that is settled. No project's credential may report.
     fn report(&self, cluster: &dyn Cluster, policy: &str, promise: &Promise) -> bool {
         let report = BackupReport {
@@ -139,7 +152,6 @@ impl Backups<'_> {
         let outcome = if admin.project().is_some() {
             Ok(())
         } else {
-            // A shard whose runner never starts would be missed by nobody, so each announces the next.
             let guess = BackupReport {
                 valid_for_seconds: Promise::of(&self.config.policies[policy], None)
                     .until
@@ -149,9 +161,7 @@ impl Backups<'_> {
                 only_if_new: true,
                 split: None,
             };
-            let send = |shard, report| admin.report_backups(&self.runner_name(policy, shard), report);
-            let own = self.config.shard;
-            send(own, &report).and_then(|()| own.next().map_or(Ok(()), |next| send(next, &guess)))
+            self.send_report(cluster, |shard| self.runner_name(policy, shard), &report, &guess)
         };
         outcome
             .inspect_err(|problem| {

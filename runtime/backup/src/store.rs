@@ -84,15 +84,25 @@ impl Store {
     }
 
     /// Calls `visit` for each object beneath the folder, in no order. They may be too many to keep.
-    pub(crate) fn list(&self, folder: &str, mut visit: impl FnMut(ObjectMeta)) -> Result<()> {
+    pub(crate) fn list(&self, folder: &str, visit: impl FnMut(ObjectMeta)) -> Result<()> {
+        self.list_within(Duration::MAX, folder, visit)
+    }
+
+    /// Gives up on a store that stays silent for that long.
+    pub(crate) fn list_within(
+        &self,
+        patience: Duration,
+        folder: &str,
+        mut visit: impl FnMut(ObjectMeta),
+    ) -> Result<()> {
         let listed = self.runtime.block_on(async {
             let mut objects = self.remote.objects.list(Some(&folder.into()));
-            while let Some(object) = objects.try_next().await? {
+            while let Some(object) = tokio::time::timeout(patience, objects.try_next()).await?? {
                 visit(object);
             }
-            Ok::<_, object_store::Error>(())
+            Ok::<_, Box<dyn std::error::Error>>(())
         });
-        listed.map_err(|error| self.remote.error("list", folder, &error))
+        listed.map_err(|error| self.remote.error("list", folder, &*error))
     }
 
     pub(crate) fn delete(&self, names: Vec<String>) -> Result<()> {

@@ -144,12 +144,16 @@ impl Copier<'_> {
         file: &mut R,
         check_rest: impl FnOnce(&mut R) -> Outcome,
     ) -> Outcome<u64> {
-        self.while_applying(name, &NewDiff { size: in_sectors(heading.size), base: Some(base), for_standby: false }, || {
-            // A connection keeps the size that it was opened with, and the disk may have grown.
-            let mut disk = self.open(name)?;
-            check_still_open(&mut held)?;
-            self.write_rbd(name, &mut disk, heading, file, check_rest)
-        })
+        self.while_applying(
+            name,
+            &NewDiff { size: in_sectors(heading.size), base: Some(base), for_standby: false },
+            || {
+                // A connection keeps the size that it was opened with, and the disk may have grown.
+                let mut disk = self.open(name)?;
+                check_still_open(&mut held)?;
+                self.write_rbd(name, &mut disk, heading, file, check_rest)
+            },
+        )
     }
 
     /// Writes the changes, and finishes the disk.

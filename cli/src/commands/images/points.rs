@@ -1,10 +1,10 @@
-//! The exports and imports of `paddock backup`.
+//! The exports and imports of `paddock backup` and `paddock mirror`.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Disk, Kind, Problem, Snapshot};
+use paddock_admin_types::{Disk, Kind, MirrorMark, Problem, Snapshot};
 use paddock_backup::{Cluster, Exported};
 use paddock_diff::{Changes, Checksum, DiffError, Header, Record};
 use paddock_membership::CopyId;
@@ -13,11 +13,11 @@ use super::export::ExportOptions;
 use super::{Copier, snapshot_of};
 use crate::commands::labels::NewLabels;
 use crate::commands::snapshots::SnapshotName;
-use crate::context::{Outcome, Reporting};
+use crate::context::{Context, Outcome, Reporting};
 
 pub(crate) struct Disks {
-    pub(crate) admin: Client,
-    pub(crate) socket: PathBuf,
+    admin: Client,
+    socket: PathBuf,
 }
 
 /// Keeps the store's own account of a failure, which an import would put down to a bad file.
@@ -27,6 +27,11 @@ struct FromStore<'a> {
 }
 
 impl Disks {
+    pub(crate) fn open(context: &Context, socket: Option<PathBuf>) -> Outcome<Self> {
+        let admin = context.client()?;
+        Ok(Self { socket: socket.unwrap_or_else(|| admin.socket().to_owned()), admin })
+    }
+
     fn copier(&self) -> Copier<'_> {
         let (socket, id) = (self.socket.clone(), CopyId(rand::random()));
         Copier {
@@ -34,6 +39,7 @@ impl Disks {
             socket,
             id,
             labels: NewLabels::default(),
+            mark: None,
             reporting: Reporting::BarOrLog,
         }
     }
@@ -48,7 +54,7 @@ impl Cluster for Disks {
         &self,
         disk: &Disk,
         snapshot: &Snapshot,
-        base: Option<(&Snapshot, Checksum)>,
+        base: Option<(&Snapshot, Option<Checksum>)>,
         output: &mut dyn Write,
     ) -> Outcome<Exported> {
         let (copier, options, output) =
@@ -78,7 +84,7 @@ impl Cluster for Disks {
         if diff.to.id != snapshot.id {
             return Err(replaced(snapshot));
         }
-        if (diff.from.id, diff.header.checksum) != (base.id, base_checksum) {
+        if diff.from.id != base.id || base_checksum.is_some_and(|it| it != diff.header.checksum) {
             return Err(replaced(base));
         }
         let (data_bytes, derived) = copier.write_changes(diff, true, output)?;
@@ -87,10 +93,16 @@ impl Cluster for Disks {
         Ok(Exported { checksum: derived.map_or_else(read, Ok)?, data_bytes })
     }
 
-    fn import(&self, name: &str, backup: &mut dyn Changes) -> Outcome<u64> {
+    fn import(&self, name: &str, backup: &mut dyn Changes, mark: Option<MirrorMark>) -> Outcome<u64> {
         let mut backup = FromStore { backup, failure: None };
-        let imported = self.copier().import_backup(&mut backup, name, None);
+        let imported = Copier { mark, ..self.copier() }.import_backup(&mut backup, name, None);
         imported.map(|it| it.id).map_err(|problem| backup.failure.unwrap_or(problem))
+    }
+
+    fn change_standby(&self, disk: &Disk, backup: &mut dyn Changes) -> Outcome {
+        let mut backup = FromStore { backup, failure: None };
+        let changed = self.copier().change_standby(disk, &mut backup);
+        changed.map(drop).map_err(|problem| backup.failure.unwrap_or(problem))
     }
 }
 

@@ -29,16 +29,16 @@ const HASHED_AT_ONCE: u32 = 1 << 20;
 
 /// What a backup has written to its disk.
 #[derive(Default)]
-struct Written {
+pub(super) struct Written {
     /// Only a diff's, since a full backup may have too many to keep.
     ranges: Vec<Range<u64>>,
-    checksum: Checksum,
-    data_bytes: u64,
+    pub(super) checksum: Checksum,
+    pub(super) data_bytes: u64,
 }
 
 /// The snapshot to which a diff is applied.
-struct Base {
-    snapshot: Snapshot,
+pub(super) struct Base {
+    pub(super) snapshot: Snapshot,
     export: nbd::Client,
     checksum: Option<Checksum>,
 }
@@ -287,7 +287,7 @@ impl Copier<'_> {
         }
         input.catch_signals()?;
         let new = NewDiff { size: diff.size, base: Some(base.snapshot.id), for_standby: false };
-        self.while_applying(name, &new, || self.write_diff(name, held, base, &diff, backup))
+        self.while_applying(name, &new, || self.write_diff(name, held, base, &diff, &mut backup))
     }
 
     /// Opens a disk that is to be changed.
@@ -350,7 +350,7 @@ impl Copier<'_> {
     }
 
     /// Checks that the disk is unchanged since the diff's first snapshot, and has the same data there.
-    fn check_base(&self, name: &str, held: &mut nbd::Client, diff: &Diff) -> Outcome<Base> {
+    pub(super) fn check_base(&self, name: &str, held: &mut nbd::Client, diff: &Diff) -> Outcome<Base> {
         let (snapshot, mut export) =
             self.unchanged_base(name, held, (&diff.source, &diff.from), Some(&diff.to))?;
         let checksum = match diff.check {
@@ -366,19 +366,19 @@ impl Copier<'_> {
         Ok(Base { snapshot, export, checksum })
     }
 
-    fn write_diff(
+    pub(super) fn write_diff(
         &self,
         name: &str,
         mut held: nbd::Client,
         mut base: Base,
         diff: &Diff,
-        mut backup: Reader<impl Read>,
+        backup: &mut dyn Changes,
     ) -> Outcome<u64> {
         // A connection keeps the size that it was opened with, and the disk may have grown.
         let mut disk = self.open(name)?;
         check_still_open(&mut held)?;
         drop(held);
-        let written = write_backup(&mut disk, &mut backup, &self.progress(format!("changing {name}")))?;
+        let written = write_backup(&mut disk, backup, &self.progress(format!("changing {name}")))?;
         let old = checksum_of_ranges(&mut base.export, &written.ranges);
         if diff.check == Check::Replaced && old.clone()? != diff.checksum {
             return Err(other_base(name, diff));
@@ -457,7 +457,11 @@ fn write_image(
 }
 
 /// Writes a backup's changes to the disk. It succeeds only if the backup is whole.
-fn write_backup(disk: &mut nbd::Client, backup: &mut dyn Changes, bar: &Progress) -> Outcome<Written> {
+pub(super) fn write_backup(
+    disk: &mut nbd::Client,
+    backup: &mut dyn Changes,
+    bar: &Progress,
+) -> Outcome<Written> {
     let (mut writer, mut written) = (disk.bulk_writer(), Written::default());
     let is_diff = matches!(backup.header(), Header::Diff(_));
     bar.add_steps(backup.header().size());

@@ -4,7 +4,7 @@
 //! cluster checks against the caller's credential.
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Attachment, Disk, Kind, Limits, NewImport, Problem};
+use paddock_admin_types::{Attachment, Disk, Kind, MirrorMark, NewImport, NewMirrorMark, Problem};
 use paddock_diff::{Full, Header, Privacy, Settings};
 
 use super::Copier;
@@ -14,13 +14,18 @@ pub(super) struct Restored {
     settings: Settings,
     /// The backup had no settings.
     is_default: bool,
+    mark: Option<MirrorMark>,
 }
 
 impl Copier<'_> {
     /// A project's credential restores into its own project, and the command's labels replace the backup's.
     pub(super) fn settings_to_restore(&self, header: &Header) -> Restored {
         let kept = if let Header::Full(Full { settings, .. }) = header { settings.clone() } else { None };
-        let mut restored = Restored { is_default: kept.is_none(), settings: kept.unwrap_or_default() };
+        let mut restored = Restored {
+            is_default: kept.is_none(),
+            settings: kept.unwrap_or_default(),
+            mark: self.mark.clone(),
+        };
         let labels = &mut restored.settings.labels;
         labels.extend(self.admin.project().map(|project| ("project".to_owned(), project.to_owned())));
         labels.append(&mut self.labels.clone().into());
@@ -52,6 +57,9 @@ impl Restored {
 
     /// A restricted disk is closed to its project's trusted gateways too, so it is attached to the copy's alone.
     pub(super) fn before_writing(&self, admin: &Client, disk: &Disk) -> Outcome {
+        if let Some(mark) = self.mark.clone() {
+            admin.set_mirror_mark(&NewMirrorMark { disks: vec![disk.exact_name()], mark })?;
+        }
         if self.settings.privacy != Privacy::Restricted {
             return Ok(());
         }
@@ -63,11 +71,10 @@ impl Restored {
 
     /// The limits come last, since they would slow the copy down.
     pub(super) fn before_finishing(&self, admin: &Client, disk: &Disk) -> Outcome {
-        let Settings { operations_per_second, bytes_per_second, burst_seconds, .. } = self.settings;
-        if operations_per_second.or(bytes_per_second).is_none() {
+        let limits = paddock_backup::limits_of(&self.settings);
+        if limits.operations_per_second.or(limits.bytes_per_second).is_none() {
             return Ok(());
         }
-        let limits = Limits { operations_per_second, bytes_per_second, burst_seconds };
         admin.limit_disk(&disk.exact_name(), &limits).map(drop)
     }
 

@@ -1,5 +1,7 @@
 //! Full backups, diffs and raw images through pipes.
 
+mod executioner;
+mod mirrors;
 mod points;
 mod policies;
 mod s3;

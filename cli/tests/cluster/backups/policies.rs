@@ -416,3 +416,20 @@ fn status_says_that_a_backup_is_overdue_while_uploads_fail_and_once_the_runner_h
     let _without_a_store = run("");
     until_said("no word of it from nightly");
 }
+
+#[test]
+fn a_night_adds_nothing_to_the_audit_log_and_an_operator_s_removal_of_its_snapshot_does() {
+    let rig = small_cluster(1);
+    let mut nights = Nights::in_a_folder(&rig, "snapshots = 1\nbackups = 9");
+    let audited =
+        || rig.admin().audit_log(&paddock_admin_types::AuditFilter::default()).unwrap().entries.len();
+    nights.day_and_night();
+    let before = audited();
+
+    nights.day_and_night();
+
+    let snapshots = rig.admin().disk("vm").unwrap().snapshots;
+    assert_eq!((nights.listed(), snapshots.len(), audited()), (vec![1, 2], 1, before));
+    rig.run(&format!("disk remove vm@{} --yes", snapshots[0].name));
+    assert_eq!(audited(), before + 1);
+}

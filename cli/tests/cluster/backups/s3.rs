@@ -1,11 +1,10 @@
 //! `paddock backup` against a real S3 server.
 
-use std::io::{self, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::process::{Child, Command, Stdio};
-use std::sync::{Arc, Mutex};
-use std::{fs, thread};
+use std::fs;
+use std::net::SocketAddr;
+use std::process::{Command, Stdio};
 
+use super::executioner::Executioner;
 use super::policies::Nights;
 use super::{Guest, MIB, bash, contents};
 use crate::documents::blocks;
@@ -28,14 +27,14 @@ fn s3_port() -> u32 {
 }
 
 /// SeaweedFS, with the bucket `backups`.
-struct Server {
+pub(super) struct Server {
     address: String,
     _process: Background,
 }
 
 impl Server {
     /// It shares the loopback address of the cluster's gateway, which no other test has.
-    fn beside(rig: &Rig) -> Self {
+    pub(super) fn beside(rig: &Rig) -> Self {
         let (address, folder) = (rig.process("g1").address.to_string(), rig.dir().join("s3"));
         fs::create_dir(&folder).unwrap();
         let mut weed = Command::new(format!("{PROGRAMS}/weed"));
@@ -62,12 +61,16 @@ impl Server {
         server
     }
 
-    fn endpoint(&self) -> String {
-        format!("http://{}:{}", self.address, s3_port())
+    pub(super) fn socket_address(&self) -> SocketAddr {
+        format!("{}:{}", self.address, s3_port()).parse().unwrap()
+    }
+
+    pub(super) fn endpoint(&self) -> String {
+        format!("http://{}", self.socket_address())
     }
 
     /// A shell that has this server's keys, and in which rclone knows it as the remote `s3`.
-    fn bash(&self, rig: &Rig, script: &str) -> Command {
+    pub(super) fn bash(&self, rig: &Rig, script: &str) -> Command {
         let (mut command, endpoint) = (bash(rig, script), self.endpoint());
         for (setting, value) in [
             ("TYPE", "s3"),
@@ -89,65 +92,6 @@ impl Drop for Server {
         for (part, port) in ports() {
             _ = fs::remove_file(format!("/tmp/seaweedfs-{part}-grpc-{}.sock", port + 10_000));
         }
-    }
-}
-
-/// Passes requests on to the server, and kills a process in place of passing on the one that it was told to.
-struct Executioner {
-    address: SocketAddr,
-    /// The process, and how many of its requests may pass.
-    sentence: Arc<Mutex<Option<(Child, usize)>>>,
-}
-
-impl Executioner {
-    fn before(server: &Server) -> Self {
-        let listener = TcpListener::bind((server.address.as_str(), 0)).unwrap();
-        let this = Self { address: listener.local_addr().unwrap(), sentence: Arc::default() };
-        let (sentence, target) = (Arc::clone(&this.sentence), format!("{}:{}", server.address, s3_port()));
-        thread::spawn(move || {
-            for client in listener.incoming().flatten() {
-                let (server, sentence) = (TcpStream::connect(&target).unwrap(), Arc::clone(&sentence));
-                let (mut answers, mut back) = (server.try_clone().unwrap(), client.try_clone().unwrap());
-                thread::spawn(move || io::copy(&mut answers, &mut back));
-                thread::spawn(move || Self::pass_on(client, server, &sentence));
-            }
-        });
-        this
-    }
-
-    fn pass_on(
-        mut client: TcpStream,
-        mut server: TcpStream,
-        sentence: &Mutex<Option<(Child, usize)>>,
-    ) -> io::Result<()> {
-        let mut buffer = vec![0; 1 << 16];
-        while let Ok(length @ 1..) = client.read(&mut buffer) {
-            let begins_request = ["GET /", "PUT /", "POST /", "HEAD /", "DELETE /"]
-                .iter()
-                .any(|it| buffer.starts_with(it.as_bytes()));
-            if begins_request && let Some((process, allowed)) = &mut *sentence.lock().unwrap() {
-                if *allowed == 0 {
-                    process.kill()?;
-                    break;
-                }
-                *allowed -= 1;
-            }
-            server.write_all(&buffer[..length])?;
-        }
-        server.shutdown(Shutdown::Both)
-    }
-
-    /// Returns whether the command was killed. Otherwise it has succeeded with no more requests than that.
-    fn kills(&self, command: &mut Command, allowed: usize) -> bool {
-        let mut sentence = self.sentence.lock().unwrap();
-        *sentence = Some((command.stdout(Stdio::null()).spawn().unwrap(), allowed));
-        drop(sentence);
-        until("the command ends", || {
-            self.sentence.lock().unwrap().as_mut().unwrap().0.try_wait().unwrap().is_some()
-        });
-        let status = self.sentence.lock().unwrap().take().unwrap().0.wait().unwrap();
-        assert!(status.success() || status.code().is_none(), "{status}");
-        !status.success()
     }
 }
 

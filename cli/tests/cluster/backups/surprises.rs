@@ -102,7 +102,7 @@ impl Cluster for Forgetful {
         &self,
         disk: &Disk,
         snapshot: &Snapshot,
-        base: Option<(&Snapshot, Checksum)>,
+        base: Option<(&Snapshot, Option<Checksum>)>,
         output: &mut dyn Write,
     ) -> Result<Exported, Problem> {
         let (source, to, size) = (disk.name.clone(), snapshot.name.clone(), snapshot.size);
@@ -113,15 +113,24 @@ impl Cluster for Forgetful {
                 to,
                 size,
                 check: Check::Whole,
-                checksum,
+                checksum: checksum.unwrap(),
             }),
             None => Header::Full(Full { source, snapshot: Some(to), size, settings: None }),
         };
         Writer::new(output, header).unwrap().finish().unwrap();
-        Ok(Exported { checksum: base.map_or(self.1, |it| it.1), data_bytes: 0 })
+        Ok(Exported { checksum: base.map_or(self.1, |it| it.1.unwrap()), data_bytes: 0 })
     }
 
-    fn import(&self, _: &str, _: &mut dyn Changes) -> Result<u64, Problem> {
+    fn change_standby(&self, _: &Disk, _: &mut dyn Changes) -> Result<(), Problem> {
+        unreachable!("it has no mirror")
+    }
+
+    fn import(
+        &self,
+        _: &str,
+        _: &mut dyn Changes,
+        _: Option<paddock_admin_types::MirrorMark>,
+    ) -> Result<u64, Problem> {
         unreachable!("it only stores")
     }
 }

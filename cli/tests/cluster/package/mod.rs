@@ -296,7 +296,7 @@ fn check_that_the_page_stays_off_the_network(host1: &Host, host2: &Host) {
 
 fn check_what_is_installed(host: &Host) {
     let verdict =
-        host.run("systemd-analyze verify --man=no paddock-backup.service paddock-node.service paddock-gateway.service paddock-keeper.service paddock-keeper.socket paddock-nvme.service paddock-nvme.socket 2>&1");
+        host.run("systemd-analyze verify --man=no paddock-backup.service paddock-mirror.service paddock-node.service paddock-gateway.service paddock-keeper.service paddock-keeper.socket paddock-nvme.service paddock-nvme.socket 2>&1");
     assert!(!verdict.contains("paddock"), "{verdict}");
     for unit in ["node", "gateway", "keeper", "nvme"] {
         let stopped_earlier = host.run(&format!("systemctl show --property Before paddock-{unit}.service"));

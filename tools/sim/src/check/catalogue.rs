@@ -4,7 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use paddock_membership::{Command, Disk, Event, Removal, Snapshot, SnapshotsFate, State, Unfinished};
+use paddock_membership::{
+    Command, Disk, Event, MirrorPoint, Removal, Snapshot, SnapshotsFate, State, Unfinished,
+};
 use paddock_types::DiskId;
 
 use super::Violation;
@@ -76,8 +78,14 @@ fn purges(event: &Event, id: DiskId, has_no_trash: bool) -> bool {
 /// `left` are the snapshots that the disk has after the entry.
 fn removes_snapshot(event: &Event, was: &Disk, snapshot: &Snapshot, left: &[Snapshot]) -> bool {
     match event {
-        Event::Command(Command::RemoveSnapshot { disk, name }, _) => {
-            *disk == was.id && *name == snapshot.name
+        Event::Command(
+            Command::RemoveSnapshot { disk, name } | Command::ExpireSnapshot { disk, name },
+            _,
+        ) => *disk == was.id && *name == snapshot.name,
+        Event::Command(Command::SetMirrorMark { disks, mark }, _) => {
+            let point = MirrorPoint::of_snapshot(&snapshot.name);
+            disks.contains(&was.id)
+                && point.is_some_and(|(group, it)| (group, Some(it)) != (mark.group, mark.point))
         }
         Event::Command(Command::SnapshotDisks { groups, retention: Some(retention), .. }, _) => {
             let is_of_series =

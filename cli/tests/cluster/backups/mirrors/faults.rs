@@ -1,0 +1,124 @@
+//! Runners and commands that are killed or paused before each of their calls to the store and to the gateway.
+
+use super::{Counter, group, link_by_s3, moment_of, rehearsed_moment, sync};
+use crate::backups::executioner::Executioner;
+use crate::nbd::small_cluster;
+use crate::rig::{Rig, until};
+
+/// A command whose connections to its gateway count as calls.
+fn watched(rig: &Rig, executioner: &Executioner, line: &str) -> std::process::Command {
+    rig.command(&format!("mirror {line} --socket {}", executioner.before_gateway_of(rig).display()))
+}
+
+/// The cluster may still be undoing what a killed runner had begun.
+fn finish(rig: &Rig, line: &str) {
+    until(line, || rig.attempt(line).status.success());
+}
+
+#[test]
+fn a_runner_that_is_killed_at_any_step_at_either_site_leaves_a_whole_moment_and_goes_on() {
+    let (a, b) = (small_cluster(1), small_cluster(1));
+    let (_server, executioner) = link_by_s3([&a, &b], "");
+    let mut guest = Counter::at(&a, 0);
+    guest.count(300);
+    a.run("mirror run --once");
+    // Each of these goes on from where the last was killed.
+    assert!(
+        (0..)
+            .take_while(|&calls| executioner.kills(&mut watched(&b, &executioner, "run --once"), calls))
+            .count()
+            > 5
+    );
+
+    let mut calls = 0;
+    loop {
+        let (earlier, last) = (guest.last, guest.count(2));
+        let was_source_killed = executioner.kills(&mut watched(&a, &executioner, "run --once"), calls);
+        finish(&a, "mirror run --once");
+        let was_standby_killed = executioner.kills(&mut watched(&b, &executioner, "run --once"), calls);
+        assert!([earlier, last].contains(&rehearsed_moment(&b)), "after {calls} calls");
+        finish(&b, "mirror run --once");
+        if !was_source_killed && !was_standby_killed {
+            break;
+        }
+        calls += 1;
+    }
+
+    assert!(calls > 15, "only {calls} calls were seen");
+    assert_eq!(rehearsed_moment(&b), guest.last);
+    sync(&a, &b);
+    for rig in [&a, &b] {
+        assert!(rig.admin().disk("data").unwrap().snapshots.len() <= 2, "snapshots have piled up");
+        rig.run("mirror verify dr");
+    }
+}
+
+#[test]
+fn a_demotion_and_a_promotion_that_are_killed_at_any_step_can_be_repeated_and_lose_nothing() {
+    let sites = [small_cluster(1), small_cluster(1)];
+    let (_server, executioner) = link_by_s3([&sites[0], &sites[1]], "");
+    let (mut calls, mut last) = (0, 0);
+    loop {
+        let (source, standby) = (&sites[calls % 2], &sites[1 - calls % 2]);
+        last = Counter::at(source, last).count(2);
+        let mut was_killed = false;
+        for (rig, line) in [(source, "demote dr"), (standby, "promote dr")] {
+            was_killed |= executioner.kills(&mut watched(rig, &executioner, line), calls);
+            rig.run(&format!("mirror {line}"));
+        }
+        assert_eq!(moment_of(standby, ""), last, "after {calls} calls");
+        source.run("mirror run --once");
+        assert_eq!(group(source).state, "standby");
+        if !was_killed {
+            break;
+        }
+        calls += 1;
+    }
+    assert!(calls > 15, "only {calls} calls were seen");
+}
+
+#[test]
+fn a_runner_that_is_paused_at_any_step_across_a_promotion_changes_nothing_and_the_old_source_rejoins() {
+    let sites = [small_cluster(1), small_cluster(1)];
+    let (_server, executioner) = link_by_s3([&sites[0], &sites[1]], "");
+    sync(&sites[0], &sites[1]);
+    let (mut calls, mut applied) = (0, 0);
+    loop {
+        let (source, standby) = (&sites[calls % 2], &sites[1 - calls % 2]);
+        let mut guest = Counter::at(source, applied);
+        let sent = guest.count(2);
+        source.run("mirror run --once");
+        let diverged = guest.count(5);
+        drop(guest);
+        let Some(runner) = executioner.pauses(&mut watched(standby, &executioner, "run --once"), calls)
+        else {
+            break;
+        };
+
+        // Without the store, the paused runner's point stays its own to finish.
+        standby.run(&format!("mirror promote dr --force --mirror-config {}", without_store(standby)));
+        let promoted = moment_of(standby, "");
+        assert!([applied, sent].contains(&promoted), "after {calls} calls");
+        // The disks are unused and unchanged, so nothing but their marks stands in the way of the diff.
+        runner.resume();
+        runner.finish();
+
+        assert_eq!(moment_of(standby, ""), promoted, "after {calls} calls");
+        applied = Counter::at(standby, promoted).count(1);
+        standby.run("mirror run --once");
+        let term = group(source).term;
+        executioner.kills(&mut watched(source, &executioner, "rejoin dr"), calls % 8);
+        source.run("mirror rejoin dr");
+        assert_eq!(moment_of(source, &format!("@diverged.{term}")), diverged);
+        source.run("mirror run --once");
+        calls += 1;
+    }
+    assert!(calls > 10, "only {calls} calls were seen");
+}
+
+/// A copy of the site's configuration whose store is an empty folder.
+fn without_store(rig: &Rig) -> String {
+    let script = r#"mkdir -p empty; sed 's/^store = .*/store = "empty"/' mirror.toml > lost.toml"#;
+    crate::rig::succeed(&mut crate::backups::bash(rig, script));
+    rig.dir().join("lost.toml").display().to_string()
+}

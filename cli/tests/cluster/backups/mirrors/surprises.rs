@@ -1,0 +1,188 @@
+//! Disks that change, stores that are damaged, and commands at the wrong site.
+
+use std::fs;
+
+use super::{Counter, admits_a_guest, group, link, moment_of, rehearsed_moment, sync};
+use crate::backups::points::{objects, refused};
+use crate::backups::{MIB, bash, contents};
+use crate::nbd::small_cluster;
+use crate::rig::{Rig, succeed, until};
+
+/// The store is the folder `store` of the source.
+fn sites() -> (Rig, Rig) {
+    let (a, b) = (small_cluster(1), small_cluster(1));
+    link([&a, &b], "", a.dir().join("store").to_str().unwrap(), bash);
+    (a, b)
+}
+
+/// The standby asks for what it lacks in one round, and gets it in the next.
+fn heal(source: &Rig, standby: &Rig) {
+    source.run("mirror run --once");
+    standby.attempt("mirror run --once");
+    sync(source, standby);
+}
+
+fn shell(rig: &Rig, script: &str) -> String {
+    succeed(&mut bash(rig, script))
+}
+
+#[test]
+fn damage_to_the_store_or_to_the_standby_is_healed_and_never_passes_for_a_moment() {
+    let (a, b) = sites();
+    let mut guest = Counter::at(&a, 0);
+    guest.count(20);
+    sync(&a, &b);
+
+    for part in ["/data/", "/point."] {
+        let (earlier, last) = (guest.last, guest.count(3));
+        a.run("mirror run --once");
+        for object in objects(&a, part) {
+            let bytes = fs::read(&object).unwrap();
+            fs::write(object, &bytes[..bytes.len() - 1]).unwrap();
+        }
+        refused(&b, "mirror run --once", "backup_damaged");
+        assert_eq!(rehearsed_moment(&b), earlier);
+        sync(&a, &b);
+        assert_eq!(rehearsed_moment(&b), last);
+    }
+    for (rig, harm) in [
+        (&a, "rm -r store/_mirrors/dr/{state,data}"),
+        (
+            &a,
+            "paddock disk snapshot log early; paddock disk remove log@$(paddock --json disk info log | grep -o 'auto[^\"]*' | tail -1) --yes",
+        ),
+        (&b, "paddock disk remove log --with-snapshots --yes"),
+        (
+            &b,
+            "paddock disk remove log --with-snapshots --yes; paddock disk remove data --with-snapshots --yes",
+        ),
+    ] {
+        shell(rig, harm);
+        guest.count(3);
+        heal(&a, &b);
+        assert_eq!(rehearsed_moment(&b), guest.last, "{harm}");
+    }
+
+    // Nothing but a reading of all data shows a wrong checksum on which both sites agree.
+    let snapshot = b.admin().disk("data").unwrap().snapshots.pop().unwrap().id;
+    let wrong = paddock_admin_types::SnapshotChecksum { snapshot, checksum: "7".repeat(32) };
+    b.admin().note_checksum("data", &wrong).unwrap();
+    refused(&b, "mirror verify dr", "mirror_differs");
+    sync(&a, &b);
+    b.run("mirror verify dr");
+    assert!(objects(&a, "/wish.").is_empty());
+}
+
+#[test]
+fn disks_that_join_grow_go_back_or_leave_are_promoted_as_the_source_had_them_with_their_settings() {
+    let (a, b) = sites();
+    Counter::at(&a, 0).count(5);
+    a.run("disk snapshot data early");
+    a.run("disk create extra 1M --label mirror=dr --label vm=db");
+    sync(&a, &b);
+    Counter::at(&a, 5).count(100);
+    sync(&a, &b);
+
+    a.run("disk roll-back data@early --yes");
+    a.run("disk grow log 3M");
+    a.client("log").write(2 * MIB as u64, &[7; 512]).unwrap();
+    let expected = ["data", "log"].map(|disk| contents(&a, disk));
+    shell(
+        &a,
+        "paddock disk label log tier=gold; paddock disk limit data --operations 5000; paddock disk detach log",
+    );
+    shell(
+        &a,
+        "paddock disk remove extra --with-snapshots --yes; paddock disk create late 1M --label mirror=dr --label vm=db",
+    );
+    // Only a node's gateway may open a disk that is attached to none.
+    for (rig, line) in [(&a, "run --once"), (&b, "run --once"), (&a, "demote dr"), (&b, "promote dr")] {
+        rig.run(&format!("mirror {line} --socket {}", rig.process("n1").socket.display()));
+    }
+
+    assert_eq!(group(&b).disks, ["data", "late", "log"]);
+    for disk in ["data", "log"] {
+        let [old, new] = [&a, &b].map(|rig| rig.admin().disk(disk).unwrap());
+        assert_eq!(
+            (new.labels, new.limits, new.restricted, new.size),
+            (old.labels, old.limits, old.restricted, old.size)
+        );
+    }
+    b.run("disk detach log --to-anyone");
+    assert!(["data", "log"].map(|disk| contents(&b, disk)) == expected);
+}
+
+#[test]
+fn a_demotion_and_a_mistaken_promotion_can_be_taken_back() {
+    let (a, b) = sites();
+    Counter::at(&a, 0).count(5);
+    refused(&b, "mirror promote dr --force", "no_such_group");
+    sync(&a, &b);
+    refused(&a, "mirror rejoin dr", "not_split");
+
+    a.run("mirror demote dr");
+    a.run("mirror promote dr");
+    let mut guest = Counter::at(&a, 5);
+    guest.count(5);
+    refused(&b, "mirror promote dr", "not_demoted");
+    sync(&a, &b);
+    assert_eq!(rehearsed_moment(&b), 10);
+
+    b.run("mirror promote dr --force");
+    Counter::at(&b, 10).count(1);
+    b.run("mirror run --once");
+    refused(&a, "mirror run --once", "mirror_split");
+    refused(&b, "mirror rejoin dr", "not_split");
+    b.run("mirror rejoin dr --force");
+    guest.count(5);
+    sync(&a, &b);
+    assert_eq!((rehearsed_moment(&b), moment_of(&b, "@diverged.3")), (15, 11));
+    assert!(!admits_a_guest(&b));
+}
+
+#[test]
+fn a_mirror_touches_no_disk_of_the_standby_s_own_and_the_source_keeps_only_so_many_points() {
+    let (a, b) = sites();
+    b.run("disk create log 1M");
+    b.client("log").write(0, &[9; 512]).unwrap();
+    a.run("mirror run --once");
+    refused(&b, "mirror run --once", "disk_exists");
+    refused(&b, "mirror promote dr --force", "no_point");
+    assert_eq!(contents(&b, "log")[..512], [9; 512]);
+
+    shell(&a, "for _ in $(seq 33); do paddock mirror run --once; done");
+    assert_eq!(a.admin().disk("log").unwrap().snapshots.len(), 32);
+    until("the disk is renamed", || b.attempt("disk rename log own").status.success());
+    b.run("mirror run --once");
+    a.run("mirror run --once");
+    assert_eq!((a.admin().disk("log").unwrap().snapshots.len(), objects(&a, "/data/").len()), (2, 2));
+}
+
+#[test]
+fn a_mirror_that_cannot_work_is_refused_and_leaves_no_file() {
+    let (a, b) = (small_cluster(1), small_cluster(1));
+    shell(&a, "for n in $(seq 21); do paddock disk create vm-$n 1M --label mirror=dr; done");
+    let store = a.dir().join("store").display().to_string();
+    let enable = |rest: &str| format!("mirror enable dr --label mirror=dr --store {rest}");
+    assert!(refused(&a, &enable(&format!("{store} --lag 2s")), "too_frequent").contains("--lag 3s"));
+    let without_keys = format!(
+        "unset AWS_ACCESS_KEY_ID; ! paddock {} 2>&1",
+        enable("s3://dr --endpoint http://127.0.0.1:9")
+    );
+    assert!(shell(&a, &without_keys).contains("AWS_ACCESS_KEY_ID is not set"));
+    assert!(!a.dir().join("mirror.toml").exists());
+
+    for _ in 0..2 {
+        a.run(&enable(&format!("{store} --lag 3s")));
+    }
+    refused(&a, &enable(&format!("{store} --lag 4s")), "file_exists");
+    refused(&a, &format!("mirror enable other --label mirror --store {store}"), "bad_mirror");
+    shell(&b, "paddock backup init elsewhere");
+    let follow = |name, rig: &Rig, key| {
+        format!("mirror follow {name} --store {store} --key {}", rig.dir().join(key).display())
+    };
+    refused(&b, &follow("dr", &b, "backup.key"), "wrong_key");
+    refused(&b, &follow("rd", &a, "mirror.key"), "no_such_mirror");
+    assert!(!b.dir().join("mirror.toml").exists() && !b.dir().join("mirror.key").exists());
+    until("a runner that never starts is missed", || super::exception(&a, "MIRROR_LAGGING").is_some());
+}

@@ -1,0 +1,84 @@
+//! `paddock mirror rehearse`: clones of a standby's newest whole point, on which VMs can be tried while it goes on following.
+
+use std::collections::BTreeMap;
+
+use paddock_admin_types::{Disk, DiskFilter, Kind, MirrorSide, NewClone, Problem, Removal, SnapshotsFate};
+use paddock_membership::MirrorPoint;
+
+use super::survey::{Group, is_of_mirror};
+use super::{Choice, Mirrors};
+use crate::Result;
+
+/// A clone has this label, with the name of its snapshot.
+const LABEL: &str = "rehearsal";
+
+impl Mirrors<'_> {
+    /// Returns the clones. A group that has a whole set of them keeps it.
+    pub fn rehearse(&self, choice: Choice) -> Result<Vec<Disk>> {
+        let mut groups = self.chosen(choice)?.groups;
+        groups.retain(|group| group.side() == MirrorSide::Standby);
+        if groups.is_empty() {
+            return Err(Problem::new(Kind::Conflict, "no_standby", "this site is not the standby")
+                .next("run this at the other site"));
+        }
+        self.for_each("rehearse", groups, |group| {
+            self.again_on_conflict(group, |group| self.clone_group(group))
+        })?;
+        self.rehearsal(choice)
+    }
+
+    /// Deletes the clones, and returns them.
+    pub fn end_rehearsal(&self, choice: Choice) -> Result<Vec<Disk>> {
+        self.check_has(choice)?;
+        let clones = self.rehearsal(choice)?;
+        clones.iter().try_for_each(|clone| self.purge(clone)).map(|()| clones)
+    }
+
+    fn rehearsal(&self, choice: Choice) -> Result<Vec<Disk>> {
+        let mut clones = self
+            .cluster
+            .admin()
+            .find_disks(&DiskFilter { label: Some(LABEL.into()), ..DiskFilter::default() })?;
+        let is_chosen =
+            |(id, _)| choice.mirror.is_some_and(|it| is_of_mirror(id, it) && choice.includes(it, id));
+        clones.retain(|clone| MirrorPoint::of_snapshot(&clone.labels[LABEL]).is_some_and(is_chosen));
+        Ok(clones)
+    }
+
+    fn clone_group(&self, group: &Group) -> Result<()> {
+        let (admin, members) = (self.cluster.admin(), group.members());
+        let snapshot = group.point().ok_or_else(super::switch::no_point)?.snapshot(group.id);
+        let name_of = |disk: &Disk| format!("{}-rehearsal", disk.name);
+        let is_own = |clone: &Disk| {
+            clone
+                .labels
+                .get(LABEL)
+                .and_then(|it| MirrorPoint::of_snapshot(it))
+                .is_some_and(|it| it.0 == group.id)
+        };
+        let earlier =
+            Vec::from_iter(members.iter().filter_map(|disk| admin.disk(&name_of(disk)).ok().filter(is_own)));
+        if earlier.len() == members.len()
+            && earlier.iter().all(|it| it.labels[LABEL] == earlier[0].labels[LABEL])
+        {
+            return Ok(());
+        }
+        // The runner has replaced their point before the set was whole, or the command was killed.
+        earlier.iter().try_for_each(|clone| self.purge(clone))?;
+        for disk in &members {
+            let mut labels = BTreeMap::from([(LABEL.to_owned(), snapshot.clone())]);
+            labels.extend(disk.labels.clone().remove_entry("project"));
+            admin.create_clone(
+                &disk.exact_name(),
+                Some(&snapshot),
+                &NewClone { labels, ..NewClone::named(&name_of(disk)) },
+            )?;
+        }
+        Ok(())
+    }
+
+    fn purge(&self, clone: &Disk) -> Result<()> {
+        let how = Removal { force: false, purge: true, snapshots: Some(SnapshotsFate::Remove) };
+        self.cluster.admin().remove_disk_with(&clone.exact_name(), how).map(drop)
+    }
+}

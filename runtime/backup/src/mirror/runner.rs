@@ -1,0 +1,147 @@
+//! `paddock mirror run`. One thread looks for work and reports, and others do the work, each for one group at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, MutexGuard, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use paddock_admin_types::{MirrorSide, Problem};
+
+use super::survey::{Group, Survey};
+use super::{Choice, GroupStatus, Mirrors, WORKERS};
+use crate::{Result, in_parallel, summarise};
+
+const SURVEYS_IN_A_LAG: u32 = 60;
+const REPORTS_IN_A_LAG: u32 = 8;
+const MIN_PAUSE: Duration = Duration::from_millis(100);
+const MAX_PAUSE: Duration = Duration::from_secs(10);
+/// A group that has failed is left alone for this many surveys.
+const RETRY_PAUSES: u32 = 4;
+
+/// What the service remembers of its groups, by their ids.
+#[derive(Default)]
+struct Work {
+    busy: BTreeSet<u64>,
+    /// When each failed, and why. The same reason is not logged twice in a row.
+    failed: BTreeMap<u64, (Instant, Problem)>,
+}
+
+impl Mirrors<'_> {
+    /// Sends a new point of each group that has its source here, and applies what the store has for the others.
+    pub fn run_once(&self) -> Result<Vec<GroupStatus>> {
+        let Survey { groups, store } = self.own_survey()?;
+        store?;
+        let done = in_parallel(&groups, WORKERS, |group| {
+            let mut group = group.clone();
+            (self.serve(&mut group, Duration::ZERO), group)
+        });
+        let (outcomes, groups): (Vec<_>, Vec<_>) = done.into_iter().unzip();
+        let failures = outcomes.into_iter().chain([self.report(&groups)]).filter_map(Result::err);
+        summarise(failures.collect(), self.backups.watcher)?;
+        Ok(groups.iter().map(|group| self.status_of(group)).collect())
+    }
+
+    /// Follows the mirrors for ever.
+    pub fn run(&self) -> ! {
+        let lag =
+            Duration::from_secs(self.backups.config.mirrors.values().map(|it| it.lag).min().unwrap_or(60));
+        let pause = (lag / SURVEYS_IN_A_LAG).clamp(MIN_PAUSE, MAX_PAUSE);
+        let (queue, jobs) = mpsc::channel();
+        let (work, jobs) = (Mutex::<Work>::default(), Mutex::new(jobs));
+        thread::scope(|scope| {
+            for _ in 0..WORKERS {
+                scope.spawn(|| {
+                    loop {
+                        let (group, period) = { lock(&jobs).recv() }.expect("the queue lasts for ever");
+                        self.work_on(group, period, &work);
+                    }
+                });
+            }
+            let (mut reported, mut trouble) = (None::<Instant>, None);
+            loop {
+                // The survey may be older than what a worker has done to its group meanwhile.
+                let (began, was_busy) = (Instant::now(), lock(&work).busy.clone());
+                let outcome = self.own_survey().and_then(|Survey { groups, store }| {
+                    store?;
+                    let stretch = stretch(&groups, self.backups.config.shard.count());
+                    for group in groups.iter().filter(|it| !was_busy.contains(&it.id)) {
+                        let period = Duration::from_secs(group.policy.lag).mul_f64(stretch) / 2;
+                        let mut work = lock(&work);
+                        let rests = work.failed.get(&group.id).is_some_and(|it| it.0.elapsed() < pause * RETRY_PAUSES);
+                        if !rests && self.has_work(group, period) {
+                            work.busy.insert(group.id);
+                            queue.send((group.clone(), period)).expect("the workers last for ever");
+                        }
+                    }
+                    if reported.is_none_or(|it| it.elapsed() >= lag / REPORTS_IN_A_LAG) {
+                        if stretch > 1.0 && reported.is_none() {
+                            self.remark("the mirrors have more disks than the event log can carry at their lag, so they will lag");
+                        }
+                        reported = Some(began);
+                        self.report(&groups)?;
+                    }
+                    Ok(())
+                });
+                if let Some(problem) =
+                    outcome.as_ref().err().filter(|&it| trouble.as_ref() != Some(&it.message))
+                {
+                    self.remark(problem);
+                }
+                trouble = outcome.err().map(|it| it.message);
+                thread::sleep(pause.saturating_sub(began.elapsed()));
+            }
+        })
+    }
+
+    /// The groups of this runner's shard.
+    fn own_survey(&self) -> Result<Survey<'_>> {
+        let mut survey = self.survey(Choice::default())?;
+        survey.groups.retain(|group| self.backups.config.shard.includes(&group.key()));
+        Ok(survey)
+    }
+
+    fn work_on(&self, mut group: Group, period: Duration, work: &Mutex<Work>) {
+        let outcome = self.serve(&mut group, period);
+        let mut work = lock(work);
+        let earlier = work.failed.remove(&group.id);
+        if let Err(problem) = outcome {
+            if earlier.is_none_or(|(_, it)| it.code != problem.code) {
+                self.remark(&problem);
+            }
+            work.failed.insert(group.id, (Instant::now(), problem));
+        }
+        work.busy.remove(&group.id);
+    }
+
+    fn follows(&self, group: &Group) -> bool {
+        group.side() == MirrorSide::Standby || group.handed_over_in(&self.site).is_some()
+    }
+
+    fn has_work(&self, group: &Group, period: Duration) -> bool {
+        if self.follows(group) {
+            group.has_work_as_standby(&self.site)
+        } else {
+            group.has_work_as_source(&self.site, period)
+        }
+    }
+
+    fn serve(&self, group: &mut Group, period: Duration) -> Result<()> {
+        if self.follows(group) {
+            self.catch_up(group).map_err(|problem| group.explain("follow", problem))
+        } else {
+            self.send(group, period).map_err(|problem| group.explain("send", problem))
+        }
+    }
+}
+
+/// By how much the periods must grow for the event log to carry the groups. Disks may get their labels after `enable`.
+/// It allows a quarter more than that does, since shards differ in size.
+#[expect(clippy::cast_precision_loss, reason = "it is an estimate")]
+fn stretch(groups: &[Group], shards: u64) -> f64 {
+    let load = groups.iter().map(|group| group.policy.load(group.disks.len())).sum::<f64>();
+    (load * shards as f64 / 1.25).max(1.0)
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}

@@ -1,0 +1,213 @@
+//! The source's side: takes points, sends those that the store lacks, and drops those that the standby has left behind.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use paddock_admin_types::{Disk, Kind, MirrorSide, Problem, Snapshot};
+use paddock_membership::MirrorPoint;
+
+use super::layout::{FINAL, Note, Part};
+use super::survey::Group;
+use super::{Mirrors, now_ms};
+use crate::prune::remove_snapshots;
+use crate::{Result, digest, summarise};
+
+/// While the standby is this many points behind, the source takes no more. A disk can have only so many snapshots.
+const MAX_UNACKNOWLEDGED: usize = 32;
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// What the source's snapshots and the store's notes imply.
+pub(super) struct Backlog {
+    /// The newest point that the standby is known to have.
+    pub(super) acknowledged: Option<MirrorPoint>,
+    /// The later points, oldest first.
+    pending: Vec<MirrorPoint>,
+    /// Also if it is not to be sent.
+    newest: Option<MirrorPoint>,
+}
+
+impl Group<'_> {
+    /// Oldest first. One that a paused runner has taken after a later one is left out, since no diff leads from it to that.
+    fn points_on(&self, disk: &Disk) -> Vec<MirrorPoint> {
+        let mut points = Vec::new();
+        for (group, point) in disk.snapshots.iter().filter_map(|it| MirrorPoint::of_snapshot(&it.name)) {
+            if group == self.id && points.last() < Some(&point) {
+                points.push(point);
+            }
+        }
+        points
+    }
+
+    pub(super) fn backlog(&self) -> Backlog {
+        let of_disks = Vec::from_iter(self.members().iter().map(|disk| self.points_on(disk)));
+        let all = BTreeSet::from_iter(of_disks.concat());
+        let acknowledged = self.acks().chain(self.point()).filter(|point| all.contains(point)).max();
+        // A disk lacks the points from before it joined. If it lacks a later one, somebody has removed that snapshot.
+        let is_whole = |point: &MirrorPoint| {
+            of_disks.iter().all(|own| own.contains(point) || own.first().is_none_or(|first| first > point))
+        };
+        let pending =
+            all.iter().copied().filter(|&point| Some(point) > acknowledged).filter(is_whole).collect();
+        Backlog { acknowledged, pending, newest: all.last().copied() }
+    }
+
+    /// The pending points that the store lacks, each with the one before it.
+    fn unsent(&self, own_site: &str) -> Vec<(MirrorPoint, Option<MirrorPoint>)> {
+        let Backlog { acknowledged, pending, .. } = self.backlog();
+        let before = [acknowledged].into_iter().chain(pending.iter().copied().map(Some));
+        let is_stored = |wanted: &(MirrorPoint, Option<MirrorPoint>)| {
+            self.notes.iter().any(|note| {
+                matches!(note, Note::Point { site, point, previous, .. } if site == own_site && (*point, *previous) == *wanted)
+            })
+        };
+        pending.iter().copied().zip(before).filter(|it| !is_stored(it)).collect()
+    }
+
+    /// The point to take now, if any. Each group has its own moment in the period, so that the log's load is even.
+    fn due_point(&self, site: &str, period: Duration) -> Option<MirrorPoint> {
+        let (term, Backlog { pending, newest, .. }) = (self.term(site), self.backlog());
+        let members = self.members();
+        if self.side() == MirrorSide::Demoted {
+            let last = MirrorPoint { term: self.mark()?.term, number: FINAL };
+            return members.iter().any(|disk| self.snapshot_at(disk, last).is_none()).then_some(last);
+        }
+        let turn = |time: u64| (u128::from(time) + u128::from(self.id)).checked_div(period.as_millis());
+        let is_served = newest
+            .and_then(|it| self.time_of(it))
+            .is_some_and(|it| turn(it).is_some() && turn(it) == turn(now_ms()));
+        let is_taking = members.iter().any(|disk| disk.pending_snapshot.is_some());
+        let least = newest.filter(|it| it.term == term).map_or(0, |it| it.number.saturating_add(1));
+        (!is_served && !is_taking && pending.len() < MAX_UNACKNOWLEDGED)
+            .then(|| MirrorPoint { term, number: now_ms().max(least).min(FINAL - 1) })
+    }
+
+    pub(super) fn has_work_as_source(&self, site: &str, period: Duration) -> bool {
+        !self.unsent(site).is_empty() || self.due_point(site, period).is_some()
+    }
+}
+
+impl Mirrors<'_> {
+    /// With a period of zero, a point is always due.
+    pub(super) fn send(&self, group: &mut Group, period: Duration) -> Result<()> {
+        if let Some(rival) = group.rival(&self.site) {
+            return Err(Problem::new(Kind::Conflict, "mirror_split", "the other site has been promoted")
+                .because(format!("the cluster {} is the source in term {}", rival.site, rival.term))
+                .next("stop the VMs at the site that is to follow, and run paddock mirror rejoin there"));
+        }
+        self.claim(group)?;
+        self.prune(group)?;
+        self.send_unsent(group)?;
+        if let Some(point) = group.due_point(&self.site, period) {
+            self.take(group, point.snapshot(group.id))?;
+            self.send_unsent(group)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn claim(&self, group: &mut Group) -> Result<()> {
+        self.note(
+            group,
+            Note::Claim { site: self.site.clone(), term: group.term(&self.site), origin: group.point() },
+        )
+    }
+
+    /// Takes the snapshot of all members at one moment.
+    fn take(&self, group: &mut Group, snapshot: String) -> Result<()> {
+        let members = group.members();
+        let lacking = members.iter().filter(|disk| disk.snapshots.iter().all(|it| it.name != snapshot));
+        let failures = self.backups.take(
+            self.cluster,
+            &snapshot,
+            vec![lacking.map(Disk::exact_name).collect()],
+            SNAPSHOT_PATIENCE,
+        )?;
+        summarise(failures, self.backups.watcher).and_then(|()| self.refresh(group, &members))
+    }
+
+    fn send_unsent(&self, group: &mut Group) -> Result<()> {
+        let Backlog { pending, acknowledged, .. } = group.backlog();
+        for (point, previous) in group.unsent(&self.site) {
+            let (mut parts, mut granted) = (Vec::new(), Vec::new());
+            for disk in &group.members() {
+                let Some(snapshot) = group.snapshot_at(disk, point) else { continue };
+                let wishes = [Some(point), None].map(|point| Note::Wish { disk: digest(&disk.name), point });
+                let is_wished = wishes.iter().any(|wish| group.notes.contains(wish));
+                let earlier =
+                    acknowledged.iter().chain(&pending).rev().filter(|&&it| it < point && !is_wished);
+                let base = earlier.filter_map(|&it| group.snapshot_at(disk, it)).next();
+                parts.push(self.send_part(
+                    || group.new_data_folder(&self.site, point),
+                    disk,
+                    snapshot,
+                    base,
+                )?);
+                granted.extend(wishes.into_iter().last());
+            }
+            let note = Note::Point { site: self.site.clone(), point, previous, nonce: rand::random() };
+            self.put_parts(group, note, parts)?;
+            self.delete_notes(group, |note| granted.contains(note))?;
+        }
+        Ok(())
+    }
+
+    fn send_part(
+        &self,
+        new_folder: impl Fn() -> String,
+        disk: &Disk,
+        snapshot: &Snapshot,
+        base: Option<&Snapshot>,
+    ) -> Result<Part> {
+        let store = |base: Option<&Snapshot>| {
+            let folder = new_folder();
+            let manifest =
+                self.backups.store_snapshot(self.cluster, &folder, disk, snapshot, base.map(|it| (it, None)));
+            manifest.map(|manifest| Part { folder, is_full: base.is_none(), manifest })
+        };
+        // A full copy is dear, so only a refusal that comes twice is put down to the base.
+        let is_refused = |outcome: &Result<Part>| {
+            base.is_some() && outcome.as_ref().is_err_and(|it| it.kind == Kind::Conflict)
+        };
+        let mut outcome = store(base);
+        if is_refused(&outcome) {
+            outcome = store(base);
+        }
+        // Another runner removes the base only once the standby has this point.
+        let has_base = || {
+            let fresh = self.cluster.admin().disk(&disk.exact_name());
+            fresh.is_ok_and(|it| it.snapshots.iter().any(|it| Some(it.id) == base.map(|base| base.id)))
+        };
+        match outcome {
+            // The disk has been rolled back past the base, or the base has lost data.
+            Err(ref problem) if is_refused(&outcome) && has_base() => {
+                self.remark(format!("{} needs a full copy: {}", disk.name, problem.message));
+                store(None)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn prune(&self, group: &mut Group) -> Result<()> {
+        let Some(acknowledged) = group.backlog().acknowledged else { return Ok(()) };
+        for disk in group.members() {
+            // Those of another group are left from before the disk joined this one.
+            let is_stale = |it: &&Snapshot| {
+                MirrorPoint::of_snapshot(&it.name).is_some_and(|(id, point)| {
+                    if id == group.id {
+                        point < acknowledged
+                    } else {
+                        super::survey::is_of_mirror(id, group.mirror)
+                    }
+                })
+            };
+            remove_snapshots(self.cluster, &disk, disk.snapshots.iter().filter(is_stale))?;
+        }
+        let term = group.term(&self.site);
+        self.delete_notes(group, |note| match note {
+            Note::Claim { site, term: earlier, .. } => *site == self.site && *earlier < term,
+            Note::Point { site, point, .. } => *site == self.site && *point <= acknowledged,
+            Note::Ack(point) => *point < acknowledged,
+            Note::Wish { point, .. } => point.is_some_and(|point| point <= acknowledged),
+        })?;
+        self.delete_data(group, |point| point <= acknowledged)
+    }
+}

@@ -1,0 +1,121 @@
+//! How far each standby is behind. As for backups, the runner tells the cluster until when none will lag.
+
+use paddock_admin_types::{BackupReport, MirrorSide};
+use serde::Serialize;
+
+use super::layout::FINAL;
+use super::survey::{Group, Survey, side_of};
+use super::{Choice, Mirrors, now_ms};
+use crate::Result;
+
+#[derive(Serialize)]
+pub struct GroupStatus {
+    pub mirror: String,
+    pub group: String,
+    pub state: GroupState,
+    pub term: u32,
+    pub disks: Vec<String>,
+    /// They have the group's label or mark, but are not mirrored.
+    pub left_out: Vec<String>,
+    /// The time of the newest point that the standby is known to have, in seconds since 1970.
+    pub as_of: Option<u64>,
+    /// How old that point is. It is 0 if that is a demoted group's last.
+    pub lag_seconds: Option<f64>,
+    pub lagging: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupState {
+    Source,
+    Demoted,
+    Standby,
+    /// The other site has been promoted, and this one has data that it may lack.
+    Split,
+}
+
+impl Mirrors<'_> {
+    /// A standby knows where it stands without the store.
+    pub fn status(&self, choice: Choice) -> Result<Vec<GroupStatus>> {
+        let Survey { groups, store } = self.survey(choice)?;
+        if let Err(problem) = store {
+            self.remark(format!("nothing is known of the other site: {problem}"));
+        }
+        Ok(groups.iter().map(|group| self.status_of(group)).collect())
+    }
+
+    pub(super) fn status_of(&self, group: &Group) -> GroupStatus {
+        let state = match group.side() {
+            MirrorSide::Standby => GroupState::Standby,
+            _ if group.rival(&self.site).is_some() && group.handed_over_in(&self.site).is_none() => {
+                GroupState::Split
+            }
+            MirrorSide::Demoted => GroupState::Demoted,
+            MirrorSide::Source => GroupState::Source,
+        };
+        let point = if state == GroupState::Standby { group.point() } else { group.backlog().acknowledged };
+        let (time, members) = (point.and_then(|it| group.time_of(it)), group.members());
+        // A last point has all there is, until some site begins a later term.
+        let term = group.term(&self.site);
+        let newest_term =
+            if state == GroupState::Standby { group.peer(&self.site).map(|it| it.term) } else { Some(term) };
+        let is_last =
+            point.is_some_and(|it| it.number == FINAL && newest_term.is_none_or(|term| it.term >= term));
+        let lag = time.map(|time| if is_last { 0 } else { now_ms().saturating_sub(time) });
+        let (mut disks, mut left_out, mut has_stray) = (Vec::new(), Vec::new(), false);
+        for disk in &group.disks {
+            if members.iter().any(|it| it.id == disk.id) {
+                disks.push(disk.name.clone());
+            } else {
+                left_out.push(disk.name.clone());
+                has_stray |= side_of(disk) == MirrorSide::Source;
+            }
+        }
+        disks.sort();
+        let is_incomplete =
+            state == GroupState::Standby && group.mark().is_some_and(|it| it.disks != disks.len());
+        GroupStatus {
+            mirror: group.mirror.to_owned(),
+            group: group.name(),
+            state,
+            term,
+            disks,
+            left_out,
+            as_of: time.map(|time| time / 1000),
+            lag_seconds: lag.map(|lag| std::time::Duration::from_millis(lag).as_secs_f64()),
+            lagging: has_stray || is_incomplete || lag.is_none_or(|lag| lag > group.policy.lag * 1000),
+        }
+    }
+
+    /// Has the cluster expect a report, so that a runner which never starts is noticed.
+    pub(super) fn announce(&self, mirror: &str) -> Result<()> {
+        let report = BackupReport { only_if_new: true, ..self.report_of(mirror, &[]) };
+        self.backups.send_report(self.cluster, |shard| format!("mirror.{mirror}.{shard}"), &report, &report)
+    }
+
+    pub(super) fn report(&self, groups: &[Group]) -> Result<()> {
+        for mirror in self.backups.config.mirrors.keys() {
+            let own =
+                Vec::from_iter(groups.iter().filter(|it| it.mirror == mirror).map(|it| self.status_of(it)));
+            let guess = BackupReport { only_if_new: true, ..self.report_of(mirror, &[]) };
+            let name = |shard| format!("mirror.{mirror}.{shard}");
+            self.backups.send_report(self.cluster, name, &self.report_of(mirror, &own), &guess)?;
+        }
+        Ok(())
+    }
+
+    fn report_of(&self, mirror: &str, groups: &[GroupStatus]) -> BackupReport {
+        let (split, others): (Vec<_>, Vec<_>) = groups.iter().partition(|it| it.state == GroupState::Split);
+        let (lagging, current): (Vec<&GroupStatus>, Vec<_>) = others.into_iter().partition(|it| it.lagging);
+        let oldest = current.iter().filter_map(|it| it.lag_seconds).fold(0.0, f64::max);
+        let oldest = std::time::Duration::from_secs_f64(oldest).as_secs();
+        let count = |groups: &[&GroupStatus]| groups.iter().map(|it| it.disks.len().max(1) as u64).sum();
+        BackupReport {
+            valid_for_seconds: self.backups.config.mirrors[mirror].lag.saturating_sub(oldest),
+            overdue: count(&lagging),
+            examples: lagging.iter().flat_map(|it| &it.disks).take(3).cloned().collect(),
+            only_if_new: false,
+            split: Some(count(&split)),
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! Where each group stands, by one listing of the disks and one of the store.
+
+use std::collections::BTreeMap;
+
+use paddock_admin_types::{Disk, Kind, MirrorMark, MirrorSide, NewMirrorMark, Problem, Snapshot};
+use paddock_membership::MirrorPoint;
+
+use super::layout::{Note, folder_of};
+use super::{Choice, Mirror, Mirrors};
+use crate::{Result, digest_number, during};
+
+/// The first bits of a group's id stand for its mirror, and the others for its name.
+const NAME_BITS: u32 = 48;
+
+pub(super) struct Survey<'a> {
+    pub(super) groups: Vec<Group<'a>>,
+    /// If the store could not be listed, the groups have no notes.
+    pub(super) store: Result<()>,
+}
+
+#[derive(Clone)]
+pub(super) struct Group<'a> {
+    pub(super) mirror: &'a str,
+    pub(super) policy: &'a Mirror,
+    pub(super) id: u64,
+    /// Those that have the group's label or its mark, also if they are no [members](Self::members).
+    pub(super) disks: Vec<Disk>,
+    pub(super) notes: Vec<Note>,
+}
+
+/// What another site has said of itself.
+#[derive(Clone)]
+pub(super) struct Claim {
+    pub(super) site: String,
+    pub(super) term: u32,
+    pub(super) origin: Option<MirrorPoint>,
+}
+
+fn id_of(mirror: &str, group: &str) -> u64 {
+    (digest_number(mirror) << NAME_BITS) | (digest_number(group) >> (u64::BITS - NAME_BITS))
+}
+
+pub(super) fn is_of_mirror(id: u64, mirror: &str) -> bool {
+    id >> NAME_BITS == id_of(mirror, "") >> NAME_BITS
+}
+
+/// A disk that is being restored or cloned joins its group once it is whole.
+fn group_of(mirror: &str, policy: &Mirror, disk: &Disk) -> Option<u64> {
+    match disk.mirror.as_ref().filter(|mark| mark.side != MirrorSide::Source) {
+        _ if disk.unfinished.as_ref().is_some_and(|it| it.command != "apply") => None,
+        Some(mark) => u64::from_str_radix(&mark.group, 16).ok().filter(|&id| is_of_mirror(id, mirror)),
+        None => Some(id_of(mirror, &policy.group_of(disk))),
+    }
+}
+
+pub(super) fn side_of(disk: &Disk) -> MirrorSide {
+    disk.mirror.as_ref().map_or(MirrorSide::Source, |mark| mark.side)
+}
+
+pub(super) fn point_of(mark: &MirrorMark) -> Option<MirrorPoint> {
+    Some(MirrorPoint::of_snapshot(mark.snapshot.as_deref()?)?.1)
+}
+
+impl Choice<'_> {
+    pub(super) fn includes(&self, mirror: &str, id: u64) -> bool {
+        self.group.is_none_or(|group| id_of(mirror, group) == id)
+    }
+}
+
+impl Mirrors<'_> {
+    pub(super) fn survey(&self, choice: Choice) -> Result<Survey<'_>> {
+        self.check_has(choice)?;
+        let all = &self.backups.config.mirrors;
+        let mut survey = Survey { groups: Vec::new(), store: self.backups.check_store() };
+        for (mirror, policy) in all.iter().filter(|it| choice.mirror.is_none_or(|name| name == it.0)) {
+            let mut groups = BTreeMap::new();
+            let new = |id| Group { mirror, policy, id, disks: Vec::new(), notes: Vec::new() };
+            for disk in policy.disks(self.cluster)? {
+                if let Some(id) = group_of(mirror, policy, &disk) {
+                    groups.entry(id).or_insert_with(|| new(id)).disks.push(disk);
+                }
+            }
+            // The notes come last. Beside later disks, they could lack the acknowledgement of the oldest snapshot, which
+            // would then be sent in full.
+            survey.store = survey.store.and_then(|()| {
+                self.list_notes(&folder_of(mirror, "state"), |id, note| {
+                    groups.entry(id).or_insert_with(|| new(id)).notes.push(note)
+                })
+            });
+            let is_alive = |it: &Group| !it.disks.is_empty() || it.next_point(&self.site).is_some();
+            survey
+                .groups
+                .extend(groups.into_values().filter(|it| choice.includes(mirror, it.id) && is_alive(it)));
+        }
+        survey.groups.sort_by_cached_key(|it| (it.mirror, it.name()));
+        Ok(survey)
+    }
+
+    pub(super) fn check_has(&self, choice: Choice) -> Result<()> {
+        let Some(name) = choice.mirror.filter(|&name| !self.backups.config.mirrors.contains_key(name)) else {
+            return Ok(());
+        };
+        let message = format!("the configuration has no mirror {name}");
+        Err(Problem::new(Kind::NotFound, "no_such_mirror", message).next("paddock mirror status"))
+    }
+
+    /// Looks the group's disks up again, and its notes if the store has answered before.
+    pub(super) fn survey_again(&self, group: &mut Group) -> Result<()> {
+        let disks = group.policy.disks(self.cluster)?.into_iter();
+        group.disks =
+            disks.filter(|disk| group_of(group.mirror, group.policy, disk) == Some(group.id)).collect();
+        if !group.notes.is_empty() {
+            let mut notes = Vec::new();
+            self.list_notes(&group.folder(), |_, note| notes.push(note))?;
+            group.notes = notes;
+        }
+        Ok(())
+    }
+
+    /// For an operator's command, which must not succeed by finding nothing to do.
+    pub(super) fn chosen(&self, choice: Choice) -> Result<Survey<'_>> {
+        let survey = self.survey(choice)?;
+        if survey.groups.is_empty() {
+            let message = choice
+                .group
+                .map_or("the mirror has no disk".to_owned(), |it| format!("there is no group {it}"));
+            return survey.store.and(Err(
+                Problem::new(Kind::NotFound, "no_such_group", message).next("paddock mirror status")
+            ));
+        }
+        Ok(survey)
+    }
+
+    /// Gives the disks their mark in one event, and then has the group show them as they are.
+    pub(super) fn mark(
+        &self,
+        group: &mut Group,
+        disks: &[Disk],
+        (term, side): (u32, MirrorSide),
+        point: Option<MirrorPoint>,
+    ) -> Result<()> {
+        let mark = group.new_mark(term, side, point, disks.len());
+        self.cluster
+            .admin()
+            .set_mirror_mark(&NewMirrorMark { disks: disks.iter().map(Disk::exact_name).collect(), mark })?;
+        self.refresh(group, disks)
+    }
+
+    pub(super) fn refresh(&self, group: &mut Group, disks: &[Disk]) -> Result<()> {
+        for disk in disks {
+            let fresh = self.cluster.admin().disk(&disk.exact_name())?;
+            group.disks.retain(|it| it.id != disk.id);
+            group.disks.push(fresh);
+        }
+        Ok(())
+    }
+}
+
+impl Group<'_> {
+    pub(super) fn key(&self) -> String {
+        format!("{:016x}", self.id)
+    }
+
+    /// A standby learns the name with its first disk.
+    pub(super) fn name(&self) -> String {
+        let names = Vec::from_iter(self.disks.iter().map(|disk| self.policy.group_of(disk)));
+        let own = names.iter().find(|name| id_of(self.mirror, name) == self.id);
+        own.or(names.first()).cloned().unwrap_or_else(|| self.key())
+    }
+
+    pub(super) fn explain(&self, verb: &str, problem: Problem) -> Problem {
+        during(format!("cannot {verb} the group {} of {}", self.name(), self.mirror), problem)
+    }
+
+    pub(super) fn new_mark(
+        &self,
+        term: u32,
+        side: MirrorSide,
+        point: Option<MirrorPoint>,
+        disks: usize,
+    ) -> MirrorMark {
+        MirrorMark { group: self.key(), term, side, snapshot: point.map(|it| it.snapshot(self.id)), disks }
+    }
+
+    /// The latest that any of its disks has. Those with an earlier one have left the group.
+    pub(super) fn mark(&self) -> Option<&MirrorMark> {
+        let marks = self.disks.iter().filter_map(|disk| disk.mirror.as_ref());
+        marks
+            .filter(|mark| mark.group == self.key())
+            .max_by_key(|&mark| (mark.term, mark.side, point_of(mark)))
+    }
+
+    /// The point in the mark.
+    pub(super) fn point(&self) -> Option<MirrorPoint> {
+        self.mark().and_then(point_of)
+    }
+
+    pub(super) fn side(&self) -> MirrorSide {
+        let unmarked = if self.disks.is_empty() { MirrorSide::Standby } else { MirrorSide::Source };
+        self.mark().map_or(unmarked, |mark| mark.side)
+    }
+
+    /// The disks of the group's next point, or at a standby those of its newest.
+    pub(super) fn members(&self) -> Vec<Disk> {
+        let is_member = |disk: &&Disk| match self.side() {
+            MirrorSide::Source => side_of(disk) == MirrorSide::Source,
+            _ => disk.mirror.as_ref() == self.mark(),
+        };
+        self.disks.iter().filter(is_member).cloned().collect()
+    }
+
+    /// The site's own claims count, since every disk that had a mark may have been replaced.
+    pub(super) fn term(&self, site: &str) -> u32 {
+        let claimed = self.claims().filter(|it| it.site == site).map(|it| it.term);
+        claimed.chain(self.mark().map(|mark| mark.term)).fold(1, u32::max)
+    }
+
+    fn claims(&self) -> impl Iterator<Item = Claim> {
+        self.notes.iter().filter_map(|note| match note.clone() {
+            Note::Claim { site, term, origin } => Some(Claim { site, term, origin }),
+            _ => None,
+        })
+    }
+
+    /// The latest claim of any other site.
+    pub(super) fn peer(&self, site: &str) -> Option<Claim> {
+        self.claims().filter(|it| it.site != site).max_by_key(|it| (it.term, it.origin))
+    }
+
+    /// The claim of a site that has been promoted although this one is no standby.
+    pub(super) fn rival(&self, site: &str) -> Option<Claim> {
+        self.peer(site).filter(|peer| self.side() != MirrorSide::Standby && peer.term >= self.term(site))
+    }
+
+    pub(super) fn acks(&self) -> impl Iterator<Item = MirrorPoint> {
+        self.notes.iter().filter_map(|note| if let Note::Ack(point) = note { Some(*point) } else { None })
+    }
+
+    pub(super) fn snapshot_at<'d>(&self, disk: &'d Disk, point: MirrorPoint) -> Option<&'d Snapshot> {
+        let name = point.snapshot(self.id);
+        disk.snapshots.iter().find(|it| it.name == name)
+    }
+
+    /// In milliseconds since 1970. A point's number is its source's time, unless that has ever been ahead.
+    pub(super) fn time_of(&self, point: MirrorPoint) -> Option<u64> {
+        let created =
+            self.disks.iter().filter_map(|disk| Some(self.snapshot_at(disk, point)?.created)).min()?;
+        Some(point.number.min(created.saturating_mul(1000).saturating_add(999)))
+    }
+}

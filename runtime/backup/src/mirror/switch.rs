@@ -1,0 +1,264 @@
+//! `paddock mirror demote`, `promote` and `rejoin`. Each finds from the marks what is left to do, so it may be repeated.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use paddock_admin_types::{Disk, Kind, MirrorSide, Problem};
+
+use super::layout::FINAL;
+use super::survey::{Group, Survey, side_of};
+use super::{Choice, GroupStatus, Mirrors, WORKERS};
+use crate::{Result, in_parallel, summarise};
+
+/// How long a promotion waits for a runner that has one of the group's disks, and gets no further.
+const RUNNER_PATIENCE: Duration = Duration::from_secs(5);
+/// A VM that has just been stopped may still count as its disk's client.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// After a crash of its gateway, a disk is checked before it is taken.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(3600);
+
+impl Mirrors<'_> {
+    /// Closes the groups to guests, and sends their last points.
+    pub fn demote(&self, choice: Choice) -> Result<Vec<GroupStatus>> {
+        let Survey { groups, store } = self.chosen(choice)?;
+        store?;
+        let groups = self.for_each("demote", groups, |group| self.await_unused(group))?;
+        self.finish("demote", groups, |group| {
+            self.close(group)?;
+            if group.side() == MirrorSide::Standby || group.handed_over_in(&self.site).is_some() {
+                return Ok(());
+            }
+            // The service may be sending the same points, and removing their bases.
+            self.again_on_conflict(group, |group| self.send(group, Duration::ZERO))
+        })
+    }
+
+    /// Opens the groups to guests. Without `force`, none is opened unless all have everything that was written.
+    pub fn promote(&self, choice: Choice, force: bool) -> Result<Vec<GroupStatus>> {
+        let Survey { groups, store } = self.chosen(choice)?;
+        let tolerate = |outcome: Result<()>| match outcome {
+            Err(problem) if force => {
+                self.remark(format!("going on, although {problem}"));
+                Ok(())
+            }
+            outcome => outcome,
+        };
+        if groups.iter().any(|group| group.side() != MirrorSide::Source) {
+            tolerate(store.clone())?;
+        }
+        let groups = self.for_each("promote", groups, |group| {
+            if group.side() != MirrorSide::Source && store.is_ok() {
+                tolerate(self.take_what_is_stored(group))?;
+            }
+            if force { Ok(()) } else { self.check_nothing_is_lost(group) }
+        })?;
+        self.finish("promote", groups, |group| {
+            self.again_on_conflict(group, |group| self.open_to_guests(group))?;
+            // Otherwise the runner does that, once it can.
+            if store.is_ok() { tolerate(self.claim(group)) } else { Ok(()) }
+        })
+    }
+
+    /// Makes groups that have lost to the other site its standbys, at the newest point that both have.
+    pub fn rejoin(&self, choice: Choice, force: bool) -> Result<Vec<GroupStatus>> {
+        let Survey { mut groups, store } = self.chosen(choice)?;
+        store?;
+        // Groups that the other site has not taken over go on as they are.
+        let has_lost = |it: &Group| {
+            it.side() == MirrorSide::Standby
+                || it.rival(&self.site).is_some()
+                || (force && it.peer(&self.site).is_some())
+        };
+        groups.retain(has_lost);
+        if groups.is_empty() {
+            return Err(Problem::new(
+                Kind::Unsafe,
+                "not_split",
+                "the other site has not been promoted since this one",
+            )
+            .next("run this at the other site; to take back a promotion of this one, add --force"));
+        }
+        let groups = self.for_each("rejoin", groups, |group| self.await_unused(group))?;
+        self.finish("rejoin", groups, |group| self.rejoin_group(group))
+    }
+
+    fn rejoin_group(&self, group: &mut Group) -> Result<()> {
+        self.close(group)?;
+        if group.handed_over_in(&self.site).is_some() {
+            return self.again_on_conflict(group, |group| self.catch_up(group));
+        }
+        let demoted =
+            Vec::from_iter(group.disks.iter().filter(|it| side_of(it) == MirrorSide::Demoted).cloned());
+        for disk in &demoted {
+            let name = format!("diverged.{}", disk.mirror.as_ref().map_or(0, |mark| mark.term));
+            let failures =
+                self.backups.take(self.cluster, &name, vec![vec![disk.exact_name()]], SNAPSHOT_PATIENCE)?;
+            summarise(failures, self.backups.watcher)?;
+            self.remark(format!("{}@{name} keeps what the disk has now", disk.name));
+        }
+        let (peer, has) =
+            (group.peer(&self.site), |disk: &Disk, point| group.snapshot_at(disk, point).is_some());
+        let term = peer.as_ref().map_or(0, |peer| peer.term).max(group.mark().map_or(0, |mark| mark.term));
+        let known = peer.and_then(|peer| peer.origin).into_iter().chain(group.point());
+        let common = known.filter(|&point| demoted.iter().any(|disk| has(disk, point))).max();
+        let (based, others): (Vec<_>, Vec<_>) =
+            demoted.into_iter().partition(|disk| common.is_some_and(|point| has(disk, point)));
+        for (disks, point) in [(based, common), (others, None)] {
+            if !disks.is_empty() {
+                self.mark(group, &disks, (term, MirrorSide::Standby), point)?;
+            }
+        }
+        self.withdraw(group)
+    }
+
+    /// Only spares the operator a mirror of which some groups are demoted.
+    fn await_unused(&self, group: &mut Group) -> Result<()> {
+        let began = Instant::now();
+        while let Some(disk) =
+            group.members().into_iter().find(|it| it.in_use && side_of(it) == MirrorSide::Source)
+        {
+            if began.elapsed() > RELEASE_PATIENCE {
+                return Err(Problem::new(Kind::Conflict, "in_use", format!("{} is in use", disk.name))
+                    .next("stop its VM and remove its tokens; if that VM's host is gone, see paddock disk take-over"));
+            }
+            thread::sleep(RETRY_PAUSE);
+            self.refresh(group, &[disk])?;
+        }
+        Ok(())
+    }
+
+    fn close(&self, group: &mut Group) -> Result<()> {
+        if group.side() != MirrorSide::Source {
+            return Ok(());
+        }
+        self.mark(group, &group.members(), (group.term(&self.site), MirrorSide::Demoted), group.point())
+    }
+
+    /// The service may be applying the same points. If it has stopped in the middle of one, that is undone.
+    fn take_what_is_stored(&self, group: &mut Group) -> Result<()> {
+        if group.side() == MirrorSide::Demoted && group.handed_over_in(&self.site).is_none() {
+            return Ok(());
+        }
+        let catch_up = |group: &mut Group| {
+            if group.side() == MirrorSide::Source { Ok(()) } else { self.catch_up(group) }
+        };
+        let outcome = self.again_on_conflict(group, catch_up);
+        if outcome.as_ref().is_err_and(|problem| problem.kind == Kind::Conflict) {
+            for disk in &group.disks {
+                if let Some(unfinished) =
+                    disk.unfinished.as_ref().filter(|_| side_of(disk) == MirrorSide::Standby)
+                {
+                    _ = self.cluster.admin().abandon_apply(&disk.exact_name(), unfinished.copy);
+                }
+            }
+            return catch_up(group);
+        }
+        outcome
+    }
+
+    fn check_nothing_is_lost(&self, group: &Group) -> Result<()> {
+        let peer_term = group.peer(&self.site).map_or(0, |peer| peer.term);
+        let cause = match (group.side(), group.point()) {
+            (MirrorSide::Source, _) => return Ok(()),
+            (MirrorSide::Demoted, _) if group.rival(&self.site).is_none() => return Ok(()),
+            (MirrorSide::Demoted, _) => "the other site has been promoted since this one was demoted",
+            (_, Some(point)) if point.number == FINAL && point.term >= peer_term => {
+                if group.mark().is_some_and(|mark| mark.disks == group.members().len()) {
+                    return Ok(());
+                }
+                "one of its disks has been removed here, or has lost its label"
+            }
+            _ => "the source has not been demoted, or its last point has not arrived",
+        };
+        Err(Problem::new(Kind::Unsafe, "not_demoted", "writes could be lost")
+            .because(cause)
+            .next("run paddock mirror demote at the source; if that site is lost, add --force"))
+    }
+
+    fn open_to_guests(&self, group: &mut Group) -> Result<()> {
+        let (side, members) = (group.side(), group.members());
+        if side == MirrorSide::Source {
+            return Ok(());
+        }
+        if side == MirrorSide::Standby && group.point().is_none() {
+            return Err(no_point());
+        }
+        if let Some(mark) = group.mark().filter(|mark| mark.disks != members.len()) {
+            self.remark(format!("{} has only {} of its {} disks", group.name(), members.len(), mark.disks));
+        }
+        let term = group.term(&self.site).max(group.peer(&self.site).map_or(0, |peer| peer.term)) + 1;
+        let as_of = self
+            .status_of(group)
+            .as_of
+            .filter(|_| side == MirrorSide::Standby && self.check_nothing_is_lost(group).is_err());
+        self.mark(group, &members, (term, MirrorSide::Source), group.point())?;
+        if let Some(time) = as_of {
+            self.remark(format!(
+                "{} lacks whatever the other site has written since {}",
+                group.name(),
+                crate::restore::date(time)
+            ));
+        }
+        Ok(())
+    }
+
+    /// Repeats a step that a runner has got in the way of, for as long as the group gets further.
+    pub(super) fn again_on_conflict(
+        &self,
+        group: &mut Group,
+        step: impl Fn(&mut Group) -> Result<()>,
+    ) -> Result<()> {
+        let (mut since, mut reached) = (Instant::now(), group.point());
+        loop {
+            match step(group) {
+                Err(problem)
+                    if matches!(problem.kind, Kind::Conflict | Kind::NotFound)
+                        && !["mirror_split", "no_point", "disk_exists"].contains(&&*problem.code) =>
+                {
+                    if since.elapsed() > RUNNER_PATIENCE {
+                        return Err(problem);
+                    }
+                }
+                outcome => return outcome,
+            }
+            thread::sleep(RETRY_PAUSE);
+            self.survey_again(group)?;
+            if group.point() > reached {
+                (since, reached) = (Instant::now(), group.point());
+            }
+        }
+    }
+
+    /// Takes all groups through a step, and fails if any does.
+    pub(super) fn for_each<'g>(
+        &self,
+        verb: &str,
+        groups: Vec<Group<'g>>,
+        step: impl Fn(&mut Group) -> Result<()> + Sync,
+    ) -> Result<Vec<Group<'g>>> {
+        let outcomes = in_parallel(&groups, WORKERS, |group| {
+            let mut group = group.clone();
+            step(&mut group).map_err(|problem| group.explain(verb, problem)).map(|()| group)
+        });
+        summarise(
+            outcomes.iter().filter_map(|it| it.as_ref().err().cloned()).collect(),
+            self.backups.watcher,
+        )?;
+        outcomes.into_iter().collect()
+    }
+
+    fn finish(
+        &self,
+        verb: &str,
+        groups: Vec<Group>,
+        step: impl Fn(&mut Group) -> Result<()> + Sync,
+    ) -> Result<Vec<GroupStatus>> {
+        Ok(self.for_each(verb, groups, step)?.iter().map(|group| self.status_of(group)).collect())
+    }
+}
+
+pub(super) fn no_point() -> Problem {
+    Problem::new(Kind::NotFound, "no_point", "this site has no whole point of it")
+        .next("wait for its first copy; paddock disk clone gets at what has arrived")
+}
