@@ -71,7 +71,7 @@ impl Mirrors<'_> {
             admin.create_clone(
                 &disk.exact_name(),
                 Some(&snapshot),
-                &NewClone { labels, ..NewClone::named(&name_of(disk)) },
+                &NewClone { labels, ..NewClone::named(name_of(disk)) },
             )?;
         }
         Ok(())

@@ -2,11 +2,11 @@
 
 use paddock_gateway::OpenError;
 use paddock_membership::MirrorSide::{Demoted, Source, Standby};
-use paddock_membership::{Command, CopyId, Key, MirrorMark, MirrorPoint, MirrorSide, NewToken, Role};
+use paddock_membership::{Command, CopyId, Key, MirrorMark, MirrorPoint, MirrorSide, NewToken, Role, Token};
 use paddock_sim::story::{Block, Cluster, Guest, Sim};
 
+use crate::monday;
 use crate::ownership::order;
-use crate::{MOMENT, monday};
 
 const GROUP: u64 = 7;
 const COPY: CopyId = CopyId(1);
@@ -41,6 +41,14 @@ fn stands_at(cluster: &Cluster, block: Block, snapshot: &str) -> bool {
         == disk.history.snapshot_named(snapshot).map(|it| it.layer)
 }
 
+fn issue(cluster: &mut Cluster, block: Block, snapshot: Option<String>) -> Option<Token> {
+    let host = cluster.gateway_id(cluster.gateway(2));
+    let export = snapshot.as_ref().map_or("web-1".to_owned(), |it| format!("web-1@{it}"));
+    let token = NewToken { snapshot, host, role: Role::Writer, label: "vm".into(), random: [7; 12] };
+    order(cluster, Command::CreateToken { disk: block.disk, token: Box::new(token) });
+    Some(cluster.state().token_for(&export, host, "vm")?.0)
+}
+
 /// A standby whose point 1 says "monday".
 fn standby() -> (Cluster, Block) {
     let (mut cluster, guest, block) = monday(Sim::new());
@@ -64,10 +72,7 @@ fn a_standby_admits_no_guest_and_issues_no_token_until_it_is_promoted() {
     let (mut cluster, block) = standby();
     let refused = cluster.try_open(cluster.gateway(2), block);
     assert!(matches!(refused, Err(OpenError::Standby { .. })), "{refused:?}");
-    let (host, label) = (cluster.gateway_id(cluster.gateway(2)), "vm".to_owned());
-    let token = Box::new(NewToken { snapshot: None, host, role: Role::Writer, label, random: [7; 12] });
-    order(&mut cluster, Command::CreateToken { disk: block.disk, token });
-    assert!(cluster.state().token_for("web-1", host, "vm").is_none());
+    assert!(issue(&mut cluster, block, None).is_none());
 
     mark(&mut cluster, &[block], 2, Source, 1);
 
@@ -134,13 +139,11 @@ fn a_repeated_promotion_takes_nothing_from_the_guest() {
 #[test]
 fn a_promotion_that_has_missed_the_newest_whole_point_is_refused() {
     let (mut cluster, block) = standby();
-    let reader =
-        cluster.open_showing(Key::Copy(COPY), cluster.gateway(1), &format!("web-1@{}", point(1))).unwrap();
+    let reader = issue(&mut cluster, block, Some(point(1))).unwrap();
     snapshot(&mut cluster, block, point(2));
     mark(&mut cluster, &[block], 1, Standby, 2);
     assert_eq!(snapshots(&cluster, block), [point(1), point(2)], "one that is being read stays");
-    cluster.close(reader);
-    cluster.run_for(MOMENT);
+    order(&mut cluster, Command::RemoveToken(reader));
 
     mark(&mut cluster, &[block], 2, Source, 1);
 

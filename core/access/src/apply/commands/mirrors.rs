@@ -9,7 +9,6 @@ use paddock_types::DiskId;
 use super::{Rules, was_opened};
 use crate::AccessControl;
 
-#[expect(clippy::ptr_arg, reason = "a batch is a slice of vectors")]
 pub fn set_mirror_mark(disks: &Vec<DiskId>, mark: MirrorMark) -> Rules<'_> {
     let words = move |state: &AccessControl| {
         let changes_side = |&id: &DiskId| state.disk(id).is_none_or(|it| it.mirror_side() != mark.side);

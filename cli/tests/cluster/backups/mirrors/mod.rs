@@ -19,7 +19,7 @@ use crate::documents::blocks;
 use crate::nbd::small_cluster;
 use crate::rig::{Background, Rig, succeed, until};
 
-const GUIDE: &str = include_str!("../../../../docs/disaster-recovery.md");
+const GUIDE: &str = include_str!("../../../../../docs/disaster-recovery.md");
 const DISKS: [&str; 2] = ["data", "log"];
 const BLOCK: usize = 4096;
 const BLOCKS: u64 = 256;
