@@ -48,6 +48,14 @@ impl Admissions {
         })
     }
 
+    /// Lets the predecessor's report of an inherited connection count, so that the connection waits for no event. The view
+    /// must be as new as the predecessor's last.
+    pub fn keep_report(&mut self, id: ClientId, before: &Admitted) {
+        for connection in self.connections.iter_mut().filter(|it| it.id == id) {
+            connection.serial = before.serial;
+        }
+    }
+
     /// Call this when an inherited connection has just been admitted. Returns false if its use of the export has ended
     /// meanwhile: a key that never reconnects leaves no record then, and would pass for a new client.
     pub fn continue_use(

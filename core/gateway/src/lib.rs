@@ -17,7 +17,7 @@ mod bursts;
 mod gateway;
 mod probes;
 
-pub use gateway::{Gateway, Standing};
+pub use gateway::{Gateway, Legacy, Standing};
 pub use paddock_admission::Arrival;
 pub use paddock_gateway_types::{
     CallStatus, ClientId, Ending, Export, Extent, Fairness, Fate, Io, IoError, Need, OpenError, Outcome,

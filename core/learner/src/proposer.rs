@@ -242,6 +242,11 @@ impl ProposalIds {
         Self { session, drawn: 0 }
     }
 
+    /// A gateway's successor has its predecessor's session, and a clock that is further on. Nobody draws an id a microsecond.
+    pub(crate) fn starting_at(self, now: Time) -> Self {
+        Self { drawn: now.as_micros(), ..self }
+    }
+
     pub fn draw(&mut self) -> ProposalId {
         self.drawn += 1;
         ProposalId(u128::from(self.session.0) << 64 | u128::from(self.drawn))

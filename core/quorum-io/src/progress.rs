@@ -89,6 +89,14 @@ impl Progress {
         self.0.get(&drive)?.iter().find(|it| it.boot == boot)?.signed
     }
 
+    /// Takes in a watermark that the process's predecessor has seen.
+    pub(crate) fn inherit(&mut self, signed: SignedWatermark) {
+        let (record, _) = self.record((signed.drive, signed.watermark.boot));
+        if record.signed.is_none_or(|it| it.watermark < signed.watermark) {
+            (record.signed, record.is_signed_logged) = (Some(signed), false);
+        }
+    }
+
     /// The boot's highest signed watermark, for the log. `None` if that has been taken before.
     pub(crate) fn take_signed(&mut self, (drive, boot): Boot) -> Option<SignedWatermark> {
         let record = self.0.get_mut(&drive)?.iter_mut().find(|it| it.boot == boot)?;

@@ -48,11 +48,11 @@ pub use frontend::{Disconnect, Frontend, PendingClient, ReceiveStatus, is_ready,
 pub use guest::{Denial, Guest};
 pub use inbox::{Inbox, Inboxes};
 pub use lookup::Lookup;
-pub use paddock_gateway::{Ending, Export, Extent, Io, IoError, OpenError, Outcome};
+pub use paddock_gateway::{Ending, Export, Extent, Io, IoError, Legacy, OpenError, Outcome};
 pub use paddock_membership::{
     BadToken, CopyId, Excerpt, ExportStatus, Key, Process, Program, Subject, Token, TokenId, View,
 };
 pub use paddock_types::{ClusterId, Generation, MAX_REQUEST_BYTES, RequestCost, Time};
 pub use pool::{Settings, WorkerPool};
 pub use read_barrier::ReadBarrier;
-pub use succession::{Hindrance, Inheritance, Pause};
+pub use succession::{Hindrance, Inheritance, Pause, SavedPool};

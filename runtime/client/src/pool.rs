@@ -194,6 +194,15 @@ impl WorkerPool {
         }
     }
 
+    /// For a successor, each of whose workers must hear of the predecessor.
+    pub(crate) fn start_all(&self) -> io::Result<()> {
+        let mut table = self.table.lock().expect("nothing panics under this lock");
+        for (index, worker) in table.workers.iter_mut().enumerate().filter(|(_, it)| it.is_none()) {
+            *worker = Some(self.start(index)?);
+        }
+        Ok(())
+    }
+
     pub(crate) fn start_job(&self, job: NodeJob) {
         let job = BackgroundJob(job);
         self.post(job.worker_name().to_owned(), |_| Command::Job(job));

@@ -2,19 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use paddock_gateway::Legacy;
 use paddock_succession::saved;
 
-use crate::clients::{InheritedClient, Step};
+use crate::clients::{InheritedClient, Saved, Step};
 use crate::worker::Command;
 use crate::{Lookup, PendingClient, Subject, WorkerPool};
 
 /// How long the voters, the opens and the earlier requests may take. Guests are served meanwhile.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long every guest may be kept waiting, for the requests in flight and again for the disks' detachment.
+/// How long every guest may be kept waiting, for the requests in flight and the events that are on their way.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a successor waits for its links. One drive that hangs costs all of this, but guests are served meanwhile.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -22,14 +24,23 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 /// The pool's connections stand still until this is dropped.
 pub struct Pause<'a>(&'a WorkerPool);
 
+/// What a paused pool passes on.
+#[derive(Default)]
+pub struct SavedPool {
+    pub clients: Vec<saved::Client>,
+    /// How many connections a successor could not have gone on with. They have been hung up on.
+    pub left_out: usize,
+    pub legacy: Legacy,
+}
+
 /// Why a succession would stall guests.
 #[derive(Debug, thiserror::Error)]
 pub enum Hindrance {
-    #[error("the voters do not answer, so a new process could not attach any disk")]
+    #[error("the voters do not answer, so they cannot record the old process's last writes")]
     NoQuorum,
     #[error("a request to {0} does not end")]
     Stalled(String),
-    #[error("the requests in flight did not end in time")]
+    #[error("the requests and events in flight did not end in time")]
     Slow,
     #[error("cannot save a connection: {0}")]
     Files(#[from] io::Error),
@@ -52,20 +63,27 @@ impl WorkerPool {
 
     /// Finds out whether a pause would be short, and lets the clients that are opening a disk finish. Stop the front ends first.
     pub fn prepare_to_pause(&self) -> Result<(), Hindrance> {
-        self.check_voters()?;
         let ((stalled, answers), since) = (mpsc::channel(), self.environment().clock().now());
         let until = since + PREPARATION_TIMEOUT;
         self.tell_all(move || Command::Succession(Step::Prepare { since, until, stalled: stalled.clone() }));
         let mut stalled = collect(&answers, 2 * PREPARATION_TIMEOUT).map_err(|_| Hindrance::Slow)?;
+        // This also waits for the events that the workers have just proposed.
+        self.check_voters()?;
         stalled.pop().map_or(Ok(()), |disk| Err(Hindrance::Stalled(disk)))
     }
 
-    /// Returns every connection, or `None` in place of one that a successor cannot go on with.
-    pub fn pause(&self) -> Result<(Pause<'_>, Vec<Option<saved::Client>>), Hindrance> {
+    pub fn pause(&self) -> Result<(Pause<'_>, SavedPool), Hindrance> {
         let (pause, (sender, answers)) = (Pause(self), mpsc::channel());
         self.tell_all(move || Command::Succession(Step::Drain(sender.clone())));
-        let saved = collect(&answers, PAUSE_TIMEOUT).map_err(|_| Hindrance::Slow)?;
-        Ok((pause, saved.into_iter().collect::<io::Result<_>>()?))
+        let mut pool = SavedPool::default();
+        for saved in collect(&answers, PAUSE_TIMEOUT).map_err(|_| Hindrance::Slow)? {
+            match saved? {
+                Saved::Client(client) => pool.clients.push(*client),
+                Saved::LeftOut => pool.left_out += 1,
+                Saved::Legacy(legacy) => pool.legacy.merge(legacy),
+            }
+        }
+        Ok((pause, pool))
     }
 
     /// Has the views cover the exports that this host has attached, for as long as the result is kept.
@@ -74,7 +92,8 @@ impl WorkerPool {
     }
 
     /// Opens the links that the predecessor's guests will need, so that they wait for no handshake.
-    pub fn dial_replicas(&self) {
+    pub fn dial_replicas(&self) -> io::Result<()> {
+        self.start_all()?;
         let ((done, answers), mut by_worker) = (mpsc::channel(), BTreeMap::<_, Vec<_>>::new());
         // In a large cluster each worker has a thread, and so links, of its own.
         for export in self.own_exports() {
@@ -85,25 +104,27 @@ impl WorkerPool {
         }
         drop(done);
         _ = collect(&answers, DIAL_TIMEOUT);
+        Ok(())
     }
 
     fn own_exports(&self) -> Vec<String> {
         self.view().exports_at(self.environment().attachment().gateway)
     }
 
-    /// Goes on with a predecessor's connections, each through the client that `front_end` makes of it. Call this before
-    /// anything else.
+    /// Goes on with a predecessor's connections, each through the client that `front_end` makes of it. Call this after
+    /// [`Self::dial_replicas`], and before anything else.
     pub fn inherit(
         &self,
-        clients: Vec<saved::Client>,
+        (clients, legacy): (Vec<saved::Client>, Legacy),
         mut front_end: impl FnMut(&str, saved::Transport) -> io::Result<Box<dyn PendingClient>>,
     ) -> Inheritance {
         let ((outcome, outcomes), mut by_export) = (mpsc::channel(), BTreeMap::<_, Vec<_>>::new());
         for saved::Client { export, standing, size, has_missed_growth, has_guest_written, transport } in
             clients
         {
+            let all = by_export.entry(export.clone()).or_default();
             match front_end(&export, transport) {
-                Ok(pending) => by_export.entry(export).or_default().push(InheritedClient {
+                Ok(pending) => all.push(InheritedClient {
                     standing,
                     pending,
                     has_guest_written,
@@ -115,21 +136,12 @@ impl WorkerPool {
             }
         }
         self.report_era(&self.view());
+        let legacy = Arc::new(legacy);
+        self.tell_all(|| Command::Succession(Step::Continue(legacy.clone())));
         for (export, all) in by_export {
-            self.post(export, |export| Command::Inherit(export, all));
+            self.post(export, |export| Command::Inherit(export, legacy.clone(), all));
         }
         Inheritance(outcomes)
-    }
-}
-
-impl Pause<'_> {
-    /// Hangs up on the clients that were not saved, and detaches every disk. Returns whether that was done in time.
-    /// The pool serves nobody afterwards.
-    pub fn let_go(self) -> bool {
-        let (done, answers) = mpsc::channel();
-        self.0.tell_all(move || Command::Succession(Step::LetGo(done.clone())));
-        std::mem::forget(self);
-        collect(&answers, PAUSE_TIMEOUT).is_ok()
     }
 }
 

@@ -55,7 +55,7 @@ pub(crate) enum Command {
         key: Key,
         client: Box<dyn PendingClient>,
     },
-    Inherit(String, Vec<InheritedClient>),
+    Inherit(String, Arc<paddock_gateway::Legacy>, Vec<InheritedClient>),
     Succession(Step),
     /// The sender gets the number of the export's clients that are hung up on, so that they learn of its growth.
     ReconnectGrown(String, mpsc::Sender<usize>),
@@ -166,7 +166,7 @@ impl Worker {
         self.clients.send(now, &mut self.core);
         // Sending may have found that a client has left, which starts a detach.
         self.run_core(now, send);
-        self.clients.advance_step(now, &self.core);
+        self.clients.advance_step(now, &mut self.core);
         self.report(now);
         self.demand.note(now, self.clients.requests(), self.clients.held_bytes());
         let deadlines = [
@@ -193,7 +193,9 @@ impl Worker {
                 Command::Open { name, key, client } => {
                     self.clients.open(now, &mut self.core, name, key, client)
                 }
-                Command::Inherit(name, all) => self.clients.inherit(now, &mut self.core, &name, all),
+                Command::Inherit(name, legacy, all) => {
+                    self.clients.inherit(now, &mut self.core, &name, &legacy, all)
+                }
                 Command::Succession(step) => self.clients.begin_step(now, &mut self.core, step),
                 Command::ReconnectGrown(name, count) => {
                     _ = count.send(self.clients.reconnect_grown(now, &mut self.core, &name))

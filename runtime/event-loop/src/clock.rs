@@ -15,6 +15,11 @@ impl Clock {
         Self { origin: Instant::now() }
     }
 
+    /// A clock that shows `reading` now.
+    pub fn start_at(reading: Time) -> Self {
+        Self { origin: Instant::now() - (reading - Time::ZERO) }
+    }
+
     pub fn now(self) -> Time {
         Time::ZERO + self.origin.elapsed()
     }

@@ -4,7 +4,7 @@
 //! and any other change raises [`VERSION`](crate::VERSION). The same holds for the types of the cores that it contains.
 
 use bytes::Bytes;
-use paddock_gateway::Standing;
+use paddock_gateway::{Legacy, Standing};
 use paddock_membership::Process;
 use paddock_nbd::SavedTransmission;
 use paddock_nvme::{Connect, SavedAdminQueue, SavedTransport};
@@ -22,6 +22,7 @@ pub struct Gateway {
     pub metrics: Option<Descriptor>,
     /// The channel to whoever has asked for the restart, and waits for its end.
     pub requester: Descriptor,
+    pub legacy: Legacy,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ mod layers;
 pub mod one_writer;
 mod resync;
 pub mod silence;
+pub mod succession;
 mod switch;
 mod world;
 

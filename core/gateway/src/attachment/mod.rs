@@ -95,6 +95,24 @@ impl DiskAttachment {
         matches!(self.stage, Stage::Serving(_))
     }
 
+    /// Whether no event about the disk can be on its way that a successor would have to know of.
+    pub(crate) fn is_settled(&self) -> bool {
+        matches!(self.stage, Stage::Serving(_) | Stage::Detached(_))
+            && self.proposals.is_empty()
+            && self.deferred.is_empty()
+            && self.background_jobs.floor_check.is_done()
+    }
+
+    /// The generation that is being served, and when the disk got its name.
+    pub(crate) fn served(&self) -> Option<(FencingToken, Position)> {
+        if let Stage::Serving(token) = self.stage { Some((token, self.named)) } else { None }
+    }
+
+    /// Goes on with what the process's predecessor has [served](Self::served).
+    pub(crate) fn inherit(&mut self, (token, named): (FencingToken, Position)) {
+        (self.stage, self.named) = (Stage::Serving(token), named);
+    }
+
     pub(crate) fn may_write(&self) -> bool {
         self.stage.may_write()
     }

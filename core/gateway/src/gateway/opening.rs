@@ -171,7 +171,7 @@ impl Gateway {
             disk.is_some_and(|disk| self.disks.get(&disk.id).is_some_and(|it| it.is_detaching(disk)));
         let disk = disk.map(|disk| disk.id);
         let answers = admissions.answer_openings(&self.cx, is_detaching);
-        let demand = if self.is_letting_go { Demand::None } else { admissions.demand(&self.cx) };
+        let demand = admissions.demand(&self.cx);
         if answers.wants_entries {
             // The voter that pushes entries may have fallen silent, and the next heartbeat would show that too late.
             self.cx.out.push_back(Output::Behind { position: self.cx.view.position().next(), hint: None });
@@ -259,7 +259,7 @@ impl Gateway {
     }
 }
 
-fn admissions_of<'a>(
+pub(super) fn admissions_of<'a>(
     all: &'a mut BTreeMap<String, Admissions>,
     cx: &mut Context,
     export: &str,

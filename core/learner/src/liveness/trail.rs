@@ -26,6 +26,11 @@ pub(super) struct Trail {
 }
 
 impl Trail {
+    /// A trail that covers all ids up to this number.
+    pub(super) fn after(answered: u64) -> Self {
+        Self { answered, unanswered: Vec::new() }
+    }
+
     /// Drops the ids of the heartbeats that were sent by then, which a majority of the voters has answered.
     pub(super) fn drop_answered(&mut self, sent_by: Time) {
         let count = self.unanswered.partition_point(|id| id.sent <= sent_by);

@@ -51,8 +51,8 @@ pub(super) enum Trace {
     Logged,
 }
 
-/// Where a batch's writes went.
-#[derive(Debug, PartialEq, Eq)]
+/// Where a batch's writes went. A gateway's successor reads this, so a new field goes last, here and in its parts.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(super) struct Origin {
     pub layer: LayerId,
     pub slot: SlotId,

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::progress::Boot;
 
 /// Each acknowledged write is on two of these or more. There are none for blocks that are known to be lost.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(super) struct Holders(SmallVec<[Boot; 3]>);
 
 /// What the voters know of one holder.

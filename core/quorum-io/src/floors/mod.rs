@@ -9,6 +9,7 @@ mod heartbeats;
 mod holders;
 mod overrides;
 mod place;
+mod succession;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ pub use self::heartbeats::HeartbeatRequests;
 use self::holders::Holders;
 use self::overrides::Overrides;
 pub(crate) use self::place::{Place, runs};
+pub(crate) use self::succession::SavedBatch;
 use crate::progress::{Boot, Progress};
 
 /// By this sweep after a write, its drives have had a later heartbeat answered, or have been reported gone. Sweeps are at

@@ -4,7 +4,7 @@ use paddock_membership::{DiskRecovery, Excerpt, Snapshot};
 use paddock_types::{LayerId, Position};
 
 /// The latest commands by which an operator may have given up writes to a disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(super) struct Overrides {
     loss_accepted_at: Position,
     /// In format 3, only this shows an accepted loss. It also changes at the end of a flattening, which gives nothing up.

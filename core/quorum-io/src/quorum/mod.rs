@@ -17,6 +17,7 @@ pub(crate) mod resolver;
 pub mod spec;
 mod spread;
 pub mod state;
+pub mod succession;
 pub mod survey;
 pub mod tracker;
 mod transit;

@@ -31,7 +31,7 @@ pub struct QuorumIo {
     levelling_waits: BTreeMap<DiskId, Time>,
     /// The sequence number of the latest stamp. It is shared by all disks and never reset, so that no order
     /// of attaching and detaching can give two writes the same stamp.
-    sequence: u64,
+    pub(super) sequence: u64,
 }
 
 impl QuorumIo {

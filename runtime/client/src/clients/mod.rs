@@ -17,7 +17,7 @@ use paddock_membership::Uptime;
 use paddock_types::{Generation, Position};
 use slab::Slab;
 
-pub(crate) use self::succession::{InheritedClient, Step};
+pub(crate) use self::succession::{InheritedClient, Saved, Step};
 use crate::budget::DiskBudget;
 use crate::context::{ClientUsage, WorkerResources};
 use crate::frontend::primary_token;
@@ -67,6 +67,7 @@ pub(crate) struct Clients {
     stopping: bool,
     /// The step of a succession that is under way.
     step: Option<Step>,
+    is_step_due: bool,
     /// The connections have been saved, so no byte of them may be read or written.
     stands_still: bool,
     reconnect_on_growth: bool,
@@ -87,8 +88,6 @@ struct Client {
     is_dismissed: bool,
     /// Set at a refusal that an old view may have caused, with the time of that.
     recheck: Option<(ReadBarrier, Instant)>,
-    /// A successor may have the connection.
-    is_saved: bool,
     /// Set while a connection of the predecessor waits to be admitted. See [`InheritedClient::outcome`].
     inherited: Option<mpsc::Sender<()>>,
 }
@@ -114,6 +113,7 @@ impl Clients {
             must_poll: false,
             stopping: false,
             step: None,
+            is_step_due: false,
             stands_still: false,
             reconnect_on_growth,
         }
@@ -198,7 +198,6 @@ impl Clients {
             has_missed_growth: false,
             outside_reads: None,
             is_dismissed: false,
-            is_saved: false,
             recheck: None,
             inherited: None,
         });

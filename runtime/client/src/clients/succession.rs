@@ -1,10 +1,11 @@
 //! A worker's part in a succession: it brings its clients to rest and saves them, or takes those of a predecessor.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use mio::Token;
-use paddock_gateway::{Arrival, Gateway, Standing};
+use paddock_gateway::{Arrival, Gateway, Legacy, Standing};
 use paddock_succession::saved;
 
 use super::{Clients, Stage, key_of};
@@ -15,14 +16,22 @@ pub(crate) enum Step {
     /// Goes on serving, until the requests so far and the opens have ended, or the time has come. Answers with a disk on
     /// which such a request still waits.
     Prepare { since: Time, until: Time, stalled: Sender<String> },
-    /// Admits no more requests, and stands still once those in flight have ended. Answers with each connection.
-    Drain(Sender<io::Result<Option<saved::Client>>>),
-    /// The successor has the connections, so their disks are detached.
-    LetGo(Sender<()>),
+    /// Admits no more requests, and stands still once those in flight have ended and the core has settled.
+    Drain(Sender<io::Result<Saved>>),
     /// The succession is called off.
     GoOn,
     /// In the successor, before all those: opens the links for these exports.
     Dial(Vec<String>, Sender<()>),
+    /// In the successor, before it gets any client.
+    Continue(Arc<Legacy>),
+}
+
+/// One of the answers to [`Step::Drain`].
+pub(crate) enum Saved {
+    Client(Box<saved::Client>),
+    /// A successor could not go on with a connection, so it was hung up on.
+    LeftOut,
+    Legacy(Legacy),
 }
 
 /// A connection of the predecessor, with the front end that will go on with it.
@@ -39,26 +48,31 @@ pub(crate) struct InheritedClient {
 impl Clients {
     pub(crate) fn begin_step(&mut self, now: Time, core: &mut Gateway, step: Step) {
         for key in Vec::from_iter(self.clients.iter().map(|(key, _)| key)) {
-            let client = &self.clients[key];
             match step {
-                Step::Prepare { .. } | Step::Drain(_) => core.hurry(now, client.usage.id),
-                Step::LetGo(_) if !client.is_saved => self.disconnect(now, core, key, &Disconnect::Left),
-                Step::LetGo(_) | Step::Dial(..) => {}
+                Step::Prepare { .. } | Step::Drain(_) => core.hurry(now, self.clients[key].usage.id),
+                Step::Dial(..) | Step::Continue(_) => {}
                 Step::GoOn => self.schedule_receive(key),
             }
         }
         match &step {
-            Step::Prepare { .. } => {}
+            Step::Prepare { .. } => core.prepare_to_save(now),
             Step::Dial(exports, _) => core.dial_replicas(now, exports),
-            Step::Drain(_) => self.resources.is_draining = true,
-            Step::LetGo(_) => core.let_go(now),
-            Step::GoOn => (self.resources.is_draining, self.stands_still) = (false, false),
+            Step::Continue(legacy) => core.continue_numbers(legacy),
+            Step::Drain(_) => {
+                self.resources.is_draining = true;
+                core.begin_settling();
+            }
+            Step::GoOn => {
+                (self.resources.is_draining, self.stands_still) = (false, false);
+                core.go_on(now);
+            }
         }
         self.step = Some(step);
     }
 
     /// Call this at the end of each turn.
-    pub(crate) fn advance_step(&mut self, now: Time, core: &Gateway) {
+    pub(crate) fn advance_step(&mut self, now: Time, core: &mut Gateway) {
+        self.is_step_due = false;
         let is_done = match &self.step {
             None => return,
             Some(Step::Prepare { since, until, stalled }) => {
@@ -69,21 +83,22 @@ impl Clients {
                 let is_opening = self.clients.iter().any(|(_, it)| matches!(it.stage, Stage::Opening(_)));
                 now >= *until || (waiting.is_none() && !is_opening)
             }
-            Some(Step::Drain(answers)) if self.is_at_rest() => {
-                self.save_all(core, &answers.clone());
-                self.stands_still = true;
-                true
+            Some(Step::Drain(answers)) => {
+                let answers = answers.clone();
+                self.is_at_rest() && self.try_to_save(now, core, &answers)
             }
-            Some(Step::Drain(_)) => false,
-            Some(Step::LetGo(done)) => core.has_let_go() && done.send(()).is_ok(),
-            Some(Step::GoOn) => true,
+            Some(Step::GoOn | Step::Continue(_)) => true,
             Some(Step::Dial(_, done)) => core.has_dialled() && done.send(()).is_ok(),
         };
         self.step.take_if(|_| is_done);
     }
 
     pub(crate) fn step_deadline(&self) -> Time {
-        if let Some(Step::Prepare { until, .. }) = self.step { until } else { Time::NEVER }
+        match self.step {
+            Some(Step::Prepare { until, .. }) => until,
+            Some(Step::Drain(_)) if self.is_step_due => Time::ZERO,
+            _ => Time::NEVER,
+        }
     }
 
     fn is_at_rest(&self) -> bool {
@@ -93,30 +108,60 @@ impl Clients {
             && !self.clients.iter().any(|(_, it)| holds_request(&it.stage))
     }
 
-    fn save_all(&mut self, core: &Gateway, answers: &Sender<io::Result<Option<saved::Client>>>) {
-        for (_, client) in &mut self.clients {
-            let saved = match (&client.stage, core.standing(client.usage.id)) {
-                (Stage::Open(frontend), Some(standing)) if !client.is_dismissed => {
-                    frontend.save().map(|transport| {
-                        Some(saved::Client {
-                            export: self.disks.by_key[client.usage.disk].name.clone(),
-                            standing,
-                            size: client.size,
-                            has_missed_growth: client.has_missed_growth,
-                            has_guest_written: client.usage.guest.has_written(),
-                            transport: transport?,
-                        })
-                    })
+    /// Returns whether the step is over. The cluster must hear of each connection that is left out, so that delays it.
+    fn try_to_save(&mut self, now: Time, core: &mut Gateway, answers: &Sender<io::Result<Saved>>) -> bool {
+        let (is_settled, mut all, mut left_out) = (core.is_settled(), Vec::new(), Vec::new());
+        for (key, client) in &mut self.clients {
+            let (frontend, standing) = match (&client.stage, core.standing(client.usage.id)) {
+                (Stage::Open(frontend), Some(standing)) if !client.is_dismissed => (frontend, standing),
+                _ => {
+                    left_out.push(key);
+                    continue;
                 }
-                _ => Ok(None),
             };
-            client.is_saved = matches!(saved, Ok(Some(_)));
-            _ = answers.send(saved);
+            match is_settled.then(|| frontend.save()) {
+                None => {}
+                Some(Ok(None)) => left_out.push(key),
+                Some(Ok(Some(transport))) => all.push(saved::Client {
+                    export: self.disks.by_key[client.usage.disk].name.clone(),
+                    standing,
+                    size: client.size,
+                    has_missed_growth: client.has_missed_growth,
+                    has_guest_written: client.usage.guest.has_written(),
+                    transport,
+                }),
+                Some(Err(error)) => {
+                    _ = answers.send(Err(error));
+                    return true;
+                }
+            }
         }
+        if is_settled && left_out.is_empty() {
+            let all = all.into_iter().map(|it| Saved::Client(it.into()));
+            for saved in all.chain([Saved::Legacy(core.save(now))]) {
+                _ = answers.send(Ok(saved));
+            }
+            self.stands_still = true;
+            return true;
+        }
+        // The core's reports of these need another turn.
+        self.is_step_due = !left_out.is_empty();
+        for key in left_out {
+            self.disconnect(now, core, key, &Disconnect::Left);
+            _ = answers.send(Ok(Saved::LeftOut));
+        }
+        false
     }
 
     /// Like [`open`](Self::open), for all of an export's inherited connections.
-    pub(crate) fn inherit(&mut self, now: Time, core: &mut Gateway, name: &str, all: Vec<InheritedClient>) {
+    pub(crate) fn inherit(
+        &mut self,
+        now: Time,
+        core: &mut Gateway,
+        name: &str,
+        legacy: &Legacy,
+        all: Vec<InheritedClient>,
+    ) {
         self.step = None;
         let mut standings = Vec::new();
         for mut inherited in all {
@@ -145,7 +190,7 @@ impl Clients {
             client.inherited = Some(inherited.outcome);
             standings.push((id, inherited.standing));
         }
-        core.inherit(now, name, standings);
+        core.inherit(now, name, legacy, standings);
     }
 
     /// Tells a client that has just been admitted what it has missed, if it is inherited. Returns whether it is.

@@ -56,7 +56,7 @@ pub(super) fn start_all(
     pool: &Arc<WorkerPool>,
     shared: &Arc<Shared>,
     mut servers: Vec<saved::Server>,
-    clients: Vec<saved::Client>,
+    (clients, legacy): (Vec<saved::Client>, paddock_client::Legacy),
 ) -> Result<(Vec<FrontEnd>, Inheritance), GatewayError> {
     let mut attempts =
         Vec::from_iter(configured(config, pool).map(|(service, bind)| (service, bind(&mut servers), bind)));
@@ -68,7 +68,7 @@ pub(super) fn start_all(
         return Err(error);
     }
     // No server runs yet, so the inherited connections are older than any other.
-    let inheritance = pool.inherit(clients, |export, transport| {
+    let inheritance = pool.inherit((clients, legacy), |export, transport| {
         inherit(attempts.iter_mut().filter_map(|(_, first, _)| first.as_mut().ok()), export, transport)
     });
     let start = |(service, first, bind)| FrontEnd::start(service, first, bind, shared.clone());

@@ -65,10 +65,10 @@ impl Gateways {
         inherited: Option<Inherited>,
     ) -> Result<Arc<Self>, GatewayError> {
         let pool = inherited.as_ref().map_or_else(|| Self::pool(config, handle), |it| it.pool.clone());
-        let (mut servers, mut clients, mut restart) = (Vec::new(), Vec::new(), None);
+        let (mut servers, mut clients, mut restart) = (Vec::new(), Default::default(), None);
         if let Some(Inherited { saved, lookups, .. }) = inherited {
             restart = Some((saved.requester.open(), saved.clients.len() + saved.left_out, lookups));
-            (servers, clients) = (saved.servers, saved.clients);
+            (servers, clients) = (saved.servers, (saved.clients, saved.legacy));
         }
         let (front_ends, inheritance) =
             front_end::start_all(&config.nbd, &pool, &handle.0, servers, clients)?;

@@ -4,11 +4,11 @@
 //! | --- | --- | --- | --- | --- |
 //! | 1 | starts it, and serves | reads its files and the state, and dials the drives | The old one goes on. | It ends: a crash. |
 //! | 2 | stops accepting, and serves | waits | the same | the same |
-//! | 3 | pauses its clients, and sends them | decodes them | the same | the same |
-//! | 4 | detaches its disks, and ends | waits | a crash | It goes on. |
-//! | 5 | | joins the cluster, and serves | a crash | |
+//! | 3 | pauses its clients, settles, and sends them | decodes them | the same | the same |
+//! | 4 | ends | waits | a crash | It goes on. |
+//! | 5 | | catches up with its view, and serves | a crash | |
 //!
-//! Only one of the two ever uses a connection. The old process does not from step 3 on, unless it has first seen its
+//! The two have one session, and only one of them ever acts in it or uses a connection. The old process does not from step 3 on, unless it has first seen its
 //! successor's end. The successor does not until the old process has said that it is done, or has ended.
 
 use std::env;
@@ -21,17 +21,18 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use paddock_client::{Environment, Hindrance, Lookup, WorkerPool};
-use paddock_membership::Event;
+use paddock_client::{Environment, Hindrance, Lookup, SavedPool, Subject, WorkerPool};
+use paddock_membership::Session;
 use paddock_process::ControlRequest;
 use paddock_succession::{Channel, Descriptor, saved};
+use paddock_types::Time;
 use tokio::sync::oneshot;
-use tracing::{info, warn};
+use tracing::info;
 
 use super::Gateways;
 use crate::{Config, Handle, flush_log, systemd};
 
-/// Tells a new process that its standard input leads to its predecessor.
+/// Tells a new process that its standard input leads to its predecessor, and has the session and the clock to go on with.
 pub(crate) const VARIABLE: &str = "PADDOCK_SUCCESSION";
 const START_TIMEOUT: Duration = Duration::from_secs(15);
 /// Guests wait meanwhile.
@@ -92,7 +93,7 @@ impl Gateways {
         // A successor would wait for the voters too, and could not say so.
         self.pool.check_voters()?;
         let front_ends = self.front_ends.lock().expect("a panic ends the process");
-        let mut successor = Successor::start(program).map_err(Failure::Spawn)?;
+        let mut successor = Successor::start(program, &self.handle).map_err(Failure::Spawn)?;
         let name =
             successor.channel.receive::<String>(Some(START_TIMEOUT)).map_err(|it| successor.failure(&it))?;
         self.handle.0.plane.request(ControlRequest::Resubscribe);
@@ -119,15 +120,9 @@ impl Gateways {
         }
 
         let paused = Instant::now();
-        let (pause, clients) = self.pool.pause()?;
-        let left_out = clients.iter().filter(|it| it.is_none()).count();
-        let saved = saved::Gateway {
-            servers,
-            clients: clients.into_iter().flatten().collect(),
-            left_out,
-            metrics,
-            requester,
-        };
+        let (_pause, SavedPool { clients, left_out, legacy }) = self.pool.pause()?;
+        let settled = paused.elapsed();
+        let saved = saved::Gateway { servers, clients, left_out, metrics, requester, legacy };
         let sent = successor.channel.send(&saved, TRANSFER_TIMEOUT);
         if let Err(error) = sent.and_then(|()| successor.channel.receive::<()>(Some(TRANSFER_TIMEOUT))) {
             // This ends the successor, before the pause ends.
@@ -136,13 +131,10 @@ impl Gateways {
 
         let passed = paused.elapsed();
         systemd::name_main_process(successor.child.id());
-        if !pause.let_go() {
-            warn!("some disks are still attached: each gets a consistency check in the next process");
-        }
-        let (connections, detached) = (saved.clients.len(), paused.elapsed());
-        info!(connections, left_out, ?passed, ?detached, "process {} takes over", successor.child.id());
         self.operator.close();
         _ = successor.channel.send(&(), TRANSFER_TIMEOUT);
+        let connections = saved.clients.len();
+        info!(connections, left_out, ?settled, ?passed, "process {} takes over", successor.child.id());
         flush_log();
         systemd::flush();
         // No destructor may run, since those close what is now the successor's.
@@ -151,10 +143,13 @@ impl Gateways {
 }
 
 impl Successor {
-    fn start(program: &OsStr) -> io::Result<Self> {
+    fn start(program: &OsStr, handle: &Handle) -> io::Result<Self> {
+        // The voters drop a heartbeat that seems older than its session's last, so the new clock must not be behind.
+        let clock = handle.0.plane.clock.now() + START_TIMEOUT;
+        let identity = format!("{} {}", handle.0.plane.session.0, clock.as_micros());
         let (mine, its) = UnixStream::pair()?;
         let mut command = Command::new(program);
-        command.args(env::args_os().skip(1)).env(VARIABLE, "1").stdin(OwnedFd::from(its));
+        command.args(env::args_os().skip(1)).env(VARIABLE, identity).stdin(OwnedFd::from(its));
         Ok(Self { child: command.spawn()?, channel: Channel::new(mine) })
     }
 
@@ -177,8 +172,11 @@ impl Drop for Successor {
     }
 }
 
-pub(crate) fn has_predecessor() -> bool {
-    env::var_os(VARIABLE).is_some()
+/// The session that this process goes on with and its clock's first reading, if it has a predecessor.
+pub(crate) fn predecessor() -> Option<(Session, Time)> {
+    let identity = env::var(VARIABLE).ok()?;
+    let (session, micros) = identity.split_once(' ')?;
+    Some((Session(session.parse().ok()?), Time::from_micros(micros.parse().ok()?)))
 }
 
 /// The successor's side. Call it once this process has done all else that could make it fail to start. Returns when the
@@ -187,11 +185,9 @@ pub(crate) fn has_predecessor() -> bool {
 /// This process has had a view, but has sent no heartbeat and no hello: its liveness thread waits at the `gate`.
 pub(crate) async fn succeed(config: &Config, handle: &Handle, gate: &Gate) -> io::Result<Inherited> {
     let pool = Gateways::pool(config, handle);
-    let lookups = pool.look_up_own_exports();
+    let mut lookups = pool.look_up_own_exports();
     let plane = &handle.0.plane;
     plane.views.until(|view| lookups.iter().all(|it| view.covers(it.subject()))).await;
-    // This opens the links that its first proposals will take.
-    plane.order(Event::Barrier).await;
     // A voter feeds only that process of a gateway which has asked last, and the predecessor needs its views.
     let (its_gate, (has_stopped, stopped)) = (gate.clone(), oneshot::channel());
     plane.call(move |_, _| {
@@ -205,20 +201,22 @@ pub(crate) async fn succeed(config: &Config, handle: &Handle, gate: &Gate) -> io
     let saved = received.await.expect("a panic ends the process")?;
 
     plane.request(ControlRequest::Resubscribe);
-    // The hello goes first. After the attachments it would have their slots levelled, as after a crash. Beside the
-    // reports of the keys it would make those stale.
-    let hello = Event::GatewayHello { name: handle.name().to_owned(), session: plane.session };
-    let is_logged = plane.order(hello);
     gate.get_or_init(|| ());
-    // The connections must not wait here for a quorum: a hypervisor on vhost-user-blk stands still until it is answered.
-    _ = tokio::time::timeout(TRANSFER_TIMEOUT, is_logged).await;
+    let view = pool.view();
+    let subjects = saved.clients.iter().filter_map(|it| Subject::of_export(&it.export));
+    lookups.extend(subjects.filter(|it| !view.covers(it)).map(|it| pool.look_up(it)));
+    let has_caught_up = plane.views.until(|view| {
+        view.position() >= saved.legacy.position() && lookups.iter().all(|it| view.covers(it.subject()))
+    });
+    // The connections must not wait here for a node: a hypervisor on vhost-user-blk stands still until it is answered.
+    _ = tokio::time::timeout(TRANSFER_TIMEOUT, has_caught_up).await;
     Ok(Inherited { saved, pool, lookups })
 }
 
 fn receive(name: &str, pool: &WorkerPool) -> io::Result<saved::Gateway> {
     let channel = Channel::from(io::stdin().as_fd().try_clone_to_owned()?);
     channel.send(&name, TRANSFER_TIMEOUT)?;
-    pool.dial_replicas();
+    pool.dial_replicas()?;
     channel.send(&(), TRANSFER_TIMEOUT)?;
     let saved = channel.receive(None)?;
     channel.send(&(), TRANSFER_TIMEOUT)?;

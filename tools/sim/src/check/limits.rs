@@ -39,7 +39,10 @@ impl Meters {
             ToGateway::Fates(..)
             | ToGateway::HangUp(_)
             | ToGateway::PrepareToStop
-            | ToGateway::LetGo
+            | ToGateway::PrepareToSave
+            | ToGateway::BeginSettling
+            | ToGateway::GoOn
+            | ToGateway::Continue(_)
             | ToGateway::Inherit(..)
             | ToGateway::BeginClosing(_)
             | ToGateway::Reply { .. }

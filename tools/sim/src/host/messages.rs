@@ -65,10 +65,14 @@ pub(crate) enum ToGateway {
     BeginClosing(ClientId),
     Close(ClientId, Ending),
     PrepareToStop,
-    /// A successor has the connections.
-    LetGo,
+    PrepareToSave,
+    BeginSettling,
+    /// The succession is called off.
+    GoOn,
+    /// A successor's first input.
+    Continue(Arc<paddock_gateway::Legacy>),
     /// The predecessor's connections to one export.
-    Inherit(String, Vec<(ClientId, paddock_gateway::Standing)>),
+    Inherit(String, Arc<paddock_gateway::Legacy>, Vec<(ClientId, paddock_gateway::Standing)>),
     /// The gateway asks what has become of the export's clients.
     Fates(String, Processes),
     Reply {

@@ -96,6 +96,7 @@ impl World {
         &mut self,
         host: HostId,
         (disk, export): (DiskId, &str),
+        legacy: std::sync::Arc<paddock_gateway::Legacy>,
         standings: Vec<Standing>,
     ) -> Vec<ClientId> {
         let mut connections = Vec::new();
@@ -106,7 +107,7 @@ impl World {
             connections.push((id, standing));
         }
         let ids = connections.iter().map(|&(id, _)| id).collect();
-        self.enqueue(host, Input::Gateway(ToGateway::Inherit(export.into(), connections)));
+        self.enqueue(host, Input::Gateway(ToGateway::Inherit(export.into(), legacy, connections)));
         ids
     }
 

@@ -3,31 +3,42 @@
 //! What a client sends meanwhile waits as it would in its socket. The successor reads it once it has admitted the connection.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use paddock_gateway::{ClientId, Gateway, Standing};
+use paddock_gateway::{ClientId, Gateway, Legacy, Standing};
+use paddock_membership::Session;
 use paddock_types::Time;
 
 use super::{Ending, Observation, SNAPSHOT_LOAD_TAGS, Scheduled, VM_TAGS, World};
 use crate::check::Violation;
+use crate::clock::Clock;
 use crate::host::{HostId, Input, ToGateway};
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
 
 pub(super) struct Succession {
     stage: Stage,
-    /// When a drain is called off, or the old process ends although it has not let go.
+    /// When a drain is called off, or the old process ends, or its successor gives up waiting for a view.
     deadline: Time,
     /// The connections that are on their way, by export.
     saved: BTreeMap<String, Vec<(ClientId, Standing)>>,
     /// Those that the successor has yet to admit.
     unanswered: BTreeSet<ClientId>,
     unread: Vec<ToGateway>,
+    predecessor: Option<Predecessor>,
+}
+
+/// What a successor gets beside the connections.
+#[derive(Clone, Debug)]
+pub(crate) struct Predecessor {
+    pub(crate) identity: (Session, Clock),
+    pub(crate) legacy: Arc<Legacy>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     Draining,
-    LettingGo,
+    Saved,
     Starting,
     Inheriting,
 }
@@ -62,7 +73,10 @@ impl World {
             saved: BTreeMap::new(),
             unanswered: BTreeSet::new(),
             unread: Vec::new(),
+            predecessor: None,
         };
+        self.enqueue(host, Input::Gateway(ToGateway::PrepareToSave));
+        self.enqueue(host, Input::Gateway(ToGateway::BeginSettling));
         self.successions.insert(host, succession);
         self.look_again(host);
     }
@@ -83,6 +97,7 @@ impl World {
     }
 
     pub(super) fn advance_succession(&mut self, host: HostId, life: usize) -> Result<(), Violation> {
+        let successor_fails = self.rng.one_in(5);
         let (Some(succession), Some(process)) = (self.successions.get(&host), &self.host(host).process)
         else {
             return Ok(());
@@ -91,18 +106,22 @@ impl World {
         let is_read = process.has_read_gateway_inbox();
         match succession.stage {
             _ if process.life != life => return Ok(()),
-            Stage::Draining if is_read && process.requests.is_empty() && self.can_pass_all(host) => {
-                self.save(host)
-            }
             Stage::Draining if is_overdue => self.call_off(host),
-            Stage::LettingGo
-                if is_overdue || (is_read && process.gateways.iter().all(Gateway::has_let_go)) =>
-            {
-                self.end_process(host, Ending::Kill);
-                self.start(host)?;
-                self.succession(host).stage = Stage::Starting;
+            Stage::Draining if is_read && process.requests.is_empty() && self.can_pass_all(host) => {
+                self.try_to_save(host)
             }
-            Stage::Starting if process.takes_guests() => self.pass_on(host),
+            Stage::Saved if is_overdue && successor_fails => self.call_off(host),
+            Stage::Saved if is_overdue => {
+                let identity = succession.predecessor.as_ref().map(|it| it.identity);
+                self.end_process(host, Ending::Kill);
+                self.start_as(host, identity)?;
+                let deadline = self.now() + self.lease() / 5;
+                let succession = self.succession(host);
+                (succession.stage, succession.deadline) = (Stage::Starting, deadline);
+            }
+            Stage::Starting if process.takes_guests() && (is_overdue || self.has_caught_up(host)) => {
+                self.pass_on(host)
+            }
             _ => {}
         }
         if self.successions.get(&host).is_some_and(|it| it.stage != Stage::Inheriting) {
@@ -150,26 +169,59 @@ impl World {
             && self.connections_at(host).all(|(id, is_opening)| !is_opening || is_unread(id))
     }
 
-    fn save(&mut self, host: HostId) {
+    fn try_to_save(&mut self, host: HostId) {
         let process = self.host(host).process.as_ref().expect("it runs");
         let standing = |id| process.gateways.iter().find_map(|it| it.standing(id));
         let all =
             Vec::from_iter(process.clients.iter().map(|(&id, export)| (id, export.clone(), standing(id))));
-        trace!(self, Events, "{} lets go of {all:?}", self.host(host).name);
-        for (id, export, standing) in all {
-            if let Some(standing) = standing {
-                self.succession(host).saved.entry(export).or_default().push((id, standing));
-            } else {
-                self.leave_out(host, id);
-            }
+        let left_out = Vec::from_iter(all.iter().filter(|it| it.2.is_none()).map(|it| it.0));
+        if !left_out.is_empty() || !self.is_settled(host) {
+            return left_out.into_iter().for_each(|id| self.leave_out(host, id));
         }
-        self.enqueue(host, Input::Gateway(ToGateway::LetGo));
-        // The old process may be killed at any moment, and its successor goes on all the same.
-        let longest = if self.rng.one_in(3) { self.rng.any_scale(self.lease() / 8) } else { self.lease() };
-        let deadline = self.now() + longest;
+        trace!(self, Events, "{} saves {all:?}", self.host(host).name);
+        let (predecessor, deadline) =
+            (self.save_gateway(host), self.now() + self.rng.any_scale(self.lease() / 4));
         let succession = self.succession(host);
-        (succession.stage, succession.deadline) = (Stage::LettingGo, deadline);
+        for (id, export, standing) in all {
+            succession.saved.entry(export).or_default().extend(standing.map(|it| (id, it)));
+        }
+        (succession.stage, succession.deadline, succession.predecessor) =
+            (Stage::Saved, deadline, Some(predecessor));
         self.totals.add_fault(Fault::Succession);
+    }
+
+    pub(crate) fn is_settled(&self, host: HostId) -> bool {
+        let process = self.host(host).process.as_ref().expect("it runs");
+        process.has_read_gateway_inbox() && process.gateways.iter().all(Gateway::is_settled)
+    }
+
+    /// The process must be settled.
+    pub(crate) fn save_gateway(&mut self, host: HostId) -> Predecessor {
+        let (now, session) = (self.now(), *self.host(host).sessions.last().expect("it runs"));
+        let process = self.hosts[host.0].process.as_mut().expect("it runs");
+        let mut legacy = Legacy::default();
+        for gateway in &mut process.gateways {
+            legacy.merge(gateway.save(process.clock.read(now)));
+        }
+        Predecessor { identity: (session, process.clock), legacy: Arc::new(legacy) }
+    }
+
+    /// As the daemon does, a successor waits for a view with its exports.
+    fn has_caught_up(&self, host: HostId) -> bool {
+        let Succession { predecessor, saved, .. } = &self.successions[&host];
+        predecessor.as_ref().is_some_and(|it| self.may_inherit(host, &it.legacy, saved.keys()))
+    }
+
+    pub(crate) fn may_inherit<'a>(
+        &self,
+        host: HostId,
+        legacy: &Legacy,
+        mut exports: impl Iterator<Item = &'a String>,
+    ) -> bool {
+        let view = self.host(host).process.as_ref().and_then(|it| it.gateway_view.as_ref());
+        view.is_some_and(|view| {
+            view.position() >= legacy.position() && exports.all(|it| view.covers_export(it))
+        })
     }
 
     fn pass_on(&mut self, host: HostId) {
@@ -177,14 +229,17 @@ impl World {
         succession.stage = Stage::Inheriting;
         let saved = std::mem::take(&mut succession.saved);
         succession.unanswered.extend(saved.values().flatten().map(|&(id, _)| id));
+        let legacy = succession.predecessor.take().expect("it has saved").legacy;
+        self.enqueue(host, Input::Gateway(ToGateway::Continue(legacy.clone())));
         for (export, connections) in saved {
-            self.enqueue(host, Input::Gateway(ToGateway::Inherit(export, connections)));
+            self.enqueue(host, Input::Gateway(ToGateway::Inherit(export, legacy.clone(), connections)));
         }
         self.read_on(host);
     }
 
     fn call_off(&mut self, host: HostId) {
         trace!(self, Events, "{} goes on without a successor", self.host(host).name);
+        self.enqueue(host, Input::Gateway(ToGateway::GoOn));
         self.succession(host).stage = Stage::Inheriting;
         self.read_on(host);
     }

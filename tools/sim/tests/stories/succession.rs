@@ -11,10 +11,8 @@ use crate::{MOMENT, monday};
 
 /// The old process's steps.
 fn pass_on<const N: usize>(cluster: &mut Cluster, guests: [Guest; N]) -> [SavedGuest; N] {
-    let (saved, gateway) = (guests.map(|it| cluster.save(it)), guests[0].gateway);
-    cluster.let_go(gateway);
-    cluster.wait_until(|cluster| cluster.has_let_go(gateway));
-    cluster.stop(gateway, Ending::Kill);
+    let saved = cluster.save(guests);
+    cluster.stop(guests[0].gateway, Ending::Kill);
     saved
 }
 
@@ -22,7 +20,7 @@ fn take_over<const N: usize>(cluster: &mut Cluster, block: Block, saved: [SavedG
     cluster.inherit(block, saved).map(|it| cluster.finish_open(it).unwrap())
 }
 
-fn succeed<const N: usize>(cluster: &mut Cluster, block: Block, guests: [Guest; N]) -> [Guest; N] {
+pub(crate) fn succeed<const N: usize>(cluster: &mut Cluster, block: Block, guests: [Guest; N]) -> [Guest; N] {
     let saved = pass_on(cluster, guests);
     take_over(cluster, block, saved)
 }
@@ -35,14 +33,60 @@ fn deliver_late(cluster: &mut Cluster, given_up: Guest, block: Block) {
 }
 
 #[test]
-fn a_successor_goes_on_with_a_clean_disk_in_a_generation_of_its_own() {
+fn a_successor_serves_a_clean_disk_in_the_same_generation_without_any_event() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let generation = cluster.disk(block).generation;
+    let saved = pass_on(&mut cluster, [guest]);
+    cluster.start_successor(block, &saved[0]);
+    cluster.intercept(Traffic::Events, &[guest.gateway], &cluster.nodes());
 
+    let [guest] = take_over(&mut cluster, block, saved);
+
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.write(guest, block, "tuesday");
+    assert!(cluster.is_clean(block) && cluster.disk(block).generation == generation);
+}
+
+#[test]
+fn a_successor_s_write_outranks_all_of_its_predecessor_s() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.write(guest, block, "tuesday");
     let [guest] = succeed(&mut cluster, block, [guest]);
 
-    assert!(cluster.is_clean(block) && cluster.disk(block).generation > generation);
-    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.write(guest, block, "wednesday");
+
+    assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+#[test]
+fn a_successor_tells_a_replica_of_the_writes_that_it_has_missed() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let third = cluster.replicas(block)[2];
+    let cut = cluster.intercept(Traffic::Io, &[guest.gateway], &[third]);
+    let hints = cluster.intercept(Traffic::Notices, &[guest.gateway], &[third]);
+    cluster.write(guest, block, "tuesday");
+    let saved = pass_on(&mut cluster, [guest]);
+    cluster.lose(cut);
+    cluster.lose(hints);
+    let received = |cluster: &Cluster| format!("{:?}", cluster.counters(third).resync_received_bytes);
+    let before = received(&cluster);
+
+    take_over(&mut cluster, block, saved);
+
+    assert!(cluster.comes_within(cluster.lease(), |cluster| received(cluster) != before));
+}
+
+#[test]
+fn a_saved_process_confirms_no_snapshot_until_its_succession_is_called_off() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.save([guest]);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    let is_taken = |cluster: &Cluster| cluster.state().snapshot_named("web-1@daily").is_some();
+    assert!(!cluster.comes_within(cluster.lease(), is_taken));
+
+    cluster.call_off_succession(guest.gateway);
+
+    cluster.wait_until(is_taken);
     cluster.write(guest, block, "tuesday");
 }
 
@@ -50,8 +94,7 @@ fn a_successor_goes_on_with_a_clean_disk_in_a_generation_of_its_own() {
 fn no_other_host_gets_the_disk_and_no_write_is_lost_whenever_either_process_dies() {
     for (old_lives, new_lives) in (0..12).flat_map(|it| [(it, None), (1000, Some(it))]) {
         let (mut cluster, guest, block) = monday(Sim::new());
-        let (saved, gateway) = (cluster.save(guest), guest.gateway);
-        cluster.let_go(gateway);
+        let ([saved], gateway) = (cluster.save([guest]), guest.gateway);
         cluster.run_for(Duration::from_millis(old_lives));
         cluster.stop(gateway, Ending::Kill);
         let rival = cluster.begin_open(cluster.gateway(2), block);
@@ -75,12 +118,12 @@ fn no_other_host_gets_the_disk_and_no_write_is_lost_whenever_either_process_dies
 #[test]
 fn the_old_process_s_last_events_do_not_take_the_disk_from_its_successor() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let saved = cluster.save(guest);
     let events = cluster.intercept(Traffic::Events, &[guest.gateway], &cluster.nodes());
-    cluster.let_go(guest.gateway);
-    cluster.run_for(MOMENT);
-    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.has_intercepted(events));
+    assert!(!cluster.comes_within(MOMENT, |cluster| cluster.is_settled(guest.gateway)));
     cluster.release(events);
+    let [saved] = pass_on(&mut cluster, [guest]);
 
     let [guest] = take_over(&mut cluster, block, [saved]);
 
@@ -130,10 +173,9 @@ fn a_write_that_was_given_up_does_not_land_after_a_snapshot_between_the_two_proc
 fn a_write_that_was_given_up_does_not_land_after_a_destination_s_read_between_the_two_processes() {
     let (mut cluster, source, block) = monday(Sim::new());
     let destination = open_at_destination(&mut cluster, block);
-    // The old process still confirms the destination's drain, but has saved the connection already.
-    let saved = cluster.save(source);
+    // The destination reads without asking once the source's gateway is reported gone.
+    let [saved] = pass_on(&mut cluster, [source]);
     assert_eq!(cluster.read(destination, block), "monday");
-    pass_on(&mut cluster, [source]);
     let [source] = take_over(&mut cluster, block, [saved]);
 
     cluster.hang_up_on_gateway(source);
@@ -155,6 +197,23 @@ fn a_migration_goes_on_through_a_succession_at_each_end() {
     cluster.write(destination, block, "wednesday");
     let write = cluster.begin_write(source, block, "thursday");
     cluster.finish(write).unwrap_err();
+}
+
+#[test]
+fn a_destination_s_successor_reads_only_after_the_source_s_earlier_writes() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    assert_eq!(cluster.read(destination, block), "monday");
+    let [destination] = succeed(&mut cluster, block, [destination]);
+    let writes = cluster.intercept(Traffic::Writes, &[source.gateway], &cluster.nodes());
+    cluster.begin_write(source, block, "tuesday");
+    cluster.wait_until(|cluster| cluster.has_intercepted(writes));
+
+    let read = cluster.begin_read(destination, block);
+
+    assert!(!cluster.comes_within(MOMENT, |cluster| cluster.has_ended(read)));
+    cluster.release(writes);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
 /// Such a key leaves no record when it loses its disk, so a new connection with it would be let in.

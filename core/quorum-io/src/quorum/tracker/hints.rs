@@ -81,14 +81,29 @@ impl ReplicaTracker {
 
     /// Whether a present replica of one of these slots, which are in order, may lack a write and not know that.
     pub fn may_owe_hints(&self, cx: &Context, slots: &[SlotId]) -> bool {
-        let unanswered = self.sent.iter().filter(|(_, sent)| cx.view.is_present(sent.drive));
-        let under_way = unanswered.flat_map(|(_, sent)| match &sent.purpose {
-            RequestPurpose::Straggler(slot) => slice::from_ref(slot),
-            RequestPurpose::Hints(slots) => slots,
-            RequestPurpose::Operation(_) | RequestPurpose::Ping => &[],
+        self.owed_hints().any(|(slot, drive)| slots.binary_search(&slot).is_ok() && cx.view.is_present(drive))
+    }
+
+    /// Each replica that may lack a write and not know that, with the slot.
+    pub(crate) fn owed_hints(&self) -> impl Iterator<Item = (SlotId, DriveId)> {
+        let under_way = self.sent.iter().flat_map(|(_, sent)| {
+            let slots = match &sent.purpose {
+                RequestPurpose::Straggler(slot) => slice::from_ref(slot),
+                RequestPurpose::Hints(slots) => slots,
+                RequestPurpose::Operation(_) | RequestPurpose::Ping => &[],
+            };
+            slots.iter().map(|&slot| (slot, sent.drive))
         });
-        let unsent = self.replicas.values().flat_map(|replica| &replica.hints);
-        under_way.chain(unsent).any(|slot| slots.binary_search(slot).is_ok())
+        let unsent =
+            self.replicas.iter().flat_map(|(&drive, it)| it.hints.iter().map(move |&slot| (slot, drive)));
+        under_way.chain(unsent)
+    }
+
+    /// Whether the third answer to an acknowledged write is on its way, and not yet late.
+    pub(crate) fn expects_stragglers(&self, cx: &Context) -> bool {
+        self.sent.iter_from(self.prompt_from.0).any(|(_, sent)| {
+            matches!(sent.purpose, RequestPurpose::Straggler(_)) && self.is_prompt(cx, sent.drive)
+        })
     }
 
     /// The same, or a replica has had a hint so lately that it may still be fetching the writes.

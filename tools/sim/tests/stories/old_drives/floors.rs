@@ -92,6 +92,30 @@ fn a_write_that_both_drives_lose_unnoticed_reads_as_an_error_until_it_is_overwri
     assert_eq!(cluster.read(guest, block), "wednesday");
 }
 
+#[test]
+fn a_gateway_s_successor_does_not_read_the_data_before_such_a_write() {
+    let (mut cluster, mut guest, block) = monday(seven_nodes());
+    let losers = two_losers(&mut cluster, block);
+    let nodes = losers.each_ref().map(|it| it.0);
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &nodes, &cluster.nodes());
+    cluster.write_to(&nodes, guest, block, "tuesday");
+    [guest] = crate::succession::succeed(&mut cluster, block, [guest]);
+    cluster.lose(heartbeats);
+    go_back(&mut cluster, losers);
+    cluster.wait_until(|cluster| nodes.iter().all(|&it| cluster.member(it).state == MemberState::Up));
+    assert_fails(&mut cluster, guest, block);
+}
+
+#[test]
+fn the_loss_of_a_write_is_noticed_if_it_was_made_before_a_succession_was_prepared() {
+    lose_a_write_twice_just_after(|cluster, guest, block| {
+        cluster.prepare_to_save(guest.gateway);
+        cluster.run_for(MOMENT / 10);
+        crate::succession::succeed(cluster, block, [guest]);
+        block
+    });
+}
+
 /// Each snapshot begins a batch.
 #[test]
 fn later_batches_do_not_push_out_the_floor_of_such_a_write() {
