@@ -4,7 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Attachment, BusyDisk, Connection, Disk, Kind, Limits, Removal, SnapshotsFate};
+use paddock_admin_types::{
+    Attachment, AttachmentRole, BusyDisk, Connection, Disk, DiskAttachment, Kind, Limits, Removal,
+    SnapshotsFate,
+};
 use serde_json::json;
 
 use super::labels::{self, Filter};
@@ -183,10 +186,15 @@ impl Command {
             }
             Self::AcknowledgeLoss { name, all: _ } => acknowledge_loss(context, &client, name.as_deref())?,
             Self::Info { name, socket } => {
-                let connection = Connection::new(client.measure_disk(&name)?, &socket_or_default(socket));
+                let socket = socket_or_default(socket);
+                let mut connection = Connection::new(client.measure_disk(&name)?, &socket);
+                let token = vm_s_token(&client, &connection.disk)?;
+                if let Some(token) = &token {
+                    connection = connection.with_token(&socket, token);
+                }
                 // A node that is not yet upgraded has none.
                 let figures = client.disk_figures(&name).unwrap_or_default();
-                let text = describe(&connection, &figures);
+                let text = describe(&connection, &figures, token.is_some());
                 context.show(&Info { connection, figures }, text);
             }
             Self::Attach { name, to: gateway, socket } => {
@@ -194,7 +202,7 @@ impl Command {
                     Some(socket.as_deref().unwrap_or(client.socket_of(&gateway)).display().to_string());
                 let to = Attachment { gateway, socket };
                 let info = client.attach_disk(&name, &to)?;
-                context.show(&info, describe(&info, &[]));
+                context.show(&info, describe(&info, &[], false));
             }
             Self::Detach { name, to_anyone } => {
                 let disk = client.detach_disk(&name, to_anyone)?;
@@ -306,7 +314,21 @@ struct Info {
     figures: Vec<BusyDisk>,
 }
 
-fn describe(Connection { disk, uri, qemu, libvirt }: &Connection, figures: &[BusyDisk]) -> String {
+/// The writer's token, if an operator has issued that. A platform labels its tokens, and no other VM may have those.
+fn vm_s_token(client: &Client, disk: &Disk) -> Outcome<Option<String>> {
+    if disk.attached_to.is_none() {
+        return Ok(None);
+    }
+    let mut all = client.attachments(Some(&disk.name), None)?.into_iter();
+    let is_operator_s = |it: &DiskAttachment| it.label.as_deref() == Some("");
+    Ok(all.find(|it| it.role == AttachmentRole::Writer && is_operator_s(it)).and_then(|it| it.token))
+}
+
+fn describe(
+    Connection { disk, uri, qemu, libvirt }: &Connection,
+    figures: &[BusyDisk],
+    has_token: bool,
+) -> String {
     let figures = String::from_iter(figures.iter().filter_map(super::top::describe).map(|it| it + "\n\n"));
     let (name, size, limits, attached) = (&disk.name, size(disk.size), limits(disk), attachment(disk));
     let notes = [
@@ -333,12 +355,18 @@ fn describe(Connection { disk, uri, qemu, libvirt }: &Connection, figures: &[Bus
     ];
     let notes: String =
         notes.into_iter().filter_map(|(label, note)| Some(format!("{label:13}{}\n", note?))).collect();
+    let advice = if has_token {
+        "These settings have the disk's token. Give them to one VM only.".to_owned()
+    } else {
+        format!(
+            "A VM that may be saved needs a token instead. This prints its settings:\n\
+             paddock attachment create {name} --host HOST"
+        )
+    };
     format!(
         "name         {name}\nsize         {size}\nlimits       {limits}\n\
              attached to  {attached}\n{notes}uri          {uri}\n\n\
-             {figures}For QEMU:\n{qemu}\n\nFor libvirt:\n{libvirt}\n\n\
-             A VM that may be saved needs a token instead. This prints its settings:\n\
-             paddock attachment create {name} --host HOST"
+             {figures}For QEMU:\n{qemu}\n\nFor libvirt:\n{libvirt}\n\n{advice}"
     )
 }
 

@@ -310,3 +310,18 @@ fn a_token_s_removal_lets_its_gateway_finish_a_close_beside_two_silent_replicas(
         removal.join().unwrap().unwrap();
     });
 }
+
+#[test]
+fn disk_info_gives_a_vm_the_token_that_an_operator_has_issued_but_not_a_platform_s() {
+    let rig = two_hosts();
+    let settings = || rig.json::<paddock_admin_types::Connection>("disk info vm");
+    let platform_s = rig.issue("vm --host g1 --label platform").attachment.token.unwrap();
+    assert!(settings().libvirt.contains("name='vm'"));
+    rig.run(&format!("attachment remove {platform_s}"));
+
+    let export = rig.issue("vm --host g1").export;
+
+    assert!(settings().libvirt.contains(&format!("name='{export}'")));
+    assert!(settings().qemu.contains(&format!("export={export},")));
+    assert!(!settings().uri.contains(&export));
+}

@@ -46,6 +46,13 @@ impl Connection {
         let (qemu, libvirt) = hypervisor_settings(socket, &disk.name, false);
         Self { uri: nbd_uri(socket, &disk.name), qemu, libvirt, disk }
     }
+
+    /// Gives the VM this token. The URI keeps the plain name, since a tool that used the token would keep a saved VM out.
+    #[must_use]
+    pub fn with_token(self, socket: &str, token: &str) -> Self {
+        let (qemu, libvirt) = hypervisor_settings(socket, &format!("{}~{token}", self.disk.name), false);
+        Self { qemu, libvirt, ..self }
+    }
 }
 
 /// QEMU's arguments, and libvirt's element. Both set a reconnect delay. Without one, a restart of the gateway would be
