@@ -2,8 +2,8 @@ package PVE::Storage::Custom::PaddockPlugin;
 
 # Paddock's storage plugin for Proxmox VE. The volume STORAGE:NAME is the disk STORAGE.NAME.
 #
-# QEMU opens a disk over NBD, on the gateway's socket. Containers, TPM states and cloud-init images are mapped as block
-# devices. The plugin reaches the cluster only through the `paddock` command.
+# QEMU opens a disk over NBD, on the gateway's socket, with a token. Containers, TPM states and cloud-init images are
+# mapped as block devices. The plugin reaches the cluster only through the `paddock` command.
 
 use v5.36;
 
@@ -26,10 +26,8 @@ my $STREAM = 'raw+size';
 our $HOLD_SECONDS = 60;
 # Has a folder for each Proxmox host, with the configurations of that host's guests.
 our $HOSTS = '/etc/pve/nodes';
-# Has an empty file for each disk that is activated on this host.
-our $ACTIVE = '/run/paddock-proxmox-active';
-# The label of the token that holds a hibernated VM's disk.
-my $HIBERNATED = 'proxmox-hibernated';
+# The label of the tokens with which QEMU and its tools open disks.
+my $LABEL = 'proxmox';
 
 sub api ($class) {
     my $version = PVE::Storage::APIVER();
@@ -96,7 +94,7 @@ my sub stream ($scfg, $input, $output, @words) {
     die "paddock @words has failed\n" if $?;
 }
 
-# QEMU opens disks by name, which only a gateway that the credential's project trusts may do with a private one.
+# Snapshots and saved memory are opened by name, which only a gateway that the credential's project trusts may do with a private one.
 my sub trust_this_host ($scfg) {
     my $host = PVE::INotify::nodename();
     return if any { $_ eq $host } map { $_->{trusted_gateways}->@* } paddock($scfg, qw(project list))->@*;
@@ -138,11 +136,84 @@ my sub new_name ($storeid, $scfg, $vmid, $name) {
 # Proxmox rewrites this image while QEMU has it open, and two programs can share a disk only as a device.
 my sub is_always_mapped ($export) { scalar($export =~ /^[^@]*-cloudinit$/) }
 
+# Proxmox asks for the path of a VM's saved memory before it activates that volume, so no token can be part of the path.
+my sub is_saved_memory ($disk) { scalar($disk =~ /\.vm-\d+-state-[\w-]+\z/) }
+
+# Proxmox's guests
+
+# The text of each guest's configuration on the hosts that match the pattern, by its path.
+my sub configurations ($hosts) {
+    return map {
+        open(my $file, '<', $_) or $!{ENOENT} or die "cannot read $_: $!\n";
+        fileno($file) ? ($_ => join('', <$file>)) : ();
+    } glob("$HOSTS/$hosts/{lxc,qemu-server}/*.conf");
+}
+
+# Matches the disk's volume in a configuration.
+my sub mention_of ($disk) {
+    my $volid = $disk =~ s/\.([^.]+)\z/:$1/r;
+    return qr/(?<![\w.-])\Q$volid\E(?![\w-])/;
+}
+
+# Whether Proxmox knows that host, and none of its guests names the disk. Proxmox gives a guest to another host only once
+# the guest has stopped, or its host is fenced.
+my sub has_no_guest_with ($host, $disk) {
+    my ($mention, %texts) = (mention_of($disk), configurations($host));
+    return -d "$HOSTS/$host" && !any {/$mention/} values(%texts);
+}
+
+# Whether the disk belongs to a hibernated VM. Such a VM has `vmstate` ahead of its configuration's first section, also
+# after `qm unlock`. The saved memory includes the state of its TPM.
+my sub is_hibernated ($disk, %texts) {
+    my $mention = mention_of($disk);
+    return any { /^vmstate: /m && /^(?!vmstate|tpmstate|unused)\w+: .*$mention/m } map {s/^\[.*//msr} values(%texts);
+}
+
+# Tokens
+#
+# A disk has a token from its activation to its deactivation, and keeps it while its VM is hibernated. Proxmox tells a
+# storage nothing of a hibernation, so the token must be there before one. Nobody can change the disk without using or
+# ending the token, and the gateway lets a saved guest in only with a token that a hypervisor was the last to use.
+
+my sub is_ours ($attachment) { $attachment->{token} && $attachment->{label} =~ /^$LABEL\b/ }
+
+my sub is_here ($attachment) { $attachment->{host} eq PVE::INotify::nodename() }
+
+my sub tokens ($scfg, $disk) { grep { is_ours($_) } (paddock_unless_gone($scfg, qw(attachment list), $disk) // [])->@* }
+
+my sub token_command () { (qw(attachment create --host), PVE::INotify::nodename(), '--label', $LABEL) }
+
+# A token that is not connected may only be waiting for its gateway, unless Proxmox has taken its guest from its host.
+my sub is_unused ($token, $disk) {
+    return $token->{idle} || !is_here($token) && !$token->{connected} && has_no_guest_with($token->{host}, $disk);
+}
+
+my sub end_tokens ($scfg, $disk, @tokens) {
+    paddock($scfg, qw(attachment remove), $_->{token}) for grep { is_unused($_, $disk) } @tokens;
+}
+
+# A QEMU that has just ended may still be listed for a moment.
+my sub release ($scfg, $disk) {
+    my @tokens;
+    for (1 .. 10) {
+        @tokens = tokens($scfg, $disk);
+        last if !any { is_here($_) && !$_->{idle} } @tokens;
+        sleep(0.2);
+    }
+    end_tokens($scfg, $disk, @tokens);
+}
+
+my sub with_token ($scfg, $export) {
+    my $token = $export !~ /@/ && first { is_here($_) } tokens($scfg, $export);
+    # The match is for taint mode.
+    return $token && $token->{token} =~ /(.+)/ ? "$export~$1" : $export;
+}
+
 # Proxmox may ask for the path before it activates the volume.
 sub path ($class, $scfg, $volname, $storeid, $snapshot = undef, @) {
     my ($export, $socket) = (export_of($storeid, $volname, $snapshot), setting($scfg, 'socket'));
     my $is_mapped = is_always_mapped($export) || -b "$MAPPED/$export";
-    my $path = $is_mapped ? "$MAPPED/$export" : "nbd+unix:///$export?socket=$socket";
+    my $path = $is_mapped ? "$MAPPED/$export" : 'nbd+unix:///' . with_token($scfg, $export) . "?socket=$socket";
     return wantarray ? ($path, ($class->parse_volname($volname))[2, 0]) : $path;
 }
 
@@ -150,47 +221,7 @@ sub qemu_blockdev_options ($class, $scfg, $storeid, $volname, $machine_version =
     my $export = export_of($storeid, $volname, $options->{'snapshot-name'});
     return { driver => 'host_device', filename => "$MAPPED/$export" } if -b "$MAPPED/$export";
     my $server = { type => 'unix', path => setting($scfg, 'socket') };
-    return { driver => 'nbd', server => $server, export => $export, 'reconnect-delay' => 600 };
-}
-
-# Hibernation
-#
-# A token holds each disk while its VM is hibernated. Nobody can change the disk behind the saved guest without ending
-# that token, so the guest may wake only if the token is still there.
-
-my sub is_hibernated ($storeid, $volname) {
-    for my $path (glob("$HOSTS/" . PVE::INotify::nodename() . '/qemu-server/*.conf')) {
-        open(my $file, '<', $path) or die "cannot read $path: $!\n";
-        my $present = join('', <$file>) =~ s/^\[.*//msr;
-        return 1 if $present =~ /^lock: suspended$/m && $present =~ /^(?!vmstate)\w+: (.*[,=])?\Q$storeid:$volname\E(,|$)/m;
-    }
-    return 0;
-}
-
-# Returns whether there was such a token.
-my sub end_hibernation ($scfg, $disk) {
-    my $all = paddock_unless_gone($scfg, qw(attachment list), $disk) // [];
-    my $holder = first { $_->{token} && ($_->{label} // '') eq $HIBERNATED } @$all or return 0;
-    paddock($scfg, qw(attachment remove), $holder->{token});
-    return 1;
-}
-
-my sub note_activation ($scfg, $storeid, $volname) {
-    my $disk = disk($storeid, $volname);
-    if (!end_hibernation($scfg, $disk) && !-e "$ACTIVE/$disk" && is_hibernated($storeid, $volname)) {
-        my $host = PVE::INotify::nodename();
-        die "$disk may have changed since its VM was hibernated; delete the VM's saved state, or, if the disk is as "
-            . "that VM left it, run `paddock attachment create $disk --host $host --label $HIBERNATED`\n";
-    }
-    mkdir($ACTIVE);
-    open(my $file, '>', "$ACTIVE/$disk") or warn "cannot make $ACTIVE/$disk: $!\n";
-}
-
-# Proxmox also deactivates the volumes of a VM that was refused, and those must get no token.
-my sub note_deactivation ($scfg, $storeid, $volname) {
-    my $disk = disk($storeid, $volname);
-    return if !unlink("$ACTIVE/$disk") || !is_hibernated($storeid, $volname);
-    paddock($scfg, qw(attachment create --host), PVE::INotify::nodename(), '--label', $HIBERNATED, $disk);
+    return { driver => 'nbd', server => $server, export => with_token($scfg, $export), 'reconnect-delay' => 600 };
 }
 
 # The storage and its volumes
@@ -235,18 +266,23 @@ sub alloc_image ($class, $storeid, $scfg, $vmid, $format, $name, $kibibytes, @) 
     return $name;
 }
 
+# Frees the disk also from a hibernated VM, which then cannot wake.
+my sub give_up ($storeid, $scfg, $volname) {
+    my $disk = disk($storeid, $volname);
+    __PACKAGE__->deactivate_volume($storeid, $scfg, $volname);
+    end_tokens($scfg, $disk, tokens($scfg, $disk));
+}
+
 # The disk goes to Paddock's trash. Its clones go on working.
 sub free_image ($class, $storeid, $scfg, $volname, @) {
-    $class->deactivate_volume($storeid, $scfg, $volname);
-    end_hibernation($scfg, disk($storeid, $volname));
+    give_up($storeid, $scfg, $volname);
     paddock_unless_gone($scfg, qw(disk remove --yes --with-snapshots), disk($storeid, $volname));
     return undef;
 }
 
 sub rename_volume ($class, $scfg, $storeid, $volname, $vmid, $name = undef, @) {
     $name = new_name($storeid, $scfg, $vmid, $name);
-    $class->deactivate_volume($storeid, $scfg, $volname);
-    end_hibernation($scfg, disk($storeid, $volname));
+    give_up($storeid, $scfg, $volname);
     paddock($scfg, qw(disk rename), disk($storeid, $volname), disk($storeid, $name));
     return "$storeid:$name";
 }
@@ -256,7 +292,7 @@ sub rename_volume ($class, $scfg, $storeid, $volname, $vmid, $name = undef, @) {
 my sub show_size_to_vm ($vmid, $disk, $bytes) {
     require PVE::QemuServer::Monitor;
     my $ask = sub (@command) { PVE::QemuServer::Monitor::mon_cmd($vmid, @command) };
-    my $node = first { $_->{drv} eq 'nbd' && $_->{file} =~ m{/\Q$disk\E\?} } $ask->('query-named-block-nodes')->@* or return;
+    my $node = first { $_->{drv} eq 'nbd' && $_->{file} =~ m{/\Q$disk\E[~?]} } $ask->('query-named-block-nodes')->@* or return;
     for (1 .. 50) {
         $ask->('human-monitor-command', 'command-line' => qq(qemu-io $node->{'node-name'} "read -q 0 512"));
         return if eval { $ask->('block_resize', 'node-name' => $node->{'node-name'}, size => int($bytes)); 1 };
@@ -293,6 +329,7 @@ sub volume_resize ($class, $scfg, $storeid, $volname, $bytes, $is_running = 0, $
     die "a snapshot cannot be resized\n" if $snapshot;
     die "a template cannot be resized, since its clones start from its snapshot\n" if $volname =~ /^base-/;
     my $disk = disk($storeid, $volname);
+    end_tokens($scfg, $disk, grep { !is_here($_) } tokens($scfg, $disk)) if !is_hibernated($disk, configurations('*'));
     end_old_migration($scfg, $disk);
     paddock($scfg, qw(disk grow), $disk, $bytes);
     if (-b "$MAPPED/$disk") {
@@ -313,8 +350,7 @@ sub volume_snapshot ($class, $scfg, $storeid, $volname, $snapshot, @) {
 }
 
 sub volume_snapshot_rollback ($class, $scfg, $storeid, $volname, $snapshot, @) {
-    $class->deactivate_volume($storeid, $scfg, $volname);
-    end_hibernation($scfg, disk($storeid, $volname));
+    give_up($storeid, $scfg, $volname);
     paddock($scfg, qw(disk roll-back --yes), disk($storeid, $volname) . "\@$snapshot");
     return undef;
 }
@@ -356,18 +392,6 @@ my sub may_run_on ($scfg, $disk, $host) {
     return 0;
 }
 
-# Whether Proxmox knows that host, and none of its guests names the disk. Proxmox gives a guest to another host only once
-# the guest has stopped, or its host is fenced.
-my sub has_no_guest_with ($host, $disk) {
-    return 0 if !-d "$HOSTS/$host";
-    my $volid = $disk =~ s/\.([^.]+)\z/:$1/r;
-    for my $path (glob("$HOSTS/$host/{lxc,qemu-server}/*.conf")) {
-        open(my $file, '<', $path) or die "cannot read $path: $!\n";
-        return 0 if any {/(?<![\w.-])\Q$volid\E(?![\w-])/} <$file>;
-    }
-    return 1;
-}
-
 # A second guest would find the disk changing under it, and then take it from the first. One that has just stopped may
 # still be listed for a moment. Proxmox names a source only when it starts a VM that migrates.
 my sub refuse_second_guest ($scfg, $disk) {
@@ -375,7 +399,7 @@ my sub refuse_second_guest ($scfg, $disk) {
     my $writer;
     for (1 .. 10) {
         $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@* or return;
-        return if $writer->{host} eq PVE::INotify::nodename();
+        return if is_here($writer) || is_ours($writer) && $writer->{idle};
         if ($writer->{token}) {
             # A mapped device also has no connection while its gateway restarts.
             return if !$writer->{connected} && has_no_guest_with($writer->{host}, $disk);
@@ -397,11 +421,27 @@ my sub paddock_from_source ($scfg, $disk, @command) {
     };
 }
 
-# Proxmox may be about to load saved memory, or to plug the disk into a VM that has migrated. A hibernated VM's
-# disk has been held by a token until now, and a snapshot's disks are rolled back with its memory. A cluster of format 3
-# lacks the command, and needs none.
-my sub admit_saved_guest ($scfg, $disk) {
+# Lets a QEMU in that has loaded its guest. A cluster of format 3 lacks the command, and needs none.
+my sub admit_loaded_guest ($scfg, $disk) {
     eval { paddock($scfg, qw(disk admit), $disk) };
+}
+
+# The gateway lets the VM in if the disk is as it left it, and otherwise says why not.
+my sub prepare_waking ($scfg, $disk, %texts) {
+    my ($host, $mention) = (PVE::INotify::nodename(), mention_of($disk));
+    # Proxmox does not say which guest it starts, and another one would get the same token.
+    my @guests = sort grep { $texts{$_} =~ $mention } keys(%texts);
+    die "$disk belongs to a hibernated VM, so it is given out only on that VM's host, and while no other guest "
+        . "names it; see @guests\n"
+        if @guests > 1 || index($guests[0], "$HOSTS/$host/") != 0;
+
+    my @tokens = tokens($scfg, $disk);
+    return if @tokens == 1 && is_here($tokens[0]);
+    # The standby takes over when the old token ends, so the disk is never free.
+    my $old = first { $_->{role} eq 'writer' } @tokens;
+    paddock($scfg, token_command(), $old ? ('--standby', "--from=$old->{host}" =~ /(.+)/) : (), $disk);
+    end_tokens($scfg, $disk, grep { !is_here($_) } @tokens);
+    admit_loaded_guest($scfg, $disk) if $old && $old->{idle} && $old->{ran_guest};
 }
 
 # If the disk's guest comes from another host, this one becomes its standby, which takes the disk with its first write.
@@ -410,32 +450,54 @@ sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my ($disk, $host) = (export_of($storeid, $volname, $snapshot), PVE::INotify::nodename());
     trust_for($scfg, disk($storeid, $volname));
     return 1 if $disk =~ /@/;
-    note_activation($scfg, $storeid, $volname) if !is_always_mapped($disk);
     if (-b "$MAPPED/$disk") {
-        return 1 if any { $_->{host} eq $host && $_->{token} } paddock($scfg, qw(attachment list), $disk)->@*;
+        return 1 if any { is_here($_) && $_->{token} } paddock($scfg, qw(attachment list), $disk)->@*;
         # The kernel keeps a device whose token has ended.
         $class->unmap_volume($storeid, $scfg, $volname);
     }
-    end_old_migration($scfg, $disk);
-    return $class->map_volume($storeid, $scfg, $volname) if is_always_mapped($disk);
-    refuse_second_guest($scfg, $disk);
-    my $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@*;
-    if ($writer && $writer->{host} ne $host && ($writer->{token} || may_run_on($scfg, $disk, $writer->{host}))) {
-        paddock_from_source($scfg, $disk, qw(disk migrate --to), $host);
+    if (is_always_mapped($disk)) {
+        end_old_migration($scfg, $disk);
+        return $class->map_volume($storeid, $scfg, $volname);
+    }
+    my %texts = configurations('*');
+    if (is_hibernated($disk, %texts)) {
+        prepare_waking($scfg, $disk, %texts);
         return 1;
     }
-    # The disk was mapped when this host went down.
-    $class->unmap_volume($storeid, $scfg, $volname) if $writer && $writer->{token};
-    admit_saved_guest($scfg, $disk) if !$ENV{PVE_MIGRATED_FROM} && !($writer && $writer->{connected});
+    # A migrating VM may have left a token here before, and a starting VM one elsewhere.
+    my $migrates = !!$ENV{PVE_MIGRATED_FROM};
+    my $end_leftovers = sub { end_tokens($scfg, $disk, grep { is_here($_) == $migrates } tokens($scfg, $disk)) };
+    $end_leftovers->();
+    end_old_migration($scfg, $disk);
+    refuse_second_guest($scfg, $disk);
+    $end_leftovers->();
+    my $writer = first { $_->{role} eq 'writer' } paddock($scfg, qw(attachment list), $disk)->@*;
+    if ($writer && !is_here($writer) && ($writer->{token} || may_run_on($scfg, $disk, $writer->{host}))) {
+        my $is_mapped = $writer->{token} && !is_ours($writer);
+        paddock_from_source($scfg, $disk, $is_mapped ? (qw(disk migrate --to), $host) : (token_command(), '--standby'));
+        return 1;
+    }
+    if ($writer && is_here($writer) && $writer->{token} && !is_ours($writer)) {
+        # The disk was mapped when this host went down.
+        $class->unmap_volume($storeid, $scfg, $volname);
+    } elsif ($writer && is_here($writer) && ($writer->{token} ? !$writer->{idle} : $writer->{gateway_away})) {
+        return 1;
+    }
+    # A VM that was started without a token keeps its disk.
+    return 1 if !is_saved_memory($disk) && !paddock_unless(qr/^in_use$/, $scfg, token_command(), $disk);
+    # Proxmox may be about to load a snapshot's memory, with which it has rolled the disks back, or to plug the disk into
+    # a VM that has migrated.
+    admit_loaded_guest($scfg, $disk) if !$migrates;
     return 1;
 }
 
-# A migration that succeeds ends by itself, with the source's QEMU. One that has failed is cancelled here.
+# The end of the source's token completes a migration, and that of the destination's cancels it.
 sub deactivate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my ($disk, $host) = (export_of($storeid, $volname, $snapshot), PVE::INotify::nodename());
     $class->unmap_volume($storeid, $scfg, $volname, $snapshot);
-    return 1 if $disk =~ /@/;
-    note_deactivation($scfg, $storeid, $volname);
+    return 1 if $disk =~ /@/ || is_hibernated($disk, configurations('*'));
+    release($scfg, $disk);
+    # A mapped volume's migration may have no token yet.
     return 1 if ((paddock_unless_gone($scfg, qw(disk info), $disk) // {})->{migrating_to} // '') ne $host;
     return 1 if has_standby($scfg, $disk);
     paddock($scfg, qw(disk migrate --cancel), $disk);
@@ -445,6 +507,7 @@ sub deactivate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) 
 sub map_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my $export = export_of($storeid, $volname, $snapshot);
     refuse_second_guest($scfg, $export);
+    release($scfg, $export) if $export !~ /@/ && !is_hibernated($export, configurations('*'));
     my $mapped = paddock_from_source($scfg, $export, qw(disk map --standby --host), PVE::INotify::nodename());
     # The link leads through the UUID, since the kernel gives a removed device's name to the next.
     my $stable = "/dev/disk/by-id/nvme-uuid.$mapped->{uuid}";
@@ -478,6 +541,8 @@ sub volume_export ($class, $scfg, $storeid, $output, $volname, $format, $snapsho
     check_stream($format, $since, $with_snapshots);
     my $disk = paddock($scfg, qw(disk info), disk($storeid, $volname));
     trust_this_host($scfg) if $disk->{private};
+    # `disk export` takes no token.
+    release($scfg, $disk->{name} =~ /(.+)/) if !$snapshot && !is_hibernated($disk->{name}, configurations('*'));
     my $source = $snapshot ? first { $_->{name} eq $snapshot } $disk->{snapshots}->@* : $disk;
     PVE::Storage::Plugin::write_common_header($output, $source->{size} // die "there is no snapshot '$snapshot'\n");
     open(my $nothing, '<', '/dev/null') or die "cannot open /dev/null: $!\n";

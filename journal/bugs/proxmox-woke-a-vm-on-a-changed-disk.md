@@ -4,24 +4,42 @@
 
 The plugin ran `disk admit` at every start. A hibernated VM's disk was free meanwhile, so any client could change it, and the guest woke with caches that no longer fitted.
 
+## A first cure that failed
+
+The plugin issued a token when Proxmox deactivated a hibernated VM's volume, and woke the VM only if that token was still there. Its test passed, because our stand-in for Proxmox made that call.
+Proxmox does not. In `qemu-server` 9.2.26, `vm_suspend` calls the storage only for the volume of the saved memory, and ends QEMU with `quit`. So the disk stayed unprotected, and the VM was now also refused after a reboot or on another host.
+
 ## Options
 
 | Option | Outcome |
 | --- | --- |
-| Run every VM with tokens. | Not built. Proxmox may ask for a path before it activates the volume, and a token outlasts a dead host, so no hold would free its disks. A roll-back with memory, and a disk that is plugged into a migrated VM, would still need `disk admit`. |
-| **Issue a token when the VM has hibernated, and wake the VM only if that token is still there.** | Chosen. Nobody can change the disk without using or ending the token. |
+| A `post-stop` hook. | Not built. Each VM's configuration would have to name it. |
+| Issue tokens when the volume for the saved memory is made. | Not built. That volume may be on another storage, and a running QEMU cannot change its key. |
+| Issue a token only at an activation that has hints, or in `qemu_blockdev_options`. | Not built. Only a start has hints, so a hot-plugged or moved disk would go without. `qm showcmd` asks for those options too, and machines before 10.0 never do. |
+| **Issue a token at every activation, and end it at the deactivation unless the VM is hibernated.** | Chosen. The call that Proxmox omits is then the one that would have freed the disk. The gateway's rule for saved guests does the rest, and the plugin's notes in `/run` are gone. |
 
-Proxmox also deactivates volumes after a start that was refused. A token from that would let the second attempt through. So the plugin issues one only for a volume that it has activated on this host, which it notes in `/run`.
+We had rejected tokens before, for three reasons. The source answers each:
+
+- **Proxmox may ask for a path before it activates the volume.** We found that only for cloud-init images, which are mapped, and for saved memory, which keeps its plain name.
+- **A token outlasts a dead host.** Proxmox moves a guest's configuration only once its host is fenced. So the plugin ends a token that is not connected if no guest of its host names the disk. A restart elsewhere no longer waits for the hold.
+- **A roll-back with memory, and a hot-plug into a migrated VM, need `disk admit`.** They still get it. A hibernated VM does not.
+
+Each host has its own token, and a migration's destination gets a standby. With one token that moves, the source's deactivation could have ended the token of the guest that had just left.
+
+A VM that wakes on another host also gets a standby, so that its disk is never free. It is admitted only if a hypervisor was the last to use the old token, which `attachment list` now says.
+`disk migrate --to` would have been shorter, but it lets in any guest. A VM that had been refused on its own host could then have woken on the next.
+
+Proxmox does not say for which guest it activates a volume. So a hibernated VM's volume is refused while a second guest names it. A VM counts as hibernated by `vmstate` in its configuration, since `qm unlock` removes the lock and a start still loads the memory.
+
+## Cost
+
+An activation or deactivation reads every guest's configuration, and a path costs one request to the cluster. A volume that Proxmox leaves activated keeps its token.
 
 ## What remains
 
-The disk is free between QEMU's end and the deactivation. The plugin knows a hibernation by `lock: suspended` in the VM's configuration, and that has been tested only against a stand-in for Proxmox.
+A guest that has woken and written can be woken again from the same memory, if its host dies before Proxmox has deleted that. The gateway [cannot tell saved states apart](any-used-token-let-a-saved-guest-in.md#what-remains).
+We have not run any of this in a whole Proxmox.
 
-**That stand-in was wrong about the deactivation.** A later reading of `qemu-server` showed that `vm_suspend` ends QEMU with `quit` and deactivates no disk. `qm cleanup` does so only after a crash or a guest's own shutdown.
-So the plugin is never asked to issue its token, except after a wake that has failed. On the same host the note in `/run` then lets the VM wake unchecked, and elsewhere or after a reboot the VM is refused. We have not run this in a whole Proxmox.
+## Tests
 
-Not built: a `post-stop` hook, which each VM's configuration would have to name; and noting the disk's generation when the volume for the saved state is made, which works only if that volume is Paddock's too.
-
-## Test
-
-`a hibernated VM's disk admits nobody, and the VM does not wake once that has been taken from it`, in `vms.t`.
+Four subtests of `vms.t`, from `a hibernated VM's disk admits nobody else, and the VM wakes here or on another host` on. The stand-in now starts and hibernates a VM with the calls of `vm_start_nolock` and `vm_suspend`.

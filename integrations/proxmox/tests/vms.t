@@ -19,16 +19,23 @@ my ($plugin, $scfg) = ('PVE::Storage::Custom::PaddockPlugin', { type => 'paddock
 
 sub on ($host) {
     ($Proxmox::HOST, $scfg->{'paddock-socket'}) = ($host, { g1 => $g1, g2 => $g2 }->{$host});
-    no warnings 'once';
-    $PVE::Storage::Custom::PaddockPlugin::ACTIVE = "$folder/active-$host";
 }
 
-# Proxmox sets this variable at every start, to nothing unless the VM migrates.
-sub start ($volume, @more) {
-    local $ENV{PVE_MIGRATED_FROM} = @more ? 'g1' : '';
-    $plugin->activate_volume('pool', $scfg, $volume);
-    return Vm->start($plugin->qemu_blockdev_options($scfg, 'pool', $volume), @more);
+# As `vm_start_nolock` does. It sets the variable at every start, to nothing unless the VM migrates, and it deactivates
+# the volumes of a VM that does not start.
+sub launch ($source, $volume, @more) {
+    local ($ENV{PVE_MIGRATED_FROM}, $SIG{PIPE}) = ($source, 'IGNORE');
+    my $vm = eval {
+        $plugin->activate_volume('pool', $scfg, $volume);
+        Vm->start($plugin->qemu_blockdev_options($scfg, 'pool', $volume), @more);
+    };
+    return $vm if $vm;
+    my $error = $@;
+    $plugin->deactivate_volume('pool', $scfg, $volume);
+    die $error;
 }
+
+sub start ($volume, @more) { launch(@more ? 'g1' : '', $volume, @more) }
 
 # Proxmox keeps each guest's configuration in the folder of the host that it belongs to.
 sub configure ($host, $guest, $text) {
@@ -38,8 +45,35 @@ sub configure ($host, $guest, $text) {
 }
 
 sub holds ($byte, $volume, $snapshot = undef) {
+    $plugin->activate_volume('pool', $scfg, $volume, $snapshot);
     my $path = $plugin->path($scfg, $volume, 'pool', $snapshot);
     is(system(qw(qemu-io -r -f raw -c), "read -q -P $byte 0 4k", $path), 0, "$path holds $byte");
+}
+
+sub paddock ($line) { `paddock --config $folder/admin.toml $line 2>&1` // '' }
+
+# As `vm_suspend` does. It changes the configuration, and calls the storage only for the volume of the saved memory.
+sub hibernate ($vm, $id, $volume) {
+    my $drives = "scsi0: pool:$volume,size=8M\nvmstate: local:$id/vm-$id-state-suspend.raw\n";
+    configure($Proxmox::HOST, "qemu-server/$id", "lock: suspending\n$drives");
+    $vm->ask('migrate', uri => "exec:cat >$folder/memory");
+    sleep(0.1) until $vm->ask('query-migrate')->{status} eq 'completed';
+    $vm->ask('quit');
+    configure($Proxmox::HOST, "qemu-server/$id", "lock: suspended\n$drives");
+    sleep(0.1) while paddock("attachment list pool.$volume") =~ /writer +yes/;
+}
+
+sub wake ($id, $volume) {
+    my $vm = launch('', $volume, '-incoming', "exec:cat $folder/memory");
+    sleep(0.1) until $vm->ask('query-status')->{running};
+    configure($Proxmox::HOST, "qemu-server/$id", "scsi0: pool:$volume,size=8M\n");
+    return $vm;
+}
+
+sub move_guest ($id, $host) {
+    configure($host, "qemu-server/$id", '');
+    rename("$folder/nodes/$Proxmox::HOST/qemu-server/$id.conf", "$folder/nodes/$host/qemu-server/$id.conf") or die $!;
+    on($host);
 }
 
 sub refusal ($call) { eval { $call->(); 'none' } // $@ }
@@ -125,58 +159,69 @@ subtest 'a VM survives a failed migration, and then migrates' => sub {
     holds(5, $volume);
 };
 
-subtest 'a hibernated VM wakes on another host, and only if Proxmox starts it' => sub {
-    my ($vm, @wake) = (start($volume), '-incoming', "exec:cat $folder/memory");
-    $vm->ask('migrate', uri => "exec:cat >$folder/memory");
-    sleep(0.1) until $vm->ask('query-migrate')->{status} eq 'completed';
+subtest "a hibernated VM's disk admits nobody else, and the VM wakes here or on another host" => sub {
+    my $vm = start($volume);
+    for my $host (qw(g1 g2 g1)) {
+        hibernate($vm, 100, $volume);
+        my $plain = "nbd+unix:///pool.$volume?socket=$scfg->{'paddock-socket'}";
+        isnt(system("qemu-io -f raw -c 'write -q -P 6 0 4k' '$plain' 2>/dev/null"), 0, 'another client is refused');
+
+        configure($host, 'qemu-server/109', "[PENDING]\nscsi1: pool:$volume\n");
+        like(refusal(sub { start($volume) }), qr/belongs to a hibernated VM/, 'so is another VM');
+        unlink("$folder/nodes/$host/qemu-server/109.conf");
+
+        move_guest(100, $host) if $host ne $Proxmox::HOST;
+        $vm = wake(100, $volume);
+        $vm->io('read -q -P 5 0 4k');
+    }
     undef $vm;
     $plugin->deactivate_volume('pool', $scfg, $volume);
-    on('g2');
-    my $wake = sub { Vm->start($plugin->qemu_blockdev_options($scfg, 'pool', $volume), @wake) };
-    {
-        local $SIG{PIPE} = 'IGNORE';
-        isnt(refusal($wake), 'none');
-    }
-
-    local $ENV{PVE_MIGRATED_FROM} = '';
-    $plugin->activate_volume('pool', $scfg, $volume);
-    $vm = $wake->();
-    sleep(0.1) until $vm->ask('query-status')->{running};
-    $vm->io('read -q -P 5 0 4k');
-    on('g1');
+    unlike(paddock("attachment list pool.$volume"), qr/writer/, 'a VM that has stopped leaves no token');
+    unlink("$folder/nodes/g1/qemu-server/100.conf");
 };
 
-subtest "a hibernated VM's disk admits nobody, and the VM does not wake once that has been taken from it" => sub {
-    my $root = $plugin->alloc_image('saved', $scfg, 108, 'raw', undef, 4);
-    my $paddock = "paddock --config $folder/admin.toml";
-    my $activate = sub { $plugin->activate_volume('saved', $scfg, $root) };
-    my $deactivate = sub { $plugin->deactivate_volume('saved', $scfg, $root) };
-    my $write = sub { system("qemu-io -f raw -c 'write -q 0 512' " . $plugin->path($scfg, $root, 'saved') . ' 2>/dev/null') };
-    my $hibernated = "lock: suspended\nscsi0: saved:$root,size=4K\n";
-    $activate->();
-    my $vm = Vm->start($plugin->qemu_blockdev_options($scfg, 'saved', $root));
-    configure('g1', 'qemu-server/108', $hibernated);
-    undef $vm;
-    $deactivate->();
-    isnt($write->(), 0, 'another client is refused');
-
-    rename("$folder/nodes/g1/qemu-server/108.conf", "$folder/108.conf");
-    configure('g2', 'qemu-server/108', $hibernated);
-    on('g2');
-    is(refusal($activate), 'none') for 1, 2;
-    $vm = Vm->start($plugin->qemu_blockdev_options($scfg, 'saved', $root), qw(-incoming defer));
-    undef $vm;
-    $deactivate->();
-
-    is(system("$paddock disk take-over saved.$root --yes >/dev/null 2>&1"), 0);
-    for (1, 2) {
-        like(refusal($activate), qr/may have changed/);
-        $deactivate->();
+subtest 'a hibernated VM wakes nowhere once its disk may have changed, until an operator admits it' => sub {
+    my $root = $plugin->alloc_image('pool', $scfg, 108, 'raw', undef, 8192);
+    my $write = sub { is(system(qw(qemu-io -f raw -c), 'write -q 0 4k', scalar($plugin->path($scfg, $root, 'pool'))), 0) };
+    my $take = sub { paddock("disk take-over pool.$root --yes"); paddock("gateway readmit $Proxmox::HOST") };
+    my $vm = start($root);
+    for my $change ($write, sub { $take->(); $write->() }) {
+        hibernate($vm, 108, $root);
+        $change->();
+        for my $host (qw(g1 g1 g2 g1)) {
+            move_guest(108, $host) if $host ne $Proxmox::HOST;
+            like(refusal(sub { wake(108, $root) }), qr/QEMU has ended/, "refused on $host");
+        }
+        paddock("disk admit pool.$root");
+        $vm = wake(108, $root);
     }
-    my ($command) = refusal($activate) =~ /`paddock (.*)`/;
-    is(system("$paddock $command >/dev/null"), 0);
-    is(refusal($activate), 'none');
-    is(refusal(sub { $plugin->free_image('saved', $scfg, $root) }), 'none');
+    hibernate($vm, 108, $root);
+    is(refusal(sub { $plugin->free_image('pool', $scfg, $root) }), 'none');
+    unlink("$folder/nodes/g1/qemu-server/108.conf");
+};
+
+subtest "a VM's memory is saved to a volume whose path was taken before its activation, and is loaded from it" => sub {
+    my $state = $plugin->alloc_image('pool', $scfg, 100, 'raw', 'vm-100-state-suspend-2027-01-01', 4096);
+    my $path = $plugin->path($scfg, $state, 'pool');
+    $plugin->activate_volume('pool', $scfg, $state);
+    is(system(qw(qemu-io -f raw -c), 'write -q -P 7 0 4k', $path), 0);
+    is(refusal(sub { launch('', $state, qw(-incoming defer)) }), 'none');
+    $plugin->free_image('pool', $scfg, $state);
+};
+
+subtest 'a VM that was started without a token keeps its disk, and gets a token by migrating' => sub {
+    my $root = $plugin->alloc_image('pool', $scfg, 110, 'raw', undef, 8192);
+    my ($source, $channel) = (Vm->start($plugin->qemu_blockdev_options($scfg, 'pool', $root)), "unix:$folder/migration");
+    $plugin->activate_volume('pool', $scfg, $root);
+    $source->io('write -q -P 1 0 4k');
+    on('g2');
+    my $vm = start($root, '-incoming', $channel);
+    $source->ask('migrate', uri => $channel);
+    sleep(0.1) until $vm->ask('query-status')->{running};
+    undef $source;
+    hibernate($vm, 110, $root);
+    is(refusal(sub { wake(110, $root)->io('read -q -P 1 0 4k') }), 'none');
+    $plugin->free_image('pool', $scfg, $root);
     on('g1');
 };
 
@@ -233,16 +278,23 @@ subtest 'a VM that is restarted on another host alone has a disk that it only re
     my $paddock = "paddock --config $folder/admin.toml";
     my $archive = $plugin->alloc_image('pool', $scfg, 103, 'raw', undef, 8192);
     my $old = start($archive);
+    my $plain = $plugin->alloc_image('pool', $scfg, 111, 'raw', undef, 8192);
+    my $without_token = Vm->start($plugin->qemu_blockdev_options($scfg, 'pool', $plain));
     $old->io('write -q -P 1 0 4k');
+    configure('g1', 'qemu-server/103', "scsi0: pool:$archive\n");
     system("$paddock dev pause --dir $folder g1");
     sleep(0.1) while `$paddock --json attachment list pool.$archive` =~ /"connected": ?true/;
     on('g2');
+    like(refusal(sub { start($archive) }), qr/in use on g1/);
     {
         no warnings 'once';
         local $PVE::Storage::Custom::PaddockPlugin::HOLD_SECONDS = 0;
-        like(refusal(sub { start($archive) }), qr/held for g1/);
+        like(refusal(sub { start($plain) }), qr/held for g1/);
     }
     is(system("$paddock gateway hold 1s >/dev/null"), 0);
+    start($plain)->io('write -q 0 4k');
+    on('g1');
+    move_guest(103, 'g2');
     my $new = start($archive);
     $new->io('read -q -P 1 0 4k');
     like(`$paddock attachment list pool.$archive`, qr/g2 +writer/);
@@ -254,8 +306,8 @@ subtest 'a VM that is restarted on another host alone has a disk that it only re
         like(refusal(sub { $plugin->activate_volume('pool', $scfg, $archive) }), $outcome);
     }
     system("$paddock dev resume --dir $folder g1");
-    # It has lost its disk, and would try to reconnect for ten minutes before it ends.
-    kill('KILL', $old->{pid});
+    # They have lost their disks, and would try to reconnect for ten minutes before they end.
+    kill('KILL', $old->{pid}, $without_token->{pid});
 };
 
 done_testing;

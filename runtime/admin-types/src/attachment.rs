@@ -24,6 +24,12 @@ super::json! {
         /// The host's gateway does not run, so its client may be dead, or only unable to reconnect.
         #[serde(default)]
         pub gateway_away: bool,
+        /// A token that has no client, and awaits none.
+        #[serde(default)]
+        pub idle: bool,
+        /// The latest client was a hypervisor, so the disk is as its guest left it.
+        #[serde(default)]
+        pub ran_guest: bool,
     }
 
     pub enum AttachmentRole {

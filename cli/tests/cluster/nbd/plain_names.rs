@@ -3,8 +3,6 @@
 use std::fs;
 use std::process::Stdio;
 
-use paddock_known_issue::expect_failure;
-
 use super::script::Script;
 use super::{reconfigure, small_cluster, tool};
 use crate::rig::{Background, Rig, until};
@@ -65,19 +63,23 @@ fn a_process_that_has_its_disk_gets_it_back_although_its_program_is_listed_no_mo
     backup.write();
 }
 
-/// Proxmox's `qm enroll-efi-keys` runs it so.
+/// Proxmox's `qm enroll-efi-keys` runs it so, with the token of the volume that it has activated.
 #[test]
-fn a_storage_daemon_that_serves_no_guest_opens_a_plain_name() {
+fn a_storage_daemon_that_serves_no_guest_opens_a_disk_only_with_a_token() {
     let rig = small_cluster(1);
     rig.run("disk create vm 4M");
-    let line = format!(
-        "qemu-storage-daemon --blockdev nbd,node-name=vm,export=vm,server.type=unix,server.path={} --object help",
-        rig.process("g1").socket.display()
-    );
-
     // It takes its options in order, so the help ends it once the disk is open.
-    let answer = tool(&line).output().unwrap();
+    let opens = |export: &str| {
+        let socket = rig.process("g1").socket;
+        let disk =
+            format!("nbd,node-name=vm,export={export},server.type=unix,server.path={}", socket.display());
+        tool(&format!("qemu-storage-daemon --blockdev {disk} --object help"))
+            .output()
+            .unwrap()
+            .status
+            .success()
+    };
 
-    let said = String::from_utf8(answer.stderr).unwrap();
-    expect_failure("its program may be a proxy", || assert!(answer.status.success(), "{said}"));
+    assert!(!opens("vm"));
+    assert!(opens(&rig.issue("vm --host g1").export));
 }

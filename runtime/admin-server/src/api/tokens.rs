@@ -206,5 +206,7 @@ fn describe(view: &View, export: &str, attachment: &Attachment) -> DiskAttachmen
         connected: attachment.state == KeyState::Connected
             && view.gateway(attachment.host).is_some_and(is_running),
         gateway_away: !view.gateway(attachment.host).is_some_and(|gateway| gateway.live),
+        idle: attachment.state == KeyState::Idle,
+        ran_guest: attachment.latest_client == paddock_membership::LatestClient::Hypervisor,
     }
 }
