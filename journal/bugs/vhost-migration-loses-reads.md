@@ -108,3 +108,25 @@ Only writes fail now, since a read gives the right data whoever asks. They still
 66b6aa80 also offered `RESET_DEVICE`, and ended the denial at that message. But QEMU sends it too when a driver merely lets go of its device, and an independent test then wrote with the same memory. So that was taken out.
 
 `a_guest_that_may_have_wrong_memory_writes_nothing_at_another_gateway` and `a_guest_that_is_denied_reads_its_disk_over_nbd` failed without the two cures. A guest's first write costs one more system call.
+
+## Keeping the guest from running
+
+Each cure above kept the guest from one more way to its disks, and a proof showed that none can reach TCP or the kernel. That proof assumes that the guest runs. It need not.
+
+Since 8.2, QEMU awaits a confirmation when it has enabled a device's rings, and it starts all devices before any CPU. The gateway has seen the flag by then. So it now leaves that message unanswered.
+The guest executes no instruction at its destination, and so writes nothing through any gateway, user or transport. It sends nothing on the network either. And a manager such as libvirt cannot finish the migration, which would end the source, the only place where the memory is sound.
+
+| Option | Outcome |
+| --- | --- |
+| A lock on the guest's shared memory. | Not built. A gateway that serves the guest only over NBD never gets that file. |
+| Answer the message with an error. | Not built. By its source, QEMU then drops the device and runs the guest. |
+| Answer nothing more of a refused guest. | Not built. QEMU 7.2 would run the guest first, and hang at its reset. |
+| Hold the guest only if it has disks elsewhere. | Not built. The gateway would have to guess that from QEMU's arguments. |
+| **Withhold only an answer that QEMU awaits before it has run the guest.** | Chosen. It is one condition, and outlasts `gateway restart`. |
+
+**Cost.** That QEMU's monitor hangs until it is killed. Stopping the gateway lets it go, for an operator whose source is lost and who wants to reset the guest.
+
+**What remains.** QEMU runs the guest once the socket closes, so the hold ends with the gateway's process. A QEMU that has reconnected while it waited for its guest is not held either: it looks like one whose guest runs, which a hold would freeze.
+QEMU 7.2 [awaits nothing](qemu-7-2-outruns-the-gateway.md) between naming the ring that has the flag and running the guest. We did not run this change under 7.2. The denial stays for those cases.
+
+**Test.** `a_guest_that_may_have_wrong_memory_does_not_run_and_so_writes_nothing_anywhere`, with QEMU 10.0. Without the hold, the write over TCP lands.

@@ -46,12 +46,23 @@ impl Monitor {
         self.ask("job-dismiss", &json!({ "id": "j" }));
     }
 
-    /// Skips the greeting and any events before the answer.
     #[track_caller]
     pub(crate) fn ask(&mut self, command: &str, arguments: &Value) -> Value {
+        self.send(command, arguments);
+        self.answer_to(command)
+    }
+
+    #[track_caller]
+    pub(crate) fn send(&mut self, command: &str, arguments: &Value) {
         let request = json!({ "execute": command, "arguments": arguments }).to_string();
         let unanswered = format!("QEMU did not answer {command}");
         self.0.get_mut().write_all(request.as_bytes()).expect(&unanswered);
+    }
+
+    /// Skips the greeting and any events before the answer.
+    #[track_caller]
+    pub(crate) fn answer_to(&mut self, command: &str) -> Value {
+        let unanswered = format!("QEMU did not answer {command}");
         for line in (&mut self.0).lines() {
             let mut message: Value = serde_json::from_str(&line.expect(&unanswered)).unwrap();
             assert!(message.get("error").is_none(), "{command}: {message}");

@@ -283,7 +283,47 @@ fn a_guest_that_may_have_wrong_memory_writes_nothing_at_another_gateway() {
     until("the guest may write", || has_written_over_nbd(&rig, &mut destination, "n1"));
 }
 
-/// The gateway gets the same bytes from a sound VM beside it.
+#[test]
+fn a_guest_that_may_have_wrong_memory_does_not_run_and_so_writes_nothing_anywhere() {
+    let rig = cluster();
+    let address = crate::nbd::listen(&rig);
+    let mut source = Vm::start(&rig, "g1", &DISKS[..1], "");
+    source.reader.keeps_reading();
+    rig.run("disk migrate vm --to g2");
+    let options = format!(
+        "-S -incoming unix:migration -drive if=none,id=tcp,format=raw,file=nbd://{address}/idle/guest,\
+         file.reconnect-delay=120"
+    );
+    let mut destination = Vm::start(&rig, "g2", &DISKS[..1], &options);
+    if !destination.awaits_the_start_of_a_device() {
+        return;
+    }
+    source.reader.begin_migration();
+    source.reader.keeps_reading();
+    rig.kill(&["keeper", "g1"]).unwrap();
+    source.reader.arrives_at(&mut destination.reader);
+    rig.start(&["keeper", "g1"]).unwrap();
+    let beside = rig.issue("idle --host g1 --read-only");
+    until("g1 is back", || crate::tokens::open(&beside).is_ok());
+    let has_written = || crate::tokens::open(&beside).unwrap().read(0, 1).unwrap() == [1];
+
+    let monitor = &mut destination.reader.monitor;
+    monitor.send("cont", &json!({}));
+    monitor.send("human-monitor-command", &json!({ "command-line": r#"qemu-io tcp "write -q -P 1 0 4k""# }));
+    let holds = || fs::read_to_string(rig.process("g2").log).unwrap().matches(HELD).count();
+    until("the guest is kept from running, or has written", || holds() == 1 || has_written());
+    rig.run(&format!("gateway restart {}", rig.process("g2").command.pop().unwrap()));
+    until("the next gateway process keeps it too", || holds() == 2 || has_written());
+
+    assert!(!has_written(), "the guest has written with wrong memory");
+    drop(destination);
+    until("the destination is gone", || !rig.run("attachment list vm").contains("standby"));
+    rig.run("disk migrate vm --cancel");
+    source.reader.tell("cont");
+    source.reader.keeps_reading();
+}
+
+/// The gateway gets the same bytes from a sound VM beside it. The guest runs since its gateway has been stopped.
 #[test]
 fn a_guest_that_may_have_wrong_memory_writes_nothing_over_tcp() {
     let rig = cluster();
@@ -392,7 +432,7 @@ fn a_request_that_has_waited_during_a_migration_is_not_started_before_a_later_de
     destination.memory().write_all_at(&[0x80], flag_at.unwrap()).unwrap();
     rig.run("disk take-over vm --yes");
 
-    destination.reader.tell("cont");
+    destination.reader.monitor.send("cont", &json!({}));
 
     until("the guest is refused", || {
         fs::read_to_string(rig.process("g2").log).unwrap().contains("not served until it is reset")
@@ -704,16 +744,31 @@ fn migrate(disks: &[&str], fault: impl FnOnce(&Rig, &mut Reader)) {
 #[track_caller]
 fn assert_is_refused_on_arrival(rig: &Rig, source: &mut Vm, destination: &mut Vm) {
     source.reader.arrives_at(&mut destination.reader);
-    assert_is_refused_once_it_runs(rig, destination);
+    let is_held = destination.awaits_the_start_of_a_device();
+    assert_is_refused(rig, destination, is_held);
 }
 
 #[track_caller]
 fn assert_is_refused_once_it_runs(rig: &Rig, destination: &mut Vm) {
+    assert_is_refused(rig, destination, false);
+}
+
+/// What the destination's gateway says when it keeps a guest from running.
+const HELD: &str = "is kept from running";
+
+#[track_caller]
+fn assert_is_refused(rig: &Rig, destination: &mut Vm, is_held: bool) {
     // One read may have been answered at the source, and not been counted yet.
     let reads = destination.reader.reads() + 1;
-    destination.reader.tell("cont");
-    let is_refused =
-        || fs::read_to_string(rig.process("g2").log).unwrap().contains("not served until it is reset");
+    destination.reader.monitor.send("cont", &json!({}));
+    let is_refused = || has_logged(rig, "g2", "not served until it is reset");
+    if is_held {
+        // QEMU runs the guest after all once its socket closes.
+        until("the guest is kept from running", || has_logged(rig, "g2", HELD));
+        rig.stop(&["g2"]).unwrap();
+        rig.start(&["g2"]).unwrap();
+    }
+    destination.reader.monitor.answer_to("cont");
     until("the guest is refused or served", || is_refused() || destination.reader.reads() > reads);
     rig.run("disk info vm");
     assert!(destination.reader.reads() <= reads, "the guest is served with wrong memory");
@@ -810,6 +865,11 @@ impl Vm {
     fn loses_a_stopped_device(&mut self) -> bool {
         let version = &self.reader.tell("query-version")["qemu"];
         (version["major"].as_u64(), version["minor"].as_u64()) < (Some(8), Some(2))
+    }
+
+    /// From the same version on, QEMU runs no guest before the gateway has confirmed the start of its rings.
+    fn awaits_the_start_of_a_device(&mut self) -> bool {
+        !self.loses_a_stopped_device()
     }
 
     /// Whether the guest gets past this many reads, while QEMU has time to reconnect three times.

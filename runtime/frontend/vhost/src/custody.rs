@@ -26,6 +26,7 @@ pub(crate) struct Custody {
     pause: Option<Pause>,
     pub(crate) flag: Flag,
     has_refused: bool,
+    has_held: bool,
 }
 
 struct Pause {
@@ -35,7 +36,15 @@ struct Pause {
 
 impl Custody {
     pub(crate) fn new(disk: &str, keeper: Arc<Path>, flag: Flag) -> Self {
-        Self { disk: disk.to_owned(), keeper, link: None, pause: None, flag, has_refused: false }
+        Self {
+            disk: disk.to_owned(),
+            keeper,
+            link: None,
+            pause: None,
+            flag,
+            has_refused: false,
+            has_held: false,
+        }
     }
 
     pub(crate) fn save(&self) -> io::Result<saved::VhostCustody> {
@@ -93,6 +102,16 @@ impl Custody {
             );
         }
         is_refused
+    }
+
+    pub(crate) fn note_hold(&mut self) {
+        if !std::mem::replace(&mut self.has_held, true) {
+            tracing::error!(
+                disk = self.disk,
+                "the guest may have wrong memory, so it is kept from running, and its QEMU will not answer; \
+                 kill that, run `paddock disk migrate --cancel` for the VM's disks, and resume the guest at its source"
+            );
+        }
     }
 
     /// Keeps a guest that its hypervisor has loaded from its disks, until it is reset.

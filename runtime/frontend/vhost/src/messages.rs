@@ -15,7 +15,7 @@ use paddock_client::{Disconnect, is_ready};
 use rustix::event::PollFlags;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags};
 use vhost::vhost_user::BackendReqHandler;
-use vhost::vhost_user::message::{BackendReq, FrontendReq, MAX_MSG_SIZE};
+use vhost::vhost_user::message::{BackendReq, FrontendReq, MAX_MSG_SIZE, VhostUserHeaderFlag};
 
 use crate::VhostError;
 use crate::device::Device;
@@ -40,6 +40,8 @@ pub(crate) struct Messages {
 pub(crate) struct Waiting {
     /// `None` for a code that vhost-user does not have.
     pub(crate) request: Option<FrontendReq>,
+    /// The hypervisor has asked for a confirmation, which this request does not otherwise get.
+    pub(crate) wants_confirmation: bool,
     /// A copy of the first file that came with it.
     pub(crate) file: Option<File>,
 }
@@ -90,7 +92,7 @@ impl Messages {
         if self.has_hung_up() {
             return Err(Disconnect::Left);
         }
-        let Some(([request, _, length], has_files)) = self.peek() else { return Ok(None) };
+        let Some(([request, flags, length], has_files)) = self.peek() else { return Ok(None) };
         // The crate refuses a longer message by its header alone, so there is no need to wait for its body.
         let length = size_of::<Header>() + (length as usize).min(MAX_MSG_SIZE);
         let is_whole = rustix::io::ioctl_fionread(&self.stream).map_err(io::Error::from)? >= length as u64;
@@ -102,7 +104,11 @@ impl Messages {
             screen(&self.stream, disk)?;
             file = peek_files(&self.stream)?.into_iter().next().map(File::from);
         }
-        Ok(Some(Waiting { request: request.try_into().ok(), file }))
+        Ok(Some(Waiting {
+            request: request.try_into().ok(),
+            wants_confirmation: flags & VhostUserHeaderFlag::NEED_REPLY.bits() != 0,
+            file,
+        }))
     }
 
     pub(crate) fn handle(&mut self, message: Waiting) -> Result<(), VhostError> {

@@ -1,7 +1,8 @@
 //! Decides when a hypervisor's messages are answered, and when its rings run.
 //!
 //! QEMU stands still, guest and monitor alike, while it awaits an answer. So no answer waits for the cluster for long,
-//! except the disk's size, which QEMU asks for before its guest runs.
+//! except the disk's size, which QEMU asks for before its guest runs. And a guest that arrives with wrong memory is
+//! kept from running by an answer that never comes.
 //!
 //! The rings write the guest's memory. They run only once the disk is open, and during a migration only while the
 //! keeper has the socket.
@@ -30,7 +31,7 @@ use crate::custody::Custody;
 use crate::device::Device;
 use crate::doubt::Doubt;
 use crate::flag::Flag;
-use crate::messages::Messages;
+use crate::messages::{Messages, Waiting};
 use crate::queue::{Jump, Queue};
 
 /// How long the stop of a device waits for its requests in flight. The rest are repeated when it is started again.
@@ -221,6 +222,10 @@ impl Control {
 
     fn answer_one(&mut self, has_io_in_flight: bool) -> Result<Progress, Disconnect> {
         let Some(message) = self.messages.waiting(&self.custody.disk)? else { return Ok(Progress::Idle) };
+        if self.would_let_a_refused_guest_run(&message) {
+            self.custody.note_hold();
+            return Ok(Progress::Idle);
+        }
         match message.request {
             Some(FrontendReq::GET_CONFIG) if !self.is_open => return Ok(Progress::Idle),
             // QEMU does not ask for that when it reconnects, until it is told to.
@@ -257,6 +262,15 @@ impl Control {
         self.messages.handle(message)?;
         self.custody.flag.set_between_messages(true)?;
         Ok(Progress::More)
+    }
+
+    /// QEMU 8.2 and later await a confirmation once they have started a device's rings, and only then run the guest. Nothing
+    /// else keeps that guest from its disks at other gateways, and from the network.
+    fn would_let_a_refused_guest_run(&mut self, message: &Waiting) -> bool {
+        self.custody.flag.is_hypervisor_new
+            && self.arrival.as_ref().is_some_and(|it| !it.has_started_all_devices)
+            && (message.wants_confirmation || message.request == Some(FrontendReq::GET_FEATURES))
+            && self.custody.refuses_guest(&lock(&self.device))
     }
 
     /// QEMU's `snapshot-load` shows only in the rings. The guest that it loads may be one that has lost the disk.
