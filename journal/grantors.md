@@ -62,7 +62,7 @@ A majority of the voters has every committed entry. A majority of the grantors n
 ## What it costs
 
 - Half of the grantors stop all I/O even while most voters run. That takes at least five hosts, where it took four.
-- A quorum that is cut off between a barrier and its epoch could always serve the old epoch until its leases ended. If most grantors are cut off with it, it goes on, and the other side stops. Nothing tells that from voters that died just then.
+- A quorum that is cut off between a barrier and its epoch could always serve the old epoch until its leases ended. If most grantors are cut off with it, it goes on, and the other side stops. Nothing tells that from voters that died just then, and [no answer is wrong](an-old-epoch-for-a-whole-cut.md).
 - A revocation that reaches only the voters leaves the other side's leases running. The command names the nodes that have not heard.
 
 ## Wrong guesses

@@ -173,6 +173,8 @@ impl World {
         self.note(|| format!("gateway {id} ends its {purpose:?} with {result:?}"));
         self.gateways[id].call = None;
         self.reached.operations += 1;
+        let is_late = self.log[self.gateways[id].position].epoch < self.log[self.log.len() - 1].epoch;
+        self.reached.late_operations += u64::from(is_late);
         let generation = self.gateways[id].generation;
         match purpose {
             Purpose::Check => self.proposals.push(Event::Checked(generation)),

@@ -26,6 +26,8 @@ pub struct Reached {
     pub silent_rollbacks: u64,
     pub accepted_losses: u64,
     pub forced_quorums: u64,
+    /// Operations that have ended under an epoch which the log had left behind. The model has no leases to bound that.
+    pub late_operations: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, VariantArray)]

@@ -9,7 +9,7 @@ const MOST_BROKEN_RUNS: u64 = 200_000;
 
 #[test]
 fn no_run_fails_while_every_rule_is_kept() {
-    let mut totals = [0; 8];
+    let mut totals = [0; 9];
     for seed in 0..SOUND_RUNS {
         let it = run(seed, None, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
         let reached = [
@@ -21,6 +21,7 @@ fn no_run_fails_while_every_rule_is_kept() {
             it.silent_rollbacks,
             it.accepted_losses,
             it.forced_quorums,
+            it.late_operations,
         ];
         for (runs, count) in totals.iter_mut().zip(reached) {
             *runs += u64::from(count > 0);

@@ -145,6 +145,50 @@ fn voters_that_are_cut_off_from_most_grantors_begin_no_epoch_and_confirm_no_take
     assert_eq!(cluster.finish(write), Err(IoError::Fenced));
 }
 
+/// The cut ends for I/O before it ends for the log, so that the next guest reaches drives which lack its epoch.
+#[test]
+fn a_quorum_that_serves_the_last_epoch_with_most_grantors_loses_no_write_to_a_guest_of_the_next() {
+    let (mut cluster, guest, block) = monday_among(12);
+    let (voters, epoch, leader) = (cluster.voters(), cluster.state().epoch(), cluster.leader().unwrap());
+    let (other_gateway, [a, b, c]) = (cluster.gateway(2), cluster.replicas(block));
+    let ahead = [&voters[..], &[other_gateway, c]].concat();
+    let behind = Vec::from_iter(cluster.everyone().into_iter().filter(|it| !ahead.contains(it)));
+    let (before, nodes) = (cluster.state().position(), cluster.nodes());
+    cluster.ask_for_epoch();
+    await_barrier(&mut cluster, before, &[leader]);
+    let confirmations = cluster.intercept(Traffic::Heartbeats, &behind, &voters);
+    await_barrier(&mut cluster, before, &nodes);
+    let log = cluster.intercept(Traffic::Events, &ahead, &behind);
+    cluster.release_in_order(confirmations);
+    cluster.wait_until(|cluster| cluster.state().epoch() > epoch);
+    let cut = [(&ahead, &behind), (&behind, &ahead)]
+        .map(|(from, to)| cluster.intercept(Traffic::Everything, from, to));
+    cluster.command(Command::TakeOver { disk: block.disk });
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    let fence = cluster.state().position();
+    cluster.ask_for_epoch();
+
+    for text in ["tuesday", "wednesday", "thursday", "friday"] {
+        cluster.run_for(cluster.lease() * 3);
+        cluster.write(guest, block, text);
+        assert_eq!(cluster.read(guest, block), text);
+    }
+    cut.into_iter().for_each(|it| cluster.lose(it));
+    let successor = cluster.open(other_gateway, block);
+    let read = cluster.begin_read(successor, block);
+    assert!(cluster.stalls(read), "both sides serve the block");
+    assert!([a, b].iter().all(|&it| cluster.control(it).unwrap().view().unwrap().epoch() == epoch));
+    assert_eq!(cluster.state().epoch(), epoch.next());
+    let reports = cluster.reports(leader);
+    assert!(cluster.state().may_ignore_fence(fence, &reports), "the take-over is confirmed");
+
+    cluster.lose(log);
+    cluster.wait_until(|cluster| cluster.state().epoch() > epoch.next());
+    assert_eq!(cluster.read(successor, block), "friday");
+    let write = cluster.begin_write(guest, block, "too late");
+    assert_eq!(cluster.finish(write), Err(IoError::Fenced));
+}
+
 /// Two replicas are reported gone, and then reach the grantors that have yet to hear of that. Those and the guest's
 /// gateway reach no voter. Returns what keeps the log from those grantors.
 fn renew_the_leases_of_two_that_have_left(cluster: &mut Cluster, guest: Guest, block: Block) -> Interception {
