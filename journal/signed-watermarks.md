@@ -56,7 +56,10 @@ Ours has a longer window than the proof, since the gateway deposits only once th
 That report at first missed a slot that had left one of the two drives meanwhile, and a drive that had had four more unproven rejoins. A history of every drive's slots would take millions of entries after a large blackout, so we did not build one.
 Instead the report names its disk. The state marks that disk if one of its drives has gone back beside any other, or if it can no longer judge a drive. That can mark a sound disk, but only one whose gateway was cut off while a drive was removed or lost power five times.
 
-The state takes the name only from a host that may read the disk or is barred from it, or any gateway could mark every disk. So a private disk whose token was merely removed still relies on its slots. A record of each disk's former hosts would close that, and is not built.
+The state at first took the name only from a host that may read the disk or is barred from it, or any gateway could mark every disk. That was both too few and too many: it missed a private disk whose token was merely removed, and let any gateway mark any disk that is open to all.
+Each disk now lists the hosts whose attachments have ended without their word, and only those and the present one may name it. An orderly close or migration adds nobody, so the list stays short. It is never cleared, since a host may stay cut off for any time.
+A hostile host on that list can still raise a false mark. It sends what an honest one would send after a true loss, and the drive that could refute it is forgotten. Having the drives sign each disk's id would not help against it, since it has written that disk.
+The tests are `status_names_a_private_disk_although_its_gateway_has_lost_it_with_a_token_and_is_not_barred` and `a_gateway_can_have_a_disk_marked_by_naming_it_only_if_that_was_taken_from_it`. Both failed under the first rule.
 
 **The order of two proposals.** The watermarks go ahead of the event that seals or detaches the disk, usually in one message. If the network loses that message, a blackout before its repeat takes them.
 That is the first proof again, with a later *t*: let the network drop whatever the gateway and the two drives have sent that depends on the write. The survivors then have what they would have without it, under any design.

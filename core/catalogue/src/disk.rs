@@ -78,6 +78,10 @@ pub struct Disk {
     /// Unless the disk has only ever been a mirror's source, or is in none.
     #[serde(default, with = "paddock_types::added")]
     pub mirror: Option<Box<crate::MirrorMark>>,
+    /// The hosts whose attachments have ended without their word. Each may be the only witness of its last writes, and
+    /// may stay cut off for any time.
+    #[serde(default, with = "paddock_types::added")]
+    pub ousted_hosts: Vec<GatewayId>,
 }
 
 // Off by default, because the scheduler already shields a quiet disk, and a limit holds a disk back even on an idle

@@ -8,7 +8,7 @@ use cluster::*;
 use paddock_health::{Health, reason_not_to_stop};
 use paddock_known_issue::expect_failure;
 use paddock_membership::*;
-use paddock_types::Peer;
+use paddock_types::{Peer, Signature, SignedWatermark, Watermark};
 
 #[test]
 fn a_gateway_that_never_accounts_for_its_writes_does_not_hold_up_a_roll_for_ever() {
@@ -62,4 +62,23 @@ fn a_gateway_that_claims_an_old_program_does_not_hold_the_format_back_for_ever()
 
     assert_eq!(honest, Format::NEWEST);
     expect_failure("it is held back", || assert!(lying == honest, "it is held back"));
+}
+
+/// The state cannot judge a watermark of a drive that it has forgotten, and so takes it for a loss.
+#[test]
+fn a_gateway_can_have_a_disk_marked_by_naming_it_only_if_that_was_taken_from_it() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let [stranger, former] = [("g1", 1), ("g2", 2)].map(|(name, session)| cluster.hello(name, session));
+    cluster.open(former).unwrap();
+    let disk = cluster.disk("d1").id;
+    cluster.command(Command::TakeOver { disk }).unwrap();
+    let seen =
+        SignedWatermark { drive: drive("n9"), watermark: Watermark::default(), signature: Signature([0; 8]) };
+
+    let marks = [stranger, former].map(|by| {
+        cluster.order(Event::LateWatermarks { by: by.gateway, disk, seen: vec![seen] }).unwrap();
+        cluster.disk("d1").suspect_since.is_some()
+    });
+
+    assert_eq!(marks, [false, true]);
 }

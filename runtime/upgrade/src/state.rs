@@ -181,6 +181,7 @@ fn disk(old: &old::Disk, now: Moment, ids: &Reopened) -> Disk {
         suspect_since: None,
         failing_block: None,
         mirror: None,
+        ousted_hosts: Vec::new(),
         last_owner_change: match old.last_owner_change {
             old::OwnerChange::Ordinary => OwnerChange::Ordinary,
             old::OwnerChange::Migrated => OwnerChange::Migrated,

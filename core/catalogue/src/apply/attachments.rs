@@ -15,6 +15,7 @@ impl Change<'_> {
         require(self.disk(id)?.generation == replaces && replaces != generation)?;
         if self.disk(id)?.attachment != Some(to) {
             self.give_up_hints(id);
+            self.note_ousted_host(id);
         }
         let disk = self.disk_mut(id);
         disk.unclean |= disk.attachment.is_some();
@@ -66,6 +67,7 @@ impl Change<'_> {
     /// has not quiesced, so the disk is unclean.
     pub fn fence_attachment(&mut self, id: DiskId) {
         self.give_up_hints(id);
+        self.note_ousted_host(id);
         let generation = self.generation();
         let disk = self.disk_mut(id);
         (disk.generation, disk.unclean) = (generation, true);

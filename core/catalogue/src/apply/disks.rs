@@ -51,6 +51,7 @@ impl Change<'_> {
             suspect_since: None,
             failing_block: None,
             mirror: None,
+            ousted_hosts: Vec::new(),
             unfinished: None,
             pool,
         };

@@ -55,6 +55,7 @@ impl Change<'_> {
     /// Gives up what the top layer has, for an empty one on `parent`.
     pub(super) fn replace_top(&mut self, id: DiskId, parent: Option<LayerId>) {
         let (generation, top) = (self.generation(), self.new_layer(id, parent));
+        self.note_ousted_host(id);
         self.state.disks.set_attachment(id, None);
         let disk = self.disk_mut(id);
         // Any orphan writes go away with the old top layer, so the disk needs no consistency check.

@@ -3,7 +3,7 @@
 //! A block that has gone back reads like any other, so only this mark tells a disk's users to check it.
 
 use paddock_state_base::{Outcome, require};
-use paddock_topology::RECORDED_LOSSES;
+use paddock_topology::{RECORDED_LOSSES, SIGNED_WATERMARKS};
 use paddock_types::{BLOCK_BYTES, DiskId, Generation};
 
 use super::Change;
@@ -12,6 +12,15 @@ impl Change<'_> {
     pub fn suspect_loss(&mut self, id: DiskId) {
         if self.state.has(RECORDED_LOSSES) && self.state.disk(id).is_some() {
             self.disk_mut(id).suspect_since = Some(self.state.position);
+        }
+    }
+
+    /// Call it before the disk's attachment ends without its gateway's word.
+    pub(super) fn note_ousted_host(&mut self, id: DiskId) {
+        let disk = self.state.disk(id).filter(|_| self.state.has(SIGNED_WATERMARKS));
+        let new = disk.and_then(|disk| disk.attachment.filter(|it| !disk.ousted_hosts.contains(&it.gateway)));
+        if let Some(attachment) = new {
+            self.disk_mut(id).ousted_hosts.push(attachment.gateway);
         }
     }
 

@@ -17,7 +17,8 @@ impl Change<'_> {
         let state = &self.state;
         let is_exposed = state.disk(id).is_some_and(|disk| {
             // A gateway could otherwise mark any disk with the watermarks of its own.
-            let may_have_had_it = state.may_read(by, disk) || state.access.owners.is_barred(&disk.name, by);
+            let may_have_had_it =
+                disk.ousted_hosts.contains(&by) || disk.attachment.is_some_and(|it| it.gateway == by);
             let slots = disk.slots();
             may_have_had_it
                 && seen.iter().any(|it| state.may_have_lost_last_copy(it.drive, it.watermark, &slots))

@@ -264,7 +264,8 @@ fn may_mark(state: &State, disk: &Disk, event: &Event) -> bool {
     let mut slots = disk.slots().into_iter().filter_map(|id| state.slot(id));
     slots.any(|slot| seen.iter().any(|it| slot.seat_of(it.drive).is_some()))
         || (matches!(event, Event::LateWatermarks { disk: id, .. } if *id == disk.id)
-            && (disk.is_open_to(attacker) || state.owners().is_barred(&disk.name, attacker)))
+            && (disk.ousted_hosts.contains(&attacker)
+                || disk.attachment.is_some_and(|it| it.gateway == attacker)))
 }
 
 /// Whether the host is entitled to change the disk. The rule is restated here, so that a mistake in the state

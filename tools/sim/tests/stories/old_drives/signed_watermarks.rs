@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use paddock_gateway::IoError;
 use paddock_health::Code;
-use paddock_membership::{Command, Event};
+use paddock_membership::{Access, Command, Event, Role};
 use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Interception, Traffic};
 use paddock_types::{Signature, SignedWatermark, Watermark};
 
@@ -233,6 +233,32 @@ fn status_names_the_disk_if_its_gateway_is_heard_only_after_one_of_the_drives_ha
         cluster.start(partner);
         cluster.run_for(cluster.lease());
     }
+    assert!(is_reported_after(&mut cluster, cut), "the loss has gone unnoticed");
+}
+
+#[test]
+fn status_names_a_private_disk_although_its_gateway_has_lost_it_with_a_token_and_is_not_barred() {
+    let (mut cluster, first, block) = monday(seven_nodes());
+    cluster.close(first);
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+    cluster.command(Command::SetAccess { disk: block.disk, access: Access::Private });
+    let token = cluster.issue(first.gateway, block, Role::Writer);
+    let guest = cluster.open_with(token, first.gateway, "web-1").unwrap();
+    let losers = two_losers(&mut cluster, block);
+    cluster.write_to(&losers.each_ref().map(|it| it.0), guest, block, "tuesday");
+    let cut = cluster.intercept(Traffic::Everything, &[guest.gateway], &cluster.nodes());
+    cut_power(&mut cluster, &losers);
+    cluster.command(Command::RemoveToken(token));
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+    let node = cluster.id(losers[1].0);
+    for (node, backup) in losers {
+        cluster.restore(node, backup);
+        cluster.start(node);
+    }
+    cluster.run_for(cluster.lease() * 2);
+    cluster.command(Command::RemoveNode { node, force: false, clock: 0 });
+    cluster.wait_until(|cluster| cluster.state().host_slot_count(node) == 0);
+
     assert!(is_reported_after(&mut cluster, cut), "the loss has gone unnoticed");
 }
 

@@ -1,0 +1,8 @@
+# Tests that were changed when a guest with wrong memory was kept from running
+
+The gateway now [withholds an answer](../bugs/vhost-migration-loses-reads.md#keeping-the-guest-from-running), so QEMU 8.2 and later do not answer `cont`.
+
+- The tests of `guest::vhost_faults` that use `assert_is_refused_on_arrival` now wait for that hold, and then stop and start the destination's gateway, which lets the guest run. All their assertions follow unchanged. Under those versions they therefore check the denial by a gateway's next process, and no longer by the first.
+- `a_request_that_has_waited_during_a_migration_is_not_started_before_a_later_device_shows_its_flag` sends `cont`, and does not await its answer.
+
+The fuzz target `membership` now lets `LateWatermarks` mark only a disk that the attacker has, or has lost by force. That is stricter.
