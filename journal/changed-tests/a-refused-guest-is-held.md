@@ -6,3 +6,5 @@ The gateway now [withholds an answer](../bugs/vhost-migration-loses-reads.md#kee
 - `a_request_that_has_waited_during_a_migration_is_not_started_before_a_later_device_shows_its_flag` sends `cont`, and does not await its answer.
 
 The fuzz target `membership` now lets `LateWatermarks` mark only a disk that the attacker has, or has lost by force. That is stricter.
+
+`a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset` failed under the first hold, and the product was mended. It now awaits the idle disk's refusal before the gateway's stop, which is stricter.

@@ -205,12 +205,15 @@ fn a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_re
     source.reader.keeps_reading();
     rig.kill(&["keeper", "g1"]).unwrap();
 
-    assert_is_refused_on_arrival(&rig, &mut source, &mut destination);
+    source.reader.arrives_at(&mut destination.reader);
+    let (is_held, reads) = (destination.awaits_the_start_of_a_device(), destination.reader.reads() + 1);
+    destination.reader.monitor.send("cont", &json!({}));
 
     until("the idle disk is refused", || {
         let log = fs::read_to_string(rig.process("g2").log).unwrap();
         log.lines().any(|line| line.contains("not served until it is reset") && line.contains("idle"))
     });
+    assert_stays_refused(&rig, &mut destination, is_held, reads);
     drop(source);
     rig.start(&["keeper", "g1"]).unwrap();
     destination.reader.tell("system_reset");
@@ -761,6 +764,12 @@ fn assert_is_refused(rig: &Rig, destination: &mut Vm, is_held: bool) {
     // One read may have been answered at the source, and not been counted yet.
     let reads = destination.reader.reads() + 1;
     destination.reader.monitor.send("cont", &json!({}));
+    assert_stays_refused(rig, destination, is_held, reads);
+}
+
+/// Follows a `cont` that is yet to be answered. The guest may count this many reads.
+#[track_caller]
+fn assert_stays_refused(rig: &Rig, destination: &mut Vm, is_held: bool, reads: u32) {
     let is_refused = || has_logged(rig, "g2", "not served until it is reset");
     if is_held {
         // QEMU runs the guest after all once its socket closes.

@@ -71,6 +71,10 @@ impl Flag {
         place.withdraw()
     }
 
+    pub(crate) fn is_refused_here(&self) -> bool {
+        self.denial.is_some()
+    }
+
     /// Whether any device of this hypervisor refuses its guest.
     pub(crate) fn is_refused_anywhere(&self) -> bool {
         self.guest.is_denied()
@@ -81,8 +85,11 @@ impl Flag {
         if self.denial.is_none() && self.is_refused_anywhere() {
             Self::impose(device);
         }
+        let was_refused = self.denial.is_some();
         self.denial = self.was_brought(device).then(|| self.guest.deny());
-        if address(device).is_some() && !self.is_refused_anywhere() {
+        // A device that was started only after a hold has never had the flag, so its lack of one shows no reset.
+        let is_fresh = device.queues.first().is_some_and(|it| it.ring.queue.next_avail() == 0);
+        if address(device).is_some() && !self.is_refused_anywhere() && (was_refused || is_fresh) {
             self.guest.acquit();
         }
         self.denial.is_some()

@@ -195,7 +195,17 @@ impl Control {
         if had_message || is_logging || awaited_other_devices || self.custody.flag.is_refused_anywhere() {
             self.run_or_pause_rings(is_in_doubt && !context.is_some_and(ClientContext::is_migrating))?;
         }
-        if is_logging || awaited_other_devices || is_in_doubt || progress == Progress::Draining {
+        // A later device may hold the hypervisor. This one must then take the flag, and gets no message to wake it.
+        let awaits_later_devices = self.arrival.is_some()
+            && self.custody.flag.is_hypervisor_new
+            && self.has_announced
+            && !self.custody.flag.is_refused_here();
+        if is_logging
+            || awaited_other_devices
+            || awaits_later_devices
+            || is_in_doubt
+            || progress == Progress::Draining
+        {
             self.alarm.set(CHECK_INTERVAL)?;
         }
         Ok(progress)
