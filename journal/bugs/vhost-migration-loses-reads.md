@@ -124,8 +124,9 @@ The guest executes no instruction at its destination, and so writes nothing thro
 | Hold the guest only if it has disks elsewhere. | Not built. The gateway would have to guess that from QEMU's arguments. |
 | **Withhold only an answer that QEMU awaits before it has run the guest.** | Chosen. It is one condition, and outlasts `gateway restart`. |
 
-An older test then failed, and the product was wrong. A device that QEMU had started *before* the one with the flag got no further message, and so never took the flag. After the gateway's stop it reconnected first, and passed for a device that had been reset.
-Such a device now looks every 5 ms until the guest has arrived. A device that comes *after* the held one cannot take the flag, so a start now ends a denial only if its ring begins at zero, or if that device was refused before. No test shows that second rule, and a device that the guest has never used still passes it.
+An older test then failed, and the product was wrong. A device that came after the held one was never started, so it never took the flag. After the gateway's stop it could reconnect first, and passed for a device that had been reset.
+We first blamed a device that had been started earlier and got no further message. That gap was real too, so such a device now looks every 5 ms until the guest has arrived. We also tried to end a denial only at a ring that begins at zero, which an unused device does as well.
+The hold now comes at the last device, when all have the flag. So a guest that has not started one of its devices is not held.
 
 **Cost.** That QEMU's monitor hangs until it is killed. Stopping the gateway lets it go, for an operator whose source is lost and who wants to reset the guest.
 

@@ -15,6 +15,7 @@ use crate::is_ready;
 pub struct Inbox {
     stream: Arc<UnixStream>,
     is_being_read: AtomicBool,
+    awaits_start: AtomicBool,
 }
 
 /// Those of one guest. An inbox counts until it is dropped.
@@ -31,6 +32,11 @@ impl Inbox {
         self.is_being_read.store(is_being_read, Ordering::SeqCst);
     }
 
+    /// Says whether the hypervisor has yet to start the device.
+    pub fn set_awaits_start(&self, awaits_start: bool) {
+        self.awaits_start.store(awaits_start, Ordering::SeqCst);
+    }
+
     /// A message leaves the socket only while the inbox is being read, so the order of these two looks misses none.
     fn is_empty(&self) -> bool {
         !is_ready(&self.stream, PollFlags::IN) && !self.is_being_read.load(Ordering::SeqCst)
@@ -39,7 +45,11 @@ impl Inbox {
 
 impl Inboxes {
     pub fn add(&self, stream: Arc<UnixStream>) -> Arc<Inbox> {
-        let inbox = Arc::new(Inbox { stream, is_being_read: AtomicBool::new(false) });
+        let inbox = Arc::new(Inbox {
+            stream,
+            is_being_read: AtomicBool::new(false),
+            awaits_start: AtomicBool::new(false),
+        });
         let mut all = self.lock();
         all.push(Arc::downgrade(&inbox));
         self.has_any.store(true, Ordering::SeqCst);
@@ -55,6 +65,10 @@ impl Inboxes {
         all.retain(|it| it.strong_count() > 0);
         self.has_any.store(!all.is_empty(), Ordering::SeqCst);
         all.iter().filter_map(Weak::upgrade).all(|it| it.is_empty())
+    }
+
+    pub fn have_all_started(&self) -> bool {
+        self.lock().iter().filter_map(Weak::upgrade).all(|it| !it.awaits_start.load(Ordering::SeqCst))
     }
 
     /// Says that the guest has arrived.

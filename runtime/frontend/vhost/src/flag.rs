@@ -85,11 +85,8 @@ impl Flag {
         if self.denial.is_none() && self.is_refused_anywhere() {
             Self::impose(device);
         }
-        let was_refused = self.denial.is_some();
         self.denial = self.was_brought(device).then(|| self.guest.deny());
-        // A device that was started only after a hold has never had the flag, so its lack of one shows no reset.
-        let is_fresh = device.queues.first().is_some_and(|it| it.ring.queue.next_avail() == 0);
-        if address(device).is_some() && !self.is_refused_anywhere() && (was_refused || is_fresh) {
+        if address(device).is_some() && !self.is_refused_anywhere() {
             self.guest.acquit();
         }
         self.denial.is_some()

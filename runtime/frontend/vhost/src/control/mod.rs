@@ -281,6 +281,8 @@ impl Control {
             && self.arrival.as_ref().is_some_and(|it| !it.has_started_all_devices)
             && (message.wants_confirmation || message.request == Some(FrontendReq::GET_FEATURES))
             && self.custody.refuses_guest(&lock(&self.device))
+            // A device that is not started cannot take the flag, and would pass for a reset one if the guest ran after all.
+            && self.guest.inboxes.have_all_started()
     }
 
     /// QEMU's `snapshot-load` shows only in the rings. The guest that it loads may be one that has lost the disk.
@@ -300,6 +302,7 @@ impl Control {
     fn follow_arrival(&mut self) -> bool {
         let Some(arrival) = &self.arrival else { return false };
         self.custody.refuses_guest(&lock(&self.device));
+        arrival.inbox.set_awaits_start(!lock(&self.device).queues.iter().any(Queue::is_started));
         arrival.inbox.set_being_read(false);
         let has_started_all_devices = arrival.has_started_all_devices;
         if has_started_all_devices && self.guest.inboxes.are_empty() {
