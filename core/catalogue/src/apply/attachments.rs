@@ -67,8 +67,8 @@ impl Change<'_> {
     /// has not quiesced, so the disk is unclean.
     pub fn fence_attachment(&mut self, id: DiskId) {
         self.give_up_hints(id);
-        self.note_ousted_host(id);
         let generation = self.generation();
+        self.note_ousted_host(id);
         let disk = self.disk_mut(id);
         (disk.generation, disk.unclean) = (generation, true);
         self.state.disks.set_attachment(id, None);
