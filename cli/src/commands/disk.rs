@@ -185,18 +185,7 @@ impl Command {
                 context.show(&client.rename_disk(&old, &new)?, format!("renamed {old} to {new}"));
             }
             Self::AcknowledgeLoss { name, all: _ } => acknowledge_loss(context, &client, name.as_deref())?,
-            Self::Info { name, socket } => {
-                let socket = socket_or_default(socket);
-                let mut connection = Connection::new(client.measure_disk(&name)?, &socket);
-                let token = vm_s_token(&client, &connection.disk)?;
-                if let Some(token) = &token {
-                    connection = connection.with_token(&socket, token);
-                }
-                // A node that is not yet upgraded has none.
-                let figures = client.disk_figures(&name).unwrap_or_default();
-                let text = describe(&connection, &figures, token.is_some());
-                context.show(&Info { connection, figures }, text);
-            }
+            Self::Info { name, socket } => info(context, &client, &name, &socket_or_default(socket))?,
             Self::Attach { name, to: gateway, socket } => {
                 let socket =
                     Some(socket.as_deref().unwrap_or(client.socket_of(&gateway)).display().to_string());
@@ -312,6 +301,19 @@ struct Info {
     #[serde(flatten)]
     connection: Connection,
     figures: Vec<BusyDisk>,
+}
+
+fn info(context: &Context, client: &Client, name: &str, socket: &str) -> Outcome {
+    let mut connection = Connection::new(client.measure_disk(name)?, socket);
+    let token = vm_s_token(client, &connection.disk)?;
+    if let Some(token) = &token {
+        connection = connection.with_token(socket, token);
+    }
+    // A node that is not yet upgraded has none.
+    let figures = client.disk_figures(name).unwrap_or_default();
+    let text = describe(&connection, &figures, token.is_some());
+    context.show(&Info { connection, figures }, text);
+    Ok(())
 }
 
 /// The writer's token, if an operator has issued that. A platform labels its tokens, and no other VM may have those.
