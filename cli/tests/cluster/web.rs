@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::{Duration, SystemTime};
 
 use paddock_admin_types::NewDisk;
 use paddock_dev::{Fault, Options};
@@ -21,7 +22,7 @@ fn the_page_shows_a_zone_that_is_away_the_busy_disks_and_then_the_stalled_ones()
     until("the guests' traffic is heard", || overview(&link).1["guests"]["busiest"][1].is_object());
     let page = in_a_browser(&rig, &link);
     for shown in
-        ["Every disk is served", "NODES_AWAY", "3 nodes in z2", "of grace", "said goodbye", "vm-1", "<canvas"]
+        ["Every disk is served", "NODES_AWAY", "3 nodes in z2", "of grace", "shut down", "vm-1", "<canvas"]
     {
         assert!(page.contains(shown), "no {shown:?} in {page}");
     }
@@ -40,6 +41,58 @@ fn the_page_shows_a_zone_that_is_away_the_busy_disks_and_then_the_stalled_ones()
     rig.start(&replicas).unwrap();
     keeps_writing(&load);
     load.stop().assert_clean();
+}
+
+#[test]
+fn a_disk_s_page_says_why_it_was_slow_even_after_every_node_has_rebooted() {
+    let rig = Rig::with(&Options { nodes: 3, ..options() });
+    rig.run("disk create vm 4M");
+    rig.run("disk label vm owner=<b>Ada</b>");
+    rig.run("disk snapshot vm monday");
+    let (mut guest, link) = (rig.client("vm"), rig.run("web --node n1"));
+    let history = || data(&link, "history?disk=vm").1;
+    let has_stall = || {
+        let steps = history()["steps"].as_array().cloned().unwrap_or_default();
+        steps.iter().any(|step| step["io"]["longest"].as_f64() > Some(1.0))
+    };
+    guest.write(0, b"monday").unwrap();
+    rig.stop(&["n2", "n3"]).unwrap();
+    guest.timeout = Duration::from_millis(1500);
+    guest.write(0, b"tuesday").unwrap_err();
+    rig.start(&["n2", "n3"]).unwrap();
+    guest.timeout = Duration::from_secs(120);
+    guest.wait().unwrap();
+    rig.settle();
+    until("the stall is on record", has_stall);
+
+    for node in ["n1", "n2", "n3"] {
+        rig.stop(&[node]).unwrap();
+        rig.start(&[node]).unwrap();
+        rig.settle();
+        // The collectors have caught up once they have heard of a later write.
+        let writes = || {
+            let steps = history()["steps"].as_array().cloned().unwrap_or_default();
+            steps
+                .iter()
+                .rfind(|step| step["io"]["writes"].as_f64() > Some(0.0))
+                .and_then(|it| it["time"].as_u64())
+        };
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        until("a later write is on record", || guest.write(0, b"later").is_ok() && writes() >= Some(now));
+    }
+
+    assert!(has_stall());
+    let page = in_a_browser(&rig, &link.replace('#', "?disk=vm&span=minutes#"));
+    let findings = page.split(r#"<ul id="findings""#).nth(1).unwrap().split("</ul>").next().unwrap();
+    assert!(findings.contains("A request waited") && findings.contains("shut down"), "{findings}");
+    for shown in ["owner=&lt;b&gt;Ada", ">monday<", "> in z2<", ">g1<", "<canvas"] {
+        assert!(page.contains(shown), "no {shown:?} in {page}");
+    }
+    assert!(!page.contains("levelling"), "{page}");
+    assert!(data(&link, "history?span=day").1["steps"][287]["io"].is_object());
+    let page = in_a_browser(&rig, &link.replace('#', "?disk=<i>#"));
+    assert!(page.contains("There is no disk named &lt;i&gt;."), "{page}");
+    assert_eq!(data(&link.replace('#', "#x"), "history?disk=vm").0, 401);
 }
 
 #[test]
@@ -72,7 +125,7 @@ fn each_table_is_searched_and_paged_and_shows_users_text_as_text() {
     let link = rig.run("web --node n1");
 
     for (query, count, shown) in [
-        ("name=disks", 50, ">vm-149<"),
+        ("name=disks", 50, r#"href="?disk=vm-149">vm-149<"#),
         ("name=disks&page=2", 20, "vm-219"),
         ("name=disks&search=VM+ada", 1, "owner=&lt;b&gt;Ada"),
         ("name=disks&search=vm-207", 1, ">3 MiB<"),
@@ -142,11 +195,15 @@ fn the_page_does_not_send_its_token_to_what_may_be_another_machine() {
     assert!(page.contains("without encryption") && !page.contains("n1"), "{page}");
 }
 
-/// What the page's script would be answered.
 fn overview(link: &str) -> (i32, Value) {
+    data(link, "overview")
+}
+
+/// What the page's script would be answered.
+fn data(link: &str, path: &str) -> (i32, Value) {
     let (site, token) = link.trim().split_once('#').unwrap();
     let request =
-        minreq::get(format!("{site}overview")).with_header("authorization", format!("Bearer {token}"));
+        minreq::get(format!("{site}{path}")).with_header("authorization", format!("Bearer {token}"));
     let response = request.send().unwrap();
     (response.status_code, serde_json::from_slice(response.as_bytes()).unwrap())
 }

@@ -8,7 +8,7 @@ use paddock_membership::State;
 use paddock_types::{DiskId, GatewayId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{Counts, Figures, IDLE_INTERVAL, MAX_DISKS, Order, Shard, WINDOW};
+use crate::{Counts, Figures, IDLE_INTERVAL, MAX_DISKS, Order, Sample, Shard, WINDOW};
 
 /// After this long without a post, a gateway may have died, and its disks count as idle.
 const PACE_LASTS: Duration = WINDOW.saturating_mul(3);
@@ -17,6 +17,14 @@ const POST_LASTS: Duration = IDLE_INTERVAL.saturating_mul(3);
 #[derive(Debug, Default)]
 pub struct Collection {
     posts: BTreeMap<GatewayId, (Time, Vec<Figures>)>,
+}
+
+/// What a post has said that the one before had not.
+#[derive(Debug, Default)]
+pub struct News {
+    pub samples: Vec<(DiskId, Sample)>,
+    /// All the post's disks, if this node may have missed earlier posts.
+    pub missed: Vec<DiskId>,
 }
 
 /// Each field that is set leaves fewer disks.
@@ -47,13 +55,28 @@ impl Collection {
         from: GatewayId,
         mut disks: Vec<Figures>,
         may_know: impl Fn(DiskId) -> bool,
-    ) {
+    ) -> News {
         let mut seen = BTreeSet::new();
         disks.truncate(MAX_DISKS);
         disks.retain(|it| may_know(it.disk) && seen.insert(it.disk));
         disks.shrink_to_fit();
         self.posts.retain(|_, (time, _)| now < *time + POST_LASTS);
+        let last = self.posts.get(&from);
+        let totals = last.map(|(_, disks)| BTreeMap::from_iter(disks.iter().map(|it| (it.disk, it.totals))));
+        let sample = |it: &Figures| {
+            let counts = match &totals {
+                Some(totals) => it.totals.since(totals.get(&it.disk).copied().unwrap_or_default()),
+                None => it.per_minute.combine(it.per_minute, |count, _| count / (60 / WINDOW.as_secs())),
+            };
+            (it.disk, Sample::of(counts, it.latest_stall_micros))
+        };
+        let samples = disks.iter().map(sample).filter(|it| it.1 != Sample::default()).collect();
+        let interval =
+            |disks: &[Figures]| if disks.iter().any(Figures::is_active) { WINDOW } else { IDLE_INTERVAL };
+        let has_missed = last.is_none_or(|(time, disks)| now >= *time + interval(disks) + PACE_LASTS);
+        let missed = disks.iter().map(|it| it.disk).filter(|_| has_missed).collect();
         self.posts.insert(from, (now, disks));
+        News { samples, missed }
     }
 
     pub fn page(&self, now: Time, shard: Shard, query: &Query, state: &State) -> Page {
@@ -133,6 +156,21 @@ mod tests {
         assert_eq!((shown, page.others), (Vec::from_iter((52..=101).rev()), 51));
         assert!(ask(&collection, 7, &query).disks.is_empty(), "the gateways may have died");
         assert_eq!([7, 60].map(|it| ask(&collection, it, &Query::default()).disks.len()), [101, 0]);
+    }
+
+    #[test]
+    fn each_request_is_news_once_also_across_a_gateway_s_restart() {
+        let mut collection = Collection::default();
+        let mut post = |seconds: u64, operations| {
+            let flow =
+                |operations| Counts { reads: Flow { operations, ..Flow::default() }, ..Counts::default() };
+            let figures = Figures { totals: flow(operations), per_minute: flow(60), ..busy(1) };
+            let now = Time::from_micros(seconds * 1_000_000);
+            let news = collection.add(now, GatewayId::of("a"), vec![figures], |_| true);
+            (news.samples.first().map_or(0, |it| it.1.reads), news.missed.len())
+        };
+        let news = [(0, 9000), (2, 9007), (4, 9007), (6, 3), (30, 8)].map(|(time, total)| post(time, total));
+        assert_eq!(news, [(2, 1), (7, 0), (0, 0), (3, 0), (5, 1)]);
     }
 
     #[test]

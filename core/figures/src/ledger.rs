@@ -45,6 +45,8 @@ struct Account {
     paces: BTreeMap<usize, (Time, Counts, u64)>,
     /// Minutes, each with its longest request. A later one has a shorter, since it hides all before it that have not.
     stalls: VecDeque<(u64, u64)>,
+    /// The end of the window with the longest request of late, and that request.
+    latest_stall: (Time, u64),
 }
 
 impl Ledger {
@@ -64,7 +66,7 @@ impl Ledger {
             (account.disk, account.totals) = (disk, account.totals.plus(counts));
             let (_, pace, waiting) = account.paces.entry(worker).or_insert((now, Counts::default(), 0));
             (*pace, *waiting) = (pace.plus(counts.combine(counts, per_minute)), waiting_micros.max(*waiting));
-            account.note_stall(minute_of(now), longest_micros.max(waiting_micros));
+            account.note_stall(now, longest_micros.max(waiting_micros));
         }
         self.disks.retain(|_, account| account.last_minute() + MINUTES_KEPT > minute_of(now));
         if let Some(excess) = self.disks.len().checked_sub(MAX_DISKS).filter(|&it| it > 0) {
@@ -84,7 +86,16 @@ impl Account {
         self.stalls.back().map_or(0, |&(minute, _)| minute)
     }
 
-    fn note_stall(&mut self, minute: u64, micros: u64) {
+    /// It lasts for two windows, since a post can miss one.
+    fn latest_stall(&self, now: Time) -> u64 {
+        if now < self.latest_stall.0 + PACE_LASTS { self.latest_stall.1 } else { 0 }
+    }
+
+    fn note_stall(&mut self, now: Time, micros: u64) {
+        if micros >= self.latest_stall(now) {
+            self.latest_stall = (now, micros);
+        }
+        let minute = minute_of(now);
         while self.stalls.pop_back_if(|last| last.1 <= micros).is_some() {}
         while self.stalls.pop_front_if(|first| first.0 + MINUTES_KEPT <= minute).is_some() {}
         if self.stalls.back().is_none_or(|last| last.0 < minute) {
@@ -102,6 +113,7 @@ impl Account {
             totals: self.totals,
             per_minute: paces().fold(Counts::default(), |sum, pace| sum.plus(pace.1)),
             waiting_micros: paces().map(|pace| pace.2).max().unwrap_or_default(),
+            latest_stall_micros: self.latest_stall(now),
             recent_stall_micros: longest_within(2).map_or(0, |it| it.1),
             longest_stall: (micros, minute_of(now).saturating_sub(minute).try_into().unwrap_or(u8::MAX)),
         })

@@ -1,11 +1,12 @@
 //! Every disk's own figures. None of them enters the event log or a heartbeat, and nothing is decided by them.
 //!
 //! A gateway adds them up in its [`Ledger`], and posts that to the two [collectors](collectors_of) of its shard every
-//! few seconds. Each of those nodes keeps the latest posts in a [`Collection`]. So a question about the whole cluster
-//! goes to a bounded number of nodes, however many gateways there are.
+//! few seconds. Each of those nodes keeps the latest posts in a [`Collection`], and the last day in a [`History`]. So a
+//! question about the whole cluster goes to a bounded number of nodes, however many gateways there are.
 
 mod collection;
 mod collectors;
+mod history;
 mod ledger;
 
 use std::time::Duration;
@@ -13,8 +14,9 @@ use std::time::Duration;
 use paddock_types::DiskId;
 use serde::{Deserialize, Serialize};
 
-pub use self::collection::{Collection, Page, Query};
+pub use self::collection::{Collection, News, Page, Query};
 pub use self::collectors::{DISK_FIGURES, Shard, collectors_of};
+pub use self::history::{History, Sample, Series, Span, Subject};
 pub use self::ledger::{Activity, Ledger, Named};
 
 /// How long a gateway's worker counts before it adds to the ledger. The ledger is posted as often.
@@ -54,7 +56,9 @@ pub struct Figures {
     pub per_minute: Counts,
     /// The age of the oldest unanswered request.
     pub waiting_micros: u64,
-    /// The longest that a request has taken or waited in this minute and the last.
+    /// The longest that a request has taken or waited in the last two windows.
+    pub latest_stall_micros: u64,
+    /// The same in this minute and the last.
     pub recent_stall_micros: u64,
     /// The same within the last hour, and how many minutes ago that was.
     pub longest_stall: (u64, u8),
@@ -78,6 +82,15 @@ impl Counts {
 
     fn plus(self, other: Self) -> Self {
         self.combine(other, u64::saturating_add)
+    }
+
+    /// Totals that have fallen have begun anew.
+    fn since(self, earlier: Self) -> Self {
+        if self.both().operations < earlier.both().operations {
+            self
+        } else {
+            self.combine(earlier, u64::saturating_sub)
+        }
     }
 
     fn combine(self, other: Self, with: impl Fn(u64, u64) -> u64) -> Self {

@@ -39,11 +39,7 @@ pub(crate) async fn keep_posting(shared: &Arc<Shared>, pool: &WorkerPool) {
 
 /// Asks both collectors of each shard, and takes the one that has heard more.
 pub(crate) async fn survey(shared: &Arc<Shared>, shards: Vec<Shard>, query: &Query) -> Page {
-    let Some(view) = shared.plane.views.latest().map(Into::into) else { return Page::default() };
-    let mut asked = BTreeMap::<NodeId, Vec<Shard>>::new();
-    for shard in shards {
-        collectors_of(shard, &view).into_iter().for_each(|node| asked.entry(node).or_default().push(shard));
-    }
+    let asked = by_collector(shared, shards);
     let ask =
         |(node, shards)| ask::<Vec<(Shard, Page)>>(shared, node, Question::Figures(shards, query.clone()));
     let mut pages = BTreeMap::<Shard, Page>::new();
@@ -55,7 +51,16 @@ pub(crate) async fn survey(shared: &Arc<Shared>, shards: Vec<Shard>, query: &Que
     Page::join(pages.into_values(), query)
 }
 
-async fn ask<T: DeserializeOwned + Send + 'static>(
+pub(crate) fn by_collector(shared: &Shared, shards: Vec<Shard>) -> BTreeMap<NodeId, Vec<Shard>> {
+    let mut all = BTreeMap::<NodeId, Vec<Shard>>::new();
+    let Some(view) = shared.plane.views.latest().map(Into::into) else { return all };
+    for shard in shards {
+        collectors_of(shard, &view).into_iter().for_each(|node| all.entry(node).or_default().push(shard));
+    }
+    all
+}
+
+pub(crate) async fn ask<T: DeserializeOwned + Send + 'static>(
     shared: &Arc<Shared>,
     node: NodeId,
     question: Question,
@@ -64,16 +69,17 @@ async fn ask<T: DeserializeOwned + Send + 'static>(
     spawn_blocking(move || questions::ask(&shared, node, &question, PATIENCE)).await.ok()?.ok()
 }
 
-pub(crate) fn collect(shared: &Shared, from: Peer, disks: Vec<Figures>) {
+pub(crate) fn collect(shared: &Arc<Shared>, from: Peer, disks: Vec<Figures>) {
     let Some(view) = shared.plane.views.latest() else { return };
     let mut collection = shared.figures.lock().expect("a panic ends the process");
     let now = shared.plane.clock.now();
-    match from {
-        Peer::Node(node) => collection.add(now, GatewayId::of(&view.name_of(node)), disks, |_| true),
-        Peer::Gateway(gateway) => {
-            collection.add(now, gateway, disks, |disk| view.may_report_on(gateway, disk))
-        }
-    }
+    let host = match from {
+        Peer::Node(node) => GatewayId::of(&view.name_of(node)),
+        Peer::Gateway(gateway) => gateway,
+    };
+    let news = collection
+        .add(now, host, disks, |disk| matches!(from, Peer::Node(_)) || view.may_report_on(host, disk));
+    crate::history::record(shared, Shard::of(host), news);
 }
 
 pub(crate) fn pages(shared: &Shared, shards: Vec<Shard>, query: &Query) -> Vec<(Shard, Page)> {

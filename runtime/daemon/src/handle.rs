@@ -13,7 +13,7 @@ use paddock_consensus::{QuorumStatus, RunningVoter};
 use paddock_control::Unavailable;
 use paddock_credentials::{Authority, Identity, WebTokenVerifier};
 use paddock_event_loop::caller_of;
-use paddock_figures::{Page, Query, Shard};
+use paddock_figures::{Page, Query, Series, Shard, Span, Subject};
 use paddock_membership::{EpochRecord, Event, GatewayProcess, Outcome, ProposalId, View};
 use paddock_net::Directory;
 use paddock_process::{ControlRequest, ToNodeControl};
@@ -191,6 +191,11 @@ impl Handle {
     /// Asks the nodes that collect the figures of these shards' gateways.
     pub async fn survey_figures(&self, shards: Vec<Shard>, query: &Query) -> Page {
         crate::figures::survey(&self.0, shards, query).await
+    }
+
+    /// Asks the collectors of each shard for the series of its `subject`.
+    pub async fn survey_history(&self, subject: impl Fn(Shard) -> Subject, span: Span) -> Vec<Series> {
+        crate::history::survey(&self.0, subject, span).await
     }
 
     /// What a scrape would give.

@@ -4,14 +4,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_figures::{Figures, Query, Shard};
+use paddock_figures::{Figures, Query, Shard, Span, Subject};
 use paddock_types::{NodeId, Peer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::shared::Shared;
 use crate::usage::SlotsByDrive;
-use crate::{audit, figures, usage};
+use crate::{audit, figures, history, usage};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
@@ -23,6 +23,10 @@ pub(crate) enum Question {
     PostFigures(Vec<Figures>),
     /// A page for each of these shards.
     Figures(Vec<Shard>, Query),
+    /// Those of these series that the node has.
+    History(Vec<(Subject, Span)>),
+    /// When the latest epochs began.
+    EpochTimes,
 }
 
 /// Blocks until the node has answered, or has been silent for `patience`.
@@ -45,6 +49,8 @@ pub(crate) async fn answer(shared: Arc<Shared>, from: Peer, question: Vec<u8>) -
         (Err(_), _) | (_, Peer::Gateway(_)) => Vec::new(),
         (Ok(Question::AuditLog(segment)), _) => encode(&audit::own_records(shared, segment).await),
         (Ok(Question::Usage(slots)), _) => encode(&usage::count_own(&shared, slots).await),
+        (Ok(Question::History(wanted)), _) => encode(&history::own_series(&shared, wanted)),
+        (Ok(Question::EpochTimes), _) => encode(&shared.plane.views.epoch_starts()),
         (Ok(Question::Figures(shards, query)), _) => {
             let pages = tokio::task::spawn_blocking(move || encode(&figures::pages(&shared, shards, &query)));
             pages.await.unwrap_or_default()

@@ -35,6 +35,7 @@ pub(crate) struct Shared {
     pub(crate) credential: Arc<Credential>,
     pub(crate) web_token_verifier: WebTokenVerifier,
     pub(crate) figures: Mutex<paddock_figures::Collection>,
+    pub(crate) history: Mutex<paddock_figures::History>,
     /// As it was at the start. It names files, and has no secret.
     pub(crate) config: crate::Config,
 }

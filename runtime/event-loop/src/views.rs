@@ -13,7 +13,7 @@ use paddock_types::{Epoch, Generation, NodeId, Origin, Position, Whereabouts};
 use tokio::sync::watch;
 
 /// For how many of the latest epochs the time of their start is kept.
-const MAX_TIMED_EPOCHS: usize = 64;
+const MAX_TIMED_EPOCHS: usize = 1024;
 
 #[derive(Default)]
 pub struct Views {
@@ -25,7 +25,7 @@ pub struct Views {
     /// The addresses that the cluster has left. A copy may have one since, so no contact counts there.
     former_addresses: Mutex<BTreeSet<String>>,
     subscribers: Mutex<Vec<Weak<Subscriber>>>,
-    /// When this process saw each recent epoch begin. It is only shown to operators: events carry no time.
+    /// When this process, or another, saw each recent epoch begin. It is only shown to operators: events carry no time.
     epoch_starts: Mutex<BTreeMap<Epoch, SystemTime>>,
 }
 
@@ -74,11 +74,20 @@ impl Views {
     }
 
     pub fn record_epoch_start(&self, epoch: Epoch) {
+        self.learn_epoch_start(epoch, SystemTime::now());
+    }
+
+    /// The earlier time is the better, since a process that catches up sees epochs late.
+    pub fn learn_epoch_start(&self, epoch: Epoch, time: SystemTime) {
         let mut epoch_starts = self.epoch_starts.lock().expect("a panic stops the process");
-        epoch_starts.insert(epoch, SystemTime::now());
+        epoch_starts.entry(epoch).and_modify(|known| *known = time.min(*known)).or_insert(time);
         if epoch_starts.len() > MAX_TIMED_EPOCHS {
             epoch_starts.pop_first();
         }
+    }
+
+    pub fn epoch_starts(&self) -> Vec<(Epoch, SystemTime)> {
+        self.epoch_starts.lock().expect("a panic stops the process").clone().into_iter().collect()
     }
 
     pub fn time_of(&self, epoch: Epoch) -> Option<SystemTime> {

@@ -1,48 +1,44 @@
-// Charts of the last ten minutes, from the samples that this tab has taken. For longer histories, use Prometheus.
+// The charts of a history. Upright lines mark the cluster's events.
 
 import { clock, compact, latency, size } from "./format.js";
 
-const KEPT_SECONDS = 600;
-const MIN_SECONDS_SHOWN = 60;
-/** A line is broken where the page heard nothing for this long. */
-const GAP_SECONDS = 10;
+const MIN_STEPS_SHOWN = 12;
 const HEIGHT = 150;
 
-const perSecond = (bytes) => `${size(bytes)}/s`;
+/** Each series has its label, its colour, and its field of a step. */
 const CHARTS = {
-  operations: { format: compact, series: [["reads", "good"], ["writes", "busy"]] },
-  latency: { format: latency, isLogarithmic: true, series: [["median", "good"], ["p99", "busy"], ["p99.9", "warn"]] },
+  operations: { format: compact, series: [["reads", "good", "reads"], ["writes", "busy", "writes"]] },
+  latency: { format: latency, isLogarithmic: true, series: [["mean", "good", "mean"], ["longest", "warn", "longest"]] },
   throughput: {
-    format: perSecond,
+    format: (bytes) => `${size(bytes)}/s`,
     steps: Array.from({ length: 50 }, (_, power) => 2 ** power),
-    series: [["guests", "good"], ["catch-up", "busy"], ["recovery", "warn"]],
+    series: [["read", "good", "read_bytes"], ["written", "busy", "written_bytes"]],
   },
 };
+const MARK_COLOURS = { ok: "good", busy: "busy", warning: "warn", stalled: "bad" };
 
-const samples = JSON.parse(sessionStorage.getItem("samples") ?? "[]");
 const plots = new Map();
+let marks = [];
 
-export function record({ status, guests: { reads, writes, latency_seconds } }) {
-  const time = Date.now() / 1000;
-  const catchUp = status.catch_up_bytes_per_second;
-  if (time - samples.at(-1)?.time > GAP_SECONDS) samples.push({ time: time - 1 });
-  samples.push({
-    time,
-    operations: [reads.operations_per_second, writes.operations_per_second],
-    latency: latency_seconds,
-    throughput: [reads.bytes_per_second + writes.bytes_per_second, catchUp, status.copied_bytes_per_second - catchUp],
-  });
-  while (samples[0].time < time - KEPT_SECONDS) samples.shift();
-  sessionStorage.setItem("samples", JSON.stringify(samples));
-}
-
-export function drawCharts() {
+export function drawCharts({ steps, step_seconds }, events) {
+  const first = steps.findIndex((step) => step.io);
+  const shown = steps.slice(Math.min(Math.max(first - 1, 0), steps.length - MIN_STEPS_SHOWN));
+  marks = events.filter((event) => event.times && event.names.length);
   for (const [name, chart] of Object.entries(CHARTS)) {
     const container = document.getElementById(name);
     if (!plots.has(name)) plots.set(name, new uPlot(options(chart), [], container));
-    const lines = chart.series.map((_, line) => samples.map((sample) => sample[name]?.[line] ?? null));
+    const lines = chart.series.map(([, , field]) => shown.map((step) => step.io?.[field] ?? null));
     plots.get(name).setSize({ width: container.clientWidth, height: HEIGHT });
-    plots.get(name).setData([samples.map((sample) => sample.time), ...lines]);
+    plots.get(name).setData([shown.map((step) => step.time + step_seconds / 2), ...lines]);
+  }
+}
+
+function drawMarks(plot) {
+  const { ctx, bbox } = plot;
+  for (const { times, tone } of marks) {
+    const left = plot.valToPos(times[0], "x", true);
+    ctx.fillStyle = colour(MARK_COLOURS[tone], "70")();
+    if (left >= bbox.left && left <= bbox.left + bbox.width) ctx.fillRect(left, bbox.top, devicePixelRatio, bbox.height);
   }
 }
 
@@ -53,12 +49,14 @@ function options({ format, isLogarithmic, steps, series }) {
   const decade = (value, round) => 10 ** round(Math.log10(value));
   const logarithmic = { distr: 3, range: (_, low, high) => [decade(low ?? 1e-4, Math.floor), decade(high ?? 1e-2, Math.ceil)] };
   const decades = (_, __, low, high) => Array.from({ length: Math.round(Math.log10(high / low)) + 1 }, (_, up) => low * 10 ** up);
+  const lone = (values) => [...values.keys()].filter((at) => values[at] != null && values[at - 1] == null && values[at + 1] == null);
   const line = ([label, tone]) => ({
     label,
     stroke: colour(tone),
     fill: isLogarithmic ? undefined : colour(tone, "14"),
     width: 1.5,
-    points: { show: false },
+    // A step between two gaps has no line.
+    points: { show: true, size: 4, filter: (plot, index) => lone(plot.data[index]) },
     // With no cursor over the chart, the legend shows the latest.
     value: (plot, value, index, at) => {
       const shown = at == null ? plot.data[index]?.at(-1) : value;
@@ -71,8 +69,9 @@ function options({ format, isLogarithmic, steps, series }) {
     padding: [8, 4, 0, 0],
     cursor: { y: false, drag: { x: false }, sync: { key: "time" } },
     legend: { markers: { width: 0, fill: (plot, index) => index && plot.series[index].stroke() } },
+    hooks: { drawAxes: [drawMarks] },
     scales: {
-      x: { range: (_, first, last) => [Math.min(first, last - MIN_SECONDS_SHOWN), last] },
+      x: { range: (_, first, last) => [first, Math.max(last, ...marks.map(({ times }) => times[0]))] },
       y: isLogarithmic ? logarithmic : { range: (_, __, high) => [0, Math.max(high * 1.1, 4)] },
     },
     axes: [

@@ -9,12 +9,27 @@ export function element(tag, className, ...children) {
 
 export const quiet = (text) => element("span", "quiet", text);
 
+export const row = (left, right) => element("div", "row", element("span", "", ...left), element("span", "", right));
+export const diskLink = (name) => Object.assign(element("a", "", name), { href: `?${new URLSearchParams({ disk: name })}` });
+export const figure = (name, value, rest = "") =>
+  element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(` ${rest}`)));
+
+/** Leaves an unchanged list alone, so that its text can be selected. */
+export function fill(selector, items, otherwise) {
+  const list = document.querySelector(selector);
+  const children = items.length || !otherwise ? items : [element("li", "quiet", otherwise)];
+  const isSame = children.length === list.children.length && children.every((it, at) => it.isEqualNode(list.children[at]));
+  if (!isSame) list.replaceChildren(...children);
+}
+
 const short = new Intl.NumberFormat("en", { maximumSignificantDigits: 3, useGrouping: false });
 
 export const number = (value) => Math.round(value).toLocaleString("en");
 export const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 export const clock = (time) => new Date(time * 1000).toLocaleTimeString("en-GB");
+export const date = (time) => new Date(time * 1000).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
+export const period = ([start, end]) => (end - start < 5 ? clock(start) : `${clock(start)} to ${clock(end)}`);
 
 export function size(bytes) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];

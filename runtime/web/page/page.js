@@ -1,6 +1,6 @@
 // The entry point: polls for the overview, and hands it to each part of the page.
 
-import { drawCharts, record } from "./charts.js";
+import { startHistory } from "./history.js";
 import { poll } from "./poll.js";
 import { drawMap } from "./map.js";
 import { drawPanels } from "./panels.js";
@@ -16,14 +16,15 @@ function show({ refusal, source, isStale = false }) {
 }
 
 startTables();
+let history;
 poll({
   onOverview(overview) {
     show({ source: `${overview.from} · version ${overview.version} · ${clock(overview.time)}` });
     document.title = overview.status.health === "ok" ? "Paddock" : `Paddock: ${overview.status.health}`;
-    record(overview);
     drawMap(overview.nodes, overview.failed_drives);
     drawPanels(overview);
-    drawCharts();
+    // The charts take their width from their cards, which are shown only now.
+    history ??= startHistory();
   },
   onRefusal: (refusal) => show({ refusal }),
   onSilence: (latest) =>

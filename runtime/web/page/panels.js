@@ -1,23 +1,21 @@
-// The parts that are words and bars: the verdict, what is under way, the epochs and the disks.
+// The parts that are words and bars: the verdict, what is under way, and the disks.
 
-import { clock, count, element, groups, number, quiet, size, span, sum, who } from "./format.js";
+import { count, diskLink, element, figure, fill, groups, latency, number, quiet, row, size, span, sum, who } from "./format.js";
 
 /** The cluster logs the grace used in steps, so its figure can be this much too long. */
 const GRACE_STEP_SECONDS = 12;
 const TONES = {
-  stalled: /^(NO_QUORUM|NO_LEASES|AWAITING_FORCE_QUORUM|DATA_LOST|DISKS_STALLED)$|ran out|missing/,
-  warning: /^(NODES_|DRIVES_|ROLLBACK_|NEAR_|TOO_|RECOVERY_|WRITES_)|goodbye|silent/,
-  ok: /caught up|joined/,
+  stalled: /^(NO_QUORUM|NO_LEASES|AWAITING_FORCE_QUORUM|DATA_LOST|DISKS_STALLED)$/,
+  warning: /^(NODES_|DRIVES_|ROLLBACK_|NEAR_|TOO_|RECOVERY_|WRITES_)/,
 };
 
 const toneOf = (text) => Object.keys(TONES).find((tone) => TONES[tone].test(text)) ?? "busy";
-const row = (left, right) => element("div", "row", element("span", "", ...left), element("span", "", right));
 
 let graceEnds = new Map();
 let mostToMove = 0;
 
 export function drawPanels(overview) {
-  const { status, nodes, guests, epochs, failed_drives } = overview;
+  const { status, nodes, guests, failed_drives } = overview;
   Object.assign(document.querySelector("#verdict"), { className: status.health, textContent: status.verdict });
   fill("#figures", figures(status));
   fill("#exceptions", status.exceptions.map(exception));
@@ -25,19 +23,14 @@ export function drawPanels(overview) {
   fill("#progress", underWay, "Nothing. No node is away, and no data has to move.");
   document.querySelector("#failed").hidden = !failed_drives.length;
   fill("#failed-drives", failed_drives.map(failedDrive));
-  fill("#epochs", epochs.map(epoch));
+  const [, p99] = guests.latency_seconds;
+  document.querySelector("#latency-now").textContent = p99 ? `now 99% within ${latency(p99)}` : "";
+  const copied = status.copied_bytes_per_second;
+  document.querySelector("#copying-now").textContent = copied >= 1024 ? `drives now copy ${size(copied)}/s` : "";
   fill("#busiest", busiest(guests.busiest), "No requests were answered just now.");
   const stuck = stalled(overview);
   document.querySelector("#stalled").hidden = !stuck.length;
   fill("#stalled-disks", stuck);
-}
-
-/** Leaves an unchanged list alone, so that its text can be selected. */
-function fill(selector, items, otherwise) {
-  const list = document.querySelector(selector);
-  const children = items.length || !otherwise ? items : [element("li", "quiet", otherwise)];
-  const isSame = children.length === list.children.length && children.every((it, at) => it.isEqualNode(list.children[at]));
-  if (!isSame) list.replaceChildren(...children);
 }
 
 function bar(tone, share, left, right) {
@@ -47,8 +40,6 @@ function bar(tone, share, left, right) {
 }
 
 function figures({ epoch, nodes, drives, slots, voters, disks, writable_bytes, provisioned_bytes }) {
-  const figure = (name, value, rest = "") =>
-    element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(` ${rest}`)));
   const voting = voters.filter(({ state }) => state === "leading" || state === "voting").length;
   return [
     figure("Nodes up", number(nodes.up), `of ${number(sum(Object.values(nodes), Number))}`),
@@ -101,14 +92,9 @@ function recovery({ bytes_to_move, seconds_to_move, slots }) {
   return [bar("busy", 1 - bytes_to_move / mostToMove, what, `${size(bytes_to_move)} left${eta}`)];
 }
 
-function epoch({ epoch, cause, time }) {
-  const when = element("time", "", time ? clock(time) : "");
-  return element("li", toneOf(cause), when, element("i", ""), element("b", "", epoch), element("span", "", cause));
-}
+const withGateway = ({ name, gateway }) => [diskLink(name), quiet(gateway ? ` on ${gateway}` : "")];
 
-const withGateway = ({ name, gateway }) => [name, quiet(gateway ? ` on ${gateway}` : "")];
-
-function busiest(disks) {
+export function busiest(disks) {
   const moved = (disk) => disk.read_bytes_per_second + disk.written_bytes_per_second;
   const load = (disk) => disk.operations_per_second + moved(disk) / 32768;
   return disks.map((disk) => {
@@ -123,7 +109,7 @@ function stalled({ guests: { waiting }, status, stalled_disks }) {
   const idle = lacking.filter((name) => !waiting.some((disk) => disk.name === name)).slice(0, 5);
   const rows = [
     ...waiting.map((disk) => row(withGateway(disk), `waiting for ${span(disk.score / 1000)}`)),
-    ...idle.map((name) => row([name], "too few copies")),
+    ...idle.map((name) => row([diskLink(name)], "too few copies")),
   ];
   if (stalled_disks > rows.length) rows.push(quiet(`${number(stalled_disks)} in all have too few copies`));
   return rows.map((each) => element("li", "", each));

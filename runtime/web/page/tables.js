@@ -1,6 +1,6 @@
 // The searchable tables. The address names the table, the search and the page, so that a view can be reloaded or linked to.
 
-import { element, number } from "./format.js";
+import { diskLink, element, number } from "./format.js";
 import { ask } from "./poll.js";
 
 const REFRESH_MS = 5000;
@@ -11,8 +11,8 @@ const find = (selector) => document.querySelector(`#table ${selector}`);
 let timer = 0;
 
 export function startTables() {
-  for (const link of document.querySelectorAll("nav a")) {
-    if (new URL(link.href).searchParams.get("name") === query.get("name")) link.ariaCurrent = "page";
+  for (const link of document.querySelectorAll("header nav a")) {
+    if (new URL(link.href).searchParams.get("name") === (query.has("disk") ? "disks" : query.get("name"))) link.ariaCurrent = "page";
   }
   if (!query.has("name")) return;
   document.body.classList.add("tabular");
@@ -44,7 +44,8 @@ function refreshIn(delay) {
 
 function draw({ columns, rows, skipped, has_more }) {
   const isTrouble = (text, column) => ["State", "Outcome"].includes(columns[column]) && !["up", "ok"].includes(text);
-  const cell = (text, column) => Object.assign(element("td", isTrouble(text, column) ? "warning" : "", text), { title: text });
+  const content = (text, column) => (query.get("name") === "disks" && column === 0 ? diskLink(text) : text);
+  const cell = (text, column) => Object.assign(element("td", isTrouble(text, column) ? "warning" : "", content(text, column)), { title: text });
   const body = element("tbody", "", ...rows.map((row) => element("tr", "", ...row.map(cell))));
   find("thead").replaceChildren(element("tr", "", ...columns.map((name) => element("th", "quiet", name))));
   // A refresh that changes nothing leaves selected text selected.

@@ -92,7 +92,10 @@ impl Handler {
     }
 
     async fn route(self: Arc<Self>, request: Parts) -> Content {
-        if !matches!((&request.method, request.uri.path()), (&Method::GET, "/overview" | "/table")) {
+        if !matches!(
+            (&request.method, request.uri.path()),
+            (&Method::GET, "/overview" | "/table" | "/history")
+        ) {
             return responses::public(&request);
         }
         if u128::from_str_radix(responses::web_token_of(&request)?, 16) != Ok(self.token) {

@@ -23,6 +23,8 @@ const FILES: &[(&str, &str, &[u8])] = files! {
     "page.css": CSS,
     "page.js": SCRIPT,
     "charts.js": SCRIPT,
+    "disk.js": SCRIPT,
+    "history.js": SCRIPT,
     "poll.js": SCRIPT,
     "map.js": SCRIPT,
     "panels.js": SCRIPT,

@@ -107,7 +107,7 @@ fn busiest_in_heartbeats(report: &ClusterReport, limit: usize) -> Vec<BusyDisk> 
     disks
 }
 
-fn describe_all(view: &View, page: Page) -> Vec<BusyDisk> {
+pub(super) fn describe_all(view: &View, page: Page) -> Vec<BusyDisk> {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let disks = page.disks.into_iter();
     disks

@@ -4,13 +4,12 @@ use std::time::{Duration, SystemTime};
 
 use paddock_admin_types::{BusyDisk, Drive, Node, Status};
 use paddock_daemon::Handle;
-use paddock_membership::{EpochRecord, Ranking, Rate, Traffic, View};
+use paddock_membership::{Ranking, Rate, Traffic, View};
 use paddock_types::{NodeId, Peer};
 use serde::Serialize;
 
 use crate::api::{self, ClusterReport};
 
-const MAX_EPOCHS: usize = 40;
 pub(super) const BUSIEST_DISKS: usize = 5;
 /// The most names listed for one exception. With 40,000 disks, a full list of the stalled ones would be most
 /// of the response.
@@ -28,8 +27,6 @@ pub(super) struct Overview {
     pub(super) nodes: Vec<NodeOverview>,
     failed_drives: Vec<Drive>,
     pub(super) guests: Guests,
-    /// The newest first.
-    epochs: Vec<Epoch>,
 }
 
 #[derive(Debug, Serialize)]
@@ -58,21 +55,8 @@ pub(super) struct RankedDisk {
     pub(super) score: u32,
 }
 
-#[derive(Debug, Serialize)]
-struct Epoch {
-    epoch: u64,
-    cause: String,
-    /// Absent if the epoch began before the node that answers was started.
-    time: Option<f64>,
-}
-
 impl Overview {
-    pub(super) fn of(
-        handle: &Handle,
-        report: &ClusterReport,
-        epochs: &[EpochRecord],
-        busiest: Vec<BusyDisk>,
-    ) -> Self {
+    pub(super) fn of(handle: &Handle, report: &ClusterReport, busiest: Vec<BusyDisk>) -> Self {
         let mut status = api::status_in(report, Duration::ZERO, None);
         let stalled =
             status.exceptions.iter().find(|it| it.code == paddock_health::Code::DisksStalled.name());
@@ -80,11 +64,6 @@ impl Overview {
         for exception in &mut status.exceptions {
             exception.names.truncate(MAX_NAMES);
         }
-        let epoch = |record: &EpochRecord| Epoch {
-            epoch: record.epoch.0,
-            cause: record.cause.clone(),
-            time: handle.time_of(record.epoch).map(seconds),
-        };
         Self {
             from: handle.name().to_owned(),
             version: env!("CARGO_PKG_VERSION"),
@@ -94,7 +73,6 @@ impl Overview {
             nodes: api::nodes_in(report).into_iter().map(|node| NodeOverview::of(report, node)).collect(),
             failed_drives: api::drives_in(report, |drive| drive.is_failed()),
             guests: Guests::of(report, busiest),
-            epochs: epochs.iter().rev().take(MAX_EPOCHS).map(epoch).collect(),
         }
     }
 }

@@ -16,11 +16,13 @@ use http::{Method, StatusCode};
 use paddock_admin_types::{Kind, Problem};
 use paddock_daemon::{Handle, Origin};
 use paddock_web::responses::{self, Content, JSON, bad_web_token, to_json, unavailable};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::{gauges, overview};
-use crate::api::{ApiError, Cluster, Freshness, TableQuery, run_blocking};
+use crate::api::{ApiError, Cluster, Freshness, HistoryQuery, TableQuery, run_blocking};
 
 const MIN_CACHE_TIME: Duration = Duration::from_millis(500);
 /// Building the overview visits every slot. It is cached for this many times as long as that took, so that it
@@ -31,8 +33,8 @@ const CACHE_TIME_FACTOR: u32 = 10;
 struct Site {
     handle: Handle,
     latest: Arc<Mutex<Option<CachedOverview>>>,
-    /// Tables are made one at a time.
-    tables: Arc<Mutex<()>>,
+    /// Tables and histories are made one at a time.
+    turn: Arc<Mutex<()>>,
 }
 
 /// The cluster at one moment, encoded for the page and for Prometheus.
@@ -45,13 +47,17 @@ struct CachedOverview {
 
 /// Starts serving on the metrics port, and returns the route by which an admin's relay gets the overview.
 pub(crate) fn open(handle: &Handle) -> Router<Cluster> {
-    let site = Site { handle: handle.clone(), latest: Arc::default(), tables: Arc::default() };
+    let site = Site { handle: handle.clone(), latest: Arc::default(), turn: Arc::default() };
     let relayed = site.clone();
     handle.serve_pages(move |request, origin| {
         let site = site.clone();
         Box::pin(async move { responses::respond(site.route(&request, origin).await) })
     });
-    let tables = relayed.clone();
+    let [tables, histories] = [relayed.clone(), relayed.clone()];
+    let history = async move |State(cluster): State<Cluster>, Query(query)| {
+        let history = histories.history(query).await?;
+        cluster.check_caller().map(|()| history)
+    };
     let table = async move |State(cluster): State<Cluster>, Query(query)| {
         let table = tables.table(query).await?;
         cluster.check_caller().map(|()| table)
@@ -60,7 +66,10 @@ pub(crate) fn open(handle: &Handle) -> Router<Cluster> {
         let cached = relayed.read().await?;
         cluster.check_caller().map(|()| cached.overview)
     };
-    Router::new().route("/v1/page/overview", get(overview)).route("/v1/page/table", get(table))
+    Router::new()
+        .route("/v1/page/overview", get(overview))
+        .route("/v1/page/table", get(table))
+        .route("/v1/page/history", get(history))
 }
 
 impl Site {
@@ -79,21 +88,34 @@ impl Site {
             }
             (&Method::GET, "/table") => {
                 self.authorize(request, origin)?;
-                let Query(query) = Query::try_from_uri(&request.uri).map_err(|error| {
-                    (StatusCode::BAD_REQUEST, Problem::new(Kind::Invalid, "bad_request", error))
-                })?;
-                let table = self.table(query).await.map_err(|error| unavailable(error.0))?;
+                let table = self.table(query_of(request)?).await.map_err(|error| unavailable(error.0))?;
                 self.authorize(request, origin).map(|()| (JSON, table))
+            }
+            (&Method::GET, "/history") => {
+                self.authorize(request, origin)?;
+                let history = self.history(query_of(request)?).await.map_err(|error| unavailable(error.0))?;
+                self.authorize(request, origin).map(|()| (JSON, history))
             }
             _ => responses::public(request),
         }
     }
 
     async fn table(&self, query: TableQuery) -> Result<Bytes, ApiError> {
-        let (turn, cluster) =
-            (Arc::clone(&self.tables).lock_owned().await, Cluster::new(self.handle.clone()));
-        let task =
-            tokio::spawn(async move { cluster.table(query).await.map(|table| (to_json(&table), turn).0) });
+        let cluster = Cluster::new(self.handle.clone());
+        self.in_turn(async move { cluster.table(query).await }).await
+    }
+
+    async fn history(&self, query: HistoryQuery) -> Result<Bytes, ApiError> {
+        let cluster = Cluster::new(self.handle.clone());
+        self.in_turn(async move { cluster.history(query).await }).await
+    }
+
+    async fn in_turn(
+        &self,
+        work: impl Future<Output = Result<impl Serialize, ApiError>> + Send + 'static,
+    ) -> Result<Bytes, ApiError> {
+        let turn = Arc::clone(&self.turn).lock_owned().await;
+        let task = tokio::spawn(async move { work.await.map(|answer| (to_json(&answer), turn).0) });
         task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 
@@ -131,15 +153,19 @@ impl Site {
     }
 }
 
+fn query_of<T: DeserializeOwned>(request: &Parts) -> Result<T, (StatusCode, Problem)> {
+    let refusal = |error| (StatusCode::BAD_REQUEST, Problem::new(Kind::Invalid, "bad_request", error));
+    Query::try_from_uri(&request.uri).map(|Query(query)| query).map_err(refusal)
+}
+
 impl CachedOverview {
     async fn build(handle: Handle) -> Result<Self, ApiError> {
         let report = Cluster::new(handle.clone()).report(Freshness { last_known: true }).await?;
-        let epochs = handle.epochs().await?;
         let first = (paddock_figures::Order::Load, overview::BUSIEST_DISKS);
         let (busiest, _) = crate::api::busy_disks(&handle, &report, None, first).await;
         Ok(run_blocking(move || {
             let began = Instant::now();
-            let overview = overview::Overview::of(&handle, &report, &epochs, busiest);
+            let overview = overview::Overview::of(&handle, &report, busiest);
             let (overview, metrics) = (to_json(&overview), gauges::page(overview).into());
             Self {
                 overview,
