@@ -15,7 +15,7 @@ use crate::questions::{self, Question};
 use crate::shared::Shared;
 
 /// How long a silent collector is awaited. The other one has the same figures.
-const PATIENCE: Duration = Duration::from_millis(500);
+pub(crate) const PATIENCE: Duration = Duration::from_millis(500);
 
 /// Posts this process's ledger. Never returns.
 pub(crate) async fn keep_posting(shared: &Arc<Shared>, pool: &WorkerPool) {
@@ -29,7 +29,8 @@ pub(crate) async fn keep_posting(shared: &Arc<Shared>, pool: &WorkerPool) {
         }
         let (collectors, is_active) = (collectors_of(shard, &view), disks.iter().any(Figures::is_active));
         if is_active || now >= due || collectors != last_collectors {
-            let post = |&node: &NodeId| ask::<()>(shared, node, Question::PostFigures(disks.clone()));
+            let post =
+                |&node: &NodeId| ask::<()>(shared, node, Question::PostFigures(disks.clone()), PATIENCE);
             join_all(collectors.iter().map(post)).await;
             // The post that shows the disks idle follows the last busy one at once.
             (last_collectors, due) = (collectors, if is_active { now } else { now + IDLE_INTERVAL });
@@ -40,8 +41,9 @@ pub(crate) async fn keep_posting(shared: &Arc<Shared>, pool: &WorkerPool) {
 /// Asks both collectors of each shard, and takes the one that has heard more.
 pub(crate) async fn survey(shared: &Arc<Shared>, shards: Vec<Shard>, query: &Query) -> Page {
     let asked = by_collector(shared, shards);
-    let ask =
-        |(node, shards)| ask::<Vec<(Shard, Page)>>(shared, node, Question::Figures(shards, query.clone()));
+    let ask = |(node, shards)| {
+        ask::<Vec<(Shard, Page)>>(shared, node, Question::Figures(shards, query.clone()), PATIENCE)
+    };
     let mut pages = BTreeMap::<Shard, Page>::new();
     for (shard, page) in join_all(asked.into_iter().map(ask)).await.into_iter().flatten().flatten() {
         if pages.get(&shard).is_none_or(|other| other.coverage < page.coverage) {
@@ -64,9 +66,10 @@ pub(crate) async fn ask<T: DeserializeOwned + Send + 'static>(
     shared: &Arc<Shared>,
     node: NodeId,
     question: Question,
+    patience: Duration,
 ) -> Option<T> {
     let shared = Arc::clone(shared);
-    spawn_blocking(move || questions::ask(&shared, node, &question, PATIENCE)).await.ok()?.ok()
+    spawn_blocking(move || questions::ask(&shared, node, &question, patience)).await.ok()?.ok()
 }
 
 pub(crate) fn collect(shared: &Arc<Shared>, from: Peer, disks: Vec<Figures>) {

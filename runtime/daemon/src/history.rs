@@ -10,13 +10,15 @@ use paddock_membership::MemberState;
 use paddock_types::{Epoch, NodeId};
 use rand::seq::IteratorRandom;
 
-use crate::figures::{ask, by_collector};
+use crate::figures::{PATIENCE, ask, by_collector};
 use crate::questions::Question;
 use crate::shared::Shared;
 use crate::unix_time;
 
 type Answer = Vec<(Subject, Span, Series)>;
 
+/// For the questions that nobody waits for, and that are asked only once.
+const LONG_PATIENCE: Duration = Duration::from_secs(10);
 /// The answer for this many disks has about a MiB.
 const DISKS_AT_ONCE: usize = 128;
 /// Some of the nodes that are asked may have just rebooted too.
@@ -41,7 +43,8 @@ async fn catch_up(shared: Arc<Shared>, shard: Shard, subjects: Vec<Subject>) {
     for other in by_collector(&shared, vec![shard]).into_keys().filter(|&it| it != own) {
         for subjects in subjects.chunks(DISKS_AT_ONCE) {
             let wanted = subjects.iter().flat_map(|&subject| Span::ALL.map(|span| (subject, span)));
-            let Some(answer) = ask::<Answer>(&shared, other, Question::History(wanted.collect())).await
+            let Some(answer) =
+                ask::<Answer>(&shared, other, Question::History(wanted.collect()), LONG_PATIENCE).await
             else {
                 break;
             };
@@ -69,7 +72,7 @@ pub(crate) async fn survey(
     let ask = |(node, shards): (NodeId, Vec<Shard>)| {
         let mut wanted = Vec::from_iter(shards.into_iter().map(|shard| (subject(shard), span)));
         wanted.dedup();
-        ask::<Answer>(shared, node, Question::History(wanted))
+        ask::<Answer>(shared, node, Question::History(wanted), PATIENCE)
     };
     let answers = join_all(by_collector(shared, Shard::all().collect()).into_iter().map(ask)).await;
     let mut all = BTreeMap::<Subject, Series>::new();
@@ -90,7 +93,7 @@ pub(crate) async fn learn_epoch_times(shared: &Arc<Shared>) {
     let others = Vec::from_iter(others.into_iter().map(|it| it.0));
     drop(view);
     for node in others {
-        let starts = ask::<Vec<(Epoch, SystemTime)>>(shared, node, Question::EpochTimes).await;
+        let starts = ask::<Vec<(Epoch, SystemTime)>>(shared, node, Question::EpochTimes, LONG_PATIENCE).await;
         starts.into_iter().flatten().for_each(|(epoch, time)| views.learn_epoch_start(epoch, time));
     }
     std::future::pending().await

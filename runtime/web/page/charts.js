@@ -66,7 +66,7 @@ function options({ format, isLogarithmic, steps, series }) {
   return {
     width: 0,
     height: HEIGHT,
-    padding: [8, 4, 0, 0],
+    padding: [8, 20, 0, 0],
     cursor: { y: false, drag: { x: false }, sync: { key: "time" } },
     legend: { markers: { width: 0, fill: (plot, index) => index && plot.series[index].stroke() } },
     hooks: { drawAxes: [drawMarks] },

@@ -79,7 +79,11 @@ fn tell<'a>(epochs: impl Iterator<Item = (u64, &'a str, Option<u64>)>) -> Vec<Ev
             let is_step = !words.contains("{}");
             let is_near =
                 |it: &&mut Event| it.times.zip(time).is_none_or(|([_, end], now)| now < end + RUN_SECONDS);
-            let mut run = events.iter_mut().rev().take_while(|it| it.names.is_empty()).filter(is_near);
+            let mut run = events
+                .iter_mut()
+                .rev()
+                .take_while(|it| it.names.is_empty() || it.tone == Tone::Ok)
+                .filter(is_near);
             if let Some(earlier) = run.find(|it| is_step && it.text == words) {
                 earlier.times = time.map(|now| [earlier.times.map_or(now, |it| it[0]), now]);
                 continue;
@@ -103,7 +107,7 @@ mod tests {
             "16 slots got a stand-in",
             "n1 and n2 said goodbye",
             "n1 and n2 rejoined; 8 fills opened",
-            "8 fills began a second pass",
+            "n1 caught up; 8 fills began a second pass",
             "8 slots handed over",
             "n2 changed zone",
         ];
@@ -116,6 +120,7 @@ mod tests {
             ("n1 and n2 shut down", [3, 3]),
             ("n1 and n2 came back", [4, 4]),
             (COPYING, [4, 6]),
+            ("n1 caught up", [5, 5]),
             ("n2 changed zone", [7, 7]),
         ];
         assert_eq!(told, expected);
